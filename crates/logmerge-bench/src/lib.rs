@@ -1,0 +1,1 @@
+//! Benchmark workloads for POSIX mounts and library clients.

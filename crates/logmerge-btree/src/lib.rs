@@ -1,0 +1,1 @@
+//! Copy-on-write B-tree for log trees and the main tree.

@@ -1,0 +1,1 @@
+//! File system checker, history checker and fault harness.

@@ -1,0 +1,1 @@
+//! Lock cache, item cache, operations and commit.

@@ -1,0 +1,81 @@
+//! Block references, and the traits through which trees read and write blocks.
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Key, SegmentId};
+
+pub const MAX_BLOCK_BYTES: usize = 256 << 10;
+pub const MAX_SEGMENT_BLOCKS: u32 = 1 << 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct BlockId {
+    pub segment_id: SegmentId,
+    pub block_index: u32,
+}
+
+/// The name, length and checksum of an immutable block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct BlockRef {
+    pub id: BlockId,
+    pub length_bytes: u32,
+    pub checksum: u64,
+}
+
+impl BlockRef {
+    /// The checksum includes the id, so a valid block stored under another id does not match.
+    pub fn new(id: BlockId, contents: &[u8]) -> Self {
+        let crc = crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, contents);
+        let checksum = crc ^ id.segment_id.0.rotate_left(16) ^ u64::from(id.block_index);
+        Self { id, length_bytes: contents.len() as u32, checksum }
+    }
+}
+
+/// A reference to a tree node, with the totals of its subtree. An empty tree is `Option::<NodeRef>::None`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeRef {
+    pub block: BlockRef,
+    /// 0 for a leaf, 1 for a last-level parent.
+    pub level: u8,
+    /// Items in the subtree, delete markers included.
+    pub item_count: u64,
+    /// Sum of [`Item::size_bytes`](crate::Item::size_bytes) over the subtree.
+    pub item_bytes: u64,
+    /// Sum of block lengths over the subtree, this node included.
+    pub stored_bytes: u64,
+}
+
+/// An entry of a parent node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Child {
+    /// The smallest key in the subtree.
+    pub first_key: Key,
+    pub node: NodeRef,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BlockError {
+    /// A replica reported the block absent and none returned it. The block was probably freed: a reader
+    /// fetches a new view and retries.
+    #[error("block not found (segment_id={}, block_index={})", .0.segment_id, .0.block_index)]
+    NotFound(BlockId),
+    #[error("corrupt block (segment_id={}, block_index={}): {detail}", id.segment_id, id.block_index)]
+    Corrupt { id: BlockId, detail: String },
+    /// Too few stores answered, or too few had space. A retry may succeed.
+    #[error("block store unavailable: {0}")]
+    Unavailable(String),
+}
+
+#[async_trait]
+pub trait BlockReader: Send + Sync {
+    /// Returns the contents of `block`, verified against its checksum.
+    async fn read_block(&self, block: BlockRef) -> Result<Bytes, BlockError>;
+}
+
+#[async_trait]
+pub trait BlockWriter: Send {
+    /// Names the block and queues its write; waits only for buffer space. The block is neither durable nor
+    /// readable until the writer's owner has flushed it.
+    async fn write_block(&mut self, contents: Bytes) -> Result<BlockRef, BlockError>;
+}

@@ -1,0 +1,317 @@
+//! Keys and key ranges.
+//!
+//! A key is `inode_group (6 bytes) | zone | inode_index (2) | kind | suffix`, big-endian, and sorts as a byte
+//! string. Range bounds are arbitrary byte strings and need not parse.
+
+use std::fmt;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use smallvec::SmallVec;
+
+use crate::{InodeGroup, InodeNumber};
+
+const GROUP_BYTES: usize = 6;
+pub const KEY_PREFIX_BYTES: usize = 10;
+pub const MAX_NAME_BYTES: usize = 255;
+/// The longest item key, plus one byte for its successor.
+pub const MAX_KEY_BYTES: usize = KEY_PREFIX_BYTES + MAX_NAME_BYTES + 1;
+
+const METADATA_ZONE: u8 = 0;
+const DATA_ZONE: u8 = 1;
+
+/// The kinds below `DirectoryTime` are adjacent so that one lock range covers an inode's attributes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[repr(u8)]
+pub enum KeyKind {
+    Inode = 1,
+    Symlink = 2,
+    /// Suffix: the attribute name.
+    Xattr = 3,
+    DirectoryTime = 4,
+    /// Suffix: the entry name.
+    DirectoryEntry = 5,
+    /// Under [`InodeNumber::ORPHAN_LIST`]. Suffix: the orphan's inode number.
+    Orphan = 6,
+    /// The only kind in the data zone. Suffix: the chunk index.
+    Data = 7,
+}
+
+impl KeyKind {
+    pub fn from_byte(byte: u8) -> Option<Self> {
+        use KeyKind::*;
+        [Inode, Symlink, Xattr, DirectoryTime, DirectoryEntry, Orphan, Data]
+            .get(usize::from(byte).checked_sub(1)?)
+            .copied()
+    }
+}
+
+/// The fields of a well-formed key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct KeyFields<'a> {
+    pub inode: InodeNumber,
+    pub kind: KeyKind,
+    pub suffix: &'a [u8],
+}
+
+impl<'a> KeyFields<'a> {
+    pub fn parse(bytes: &'a [u8]) -> Option<Self> {
+        let (prefix, suffix) = bytes.split_first_chunk::<KEY_PREFIX_BYTES>()?;
+        let [a, b, c, d, e, f, _zone, high, low, kind] = *prefix;
+        let inode = InodeNumber(u64::from_be_bytes([a, b, c, d, e, f, high, low]));
+        Some(Self { inode, kind: KeyKind::from_byte(kind)?, suffix })
+    }
+
+    /// The chunk index of a data key, or the inode number of an orphan key.
+    pub fn parse_numeric_suffix(&self) -> Option<u64> {
+        Some(u64::from_be_bytes(self.suffix.try_into().ok()?))
+    }
+}
+
+#[derive(Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Key(SmallVec<[u8; 24]>);
+
+impl Clone for Key {
+    // The derived implementation copies byte by byte.
+    fn clone(&self) -> Self {
+        Self::from_bytes(&self.0)
+    }
+}
+
+impl Key {
+    pub fn from_bytes(bytes: &[u8]) -> Self {
+        Self(SmallVec::from_slice(bytes))
+    }
+
+    pub fn new(inode: InodeNumber, kind: KeyKind, suffix: &[u8]) -> Self {
+        let zone = if kind == KeyKind::Data { DATA_ZONE } else { METADATA_ZONE };
+        let [a, b, c, d, e, f, high, low] = inode.0.to_be_bytes();
+        let mut bytes = SmallVec::with_capacity(KEY_PREFIX_BYTES + suffix.len());
+        bytes.extend_from_slice(&[a, b, c, d, e, f, zone, high, low, kind as u8]);
+        bytes.extend_from_slice(suffix);
+        Self(bytes)
+    }
+
+    /// The empty key, which is below every item key.
+    pub fn minimum() -> Self {
+        Self::default()
+    }
+
+    /// A bound above every item key.
+    pub fn maximum() -> Self {
+        Self::from_bytes(&[0xff; GROUP_BYTES + 1])
+    }
+
+    pub fn for_inode(inode: InodeNumber) -> Self {
+        Self::new(inode, KeyKind::Inode, &[])
+    }
+
+    pub fn for_symlink(inode: InodeNumber) -> Self {
+        Self::new(inode, KeyKind::Symlink, &[])
+    }
+
+    pub fn for_xattr(inode: InodeNumber, name: &[u8]) -> Self {
+        Self::new(inode, KeyKind::Xattr, name)
+    }
+
+    pub fn for_directory_time(directory: InodeNumber) -> Self {
+        Self::new(directory, KeyKind::DirectoryTime, &[])
+    }
+
+    pub fn for_entry(directory: InodeNumber, name: &[u8]) -> Self {
+        Self::new(directory, KeyKind::DirectoryEntry, name)
+    }
+
+    pub fn for_orphan(inode: InodeNumber) -> Self {
+        Self::new(InodeNumber::ORPHAN_LIST, KeyKind::Orphan, &inode.0.to_be_bytes())
+    }
+
+    pub fn for_data(inode: InodeNumber, chunk_index: u64) -> Self {
+        Self::new(inode, KeyKind::Data, &chunk_index.to_be_bytes())
+    }
+
+    fn for_zone_start(group: InodeGroup, zone: u8) -> Self {
+        let mut key = Self::from_bytes(&group.0.to_be_bytes()[8 - GROUP_BYTES..]);
+        key.0.push(zone);
+        key
+    }
+
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.0
+    }
+
+    pub fn parse_fields(&self) -> Option<KeyFields<'_>> {
+        KeyFields::parse(&self.0)
+    }
+
+    pub fn kind(&self) -> Option<KeyKind> {
+        KeyKind::from_byte(*self.0.get(KEY_PREFIX_BYTES - 1)?)
+    }
+
+    /// The inode group, with missing bytes of a short bound read as zeros.
+    pub fn group(&self) -> InodeGroup {
+        let get_byte = |index| u64::from(self.0.get(index).copied().unwrap_or(0u8));
+        InodeGroup((0..GROUP_BYTES).fold(0, |group, index| group << 8 | get_byte(index)))
+    }
+
+    /// The smallest byte string above this key.
+    pub fn to_successor(&self) -> Self {
+        let mut bytes = SmallVec::with_capacity(self.0.len() + 1);
+        bytes.extend_from_slice(&self.0);
+        bytes.push(0);
+        Self(bytes)
+    }
+
+    /// The key whose lock protects this item: the inode key for a data key, otherwise the key itself.
+    pub fn to_lock_key(&self) -> Self {
+        match self.parse_fields() {
+            Some(KeyFields { inode, kind: KeyKind::Data, .. }) => Self::for_inode(inode),
+            _ => self.clone(),
+        }
+    }
+}
+
+impl std::borrow::Borrow<[u8]> for Key {
+    fn borrow(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl fmt::Display for Key {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Some(fields) = self.parse_fields() else {
+            formatter.write_str("0x")?;
+            return self.0.iter().try_for_each(|byte| write!(formatter, "{byte:02x}"));
+        };
+        write!(formatter, "{}.{:?}", fields.inode, fields.kind)?;
+        match (fields.kind, fields.parse_numeric_suffix()) {
+            (KeyKind::Data | KeyKind::Orphan, Some(number)) => write!(formatter, ".{number}"),
+            _ if fields.suffix.is_empty() => Ok(()),
+            _ => write!(formatter, ".{}", String::from_utf8_lossy(fields.suffix).escape_debug()),
+        }
+    }
+}
+
+impl fmt::Debug for Key {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
+impl Serialize for Key {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&self.0)
+    }
+}
+
+impl<'de> Deserialize<'de> for Key {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let bytes = <&[u8]>::deserialize(deserializer)?;
+        if bytes.len() > MAX_KEY_BYTES {
+            return Err(de::Error::invalid_length(bytes.len(), &"a key of at most MAX_KEY_BYTES"));
+        }
+        Ok(Self::from_bytes(bytes))
+    }
+}
+
+/// The keys from `start` (inclusive) to `end` (exclusive).
+///
+/// A **lock range** is a non-empty range within the metadata zone of one inode group.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct KeyRange {
+    pub start: Key,
+    pub end: Key,
+}
+
+impl KeyRange {
+    pub fn new(start: Key, end: Key) -> Self {
+        Self { start, end }
+    }
+
+    pub fn for_all_keys() -> Self {
+        Self::new(Key::minimum(), Key::maximum())
+    }
+
+    pub fn for_key(key: Key) -> Self {
+        Self { end: key.to_successor(), start: key }
+    }
+
+    /// Every key of one kind under `inode`, such as all entries of a directory.
+    pub fn for_kind(inode: InodeNumber, kind: KeyKind) -> Self {
+        let start = Key::new(inode, kind, &[]);
+        let mut end = start.clone();
+        end.0[KEY_PREFIX_BYTES - 1] += 1;
+        Self { start, end }
+    }
+
+    /// The inode item, symlink target and xattrs: the smallest lock range taken on an inode.
+    pub fn for_attributes(inode: InodeNumber) -> Self {
+        Self::new(Key::for_inode(inode), Key::for_directory_time(inode))
+    }
+
+    /// All metadata of the inodes `first..=last`, which are in one group.
+    pub fn for_inodes(first: InodeNumber, last: InodeNumber) -> Self {
+        let end = match last.index() {
+            u16::MAX => Key::for_zone_start(last.group(), DATA_ZONE),
+            _ => Key::for_inode(InodeNumber(last.0 + 1)),
+        };
+        Self::new(Key::for_inode(first), end)
+    }
+
+    /// All metadata of `group`: the largest lock range.
+    pub fn for_group(group: InodeGroup) -> Self {
+        Self::for_inodes(InodeNumber::new(group, 0), InodeNumber::new(group, u16::MAX))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.start >= self.end
+    }
+
+    pub fn is_lock_range(&self) -> bool {
+        !self.is_empty() && Self::for_group(self.start.group()).contains_range(self)
+    }
+
+    pub fn contains(&self, key: &Key) -> bool {
+        self.start <= *key && *key < self.end
+    }
+
+    pub fn contains_range(&self, other: &Self) -> bool {
+        self.start <= other.start && other.end <= self.end
+    }
+
+    pub fn overlaps(&self, other: &Self) -> bool {
+        self.start < other.end && other.start < self.end
+    }
+
+    pub fn intersect(&self, other: &Self) -> Option<Self> {
+        let (start, end) = ((&self.start).max(&other.start), (&self.end).min(&other.end));
+        (start < end).then(|| Self::new(start.clone(), end.clone()))
+    }
+
+    /// The first and last inode whose inode key is in this lock range.
+    pub fn get_locked_inodes(&self) -> Option<(InodeNumber, InodeNumber)> {
+        let group = self.start.group();
+        let count_inodes_below = |bound: &Key| -> u32 {
+            let get_byte = |index| bound.0.get(GROUP_BYTES + index).copied().unwrap_or(0u8);
+            if get_byte(0) != METADATA_ZONE {
+                return 1 << 16;
+            }
+            let index = u16::from_be_bytes([get_byte(1), get_byte(2)]);
+            u32::from(index) + u32::from(Key::for_inode(InodeNumber::new(group, index)) < *bound)
+        };
+        let (first, end) = (count_inodes_below(&self.start), count_inodes_below(&self.end));
+        (first < end)
+            .then(|| (InodeNumber::new(group, first as u16), InodeNumber::new(group, (end - 1) as u16)))
+    }
+
+    /// The data keys that this lock range protects.
+    pub fn get_locked_data_range(&self) -> Option<Self> {
+        let (first, last) = self.get_locked_inodes()?;
+        Some(Self::new(Key::new(first, KeyKind::Data, &[]), Self::for_kind(last, KeyKind::Data).end))
+    }
+}
+
+impl fmt::Debug for KeyRange {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "[{}, {})", self.start, self.end)
+    }
+}

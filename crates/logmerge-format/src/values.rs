@@ -1,0 +1,151 @@
+//! Item values. A symlink or xattr value is its raw bytes, and an orphan value is empty.
+
+use bytes::{BufMut, Bytes};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+use crate::{BlockId, BlockRef, FormatError, HybridTime, SegmentId};
+
+const _: () = assert!(cfg!(target_endian = "little"), "values are stored in native, little-endian layout");
+
+/// File contents are stored in chunks of this size. A missing chunk, or the part past its end, reads as zeros.
+pub const CHUNK_BYTES: usize = 128 << 10;
+
+const NANOSECONDS_PER_SECOND: u64 = 1_000_000_000;
+
+/// A value whose encoding is its packed in-memory layout.
+pub trait FixedValue: FromBytes + IntoBytes + Immutable + Sized {
+    fn encode(&self) -> Bytes {
+        Bytes::copy_from_slice(self.as_bytes())
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
+        Self::read_from_bytes(bytes).map_err(|_| {
+            FormatError(format!(
+                "wrong value length (expected={}, actual={})",
+                size_of::<Self>(),
+                bytes.len()
+            ))
+        })
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, FromBytes, IntoBytes, Immutable)]
+#[repr(C, packed)]
+pub struct Timestamp {
+    pub seconds: i64,
+    pub nanoseconds: u32,
+}
+
+impl From<HybridTime> for Timestamp {
+    fn from(time: HybridTime) -> Self {
+        Self {
+            seconds: (time / NANOSECONDS_PER_SECOND) as i64,
+            nanoseconds: (time % NANOSECONDS_PER_SECOND) as u32,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]
+#[repr(C, packed)]
+pub struct InodeValue {
+    /// File type and permission bits, as in `st_mode`.
+    pub mode: u32,
+    pub uid: u32,
+    pub gid: u32,
+    /// 1 for a linked directory; 0 for an orphan.
+    pub link_count: u32,
+    /// `InodeValue::HAS_*` bits.
+    pub flags: u32,
+    pub size_bytes: u64,
+    /// Sum of the lengths of the stored chunks.
+    pub allocated_bytes: u64,
+    /// The parent's inode number for a directory, the device number for a device, otherwise 0.
+    pub parent_or_device: u64,
+    pub atime: Timestamp,
+    /// A directory's time item, where one exists, overrides this field.
+    pub mtime: Timestamp,
+    /// A directory's ctime is the later of this field and that of its time item.
+    pub ctime: Timestamp,
+}
+
+impl InodeValue {
+    /// The inode may have xattr items. Without this bit it has none, which saves a read.
+    pub const HAS_XATTRS: u32 = 1;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]
+#[repr(C, packed)]
+pub struct EntryValue {
+    pub inode: u64,
+    /// `st_mode >> 12`, as in `d_type`.
+    pub file_type: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]
+#[repr(C, packed)]
+pub struct DirectoryTimeValue {
+    /// Equal to the item's sequence.
+    pub ctime: HybridTime,
+    pub mtime: Timestamp,
+}
+
+#[derive(FromBytes, IntoBytes, Immutable)]
+#[repr(C, packed)]
+struct ExtentValue {
+    segment_id: u64,
+    block_index: u32,
+    length_bytes: u32,
+    checksum: u64,
+}
+
+impl FixedValue for InodeValue {}
+impl FixedValue for EntryValue {}
+impl FixedValue for DirectoryTimeValue {}
+impl FixedValue for ExtentValue {}
+
+/// One chunk of a file.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum DataValue {
+    Inline(Bytes),
+    /// The chunk is a data block, which only this item references.
+    Extent(BlockRef),
+}
+
+impl DataValue {
+    const INLINE_TAG: u8 = 0;
+    const EXTENT_TAG: u8 = 1;
+
+    pub fn encode(&self) -> Bytes {
+        let prepend_tag = |tag: u8, payload: &[u8]| {
+            let mut bytes = Vec::with_capacity(1 + payload.len());
+            bytes.put_u8(tag);
+            bytes.put_slice(payload);
+            Bytes::from(bytes)
+        };
+        match *self {
+            Self::Inline(ref contents) => prepend_tag(Self::INLINE_TAG, contents),
+            Self::Extent(BlockRef { id, length_bytes, checksum }) => {
+                let extent = ExtentValue {
+                    segment_id: id.segment_id.0,
+                    block_index: id.block_index,
+                    length_bytes,
+                    checksum,
+                };
+                prepend_tag(Self::EXTENT_TAG, extent.as_bytes())
+            }
+        }
+    }
+
+    pub fn decode(bytes: &Bytes) -> Result<Self, FormatError> {
+        match bytes.first() {
+            Some(&Self::INLINE_TAG) => Ok(Self::Inline(bytes.slice(1..))),
+            Some(&Self::EXTENT_TAG) => {
+                let ExtentValue { segment_id, block_index, length_bytes, checksum } =
+                    ExtentValue::decode(&bytes[1..])?;
+                let id = BlockId { segment_id: SegmentId(segment_id), block_index };
+                Ok(Self::Extent(BlockRef { id, length_bytes, checksum }))
+            }
+            tag => Err(FormatError(format!("unknown data value tag (tag={tag:?})"))),
+        }
+    }
+}

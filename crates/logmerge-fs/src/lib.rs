@@ -1,0 +1,1 @@
+//! POSIX operations on items: the public library API.

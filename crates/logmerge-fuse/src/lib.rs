@@ -1,0 +1,1 @@
+//! FUSE adapter and kernel cache invalidation.

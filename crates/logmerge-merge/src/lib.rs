@@ -1,0 +1,1 @@
+//! Merge planner, windowed merge, splice and worker.

@@ -1,0 +1,1 @@
+//! Replicated state machine with a restart rule that tolerates old disks.

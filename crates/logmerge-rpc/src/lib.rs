@@ -1,0 +1,3 @@
+//! Messages, framing, TLS and retries.
+
+pub mod messages;

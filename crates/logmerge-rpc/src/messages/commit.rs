@@ -1,0 +1,42 @@
+//! The commit record and its outcome.
+
+use logmerge_format::{BlockRef, CommitSummary, HybridTime, NodeRef, SegmentId, Sequence, TreeId};
+use serde::{Deserialize, Serialize};
+
+use super::SegmentWrite;
+
+/// A client has one record outstanding, and resends it unchanged until it has an outcome.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CommitRecord {
+    /// Starts at 1 for each client id. A refused record also consumes its number.
+    pub transaction_number: u64,
+    /// The active tree that `root` was built on. `None` starts a new tree and freezes the previous one, which
+    /// then joins the next cut.
+    pub base_tree: Option<TreeId>,
+    pub root: NodeRef,
+    pub sequence: Sequence,
+    /// At least as late as every clock reading in the commit.
+    pub time: HybridTime,
+    pub summary: CommitSummary,
+    /// Blocks of the log tree. Their segments belong to that tree from now on (I8).
+    pub log_writes: Vec<SegmentWrite>,
+    pub data_writes: Vec<SegmentWrite>,
+    /// Data blocks of the committed extents that this commit overwrites or deletes.
+    pub released_blocks: Vec<BlockRef>,
+    /// Segments that the client will not write again: full ones and those of failed or refused attempts.
+    /// They are sealed after the writes are published. Sealed and unknown ids are ignored.
+    pub sealed_segments: Vec<SegmentId>,
+}
+
+/// A refused record changes nothing but the transaction number. The client writes the same items again, into
+/// an empty tree with fresh segments.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CommitOutcome {
+    Applied {
+        tree_id: TreeId,
+    },
+    /// Refused: a cut froze `base_tree`.
+    TreeFinalized,
+    /// Refused: a write was acknowledged under an old placement group epoch.
+    StaleEpoch,
+}

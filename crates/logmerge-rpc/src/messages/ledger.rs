@@ -1,0 +1,89 @@
+//! The cluster map and the segment ledger, as other nodes see them.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use logmerge_format::{SegmentId, StoreId};
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ClusterMap {
+    /// The highest group epoch. It rises with each store start and each placement change.
+    pub epoch: u64,
+    pub store_addresses: BTreeMap<StoreId, String>,
+    pub groups: Vec<PlacementGroup>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PlacementGroup {
+    pub epoch: u64,
+    /// The stores that receive writes. A write is durable at a majority of them.
+    pub stores: Vec<StoreId>,
+    /// Replaced stores. They keep and serve their blocks until `stores` have reconciled past `epoch`.
+    pub leaving_stores: Vec<StoreId>,
+}
+
+impl ClusterMap {
+    pub fn get_group(&self, segment_id: SegmentId) -> &PlacementGroup {
+        // The multiplication spreads the first ids of equal-sized batches over all groups.
+        let hash = segment_id.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+        &self.groups[hash as usize % self.groups.len()]
+    }
+}
+
+/// A batch of segment ids allocated to one writer.
+pub type SegmentBatch = Range<u64>;
+
+/// Consecutive durable blocks of one segment, ready to be published (I1).
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SegmentWrite {
+    pub segment_id: SegmentId,
+    /// The lowest group epoch under which any of these blocks was sent.
+    pub epoch: u64,
+    /// Starts at or after the segment's `published_count`. Skipped blocks are dead.
+    pub block_indexes: Range<u32>,
+    /// Sum of the blocks' lengths.
+    pub length_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SegmentState {
+    pub segment_id: SegmentId,
+    pub sealed: bool,
+    /// One above the highest published block index.
+    pub published_count: u32,
+    pub live_blocks: RoaringBitmap,
+    pub live_bytes: u64,
+}
+
+impl SegmentState {
+    /// A dead block never becomes live (I7).
+    pub fn is_block_dead(&self, block_index: u32) -> bool {
+        (self.sealed || block_index < self.published_count) && !self.live_blocks.contains(block_index)
+    }
+}
+
+/// Part of the ledger, read from one snapshot and limited to the groups of one store.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LedgerPage {
+    /// The number of ledger changes before this snapshot.
+    pub version: u64,
+    /// The epoch of the cluster map that selected the segments.
+    pub map_epoch: u64,
+    /// Allocated ids. A segment in this range that `segments` omits is dead, or is not placed on the store.
+    pub covered_ids: Range<u64>,
+    pub segments: Vec<SegmentState>,
+    pub is_last: bool,
+}
+
+/// The present state of the segments of one store that changed after a given ledger version.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LedgerChanges {
+    /// Every change up to this version is included.
+    pub version: u64,
+    pub map_epoch: u64,
+    /// A freed segment appears sealed, with no live blocks.
+    pub segments: Vec<SegmentState>,
+    pub is_last: bool,
+}

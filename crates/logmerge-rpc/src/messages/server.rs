@@ -1,0 +1,72 @@
+//! Requests that stores, workers, clients and administrators send to the leader outside a session.
+//! Each is safe to repeat.
+
+use logmerge_format::{ClientId, StoreId};
+use serde::{Deserialize, Serialize};
+
+use super::{ClusterMap, ClusterStatus, LedgerChanges, LedgerPage, WorkerRequest, WorkerResponse};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ServerRequest {
+    /// Any role. Answered by `ClusterMap`.
+    GetClusterMap,
+
+    /// Sent at each store start, before the store serves writes. Raises the epoch of its groups. Answered by
+    /// `ClusterMap`. `capacity_bytes` is the sum of block lengths that the store can hold.
+    RegisterStore { store_id: StoreId, address: String, capacity_bytes: u64 },
+    /// Answered by `MapEpoch`.
+    ReportStore(StoreReport),
+    /// Answered by `LedgerPage`.
+    ReadLedger { store_id: StoreId, first_segment_id: u64 },
+    /// Answered by `LedgerChanges`.
+    ReadLedgerChanges { store_id: StoreId, after_version: u64 },
+
+    /// Workers and clients. Answered by `Worker`.
+    Worker(WorkerRequest),
+
+    /// Answered by `Status`.
+    GetStatus,
+    /// Administrators. Answered by `Done`.
+    SetMergePaused(bool),
+    /// Administrators. Makes a cut. Answered by `Cut`.
+    Finalize,
+    /// Administrators. Stops the client's renewals and fences it when its lease has expired. Answered by `Done`.
+    EvictClient(ClientId),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ServerResponse {
+    Done,
+    ClusterMap(ClusterMap),
+    MapEpoch(u64),
+    LedgerPage(LedgerPage),
+    /// `None` if the leader no longer has the changes after that version: read the whole ledger.
+    LedgerChanges(Option<LedgerChanges>),
+    Worker(WorkerResponse),
+    Status(Box<ClusterStatus>),
+    /// Every earlier commit is in a cut with at most this number.
+    Cut {
+        cut_number: u64,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+pub enum ServerError {
+    /// `leader` is a server index.
+    #[error("server is not the leader (leader={leader:?})")]
+    NotLeader { leader: Option<u32> },
+    /// Repeating the request does not help.
+    #[error("{0}")]
+    Rejected(String),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StoreReport {
+    pub store_id: StoreId,
+    /// The part of `capacity_bytes` that is occupied, per-block overhead and unpublished blocks included.
+    pub used_bytes: u64,
+    /// The store holds every block that was live in its groups at this map epoch.
+    pub reconciled_epoch: u64,
+    /// The store has fetched and dropped blocks up to this ledger version.
+    pub reconciled_version: u64,
+}

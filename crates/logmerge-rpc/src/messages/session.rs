@@ -1,0 +1,282 @@
+//! The session: one ordered message stream between a client and the leader.
+//!
+//! 1. The client sends `Open` first, with everything that it holds. The leader confirms its leadership with a
+//!    quorum, replaces its soft state for that client by the report, and answers `Opened`.
+//! 2. Once the client has built a report it ignores all older streams. Unanswered requests and revocations end
+//!    with their stream: the client sends its requests again, and the leader its revocations.
+//! 3. Commits travel on the same stream as releases, so a leader that receives a release has applied every
+//!    commit that preceded it.
+//! 4. A new leader accepts commits at once, but grants no lock until every registered client has reported or
+//!    been fenced.
+
+use std::time::Duration;
+
+use logmerge_format::{ClientId, HybridTime, InodeGroup, InodeNumber, KeyRange, Sequence, TreeId};
+use serde::{Deserialize, Serialize};
+
+use super::{CommitOutcome, CommitRecord, SegmentBatch, View};
+
+/// Chosen by the client, and unique within a stream.
+pub type RequestId = u64;
+
+/// The queue position of an operation. The leader assigns it at the operation's first request; lower is served
+/// first. It is valid on one stream.
+pub type Ticket = u64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum LockMode {
+    Shared,
+    /// Permits writing a directory time item, but not reading it.
+    ConcurrentWrite,
+    Exclusive,
+}
+
+impl LockMode {
+    /// Whether a holder of `self` may do all that `other` permits.
+    pub fn includes(self, other: Self) -> bool {
+        self == other || self == Self::Exclusive
+    }
+
+    /// Whether two clients may hold these modes on one key.
+    pub fn is_compatible(self, other: Self) -> bool {
+        self == other && self != Self::Exclusive
+    }
+
+    /// The weakest mode that includes both.
+    pub fn union(self, other: Self) -> Self {
+        if self == other { self } else { Self::Exclusive }
+    }
+
+    /// What remains of `self` when its holder may keep at most `retained`.
+    pub fn restrict_to(self, retained: Option<Self>) -> Option<Self> {
+        let retained = retained?;
+        if retained.includes(self) { Some(self) } else { self.includes(retained).then_some(retained) }
+    }
+}
+
+/// Both ranges are lock ranges, and `desired` contains `required`.
+///
+/// The required range of a directory time is `KeyRange::for_kind(directory, KeyKind::DirectoryTime)`, that of a
+/// name is `KeyRange::for_key`, and that of any other item is `KeyRange::for_attributes`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LockSpec {
+    pub required: KeyRange,
+    pub desired: KeyRange,
+    pub mode: LockMode,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Grant {
+    pub request_id: RequestId,
+    pub ticket: Ticket,
+    /// The client's mode on each range becomes the union of this mode and the one it holds. Required ranges
+    /// that it already holds, by the leader's table, are omitted: if it has released one meanwhile, it repeats
+    /// the request under `ticket`.
+    pub locks: Vec<(KeyRange, LockMode)>,
+    /// Directories with several writers, whose time was requested shared and is not locked. The operation
+    /// reads it once from `view`, which is then linearizable.
+    pub unlocked_times: Vec<InodeNumber>,
+    /// Covers `locks` and `unlocked_times`.
+    pub view: View,
+    /// Inodes in the exclusive `locks` that other clients have reported open.
+    pub open_elsewhere: Vec<InodeNumber>,
+    /// The highest committed sequence. The client stamps above it.
+    pub max_sequence: Sequence,
+    pub time: HybridTime,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Revocation {
+    pub revocation_id: u64,
+    pub required: KeyRange,
+    /// The holder also gives up as much of this range as it is not using.
+    pub desired: KeyRange,
+    /// The strongest mode that the holder may keep.
+    pub retained: Option<LockMode>,
+}
+
+/// Every revocation is answered by one release, also if the client no longer holds the range.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Release {
+    /// `None` for a voluntary release.
+    pub revocation_id: Option<u64>,
+    /// The number of grants that the client had received on this stream. The release has no effect on what
+    /// later grants, still in transit, gave it.
+    pub grant_count: u64,
+    /// The client's mode on each range is restricted to the given one ([`LockMode::restrict_to`]).
+    pub ranges: Vec<(KeyRange, Option<LockMode>)>,
+    /// Inodes in `ranges` that are still open on this client.
+    pub open_inodes: Vec<InodeNumber>,
+    pub time: HybridTime,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CreditKind {
+    /// Bytes of dirty items.
+    Items,
+    /// Bytes of data blocks.
+    Data,
+    /// Bytes dirtied by operations that free space or write back mapped pages. Granted on a full file system.
+    Deletes,
+}
+
+/// Bytes of credit, indexed by `CreditKind as usize`.
+pub type Credit = [u64; 3];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CreditRefusal {
+    /// The backlog is at its hard limit. The client may ask again at once: the leader paces its refusals.
+    BacklogFull,
+    NoSpace,
+}
+
+/// A `flock` or `fcntl` lock. The two families do not conflict with each other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AdvisoryLock {
+    pub inode: InodeNumber,
+    pub is_flock: bool,
+    /// Unique within a client.
+    pub owner: u64,
+    pub process_id: u32,
+    pub first_byte: u64,
+    pub last_byte: u64,
+    pub is_exclusive: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AdvisoryAction {
+    Test,
+    /// Never waits. After a conflict the leader sends one `AdvisoryLocksChanged` when a retry may succeed.
+    Lock,
+    Unlock,
+}
+
+/// The soft state that a client holds.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ClientReport {
+    pub locks: Vec<(KeyRange, LockMode)>,
+    pub open_inodes: Vec<InodeNumber>,
+    pub advisory_locks: Vec<AdvisoryLock>,
+    /// Credit received and not yet returned, whether it is spent or not.
+    pub credit: Credit,
+    pub time: HybridTime,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ClientMessage {
+    /// `client_id: None` registers a new client. `name` identifies the node to the operator.
+    Open {
+        client_id: Option<ClientId>,
+        name: String,
+        report: ClientReport,
+    },
+    /// Unregisters the client after its last commit. Answered by `Fenced`.
+    Close,
+    /// `sent_at` is on the client's monotonic clock, and is echoed.
+    RenewLease {
+        sent_at: Duration,
+    },
+    /// Lists every lock that an operation is known to need, held or not. They are granted together, and the
+    /// client pins nothing while it waits, so requests cannot deadlock. An operation that turns out to need
+    /// more sends a larger request under its ticket before it unpins, so the oldest operation always finishes.
+    RequestLocks {
+        request_id: RequestId,
+        ticket: Option<Ticket>,
+        locks: Vec<LockSpec>,
+    },
+    Release(Release),
+    /// Withdraws inodes that were reported open.
+    CloseInodes(Vec<InodeNumber>),
+    /// Asks for a view of a lock range, which need not be held. Answered by `View`.
+    GetView {
+        request_id: RequestId,
+        range: KeyRange,
+    },
+    /// Asks whether another client has `inode` open. Answered by `OpenElsewhere`, after lock recovery.
+    CheckOpenElsewhere {
+        request_id: RequestId,
+        inode: InodeNumber,
+    },
+    Commit(Box<CommitRecord>),
+    AllocateSegments {
+        request_id: RequestId,
+    },
+    /// The client then requests the group's lock as usual, and knows that the group is empty.
+    AllocateInodeGroup {
+        request_id: RequestId,
+    },
+    /// One request of each kind is outstanding at a time.
+    RequestCredit {
+        kind: CreditKind,
+        required_bytes: u64,
+        desired_bytes: u64,
+    },
+    /// Returns credit that is unspent, or whose transaction has committed or written nothing.
+    ReturnCredit(Credit),
+    Advisory {
+        request_id: RequestId,
+        action: AdvisoryAction,
+        lock: AdvisoryLock,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ServerMessage {
+    /// Also a lease renewal, counted from the time at which `Open` was sent.
+    Opened {
+        client_id: ClientId,
+        lease: Duration,
+    },
+    /// Ends the stream. `leader` is a server index.
+    NotLeader {
+        leader: Option<u32>,
+    },
+    /// Ends the stream. `last_applied_transaction` is 0 if none applied or the record of it has expired.
+    Fenced {
+        last_applied_transaction: u64,
+    },
+    LeaseRenewed {
+        sent_at: Duration,
+    },
+    Grant(Box<Grant>),
+    Revoke(Revocation),
+    View {
+        request_id: RequestId,
+        view: Box<View>,
+    },
+    OpenElsewhere {
+        request_id: RequestId,
+        is_open: bool,
+    },
+    Committed {
+        transaction_number: u64,
+        outcome: CommitOutcome,
+    },
+    /// A cut froze every tree with an id up to this one. A hint that saves a refused commit.
+    TreesFinalized {
+        last_tree_id: TreeId,
+    },
+    Segments {
+        request_id: RequestId,
+        batch: SegmentBatch,
+    },
+    InodeGroup {
+        request_id: RequestId,
+        group: InodeGroup,
+    },
+    /// A grant is at least `required_bytes`.
+    Credit {
+        kind: CreditKind,
+        result: Result<u64, CreditRefusal>,
+    },
+    /// Asks the client to commit and to return all its credit.
+    RevokeCredit,
+    /// `conflict: None` is success.
+    Advisory {
+        request_id: RequestId,
+        conflict: Option<AdvisoryLock>,
+    },
+    AdvisoryLocksChanged(InodeNumber),
+    /// Asks this client to delete the orphans that nobody has open.
+    SweepOrphans,
+}

@@ -1,0 +1,40 @@
+//! A node's data directory. Every method blocks, so call them inside [`run_blocking`].
+
+use std::io;
+use std::sync::Arc;
+
+/// A flat directory. Creation, renaming and removal are durable when they return.
+pub trait Disk: Send + Sync {
+    /// Fails with `NotFound` if `name` does not exist.
+    fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
+    /// Fails with `AlreadyExists` if `name` exists.
+    fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
+    fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()>;
+    fn remove_file(&self, name: &str) -> io::Result<()>;
+    fn list_files(&self) -> io::Result<Vec<String>>;
+    /// Starts `job` on a thread that may block. A simulated disk runs it on the simulation's only thread, so
+    /// `job` must terminate without waiting for another task.
+    fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>);
+}
+
+/// After a power loss, each 512-byte sector written since the last `sync_data` holds old or new contents.
+pub trait DiskFile: Send + Sync {
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+    fn write_all_at(&self, buffer: &[u8], offset: u64) -> io::Result<()>;
+    fn sync_data(&self) -> io::Result<()>;
+    fn get_length(&self) -> io::Result<u64>;
+    fn set_length(&self, length_bytes: u64) -> io::Result<()>;
+}
+
+/// Runs `job` through [`Disk::spawn_blocking`] and returns its result.
+pub async fn run_blocking<T: Send + 'static>(disk: &dyn Disk, job: impl FnOnce() -> T + Send + 'static) -> T {
+    let (sender, receiver) = tokio::sync::oneshot::channel();
+    disk.spawn_blocking(Box::new(move || {
+        let _ = sender.send(std::panic::catch_unwind(std::panic::AssertUnwindSafe(job)));
+    }));
+    match receiver.await {
+        Ok(result) => result.unwrap_or_else(|panic| std::panic::resume_unwind(panic)),
+        // Only a runtime that is shutting down drops a job, and it drops this task next.
+        Err(_) => std::future::pending().await,
+    }
+}

@@ -1,0 +1,45 @@
+//! A node's clock, network and source of randomness.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use tokio::io::{AsyncRead, AsyncWrite};
+
+use crate::{Metrics, Settings};
+
+pub trait Clock: Send + Sync {
+    /// Time since an arbitrary origin, including time spent suspended (`CLOCK_BOOTTIME`). Leases use it.
+    fn get_monotonic_time(&self) -> Duration;
+    /// Nanoseconds since the Unix epoch. May jump in either direction.
+    fn get_wall_time_nanos(&self) -> u64;
+}
+
+pub trait Random: Send + Sync {
+    fn generate_u64(&self) -> u64;
+}
+
+pub trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin {}
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> ByteStream for T {}
+
+#[async_trait]
+pub trait StreamListener: Send {
+    async fn accept(&mut self) -> io::Result<Box<dyn ByteStream>>;
+}
+
+/// Addresses are `host:port`.
+#[async_trait]
+pub trait Network: Send + Sync {
+    async fn connect(&self, address: &str) -> io::Result<Box<dyn ByteStream>>;
+    async fn listen(&self, address: &str) -> io::Result<Box<dyn StreamListener>>;
+}
+
+#[derive(Clone)]
+pub struct Environment {
+    pub clock: Arc<dyn Clock>,
+    pub network: Arc<dyn Network>,
+    pub random: Arc<dyn Random>,
+    pub metrics: Arc<Metrics>,
+    pub settings: Arc<Settings>,
+}

@@ -1,0 +1,19 @@
+//! Clock, disk, network, randomness, metrics and configuration.
+//!
+//! Node code reaches the operating system only through [`Environment`], [`Disk`] and `tokio`'s tasks and timers,
+//! so that a seeded simulation can run it unchanged.
+
+mod disk;
+mod environment;
+mod metrics;
+mod settings;
+
+pub use disk::*;
+pub use environment::*;
+pub use metrics::*;
+pub use settings::*;
+
+/// A hash map whose iteration order is the same in every run.
+pub type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
+/// A hash set whose iteration order is the same in every run.
+pub type HashSet<T> = std::collections::HashSet<T, foldhash::fast::FixedState>;

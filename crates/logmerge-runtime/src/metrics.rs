@@ -1,0 +1,37 @@
+//! The metrics of one process. Components that register the same name share one metric.
+
+use std::any::Any;
+
+use parking_lot::Mutex;
+pub use prometheus_client::metrics::counter::Counter;
+pub use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::{Metric, Registry};
+
+use crate::HashMap;
+
+#[derive(Default)]
+pub struct Metrics {
+    registry: Mutex<Registry>,
+    metrics_by_name: Mutex<HashMap<&'static str, Box<dyn Any + Send>>>,
+}
+
+impl Metrics {
+    /// Returns the counter or gauge `logmerge_{name}`, registering it on first use.
+    pub fn register_metric<M: Metric + Clone + Default>(&self, name: &'static str, help: &str) -> M {
+        let mut metrics_by_name = self.metrics_by_name.lock();
+        let metric = metrics_by_name.entry(name).or_insert_with(|| {
+            let metric = M::default();
+            self.registry.lock().register(format!("logmerge_{name}"), help, metric.clone());
+            Box::new(metric)
+        });
+        metric.downcast_ref::<M>().expect("a metric name has one type").clone()
+    }
+
+    /// Returns every metric in the OpenMetrics text format.
+    pub fn encode_text(&self) -> String {
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &self.registry.lock())
+            .expect("writing to a String cannot fail");
+        text
+    }
+}

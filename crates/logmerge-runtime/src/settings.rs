@@ -1,0 +1,82 @@
+//! The `[settings]` table of the configuration file.
+
+use std::time::Duration;
+
+pub use bytesize::ByteSize;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// How long a client may use its caches without a renewal. Every other timeout derives from it.
+    #[serde(with = "humantime_serde")]
+    pub lease: Duration,
+
+    /// Longest time that a change stays uncommitted.
+    #[serde(with = "humantime_serde")]
+    pub commit_interval: Duration,
+    /// Uncommitted bytes at which a client commits.
+    pub dirty_limit: ByteSize,
+    pub item_cache_size: ByteSize,
+    pub block_cache_size: ByteSize,
+    /// Largest chunk of file data that is stored in its item.
+    pub inline_data_limit: ByteSize,
+    /// Bytes written to a log tree at which its client starts a new one.
+    pub log_tree_limit: ByteSize,
+
+    /// Uncompressed size of a log tree node.
+    pub log_node_size: ByteSize,
+    /// Uncompressed size of a main tree leaf.
+    pub main_leaf_size: ByteSize,
+    /// Uncompressed size of a main tree parent.
+    pub main_parent_size: ByteSize,
+
+    /// Longest time between cuts while log trees hold commits and merging is idle.
+    #[serde(with = "humantime_serde")]
+    pub merge_interval: Duration,
+    /// Input bytes that a worker holds at once.
+    pub merge_window_size: ByteSize,
+    /// Input bytes at which the planner starts another task under the same parent.
+    pub merge_task_size: ByteSize,
+    /// Whether each mount also runs a low-priority merge worker.
+    pub mount_worker: bool,
+
+    /// Finalized, unmerged trees at which admission slows commits.
+    pub backlog_soft_trees: u64,
+    /// Finalized, unmerged trees at which admission stops new changes.
+    pub backlog_hard_trees: u64,
+    pub backlog_soft_bytes: ByteSize,
+    pub backlog_hard_bytes: ByteSize,
+    /// Log index size at which admission stops new changes. It slows them from half of this size.
+    pub log_index_limit: ByteSize,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            lease: Duration::from_secs(10),
+
+            commit_interval: Duration::from_secs(2),
+            dirty_limit: ByteSize::mib(32),
+            item_cache_size: ByteSize::mib(96),
+            block_cache_size: ByteSize::mib(64),
+            inline_data_limit: ByteSize::kib(4),
+            log_tree_limit: ByteSize::mib(64),
+
+            log_node_size: ByteSize::kib(4),
+            main_leaf_size: ByteSize::kib(16),
+            main_parent_size: ByteSize::kib(16),
+
+            merge_interval: Duration::from_secs(10),
+            merge_window_size: ByteSize::mib(8),
+            merge_task_size: ByteSize::mib(8),
+            mount_worker: true,
+
+            backlog_soft_trees: 6_000,
+            backlog_hard_trees: 12_000,
+            backlog_soft_bytes: ByteSize::gib(32),
+            backlog_hard_bytes: ByteSize::gib(64),
+            log_index_limit: ByteSize::gib(4),
+        }
+    }
+}

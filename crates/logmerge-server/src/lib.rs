@@ -1,0 +1,1 @@
+//! Replicated state, locks, leases, admission and merge scheduling.

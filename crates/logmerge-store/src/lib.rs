@@ -1,0 +1,1 @@
+//! Store node and replicating block client.
