@@ -25,7 +25,8 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> ByteStream for T {}
 
 #[async_trait]
 pub trait StreamListener: Send {
-    async fn accept(&mut self) -> io::Result<Box<dyn ByteStream>>;
+    /// Returns the stream and the address of its peer. Cancellation loses no connection.
+    async fn accept(&mut self) -> io::Result<(Box<dyn ByteStream>, String)>;
 }
 
 /// Addresses are `host:port`.

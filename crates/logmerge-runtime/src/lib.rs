@@ -3,15 +3,20 @@
 //! Node code reaches the operating system only through [`Environment`], [`Disk`] and `tokio`'s tasks and timers,
 //! so that a seeded simulation can run it unchanged.
 
+mod config;
 mod disk;
 mod environment;
 mod metrics;
 mod settings;
+pub mod simulated;
+mod system;
 
+pub use config::*;
 pub use disk::*;
 pub use environment::*;
 pub use metrics::*;
 pub use settings::*;
+pub use system::*;
 
 /// A hash map whose iteration order is the same in every run.
 pub type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
