@@ -71,6 +71,8 @@ pub struct InodeValue {
 impl InodeValue {
     /// The inode may have xattr items. Without this bit it has none, which saves a read.
     pub const HAS_XATTRS: u32 = 1;
+    /// Chunks that start at or past `size_bytes` remain to be deleted, and an orphan item lists the inode.
+    pub const TRUNCATION_PENDING: u32 = 2;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]

@@ -1,0 +1,54 @@
+//! The error of every file system operation.
+
+use std::{fmt, io};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// An errno, with a message where the cause is not a plain POSIX condition such as a missing name.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Error {
+    errno: i32,
+    message: Option<Box<str>>,
+}
+
+impl Error {
+    pub fn new(errno: i32, message: impl fmt::Display) -> Self {
+        Self { errno, message: Some(format!("{message:#}").into()) }
+    }
+
+    pub const fn from_errno(errno: i32) -> Self {
+        Self { errno, message: None }
+    }
+
+    /// What the equivalent system call returns. `ESTALE` means that the inode no longer exists.
+    pub fn errno(&self) -> i32 {
+        self.errno
+    }
+
+    /// Whether the operation changed nothing and may succeed if repeated: the merge backlog is at its hard limit.
+    pub fn is_retryable(&self) -> bool {
+        self.errno == libc::EAGAIN
+    }
+
+    pub fn is_not_found(&self) -> bool {
+        self.errno == libc::ENOENT
+    }
+}
+
+impl fmt::Display for Error {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.message {
+            Some(message) => formatter.write_str(message),
+            None => io::Error::from_raw_os_error(self.errno).fmt(formatter),
+        }
+    }
+}
+
+impl std::error::Error for Error {}
+
+impl From<Error> for io::Error {
+    fn from(error: Error) -> Self {
+        let os_error = Self::from_raw_os_error(error.errno);
+        if error.message.is_some() { Self::new(os_error.kind(), error) } else { os_error }
+    }
+}
