@@ -1,7 +1,9 @@
 //! The session: one ordered message stream between a client and the leader.
 //!
-//! 1. The client sends `Open` first, with everything that it holds. The leader confirms its leadership with a
-//!    quorum, replaces its soft state for that client by the report, and answers `Opened`.
+//! 1. The leader sends `Ready`, and the client then sends `Open` with everything that it holds. The leader
+//!    confirms its leadership with a quorum, replaces its soft state for that client by the report, and answers
+//!    `Opened`. `Ready` binds the stream to one term, and `stream_number` orders streams within a term, so a
+//!    delayed report never replaces a newer one.
 //! 2. Once the client has built a report it ignores all older streams. Unanswered requests and revocations end
 //!    with their stream: the client sends its requests again, and the leader its revocations.
 //! 3. Commits travel on the same stream as releases, so a leader that receives a release has applied every
@@ -143,12 +145,42 @@ pub struct AdvisoryLock {
     pub is_exclusive: bool,
 }
 
+impl AdvisoryLock {
+    pub fn overlaps(&self, other: &Self) -> bool {
+        (self.inode, self.is_flock) == (other.inode, other.is_flock)
+            && self.first_byte <= other.last_byte
+            && other.first_byte <= self.last_byte
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AdvisoryAction {
     Test,
     /// Never waits. After a conflict the leader sends one `AdvisoryLocksChanged` when a retry may succeed.
     Lock,
     Unlock,
+}
+
+impl AdvisoryAction {
+    /// Applies this successful action to `held`, the locks of one client.
+    pub fn apply_to(self, held: &mut Vec<AdvisoryLock>, lock: AdvisoryLock) {
+        if self == Self::Test {
+            return;
+        }
+        let replaced: Vec<_> =
+            held.extract_if(.., |old| old.owner == lock.owner && old.overlaps(&lock)).collect();
+        for old in replaced {
+            if old.first_byte < lock.first_byte {
+                held.push(AdvisoryLock { last_byte: lock.first_byte - 1, ..old });
+            }
+            if old.last_byte > lock.last_byte {
+                held.push(AdvisoryLock { first_byte: lock.last_byte + 1, ..old });
+            }
+        }
+        if self == Self::Lock {
+            held.push(lock);
+        }
+    }
 }
 
 /// The soft state that a client holds.
@@ -167,6 +199,8 @@ pub enum ClientMessage {
     /// `client_id: None` registers a new client. `name` identifies the node to the operator.
     Open {
         client_id: Option<ClientId>,
+        /// Rises with each report that the client builds.
+        stream_number: u64,
         name: String,
         report: ClientReport,
     },
@@ -222,6 +256,8 @@ pub enum ClientMessage {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ServerMessage {
+    /// The first message from a server that considers itself the leader.
+    Ready,
     /// Also a lease renewal, counted from the time at which `Open` was sent.
     Opened {
         client_id: ClientId,
