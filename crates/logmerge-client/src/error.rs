@@ -1,0 +1,29 @@
+//! Errors, classified by what the caller does next.
+
+use logmerge_format::BlockError;
+
+/// The operation needs something that is not cached. Propagate it: [`Client::run`](crate::Client::run) ignores
+/// the closure's result, obtains what is missing and calls the closure again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("operation is blocked and will be restarted")]
+pub struct Blocked;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ClientError {
+    /// Retry later. Returned only with [`BacklogPolicy::Fail`](crate::BacklogPolicy::Fail).
+    #[error("the merge backlog is at its hard limit; retry later")]
+    BacklogFull,
+    #[error("no space left in the file system")]
+    NoSpace,
+    /// The client was fenced before the changes were committed. It rejoins by itself.
+    #[error("the client was fenced and its uncommitted changes are lost")]
+    Fenced,
+    #[error("the client is closed")]
+    Closed,
+    /// A live block is corrupt or missing on every replica.
+    #[error("read failed: {0}")]
+    Read(#[from] BlockError),
+    /// Lets a closure use `ClientError` as its error type. Never returned by `Client::run`.
+    #[error(transparent)]
+    Blocked(#[from] Blocked),
+}
