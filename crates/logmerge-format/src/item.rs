@@ -31,11 +31,59 @@ impl Item {
     /// Whether this version wins over `other`, a version of the same key (P2). Distinct versions have equal
     /// sequences only for directory times; the value then decides, so that merge order has no effect.
     pub fn supersedes(&self, other: &Item) -> bool {
-        (self.sequence, &self.value) > (other.sequence, &other.value)
+        self.as_item_ref().supersedes(other.as_item_ref())
     }
 
     /// The uncompressed size, by which leaves, credit and merge tasks are measured.
     pub fn size_bytes(&self) -> usize {
-        self.key.as_bytes().len() + size_of::<Sequence>() + self.value.as_ref().map_or(0, Bytes::len)
+        self.as_item_ref().size_bytes()
+    }
+
+    #[inline]
+    pub fn as_item_ref(&self) -> ItemRef<'_> {
+        ItemRef { key: self.key.as_bytes(), sequence: self.sequence, value: self.value.as_deref() }
+    }
+}
+
+/// An item borrowed from a [`Leaf`](crate::Leaf) or an [`Item`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ItemRef<'a> {
+    pub key: &'a [u8],
+    pub sequence: Sequence,
+    /// `None` is a delete marker.
+    pub value: Option<&'a [u8]>,
+}
+
+impl ItemRef<'_> {
+    #[inline]
+    pub fn is_deleted(&self) -> bool {
+        self.value.is_none()
+    }
+
+    /// See [`Item::supersedes`].
+    #[inline]
+    pub fn supersedes(&self, other: ItemRef<'_>) -> bool {
+        (self.sequence, self.value) > (other.sequence, other.value)
+    }
+
+    /// See [`Item::size_bytes`].
+    #[inline]
+    pub fn size_bytes(&self) -> usize {
+        self.key.len() + size_of::<Sequence>() + self.value.map_or(0, <[u8]>::len)
+    }
+
+    /// Copies the item, so that the result does not keep its leaf in memory.
+    pub fn to_item(&self) -> Item {
+        Item {
+            key: Key::from_bytes(self.key),
+            sequence: self.sequence,
+            value: self.value.map(Bytes::copy_from_slice),
+        }
+    }
+}
+
+impl<'a> From<&'a Item> for ItemRef<'a> {
+    fn from(item: &'a Item) -> Self {
+        item.as_item_ref()
     }
 }

@@ -4,6 +4,7 @@ mod block;
 mod ids;
 mod item;
 mod key;
+mod node;
 mod summary;
 mod values;
 
@@ -11,6 +12,7 @@ pub use block::*;
 pub use ids::*;
 pub use item::*;
 pub use key::*;
+pub use node::*;
 pub use summary::*;
 pub use values::*;
 
