@@ -38,7 +38,28 @@ pub struct ServerHealth {
 pub struct Replica<S: StateMachine>(Arc<S>);
 
 impl<S: StateMachine> Replica<S> {
-    //SPLIT
+    /// Blocks. Refuses a disk that is not empty.
+    pub fn format(
+        disk: Arc<dyn Disk>,
+        cluster_id: logmerge_runtime::ClusterId,
+        server_index: u32,
+        server_count: u32,
+    ) -> Result<(), ReplicaError> {
+        todo!()
+    }
+    pub async fn start(
+        transport: logmerge_rpc::Transport,
+        disk: Arc<dyn Disk>,
+        server_index: u32,
+    ) -> Result<Self, ReplicaError> {
+        todo!()
+    }
+    pub async fn serve_peer(&self, incoming: logmerge_rpc::Incoming) {
+        todo!()
+    }
+    pub async fn recover(&self, lost_server_indexes: &[u32]) -> Result<(), ReplicaError> {
+        todo!()
+    }
     pub fn read<T>(&self, reader: impl FnOnce(&S) -> T) -> T {
         todo!()
     }
