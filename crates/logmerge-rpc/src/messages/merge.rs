@@ -1,9 +1,69 @@
-//! Messages between merge workers and the leader.
+//! Messages between merge workers and the leader. Each request is safe to repeat.
 
+use logmerge_format::{AttemptId, Child, KeyRange, NodeRef, SegmentId};
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum WorkerRequest {}
+use super::SegmentWrite;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum WorkerResponse {}
+pub enum WorkerRequest {
+    /// A long poll. Answered by `Assignment`, or by `NoTask` within one lease.
+    PollTask { worker_name: String, is_dedicated: bool },
+    /// Answered by `Segment` or `Obsolete`.
+    AllocateSegment(AttemptId),
+    /// Answered by `Accepted` or `Obsolete`.
+    ReportAttempt(AttemptId, AttemptReport),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum WorkerResponse {
+    Assignment(Box<Assignment>),
+    NoTask,
+    Segment(SegmentId),
+    Accepted,
+    /// The attempt is not running: it expired, has already completed, or lost to another attempt.
+    Obsolete,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Assignment {
+    pub attempt_id: AttemptId,
+    /// The attempt's first segment.
+    pub segment_id: SegmentId,
+    /// The epoch of the leader's cluster map.
+    pub map_epoch: u64,
+    pub task: MergeTask,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MergeTask {
+    /// Roots of the log trees and intermediate trees that may hold keys in `input_range`.
+    pub inputs: Vec<NodeRef>,
+    pub input_range: KeyRange,
+    pub target: MergeTarget,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum MergeTarget {
+    /// The output replaces the items of `parent` in `leaf_range`, which contains the task's `input_range`.
+    /// `parent` is a last-level parent, or the root of a main tree that has none.
+    MainTree { parent: Option<NodeRef>, leaf_range: KeyRange },
+    /// The output is a new tree that keeps sequences and delete markers.
+    IntermediateTree,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum AttemptReport {
+    /// Renews the attempt's lease.
+    Running,
+    Completed(AttemptResult),
+    Failed(String),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct AttemptResult {
+    /// The leaves of `leaf_range` in key order, or the root of the intermediate tree unless it is empty.
+    pub nodes: Vec<Child>,
+    pub writes: Vec<SegmentWrite>,
+    pub read_bytes: u64,
+}

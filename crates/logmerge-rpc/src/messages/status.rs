@@ -57,6 +57,25 @@ pub struct MergeStatus {
     pub last_cut_number: u64,
     /// Every cut up to this number is merged and retired.
     pub retired_cut_number: u64,
+    pub progress: MergeProgress,
+}
+
+/// The current round, and totals since `format` of the attempts whose results were used.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct MergeProgress {
+    pub round: Option<RoundProgress>,
+    pub retired_rounds: u64,
+    pub tasks: u64,
+    pub read_bytes: u64,
+    pub written_bytes: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RoundProgress {
+    /// The round merges every cut up to this number.
+    pub cut_number: u64,
+    pub planned_tasks: u64,
+    pub spliced_tasks: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
