@@ -31,6 +31,12 @@ pub struct Settings {
     /// Uncompressed size of a main tree parent.
     pub main_parent_size: ByteSize,
 
+    /// Bytes per second that a store reads to verify its blocks. 0 turns scrubbing off.
+    pub scrub_rate: ByteSize,
+    /// Time from the end of one scrub of a store to the start of the next.
+    #[serde(with = "humantime_serde")]
+    pub scrub_interval: Duration,
+
     /// Longest time between cuts while log trees hold commits and merging is idle.
     #[serde(with = "humantime_serde")]
     pub merge_interval: Duration,
@@ -66,6 +72,9 @@ impl Default for Settings {
             log_node_size: ByteSize::kib(4),
             main_leaf_size: ByteSize::kib(16),
             main_parent_size: ByteSize::kib(16),
+
+            scrub_rate: ByteSize::mib(8),
+            scrub_interval: Duration::from_secs(24 * 3600),
 
             merge_interval: Duration::from_secs(10),
             merge_window_size: ByteSize::mib(8),

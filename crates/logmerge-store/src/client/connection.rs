@@ -1,0 +1,60 @@
+//! The connection to one store, and what the client has observed of that store.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use logmerge_format::StoreId;
+use logmerge_rpc::{RpcClient, Service, Transport};
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::Instant;
+
+use crate::protocol::{RequestError, StoreRequest, StoreResult};
+
+/// The bytes of already durable writes that a client keeps sending to one slow store.
+const MAX_BACKGROUND_WRITE_BYTES: usize = 8 << 20;
+/// An upper bound on the memory of a background write, other than its blocks.
+const BACKGROUND_WRITE_OVERHEAD_BYTES: usize = 4 << 10;
+
+pub struct StoreConnection {
+    pub store_id: StoreId,
+    rpc_client: RpcClient<StoreRequest, StoreResult>,
+    request_timeout: Duration,
+    /// Until this time, readers try other replicas first.
+    slow_until: Mutex<Instant>,
+    background_write_bytes: Arc<Semaphore>,
+}
+
+impl StoreConnection {
+    pub fn new(transport: &Transport, store_id: StoreId, address: &str) -> Self {
+        Self {
+            store_id,
+            rpc_client: RpcClient::new(transport.clone(), address, Service::Store),
+            request_timeout: transport.environment().settings.lease,
+            slow_until: Mutex::new(Instant::now()),
+            background_write_bytes: Arc::new(Semaphore::new(MAX_BACKGROUND_WRITE_BYTES)),
+        }
+    }
+
+    pub fn address(&self) -> &str {
+        self.rpc_client.address()
+    }
+
+    pub async fn call(&self, request: &StoreRequest) -> StoreResult {
+        let result = self.rpc_client.call(request, self.request_timeout).await;
+        result.map_err(|error| RequestError::Unavailable(error.to_string()))?
+    }
+
+    pub fn mark_slow(&self) {
+        *self.slow_until.lock() = Instant::now() + self.request_timeout / 2;
+    }
+
+    pub fn is_slow(&self) -> bool {
+        Instant::now() < *self.slow_until.lock()
+    }
+
+    pub fn reserve_background_write(&self, size_bytes: usize) -> Option<OwnedSemaphorePermit> {
+        let permit_count = (size_bytes + BACKGROUND_WRITE_OVERHEAD_BYTES) as u32;
+        self.background_write_bytes.clone().try_acquire_many_owned(permit_count).ok()
+    }
+}

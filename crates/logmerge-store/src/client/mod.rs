@@ -1,0 +1,167 @@
+//! The block client: the cached cluster map and the connections to stores.
+
+mod connection;
+mod read;
+mod replicate;
+mod segment_writer;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use logmerge_format::{BlockError, SegmentId, StoreId};
+use logmerge_rpc::messages::{ClusterMap, ServerRequest, ServerResponse};
+use logmerge_rpc::{ServerClient, Transport};
+use logmerge_runtime::{Counter, HashMap};
+use parking_lot::{Mutex, RwLock};
+use roaring::RoaringBitmap;
+use tokio::task::JoinSet;
+
+use self::connection::StoreConnection;
+pub use self::segment_writer::{SegmentAllocator, SegmentWriter};
+use crate::protocol::{MAX_LISTED_SEGMENTS, StoreRequest, StoreResponse};
+
+/// A cluster map that has placement groups, with a connection for each store.
+pub(crate) struct Placement {
+    pub map: Arc<ClusterMap>,
+    connections: HashMap<StoreId, Arc<StoreConnection>>,
+}
+
+impl Placement {
+    fn get_connections(&self, store_ids: &[StoreId]) -> Vec<&Arc<StoreConnection>> {
+        store_ids.iter().filter_map(|store_id| self.connections.get(store_id)).collect()
+    }
+
+    /// Returns the stores that may hold `segment_id`, in the order to try them. `seed` spreads the load.
+    pub fn order_replicas(&self, segment_id: SegmentId, seed: u64) -> Vec<&Arc<StoreConnection>> {
+        let group = self.map.get_group(segment_id);
+        let mut replicas = self.get_connections(&group.stores);
+        let first_index = seed.wrapping_add(segment_id.0) as usize % replicas.len().max(1);
+        replicas.rotate_left(first_index);
+        replicas.extend(self.get_connections(&group.leaving_stores));
+        replicas.sort_by_cached_key(|replica| replica.is_slow());
+        replicas
+    }
+}
+
+struct ClientState {
+    transport: Transport,
+    server_client: ServerClient,
+    placement: RwLock<Option<Arc<Placement>>>,
+    /// Held during a map request. The value is the number of the last request that succeeded.
+    completed_refresh_number: tokio::sync::Mutex<u64>,
+    started_refresh_count: AtomicU64,
+    /// Writes that are durable at a majority and still on their way to the other replicas.
+    background_writes: Mutex<JoinSet<()>>,
+    replica_seed: u64,
+    hedged_reads: Counter,
+    skipped_writes: Counter,
+}
+
+/// Reads and writes replicated blocks. Connects on first use; clones share the connections.
+#[derive(Clone)]
+pub struct BlockClient(Arc<ClientState>);
+
+impl BlockClient {
+    pub fn new(transport: Transport, server_client: ServerClient) -> Self {
+        let environment = transport.environment();
+        let register = |name, help| environment.metrics.register_metric(name, help);
+        Self(Arc::new(ClientState {
+            server_client,
+            placement: RwLock::default(),
+            completed_refresh_number: Default::default(),
+            started_refresh_count: AtomicU64::new(0),
+            background_writes: Mutex::default(),
+            replica_seed: environment.random.generate_u64(),
+            hedged_reads: register("block_hedged_reads", "Reads repeated because a replica was slow"),
+            skipped_writes: register(
+                "block_skipped_writes",
+                "Durable writes cancelled toward a slow replica",
+            ),
+            transport,
+        }))
+    }
+
+    /// Fetches the cluster map. Call it after a `StaleEpoch` refusal.
+    pub async fn refresh_map(&self) -> Result<Arc<ClusterMap>, BlockError> {
+        Ok(self.refresh_placement().await?.map.clone())
+    }
+
+    /// Returns the indexes of the intact blocks that one store holds, for each of `segment_ids`.
+    pub async fn list_blocks(
+        &self,
+        store_id: StoreId,
+        segment_ids: &[SegmentId],
+    ) -> Result<Vec<RoaringBitmap>, BlockError> {
+        let create_error = |detail: &str| {
+            BlockError::Unavailable(format!("list blocks failed: {detail} (store_id={store_id})"))
+        };
+        let placement = self.get_placement().await?;
+        let connection = placement.connections.get(&store_id).ok_or_else(|| create_error("unknown store"))?;
+        let mut block_indexes = Vec::with_capacity(segment_ids.len());
+        for chunk in segment_ids.chunks(MAX_LISTED_SEGMENTS) {
+            match connection.call(&StoreRequest::List(chunk.to_vec())).await {
+                Ok(StoreResponse::BlockIndexes(bitmaps)) if bitmaps.len() == chunk.len() => {
+                    block_indexes.extend(bitmaps)
+                }
+                Ok(_) => return Err(create_error("unexpected response")),
+                Err(error) => return Err(create_error(&error.to_string())),
+            }
+        }
+        Ok(block_indexes)
+    }
+
+    fn get_lease(&self) -> Duration {
+        self.0.transport.environment().settings.lease
+    }
+
+    pub(crate) fn get_cached_placement(&self) -> Option<Arc<Placement>> {
+        self.0.placement.read().clone()
+    }
+
+    async fn get_placement(&self) -> Result<Arc<Placement>, BlockError> {
+        match self.get_cached_placement() {
+            Some(placement) => Ok(placement),
+            None => Box::pin(self.refresh_placement()).await,
+        }
+    }
+
+    /// Concurrent callers share a request, provided that it was sent after they called.
+    async fn refresh_placement(&self) -> Result<Arc<Placement>, BlockError> {
+        let create_error =
+            |detail: &str| BlockError::Unavailable(format!("get cluster map failed: {detail}"));
+        let earlier_refresh_count = self.0.started_refresh_count.load(Ordering::SeqCst);
+        let refresh = async {
+            let mut completed_number = self.0.completed_refresh_number.lock().await;
+            if *completed_number <= earlier_refresh_count {
+                let refresh_number = self.0.started_refresh_count.fetch_add(1, Ordering::SeqCst) + 1;
+                match self.0.server_client.call(ServerRequest::GetClusterMap).await {
+                    Ok(ServerResponse::ClusterMap(map)) => self.install_map(map),
+                    Ok(_) => return Err(create_error("unexpected response")),
+                    Err(error) => return Err(create_error(&error.to_string())),
+                }
+                *completed_number = refresh_number;
+            }
+            self.get_cached_placement().ok_or_else(|| create_error("too few stores have registered"))
+        };
+        let result = tokio::time::timeout(self.get_lease(), refresh).await;
+        result.map_err(|_| create_error(&format!("no leader answered (timeout={:?})", self.get_lease())))?
+    }
+
+    /// Ignores a map older than the cached one, which a deposed leader may send.
+    pub(crate) fn install_map(&self, map: ClusterMap) {
+        let mut placement = self.0.placement.write();
+        if map.groups.is_empty() || placement.as_ref().is_some_and(|current| current.map.epoch > map.epoch) {
+            return;
+        }
+        let get_connection = |(&store_id, address): (&StoreId, &String)| {
+            let existing = placement.as_ref().and_then(|current| current.connections.get(&store_id));
+            match existing.filter(|connection| connection.address() == address) {
+                Some(connection) => (store_id, connection.clone()),
+                None => (store_id, Arc::new(StoreConnection::new(&self.0.transport, store_id, address))),
+            }
+        };
+        let connections = map.store_addresses.iter().map(get_connection).collect();
+        *placement = Some(Arc::new(Placement { map: Arc::new(map), connections }));
+    }
+}

@@ -1,0 +1,139 @@
+//! Reads a block from one replica, and from the next when that one fails or is slow.
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use logmerge_format::{BlockError, BlockReader, BlockRef};
+use tokio::time::timeout;
+
+use super::connection::StoreConnection;
+use super::{BlockClient, Placement};
+use crate::protocol::{ReadResult, StoreRequest, StoreResponse};
+
+/// A read is hedged after `lease / HEDGE_DELAY_DIVISOR`: 50 ms by default.
+const HEDGE_DELAY_DIVISOR: u32 = 200;
+/// Once a majority lacks a block, the other replicas get `lease / MINORITY_TIMEOUT_DIVISOR`: 100 ms by default.
+const MINORITY_TIMEOUT_DIVISOR: u32 = 100;
+/// Consecutive blocks read from one replica, so that a sequential reader benefits from that store's readahead.
+const REPLICA_STRIPE_BLOCKS: u32 = 16;
+
+enum ReplicaFailure {
+    Absent { map_epoch: u64 },
+    Corrupt,
+    Unreachable(String),
+}
+
+/// The answers of the replicas, none of which returned the block.
+#[derive(Default)]
+struct ReadFailures {
+    absent_count: usize,
+    corrupt_count: usize,
+    highest_map_epoch: u64,
+    errors: Vec<String>,
+}
+
+impl ReadFailures {
+    fn add_failure(&mut self, failure: ReplicaFailure) {
+        match failure {
+            ReplicaFailure::Absent { map_epoch } => {
+                self.absent_count += 1;
+                self.highest_map_epoch = self.highest_map_epoch.max(map_epoch);
+            }
+            ReplicaFailure::Corrupt => self.corrupt_count += 1,
+            ReplicaFailure::Unreachable(error) => self.errors.push(error),
+        }
+    }
+
+    fn into_error(self, block: BlockRef) -> BlockError {
+        let Self { absent_count, corrupt_count, errors, .. } = self;
+        if absent_count > 0 {
+            BlockError::NotFound(block.id)
+        } else if errors.is_empty() && corrupt_count > 0 {
+            let detail = format!("checksum mismatch on every replica (expected={:#x})", block.checksum);
+            BlockError::Corrupt { id: block.id, detail }
+        } else {
+            BlockError::Unavailable(format!(
+                "read block failed (segment_id={}, block_index={}, corrupt_count={corrupt_count}): {}",
+                block.id.segment_id,
+                block.id.block_index,
+                errors.join("; ")
+            ))
+        }
+    }
+}
+
+async fn read_from_replica(replica: &StoreConnection, block: BlockRef) -> Result<Bytes, ReplicaFailure> {
+    let error = match replica.call(&StoreRequest::Read(vec![block.id])).await {
+        Ok(StoreResponse::Blocks { map_epoch, mut results }) => {
+            return match results.pop() {
+                Some(ReadResult::Found(found)) if BlockRef::new(block.id, &found.contents) == block => {
+                    Ok(found.contents)
+                }
+                Some(ReadResult::Absent) => Err(ReplicaFailure::Absent { map_epoch }),
+                _ => Err(ReplicaFailure::Corrupt),
+            };
+        }
+        Ok(_) => "unexpected response".to_owned(),
+        Err(error) => error.to_string(),
+    };
+    replica.mark_slow();
+    Err(ReplicaFailure::Unreachable(format!("store {}: {error}", replica.store_id)))
+}
+
+impl BlockClient {
+    async fn read_from_group(&self, placement: &Placement, block: BlockRef) -> Result<Bytes, ReadFailures> {
+        let seed = self.0.replica_seed.wrapping_add((block.id.block_index / REPLICA_STRIPE_BLOCKS).into());
+        let replicas = placement.order_replicas(block.id.segment_id, seed);
+        let mut failures = ReadFailures::default();
+        let mut reads = FuturesUnordered::new();
+        for replica in &replicas {
+            reads.push(read_from_replica(replica, block));
+            match timeout(self.get_lease() / HEDGE_DELAY_DIVISOR, reads.select_next_some()).await {
+                Ok(Ok(contents)) => return Ok(contents),
+                Ok(Err(failure)) => failures.add_failure(failure),
+                Err(_) => {
+                    replica.mark_slow();
+                    self.0.hedged_reads.inc();
+                }
+            }
+        }
+        while !reads.is_empty() {
+            // A freed block must not make its reader wait for a silent store.
+            let divisor =
+                if failures.absent_count > replicas.len() / 2 { MINORITY_TIMEOUT_DIVISOR } else { 1 };
+            match timeout(self.get_lease() / divisor, reads.select_next_some()).await {
+                Ok(Ok(contents)) => return Ok(contents),
+                Ok(Err(failure)) => failures.add_failure(failure),
+                Err(_) => {
+                    failures.errors.push(format!("timed out (pending_count={})", reads.len()));
+                    break;
+                }
+            }
+        }
+        Err(failures)
+    }
+}
+
+#[async_trait]
+impl BlockReader for BlockClient {
+    async fn read_block(&self, block: BlockRef) -> Result<Bytes, BlockError> {
+        let mut placement = self.get_placement().await?;
+        loop {
+            let failures = match self.read_from_group(&placement, block).await {
+                Ok(contents) => return Ok(contents),
+                Err(failures) => failures,
+            };
+            let may_have_moved =
+                failures.absent_count == 0 || failures.highest_map_epoch > placement.map.epoch;
+            if may_have_moved
+                && let Ok(refreshed) = Box::pin(self.refresh_placement()).await
+                && refreshed.map.epoch > placement.map.epoch
+            {
+                placement = refreshed;
+            } else {
+                return Err(failures.into_error(block));
+            }
+        }
+    }
+}

@@ -1,0 +1,182 @@
+//! Makes a batch of blocks durable at a majority of its placement group (I1).
+//!
+//! Acknowledgements count together only under one group epoch. When the epoch rises, the batch is sent to every
+//! replica again; a store that still has the blocks confirms them without writing.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::Arc;
+
+use futures::future::{Fuse, FusedFuture};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use logmerge_format::{BlockError, SegmentId, StoreId};
+use tokio::time::{sleep, timeout};
+
+use super::connection::StoreConnection;
+use super::{BlockClient, Placement};
+use crate::protocol::{Block, RequestError, StoreRequest, StoreResponse};
+
+/// A replica that failed is tried again after `lease / RETRY_DELAY_DIVISOR`: 200 ms by default.
+const RETRY_DELAY_DIVISOR: u32 = 50;
+const WRITE_TIMEOUT_LEASES: u32 = 2;
+
+/// The last error of each replica that has not acknowledged.
+type ReplicaErrors = BTreeMap<StoreId, RequestError>;
+
+enum WriteOutcome {
+    Durable {
+        epoch: u64,
+    },
+    EpochChanged,
+    /// So many replicas are full or have a failing disk that the rest are no majority.
+    Refused,
+}
+
+async fn write_to_replica(
+    replica: Arc<StoreConnection>,
+    request: Arc<StoreRequest>,
+) -> (StoreId, Result<(), RequestError>) {
+    let result = match replica.call(&request).await {
+        Ok(StoreResponse::Durable) => Ok(()),
+        Ok(_) => Err(RequestError::Invalid("unexpected response".to_owned())),
+        Err(error) => Err(error),
+    };
+    if let Err(RequestError::Unavailable(_)) = result {
+        replica.mark_slow();
+    }
+    (replica.store_id, result)
+}
+
+fn is_refusal(error: &RequestError) -> bool {
+    !matches!(error, RequestError::Unavailable(_) | RequestError::StaleEpoch { .. })
+}
+
+impl BlockClient {
+    /// Returns the group epoch under which a majority acknowledged `blocks`, which belong to `segment_id`.
+    pub(super) async fn replicate_blocks(
+        self,
+        segment_id: SegmentId,
+        blocks: Vec<Block>,
+    ) -> Result<u64, BlockError> {
+        let mut errors = ReplicaErrors::new();
+        let write_timeout = WRITE_TIMEOUT_LEASES * self.get_lease();
+        let write = async {
+            loop {
+                let placement = self.get_placement().await?;
+                match self.write_to_group(&placement, segment_id, &blocks, &mut errors).await {
+                    WriteOutcome::EpochChanged => errors.clear(),
+                    outcome => return Ok(outcome),
+                }
+            }
+        };
+        let reason = match timeout(write_timeout, write).await {
+            Ok(Ok(WriteOutcome::Durable { epoch })) => return Ok(epoch),
+            Ok(Ok(_)) => format!("write refused (segment_id={segment_id})"),
+            Ok(Err(error)) => return Err(error),
+            Err(_) => format!("write timed out (segment_id={segment_id}, timeout={write_timeout:?})"),
+        };
+        let details = errors.iter().map(|(store_id, error)| format!("; store {store_id}: {error}"));
+        Err(BlockError::Unavailable(std::iter::once(reason).chain(details).collect()))
+    }
+
+    async fn write_to_group(
+        &self,
+        placement: &Placement,
+        segment_id: SegmentId,
+        blocks: &[Block],
+        errors: &mut ReplicaErrors,
+    ) -> WriteOutcome {
+        let group = placement.map.get_group(segment_id);
+        let majority_count = group.stores.len() / 2 + 1;
+        let request = Arc::new(StoreRequest::Write { epoch: group.epoch, blocks: blocks.to_vec() });
+        let start_writes = |store_ids: &[StoreId]| {
+            let replicas = placement.get_connections(store_ids);
+            replicas
+                .into_iter()
+                .map(|replica| write_to_replica(replica.clone(), request.clone()))
+                .collect::<Vec<_>>()
+        };
+        let mut writes: FuturesUnordered<_> = start_writes(&group.stores).into_iter().collect();
+        // A store that has never registered has no address, and counts as failed.
+        let (mut pending_ids, mut failed_ids): (Vec<StoreId>, Vec<StoreId>) =
+            group.stores.iter().partition(|store_id| placement.connections.contains_key(store_id));
+        let mut retry_timer = pin!(Fuse::terminated());
+        let mut refresh = Fuse::terminated();
+
+        while group.stores.len() - pending_ids.len() - failed_ids.len() < majority_count {
+            if !failed_ids.is_empty() && retry_timer.is_terminated() {
+                retry_timer.set(sleep(self.get_lease() / RETRY_DELAY_DIVISOR).fuse());
+            }
+            let needs_refresh = futures::select_biased! {
+                (store_id, result) = writes.select_next_some() => {
+                    pending_ids.retain(|&pending_id| pending_id != store_id);
+                    errors.remove(&store_id);
+                    let is_stale = matches!(result, Err(RequestError::StaleEpoch { .. }));
+                    if let Err(error) = result {
+                        failed_ids.push(store_id);
+                        errors.insert(store_id, error);
+                    }
+                    is_stale
+                }
+                _ = refresh => false,
+                () = retry_timer => {
+                    writes.extend(start_writes(&failed_ids));
+                    pending_ids.append(&mut failed_ids);
+                    true
+                }
+            };
+            if self.has_epoch_changed(segment_id, group.epoch) {
+                return WriteOutcome::EpochChanged;
+            }
+            if errors.values().filter(|error| is_refusal(error)).count() > group.stores.len() - majority_count
+            {
+                return WriteOutcome::Refused;
+            }
+            if needs_refresh && refresh.is_terminated() {
+                refresh = self.refresh_placement().boxed().fuse();
+            }
+        }
+
+        // The server would refuse this epoch, and confirming one batch costs less than rewriting a commit.
+        if errors.values().any(|error| matches!(error, RequestError::StaleEpoch { .. }))
+            && !refresh.is_terminated()
+        {
+            let _ = refresh.await;
+            if self.has_epoch_changed(segment_id, group.epoch) {
+                return WriteOutcome::EpochChanged;
+            }
+        }
+        if !pending_ids.is_empty() {
+            let size_bytes = blocks.iter().map(|block| block.contents.len()).sum();
+            self.finish_in_background(&placement.get_connections(&pending_ids), size_bytes, writes.count());
+        }
+        WriteOutcome::Durable { epoch: group.epoch }
+    }
+
+    fn has_epoch_changed(&self, segment_id: SegmentId, epoch: u64) -> bool {
+        self.0
+            .placement
+            .read()
+            .as_ref()
+            .is_some_and(|placement| placement.map.get_group(segment_id).epoch > epoch)
+    }
+
+    /// Cancels `writes` instead if one of `replicas` is too far behind. Reconciliation then supplies its copy.
+    fn finish_in_background(
+        &self,
+        replicas: &[&Arc<StoreConnection>],
+        size_bytes: usize,
+        writes: impl Future + Send + 'static,
+    ) {
+        let permits: Option<Vec<_>> =
+            replicas.iter().map(|replica| replica.reserve_background_write(size_bytes)).collect();
+        let Some(permits) = permits else {
+            self.0.skipped_writes.inc();
+            return;
+        };
+        let mut background_writes = self.0.background_writes.lock();
+        while background_writes.try_join_next().is_some() {}
+        background_writes.spawn(writes.map(|_| drop(permits)));
+    }
+}

@@ -1,0 +1,98 @@
+//! Copies missing and corrupt blocks from peers.
+
+use std::sync::Arc;
+
+use futures::StreamExt;
+use logmerge_format::{BlockId, SegmentId};
+use logmerge_runtime::Counter;
+use tokio::time::Instant;
+
+use super::NodeState;
+use super::missing::FetchTask;
+use crate::protocol::{Block, MAX_READ_BLOCKS, ReadResult, RequestError, StoreRequest, StoreResponse};
+
+/// Bounds the buffers to `MAX_CONCURRENT_FETCHES` responses of at most 16 MiB.
+const MAX_CONCURRENT_FETCHES: usize = 8;
+
+pub(super) async fn run_fetcher(state: Arc<NodeState>) {
+    let fetched_blocks =
+        state.environment.metrics.register_metric("store_fetched_blocks", "Blocks copied from peers");
+    let fetcher = Fetcher { state, fetched_blocks };
+    let state = &fetcher.state;
+    let mut next_warning_time = Instant::now();
+    loop {
+        tokio::time::sleep(state.get_poll_interval()).await;
+        let mut first_id = SegmentId(0);
+        let due_tasks = std::iter::from_fn(|| {
+            let task = state.missing_blocks.lock().find_due_task(first_id, Instant::now())?;
+            first_id = SegmentId(task.segment_id.0 + 1);
+            Some(fetcher.run_task(task))
+        });
+        let mut results = futures::stream::iter(due_tasks).buffer_unordered(MAX_CONCURRENT_FETCHES);
+        while let Some(result) = results.next().await {
+            if let Err(error) = result
+                && next_warning_time <= Instant::now()
+            {
+                tracing::warn!(store_id = state.store_id.0, %error, "fetch missing blocks failed");
+                next_warning_time = Instant::now() + state.get_lease();
+            }
+        }
+    }
+}
+
+struct Fetcher {
+    state: Arc<NodeState>,
+    fetched_blocks: Counter,
+}
+
+impl Fetcher {
+    async fn run_task(&self, task: FetchTask) -> Result<(), RequestError> {
+        let (state, segment_id) = (&self.state, task.segment_id);
+        let missing_indexes = &task.block_indexes - state.storage.list_intact_blocks(segment_id);
+        let ids: Vec<_> =
+            missing_indexes.iter().map(|block_index| BlockId { segment_id, block_index }).collect();
+        let mut result = Ok(());
+        for chunk in ids.chunks(MAX_READ_BLOCKS) {
+            // A block that no peer has must not keep the others from being fetched.
+            result = self.fetch_blocks(segment_id, chunk.to_vec()).await.and(result);
+            if let Err(RequestError::Full { .. } | RequestError::Disk(_)) = result {
+                break;
+            }
+        }
+        let mut missing_blocks = state.missing_blocks.lock();
+        let retry_time = Instant::now() + state.get_lease() / 10;
+        missing_blocks.finish_task(&task, &state.storage.list_intact_blocks(segment_id), retry_time);
+        result
+    }
+
+    async fn fetch_blocks(&self, segment_id: SegmentId, mut ids: Vec<BlockId>) -> Result<(), RequestError> {
+        let state = &self.state;
+        let placement = state.block_client.get_cached_placement().expect("the map is read before the ledger");
+        let mut peers = placement.order_replicas(segment_id, state.store_id.0.into());
+        peers.retain(|peer| peer.store_id != state.store_id);
+        for peer in peers {
+            let Ok(StoreResponse::Blocks { results, .. }) = peer.call(&StoreRequest::Read(ids.clone())).await
+            else {
+                peer.mark_slow();
+                continue;
+            };
+            let blocks: Vec<Block> = std::iter::zip(results, &ids)
+                .filter_map(|(result, &id)| match result {
+                    ReadResult::Found(block) if block.id == id && block.is_valid() => Some(block),
+                    _ => None,
+                })
+                .collect();
+            ids.retain(|&id| blocks.iter().all(|block| block.id != id));
+            let block_count = blocks.len() as u64;
+            state.storage.write_blocks(blocks).await?;
+            self.fetched_blocks.inc_by(block_count);
+            if ids.is_empty() {
+                return Ok(());
+            }
+        }
+        Err(RequestError::Unavailable(format!(
+            "no peer returned the blocks (segment_id={segment_id}, block_count={})",
+            ids.len()
+        )))
+    }
+}

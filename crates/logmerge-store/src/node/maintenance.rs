@@ -1,0 +1,62 @@
+//! Background compaction and scrubbing.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use logmerge_format::BlockId;
+use logmerge_runtime::Counter;
+use tokio::time::sleep;
+
+use super::NodeState;
+use crate::protocol::ReadResult;
+use crate::storage::{BlockStorage, FIRST_BLOCK_ID};
+
+const SCRUB_BATCH_BLOCKS: usize = 32;
+/// The least that a block counts toward `scrub_rate`, which therefore also limits reads per second.
+const MIN_SCRUB_COST_BYTES: usize = 16 << 10;
+/// The first pass starts after at most this many leases, so that frequent restarts do not prevent scrubbing.
+const FIRST_SCRUB_DELAY_LEASES: u32 = 60;
+
+pub(super) async fn run_compaction(state: Arc<NodeState>) {
+    loop {
+        match state.storage.run_blocking(BlockStorage::compact_zones).await {
+            Ok(true) => {}
+            Ok(false) => sleep(state.get_poll_interval()).await,
+            Err(error) => {
+                tracing::warn!(store_id = state.store_id.0, %error, "compaction failed");
+                sleep(state.get_lease()).await;
+            }
+        }
+    }
+}
+
+/// Reads every block. A failed read marks the block corrupt, and reconciliation then fetches it from a peer.
+pub(super) async fn run_scrubber(state: Arc<NodeState>) {
+    let settings = &state.environment.settings;
+    let pass_count: Counter =
+        state.environment.metrics.register_metric("store_scrub_passes", "Completed scrubs");
+    sleep(settings.scrub_interval.min(state.get_lease() * FIRST_SCRUB_DELAY_LEASES)).await;
+    if settings.scrub_rate.as_u64() == 0 {
+        return;
+    }
+    loop {
+        let mut ids = state.storage.list_block_ids(FIRST_BLOCK_ID, SCRUB_BATCH_BLOCKS);
+        while let Some(&last_id) = ids.last() {
+            let cost_bytes = state.storage.run_blocking(move |storage| scrub_blocks(storage, &ids)).await;
+            sleep(Duration::from_secs_f64(cost_bytes as f64 / settings.scrub_rate.as_u64() as f64)).await;
+            let next_id = BlockId { block_index: last_id.block_index + 1, ..last_id };
+            ids = state.storage.list_block_ids(next_id, SCRUB_BATCH_BLOCKS);
+        }
+        pass_count.inc();
+        sleep(settings.scrub_interval.max(state.get_poll_interval())).await;
+    }
+}
+
+/// Returns the cost in bytes.
+fn scrub_blocks(storage: &BlockStorage, ids: &[BlockId]) -> usize {
+    let scrub_block = |&id| match storage.read_block(id) {
+        ReadResult::Found(block) => block.contents.len().max(MIN_SCRUB_COST_BYTES),
+        ReadResult::Absent | ReadResult::Corrupt => MIN_SCRUB_COST_BYTES,
+    };
+    ids.iter().map(scrub_block).sum()
+}

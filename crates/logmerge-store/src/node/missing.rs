@@ -1,0 +1,96 @@
+//! The live blocks that a store lacks, and the progress that it may therefore report. Does no I/O.
+//!
+//! The table has at most one entry for each live segment placed on the store, so the store's capacity bounds it.
+
+use std::collections::BTreeMap;
+
+use logmerge_format::SegmentId;
+use roaring::RoaringBitmap;
+use tokio::time::Instant;
+
+/// A point in the history of the cluster map and the ledger.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Progress {
+    pub map_epoch: u64,
+    pub version: u64,
+}
+
+struct MissingSegment {
+    block_indexes: RoaringBitmap,
+    /// The store is known to be complete for this segment only up to here.
+    progress: Progress,
+    fetch_time: Instant,
+}
+
+pub struct FetchTask {
+    pub segment_id: SegmentId,
+    pub block_indexes: RoaringBitmap,
+    /// The progress that the segment reaches when all these blocks are present.
+    progress: Progress,
+}
+
+#[derive(Default)]
+pub struct MissingBlocks {
+    segments: BTreeMap<SegmentId, MissingSegment>,
+    /// Every block that was live at this point is present, listed in `segments`, or dead by now.
+    pub examined: Progress,
+}
+
+impl MissingBlocks {
+    /// Replaces the missing blocks of a segment. They are fetched at `fetch_time`, or earlier if already due.
+    pub fn update_segment(
+        &mut self,
+        segment_id: SegmentId,
+        block_indexes: RoaringBitmap,
+        fetch_time: Instant,
+    ) {
+        let previous = self.segments.remove(&segment_id);
+        if block_indexes.is_empty() {
+            return;
+        }
+        let segment = match previous.filter(|previous| !previous.block_indexes.is_disjoint(&block_indexes)) {
+            Some(previous) => MissingSegment { block_indexes, ..previous },
+            None => MissingSegment { block_indexes, progress: self.examined, fetch_time },
+        };
+        self.segments.insert(segment_id, segment);
+    }
+
+    /// Removes the segments in `ids` that satisfy `is_dead`.
+    pub fn remove_segments(&mut self, ids: std::ops::Range<u64>, is_dead: impl Fn(SegmentId) -> bool) {
+        if !ids.is_empty() {
+            self.segments
+                .extract_if(SegmentId(ids.start)..SegmentId(ids.end), |&id, _| is_dead(id))
+                .for_each(drop);
+        }
+    }
+
+    /// Returns the first segment from `first_id` on whose fetch time is not after `now`.
+    pub fn find_due_task(&self, first_id: SegmentId, now: Instant) -> Option<FetchTask> {
+        let (&segment_id, segment) =
+            self.segments.range(first_id..).find(|(_, segment)| segment.fetch_time <= now)?;
+        Some(FetchTask { segment_id, block_indexes: segment.block_indexes.clone(), progress: self.examined })
+    }
+
+    pub fn finish_task(&mut self, task: &FetchTask, present_indexes: &RoaringBitmap, retry_time: Instant) {
+        let Some(segment) = self.segments.get_mut(&task.segment_id) else { return };
+        segment.block_indexes -= present_indexes;
+        segment.fetch_time = retry_time;
+        if segment.block_indexes.is_empty() {
+            self.segments.remove(&task.segment_id);
+        } else if segment.block_indexes.is_disjoint(&task.block_indexes) {
+            segment.progress = task.progress;
+        }
+    }
+
+    pub fn count_blocks(&self) -> u64 {
+        self.segments.values().map(|segment| segment.block_indexes.len()).sum()
+    }
+
+    /// The point up to which no live block is missing.
+    pub fn compute_progress(&self) -> Progress {
+        self.segments.values().fold(self.examined, |lowest, segment| Progress {
+            map_epoch: lowest.map_epoch.min(segment.progress.map_epoch),
+            version: lowest.version.min(segment.progress.version),
+        })
+    }
+}

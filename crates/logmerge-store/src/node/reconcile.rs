@@ -1,0 +1,188 @@
+//! Compares the store with the segment ledger: drops dead blocks, lists missing ones, and reports progress.
+//!
+//! A **full pass** reads the whole ledger. It runs at start, when the map changes, when a block is found corrupt, and
+//! periodically, which drops writes that arrived after their segment was sealed. In between, the store polls changes.
+//!
+//! An answer may come from a deposed leader. That is safe:
+//! - A block that is dead in an old snapshot is dead for good (I7).
+//! - A page also omits segments that its map does not place on this store, and a newer map may place them here. So
+//!   omitted segments are dropped only while the store has seen no epoch above the page's, in a map or on a write.
+//!   A write raises that epoch before it consults the index, and the drop tests it under the index lock.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use logmerge_format::{BlockError, SegmentId};
+use logmerge_rpc::RpcError;
+use logmerge_rpc::messages::{
+    ClusterMap, LedgerPage, SegmentState, ServerRequest, ServerResponse, StoreReport,
+};
+use logmerge_runtime::{Gauge, HashSet};
+use roaring::RoaringBitmap;
+use tokio::time::Instant;
+
+use super::NodeState;
+use super::missing::Progress;
+
+/// The time between periodic full passes as a multiple of their duration, which bounds the load on the leader.
+const FULL_PASS_INTERVAL_FACTOR: u32 = 200;
+const MAX_FULL_PASS_INTERVAL_LEASES: u32 = 60;
+
+#[derive(Debug, thiserror::Error)]
+enum ReconcileError {
+    #[error(transparent)]
+    Rpc(#[from] RpcError),
+    #[error(transparent)]
+    Map(#[from] BlockError),
+    #[error("unexpected response from the leader")]
+    UnexpectedResponse,
+}
+
+/// The last completed full pass.
+struct FullPass {
+    map: Arc<ClusterMap>,
+    expiry_time: Instant,
+}
+
+struct Reconciler {
+    state: Arc<NodeState>,
+    /// `None` if a full pass is required.
+    full_pass: Option<FullPass>,
+    used_bytes: Gauge,
+    missing_block_count: Gauge,
+}
+
+pub(super) async fn run_reconciliation(state: Arc<NodeState>, address: String) {
+    state.register_store(address).await;
+    let register = |name, help| state.environment.metrics.register_metric::<Gauge>(name, help);
+    register("store_capacity_bytes", "Space for blocks").set(state.storage.get_capacity_bytes() as i64);
+    let mut reconciler = Reconciler {
+        state: state.clone(),
+        full_pass: None,
+        used_bytes: register("store_used_bytes", "Space that blocks occupy"),
+        missing_block_count: register("store_missing_blocks", "Live blocks that the store lacks"),
+    };
+    let mut was_failing = false;
+    loop {
+        let result = reconciler.read_ledger().await.and(reconciler.report_progress().await);
+        if let (Err(error), false) = (&result, was_failing) {
+            tracing::warn!(store_id = state.store_id.0, %error, "reconciliation failed; retrying");
+        }
+        was_failing = result.is_err();
+        tokio::time::sleep(state.get_poll_interval()).await;
+    }
+}
+
+impl Reconciler {
+    async fn read_ledger(&mut self) -> Result<(), ReconcileError> {
+        let has_new_corruption = self.state.storage.take_corruption_flag();
+        if let Some(pass) = &self.full_pass
+            && !has_new_corruption
+            && Instant::now() < pass.expiry_time
+            && self.apply_changes(&pass.map).await?
+        {
+            return Ok(());
+        }
+        self.full_pass = None;
+        self.full_pass = self.run_full_pass().await?;
+        Ok(())
+    }
+
+    /// Returns `None` if the map changed during the pass.
+    async fn run_full_pass(&self) -> Result<Option<FullPass>, ReconcileError> {
+        let state = &self.state;
+        let map = state.block_client.refresh_map().await?;
+        state.highest_epoch.fetch_max(map.epoch, Ordering::SeqCst);
+        let start_time = Instant::now();
+        let (mut first_segment_id, mut version) = (0, u64::MAX);
+        loop {
+            let request = ServerRequest::ReadLedger { store_id: state.store_id, first_segment_id };
+            let ServerResponse::LedgerPage(page) = state.server_client.call(request).await? else {
+                return Err(ReconcileError::UnexpectedResponse);
+            };
+            if page.map_epoch != map.epoch {
+                return Ok(None);
+            }
+            self.drop_omitted_segments(&page);
+            self.apply_segment_states(&map, &page.segments);
+            (first_segment_id, version) = (page.covered_ids.end, version.min(page.version));
+            if page.is_last {
+                break;
+            }
+            // Reports also tell the leader that the store is up.
+            self.report_progress().await?;
+        }
+        state.missing_blocks.lock().examined = Progress { map_epoch: map.epoch, version };
+        let interval = (start_time.elapsed() * FULL_PASS_INTERVAL_FACTOR)
+            .clamp(state.get_lease(), state.get_lease() * MAX_FULL_PASS_INTERVAL_LEASES);
+        Ok(Some(FullPass { map, expiry_time: Instant::now() + interval }))
+    }
+
+    /// Returns false if the map is no longer `map`, or the leader no longer has the changes.
+    async fn apply_changes(&self, map: &ClusterMap) -> Result<bool, ReconcileError> {
+        let state = &self.state;
+        loop {
+            let after_version = state.missing_blocks.lock().examined.version;
+            let request = ServerRequest::ReadLedgerChanges { store_id: state.store_id, after_version };
+            let ServerResponse::LedgerChanges(changes) = state.server_client.call(request).await? else {
+                return Err(ReconcileError::UnexpectedResponse);
+            };
+            let Some(changes) = changes.filter(|changes| changes.map_epoch == map.epoch) else {
+                return Ok(false);
+            };
+            self.apply_segment_states(map, &changes.segments);
+            state.missing_blocks.lock().examined.version = changes.version;
+            if changes.is_last {
+                return Ok(true);
+            }
+            self.report_progress().await?;
+        }
+    }
+
+    fn apply_segment_states(&self, map: &ClusterMap, segments: &[SegmentState]) {
+        let state = &self.state;
+        // A block is published once two replicas have it, so the write to this one may still be in flight.
+        let fetch_time = Instant::now() + state.get_lease() / 20;
+        for segment in segments {
+            let segment_id = segment.segment_id;
+            state.storage.drop_blocks(segment_id, |block_index| segment.is_block_dead(block_index));
+            // A leaving store keeps what it has and fetches nothing.
+            let missing_indexes = if map.get_group(segment_id).stores.contains(&state.store_id) {
+                &segment.live_blocks - state.storage.list_intact_blocks(segment_id)
+            } else {
+                RoaringBitmap::new()
+            };
+            state.missing_blocks.lock().update_segment(segment_id, missing_indexes, fetch_time);
+        }
+    }
+
+    fn drop_omitted_segments(&self, page: &LedgerPage) {
+        let state = &self.state;
+        let listed_ids: HashSet<SegmentId> = page.segments.iter().map(|segment| segment.segment_id).collect();
+        let mut remaining_ids = page.covered_ids.clone();
+        state.missing_blocks.lock().remove_segments(remaining_ids.clone(), |id| !listed_ids.contains(&id));
+        while let Some(segment_id) = state.storage.find_first_segment(remaining_ids.clone()) {
+            if !listed_ids.contains(&segment_id) {
+                state.storage.drop_blocks(segment_id, |_| {
+                    state.highest_epoch.load(Ordering::SeqCst) <= page.map_epoch
+                });
+            }
+            remaining_ids.start = segment_id.0 + 1;
+        }
+    }
+
+    async fn report_progress(&self) -> Result<(), ReconcileError> {
+        let state = &self.state;
+        let progress = state.missing_blocks.lock().compute_progress();
+        let report = StoreReport {
+            store_id: state.store_id,
+            used_bytes: state.storage.get_used_bytes(),
+            reconciled_epoch: progress.map_epoch,
+            reconciled_version: progress.version,
+        };
+        self.used_bytes.set(report.used_bytes as i64);
+        self.missing_block_count.set(state.missing_blocks.lock().count_blocks() as i64);
+        state.server_client.call(ServerRequest::ReportStore(report)).await?;
+        Ok(())
+    }
+}

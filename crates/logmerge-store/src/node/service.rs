@@ -1,0 +1,87 @@
+//! Answers the requests of block clients and peers.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use logmerge_rpc::{Listener, Service};
+use tokio::task::JoinSet;
+
+use super::NodeState;
+use crate::protocol::{
+    Block, MAX_LISTED_SEGMENTS, MAX_READ_BLOCKS, RequestError, StoreRequest, StoreResponse, StoreResult,
+};
+
+const MAX_CONCURRENT_REQUESTS: usize = 128;
+
+pub(super) async fn serve_connections(state: Arc<NodeState>, mut listener: Listener) {
+    let mut connections = JoinSet::new();
+    loop {
+        let incoming = listener.accept().await;
+        while connections.try_join_next().is_some() {}
+        if incoming.service != Service::Store {
+            tracing::warn!(peer_address = incoming.peer_address, service = ?incoming.service, "unsupported service");
+            continue;
+        }
+        let state = state.clone();
+        connections.spawn(async move {
+            incoming.serve_requests(MAX_CONCURRENT_REQUESTS, |request| handle_request(&state, request)).await;
+        });
+    }
+}
+
+fn check_id_count(id_count: usize, max_count: usize) -> Result<(), RequestError> {
+    if id_count > max_count {
+        return Err(RequestError::Invalid(format!(
+            "too many ids (id_count={id_count}, max_count={max_count})"
+        )));
+    }
+    Ok(())
+}
+
+async fn handle_request(state: &NodeState, request: StoreRequest) -> StoreResult {
+    match request {
+        StoreRequest::Write { epoch, blocks } => {
+            check_write(state, epoch, &blocks)?;
+            state.highest_epoch.fetch_max(epoch, Ordering::SeqCst);
+            state.storage.write_blocks(blocks).await?;
+            Ok(StoreResponse::Durable)
+        }
+        StoreRequest::Read(ids) => {
+            check_id_count(ids.len(), MAX_READ_BLOCKS)?;
+            let read = state
+                .storage
+                .run_blocking(|storage| ids.into_iter().map(|id| storage.read_block(id)).collect());
+            Ok(StoreResponse::Blocks {
+                results: read.await,
+                map_epoch: state.highest_epoch.load(Ordering::SeqCst),
+            })
+        }
+        StoreRequest::List(ids) => {
+            check_id_count(ids.len(), MAX_LISTED_SEGMENTS)?;
+            Ok(StoreResponse::BlockIndexes(
+                ids.into_iter().map(|id| state.storage.list_intact_blocks(id)).collect(),
+            ))
+        }
+    }
+}
+
+fn check_write(state: &NodeState, epoch: u64, blocks: &[Block]) -> Result<(), RequestError> {
+    if !state.is_registered.load(Ordering::SeqCst) {
+        return Err(RequestError::Unavailable("store has not registered yet".to_owned()));
+    }
+    let placement = state.block_client.get_cached_placement();
+    for block in blocks {
+        let current_epoch =
+            placement.as_ref().map_or(0, |placement| placement.map.get_group(block.id.segment_id).epoch);
+        if epoch < current_epoch {
+            return Err(RequestError::StaleEpoch { epoch, current_epoch });
+        }
+        if !block.is_valid() {
+            return Err(RequestError::Invalid(format!(
+                "bad index, length or checksum (block={:?})",
+                block.to_reference()
+            )));
+        }
+    }
+    Ok(())
+}

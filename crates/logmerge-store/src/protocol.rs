@@ -1,0 +1,86 @@
+//! Messages between block clients and stores. Every request is safe to repeat.
+
+use bytes::Bytes;
+use logmerge_format::{BlockId, BlockRef, MAX_BLOCK_BYTES, MAX_SEGMENT_BLOCKS, SegmentId};
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+
+/// Limits a read response to `MAX_READ_BLOCKS * MAX_BLOCK_BYTES` = 16 MiB.
+pub const MAX_READ_BLOCKS: usize = 64;
+/// Limits a list response to 1,024 bitmaps of at most 8 KiB.
+pub const MAX_LISTED_SEGMENTS: usize = 1024;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Block {
+    pub id: BlockId,
+    pub checksum: u64,
+    pub contents: Bytes,
+}
+
+impl Block {
+    pub fn new(id: BlockId, contents: Bytes) -> Self {
+        Self { id, checksum: BlockRef::new(id, &contents).checksum, contents }
+    }
+
+    pub fn to_reference(&self) -> BlockRef {
+        BlockRef { id: self.id, length_bytes: self.contents.len() as u32, checksum: self.checksum }
+    }
+
+    pub fn is_valid(&self) -> bool {
+        self.id.block_index < MAX_SEGMENT_BLOCKS
+            && self.contents.len() <= MAX_BLOCK_BYTES
+            && BlockRef::new(self.id, &self.contents).checksum == self.checksum
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum StoreRequest {
+    /// `epoch` is that of the blocks' placement group in the writer's map. Answered by `Durable`.
+    Write { epoch: u64, blocks: Vec<Block> },
+    /// Answered by `Blocks`, in request order.
+    Read(Vec<BlockId>),
+    /// Answered by `BlockIndexes`, in request order.
+    List(Vec<SegmentId>),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum StoreResponse {
+    Durable,
+    /// `map_epoch` tells a reader whether a miss may be due to its own map being old.
+    Blocks {
+        map_epoch: u64,
+        results: Vec<ReadResult>,
+    },
+    /// The blocks that the store holds, less those known to be corrupt.
+    BlockIndexes(Vec<RoaringBitmap>),
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub enum ReadResult {
+    Found(Block),
+    Absent,
+    Corrupt,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+pub enum RequestError {
+    #[error("stale placement group epoch (epoch={epoch}, current_epoch={current_epoch})")]
+    StaleEpoch { epoch: u64, current_epoch: u64 },
+    #[error("store is full (used_bytes={used_bytes}, capacity_bytes={capacity_bytes})")]
+    Full { used_bytes: u64, capacity_bytes: u64 },
+    #[error("disk error: {0}")]
+    Disk(String),
+    #[error("invalid request: {0}")]
+    Invalid(String),
+    /// The store is unreachable, starting, stopping or overloaded.
+    #[error("{0}")]
+    Unavailable(String),
+}
+
+impl From<std::io::Error> for RequestError {
+    fn from(error: std::io::Error) -> Self {
+        Self::Disk(error.to_string())
+    }
+}
+
+pub type StoreResult = Result<StoreResponse, RequestError>;

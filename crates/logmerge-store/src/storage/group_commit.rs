@@ -1,0 +1,140 @@
+//! The write queue. One blocking job at a time drains it, and covers each batch of requests with one sync.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use tokio::sync::oneshot;
+
+use super::BlockStorage;
+use super::layout::compute_footprint;
+use crate::protocol::{Block, RequestError};
+
+const MAX_QUEUE_BYTES: u64 = 256 << 20;
+/// The bytes that a batch takes from each of the two queues.
+const BATCH_BYTES: u64 = 4 << 20;
+const SMALL_REQUEST_BYTES: u64 = 128 << 10;
+
+struct WriteRequest {
+    blocks: Vec<Block>,
+    result_sender: oneshot::Sender<Result<(), RequestError>>,
+}
+
+fn sum_footprints(blocks: &[Block]) -> u64 {
+    blocks.iter().map(|block| u64::from(compute_footprint(block.contents.len() as u32))).sum()
+}
+
+#[derive(Default)]
+struct RequestQueue {
+    requests: VecDeque<WriteRequest>,
+    size_bytes: u64,
+}
+
+impl RequestQueue {
+    fn drain_into(&mut self, batch: &mut Vec<WriteRequest>) {
+        let initial_bytes = self.size_bytes;
+        while initial_bytes - self.size_bytes < BATCH_BYTES
+            && let Some(request) = self.requests.pop_front()
+        {
+            self.size_bytes -= sum_footprints(&request.blocks);
+            batch.push(request);
+        }
+    }
+}
+
+/// Small requests have their own queue, so that a commit does not wait behind streams of file data.
+#[derive(Default)]
+pub struct WriteQueue {
+    small: RequestQueue,
+    large: RequestQueue,
+    is_job_running: bool,
+}
+
+impl BlockStorage {
+    /// Returns when `blocks`, which must be valid, are durable.
+    pub async fn write_blocks(self: &Arc<Self>, blocks: Vec<Block>) -> Result<(), RequestError> {
+        let (result_sender, result_receiver) = oneshot::channel();
+        let size_bytes = sum_footprints(&blocks);
+        let was_job_running = {
+            let queues = &mut *self.write_queue.lock();
+            let queue = if size_bytes < SMALL_REQUEST_BYTES { &mut queues.small } else { &mut queues.large };
+            if queue.size_bytes + size_bytes > MAX_QUEUE_BYTES {
+                return Err(RequestError::Unavailable(format!(
+                    "write queue is full (size_bytes={})",
+                    queue.size_bytes
+                )));
+            }
+            queue.size_bytes += size_bytes;
+            queue.requests.push_back(WriteRequest { blocks, result_sender });
+            std::mem::replace(&mut queues.is_job_running, true)
+        };
+        if !was_job_running {
+            let storage = self.clone();
+            self.disk.spawn_blocking(Box::new(move || storage.drain_write_queue()));
+        }
+        result_receiver.await.unwrap_or_else(|_| Err(super::create_closed_error()))
+    }
+
+    fn drain_write_queue(&self) {
+        loop {
+            let mut batch = Vec::new();
+            {
+                let mut queues = self.write_queue.lock();
+                queues.small.drain_into(&mut batch);
+                queues.large.drain_into(&mut batch);
+                if batch.is_empty() {
+                    queues.is_job_running = false;
+                    return;
+                }
+            }
+            self.write_batch(batch);
+        }
+    }
+
+    fn write_batch(&self, batch: Vec<WriteRequest>) {
+        let mut new_blocks = Vec::new();
+        let mut result_senders = Vec::with_capacity(batch.len());
+        let mut used_bytes = self.get_used_bytes();
+        for WriteRequest { mut blocks, result_sender } in batch {
+            let mut index = self.index.lock();
+            blocks.retain(|block| !index.contains_intact_block(block.id));
+            drop(index);
+            let size_bytes = sum_footprints(&blocks);
+            if blocks.is_empty() {
+                let _ = result_sender.send(Ok(()));
+            } else if used_bytes + size_bytes > self.get_capacity_bytes() {
+                let _ = result_sender.send(Err(self.create_full_error()));
+            } else {
+                used_bytes += size_bytes;
+                new_blocks.append(&mut blocks);
+                result_senders.push(result_sender);
+            }
+        }
+        let result = self.append_new_blocks(&new_blocks);
+        if let Err(error @ RequestError::Disk(_)) = &result {
+            self.metrics.disk_errors.inc();
+            tracing::error!(%error, block_count = new_blocks.len(), "write blocks failed");
+        }
+        for result_sender in result_senders {
+            let _ = result_sender.send(result.clone());
+        }
+    }
+
+    fn append_new_blocks(&self, mut blocks: &[Block]) -> Result<(), RequestError> {
+        let mut appender = super::lock_appender(&self.write_appender)?;
+        while !blocks.is_empty() {
+            let locations = appender.append_blocks(&self.index, blocks)?;
+            if locations.is_empty() {
+                self.reclaim_zone_for_writer()?;
+                continue;
+            }
+            let written_blocks =
+                blocks.split_off(..locations.len()).expect("one location for each written block");
+            self.metrics.syncs.inc();
+            self.metrics.written_blocks.inc_by(written_blocks.len() as u64);
+            self.metrics.written_bytes.inc_by(sum_footprints(written_blocks));
+            let mut index = self.index.lock();
+            locations.into_iter().for_each(|(id, location)| index.insert_block(id, location));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,96 @@
+//! The identity file, which binds a data directory to one store of one cluster.
+
+use std::io;
+
+use logmerge_format::{FORMAT_VERSION, StoreId};
+use logmerge_runtime::{ClusterId, Disk};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+use super::layout::{Geometry, MIN_FILE_BYTES, decode_with_checksum, encode_with_checksum};
+use crate::StoreError;
+
+pub const IDENTITY_FILE_NAME: &str = "identity";
+const TEMPORARY_FILE_NAME: &str = "identity.new";
+const MAGIC: [u8; 8] = *b"LMGSTORE";
+const MAX_IDENTITY_BYTES: u64 = 512;
+
+#[derive(Clone, Copy, Debug)]
+pub struct StorageOptions {
+    pub cluster_id: ClusterId,
+    pub store_id: StoreId,
+    pub max_file_bytes: u64,
+}
+
+#[derive(FromBytes, IntoBytes, Immutable)]
+#[repr(C, packed)]
+struct Identity {
+    magic: [u8; 8],
+    format_version: u8,
+    cluster_id: u64,
+    store_id: u32,
+    zone_bytes: u32,
+}
+
+/// Formats `disk` if it is empty, verifies that it belongs to the store in `options`, and returns its geometry.
+pub fn load_geometry(disk: &dyn Disk, options: StorageOptions) -> Result<Geometry, StoreError> {
+    let refuse = |message| Err(StoreError::Refused(message));
+    if options.max_file_bytes < MIN_FILE_BYTES {
+        return refuse(format!(
+            "capacity is too small (capacity_bytes={}, minimum={MIN_FILE_BYTES})",
+            options.max_file_bytes
+        ));
+    }
+    let file_names = disk.list_files()?;
+    if file_names.iter().all(|name| name == TEMPORARY_FILE_NAME) {
+        file_names.iter().try_for_each(|name| disk.remove_file(name))?;
+        write_identity(disk, options)?;
+    } else if !file_names.iter().any(|name| name == IDENTITY_FILE_NAME) {
+        return refuse(format!(
+            "data directory is neither empty nor a store's (first_file={:?})",
+            file_names[0]
+        ));
+    }
+
+    let file = disk.open_file(IDENTITY_FILE_NAME)?;
+    let mut bytes = vec![0; file.get_length()?.min(MAX_IDENTITY_BYTES) as usize];
+    file.read_exact_at(&mut bytes, 0)?;
+    match bytes.strip_prefix(&MAGIC) {
+        Some([FORMAT_VERSION, ..]) => {}
+        Some([version, ..]) => {
+            return refuse(format!(
+                "unsupported format version (expected={FORMAT_VERSION}, actual={version})"
+            ));
+        }
+        _ => return refuse(format!("data directory is not a store's (file={IDENTITY_FILE_NAME})")),
+    }
+    let Some(identity) = decode_with_checksum::<Identity>(&bytes) else {
+        return refuse(format!("checksum mismatch (file={IDENTITY_FILE_NAME})"));
+    };
+    let (expected, actual) = (options.cluster_id, ClusterId(identity.cluster_id));
+    if expected != actual {
+        return refuse(format!(
+            "data directory belongs to another cluster (expected={expected}, actual={actual})"
+        ));
+    }
+    let (expected, actual) = (options.store_id, StoreId(identity.store_id));
+    if expected != actual {
+        return refuse(format!(
+            "data directory belongs to another store (expected={expected}, actual={actual})"
+        ));
+    }
+    Ok(Geometry::new(identity.zone_bytes, options.max_file_bytes))
+}
+
+fn write_identity(disk: &dyn Disk, options: StorageOptions) -> io::Result<()> {
+    let identity = Identity {
+        magic: MAGIC,
+        format_version: FORMAT_VERSION,
+        cluster_id: options.cluster_id.0,
+        store_id: options.store_id.0,
+        zone_bytes: Geometry::choose_zone_bytes(options.max_file_bytes),
+    };
+    let file = disk.create_file(TEMPORARY_FILE_NAME)?;
+    file.write_all_at(&encode_with_checksum(&identity), 0)?;
+    file.sync_data()?;
+    disk.rename_file(TEMPORARY_FILE_NAME, IDENTITY_FILE_NAME)
+}
