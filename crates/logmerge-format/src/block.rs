@@ -33,7 +33,7 @@ impl BlockRef {
 }
 
 /// A reference to a tree node, with the totals of its subtree. An empty tree is `Option::<NodeRef>::None`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct NodeRef {
     pub block: BlockRef,
     /// 0 for a leaf, 1 for a last-level parent.

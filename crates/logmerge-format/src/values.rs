@@ -36,6 +36,16 @@ pub struct Timestamp {
     pub nanoseconds: u32,
 }
 
+impl Timestamp {
+    /// The inverse of `Timestamp::from`. `None` before 1970, after 2554, or if `nanoseconds` is a second or more.
+    #[inline]
+    pub fn to_hybrid_time(self) -> Option<HybridTime> {
+        let nanoseconds =
+            Some(u64::from(self.nanoseconds)).filter(|&count| count < NANOSECONDS_PER_SECOND)?;
+        u64::try_from(self.seconds).ok()?.checked_mul(NANOSECONDS_PER_SECOND)?.checked_add(nanoseconds)
+    }
+}
+
 impl From<HybridTime> for Timestamp {
     fn from(time: HybridTime) -> Self {
         Self {

@@ -1,0 +1,129 @@
+//! Node reads, point lookups and the cache of decoded nodes.
+//!
+//! Blocks are immutable and their ids are never reused (I6), so a cached node is never stale.
+
+use std::sync::Arc;
+
+use foldhash::fast::FixedState;
+use logmerge_format::{BlockError, BlockReader, Item, Key, Leaf, Node, NodeRef, Parent};
+use quick_cache::sync::{Cache, DefaultLifecycle};
+use quick_cache::{OptionsBuilder, Weighter};
+
+/// Capacity is split across shards, so a small cache has only one.
+const MIN_SHARD_BYTES: usize = 16 << 20;
+const MAX_SHARD_COUNT: usize = 16;
+const TYPICAL_NODE_BYTES: usize = 8 << 10;
+/// The share of the cache that scans cannot evict. The rest holds new nodes until their first use, and must fit
+/// the nodes that one commit writes and the next one reads.
+const HOT_SHARE: f64 = 0.6;
+/// The cache's key, list links and table slot, and the `Arc` header.
+const ENTRY_OVERHEAD_BYTES: usize = 128;
+
+#[derive(Clone)]
+struct NodeWeighter;
+
+impl Weighter<NodeRef, Node> for NodeWeighter {
+    fn weight(&self, _: &NodeRef, node: &Node) -> u64 {
+        (node.memory_bytes() + ENTRY_OVERHEAD_BYTES) as u64
+    }
+}
+
+/// Reads, verifies and caches nodes. Clones share the cache.
+///
+/// With a cache, concurrent reads of one node wait for the first. Poll a read to completion or drop it.
+#[derive(Clone)]
+pub struct NodeReader {
+    blocks: Arc<dyn BlockReader>,
+    cache: Option<Arc<Cache<NodeRef, Node, NodeWeighter, FixedState>>>,
+}
+
+impl NodeReader {
+    /// A reader without a cache.
+    pub fn new(blocks: Arc<dyn BlockReader>) -> Self {
+        Self { blocks, cache: None }
+    }
+
+    pub fn with_cache(blocks: Arc<dyn BlockReader>, capacity_bytes: usize) -> Self {
+        let options = OptionsBuilder::new()
+            .shards((capacity_bytes / MIN_SHARD_BYTES).clamp(1, MAX_SHARD_COUNT))
+            .estimated_items_capacity((capacity_bytes / TYPICAL_NODE_BYTES).max(1))
+            .weight_capacity(capacity_bytes as u64)
+            .hot_allocation(HOT_SHARE)
+            .build()
+            .expect("all required cache options are set");
+        let cache =
+            Cache::with_options(options, NodeWeighter, FixedState::default(), DefaultLifecycle::default());
+        Self { blocks, cache: Some(Arc::new(cache)) }
+    }
+
+    /// The memory that cached nodes use.
+    pub fn cached_bytes(&self) -> u64 {
+        self.cache.as_ref().map_or(0, |cache| cache.weight())
+    }
+
+    pub(crate) fn cache_node(&self, reference: NodeRef, node: Node) {
+        if let Some(cache) = &self.cache {
+            cache.insert(reference, node);
+        }
+    }
+
+    pub(crate) fn evict_node(&self, reference: &NodeRef) {
+        if let Some(cache) = &self.cache {
+            cache.remove(reference);
+        }
+    }
+
+    /// Fails with `Corrupt` unless the node has the level and the totals that `reference` states.
+    pub async fn read_node(&self, reference: NodeRef) -> Result<Node, BlockError> {
+        let load = self.load_node(reference);
+        match &self.cache {
+            Some(cache) => cache.get_or_insert_async(&reference, load).await,
+            None => load.await,
+        }
+    }
+
+    async fn load_node(&self, reference: NodeRef) -> Result<Node, BlockError> {
+        let block = self.blocks.read_block(reference.block).await?;
+        let node = Node::decode(&block).map_err(|error| describe_corruption(reference, error))?;
+        let actual = node.to_node_ref(reference.block);
+        if actual != reference {
+            let detail =
+                format!("node does not match its reference (expected={reference:?}, actual={actual:?})");
+            return Err(describe_corruption(reference, detail));
+        }
+        Ok(node)
+    }
+
+    pub async fn read_leaf(&self, reference: NodeRef) -> Result<Arc<Leaf>, BlockError> {
+        match self.read_node(reference).await? {
+            Node::Leaf(leaf) => Ok(leaf),
+            Node::Parent(_) => Err(describe_corruption(reference, "expected a leaf, found a parent")),
+        }
+    }
+
+    pub async fn read_parent(&self, reference: NodeRef) -> Result<Arc<Parent>, BlockError> {
+        match self.read_node(reference).await? {
+            Node::Parent(parent) => Ok(parent),
+            Node::Leaf(_) => Err(describe_corruption(reference, "expected a parent, found a leaf")),
+        }
+    }
+
+    /// Returns a copy of the item, which may be a delete marker.
+    pub async fn get_item(&self, root: Option<NodeRef>, key: &Key) -> Result<Option<Item>, BlockError> {
+        let mut next = root;
+        while let Some(reference) = next {
+            match self.read_node(reference).await? {
+                Node::Leaf(leaf) => return Ok(leaf.find_item(key.as_bytes()).map(|item| item.to_item())),
+                Node::Parent(parent) => {
+                    let child = &parent.children[parent.find_child_index(key)];
+                    next = (child.first_key <= *key).then_some(child.node);
+                }
+            }
+        }
+        Ok(None)
+    }
+}
+
+fn describe_corruption(reference: NodeRef, detail: impl ToString) -> BlockError {
+    BlockError::Corrupt { id: reference.block.id, detail: detail.to_string() }
+}
