@@ -1,11 +1,17 @@
 //! The configuration file, `cluster.toml`. Every node of a cluster has the same one.
 
 use std::fmt::{self, Debug, Display};
+use std::num::NonZeroU16;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ByteSize, Settings};
+use crate::{ByteSize, HashSet, Settings};
+
+const CREDENTIALS_DIRECTORY: &str = "credentials";
+const MAX_SERVER_COUNT: usize = 9;
+const MAX_STORE_COUNT: usize = 1024;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
@@ -69,11 +75,105 @@ impl ClusterConfig {
         stores: Vec<StoreConfig>,
         settings: Settings,
     ) -> Self {
-        Self { cluster_id, credentials_directory: "credentials".into(), servers, stores, settings }
+        Self { cluster_id, credentials_directory: CREDENTIALS_DIRECTORY.into(), servers, stores, settings }
     }
 
     /// Reads and validates the file `path`. Each of `overrides` is a setting, as `KEY=VALUE`.
-    pub fn load(_path: &Path, _overrides: &[String]) -> Result<Self, ConfigError> {
-        todo!()
+    pub fn load(path: &Path, overrides: &[String]) -> Result<Self, ConfigError> {
+        let add_path = |error: &dyn Display| {
+            ConfigError(format!("load configuration failed (path={}): {error}", path.display()))
+        };
+        let text = std::fs::read_to_string(path).map_err(|error| add_path(&error))?;
+        let mut config = Self::parse(&text).map_err(|error| add_path(&error))?;
+        if !overrides.is_empty() {
+            config = Self::parse(&Self::override_settings(&text, overrides)?)?;
+        }
+        config.credentials_directory = path.with_file_name("").join(&config.credentials_directory);
+        Ok(config)
     }
+
+    /// Decodes and validates the text of a file.
+    pub fn parse(text: &str) -> Result<Self, ConfigError> {
+        let config: Self =
+            toml::from_str(text).map_err(|error| ConfigError(error.to_string().trim_end().into()))?;
+        config.validate()?;
+        Ok(config)
+    }
+
+    /// Returns the text of a file with the default settings.
+    pub fn create_text(cluster_id: ClusterId, servers: &[String], stores: &[StoreConfig]) -> String {
+        let servers = toml_edit::Array::from_iter(servers);
+        let mut text = format!(
+            "cluster_id = \"{cluster_id}\"\ncredentials_directory = \"{CREDENTIALS_DIRECTORY}\"\nservers = {servers}\n"
+        );
+        for store in stores {
+            let (address, capacity) =
+                (toml_edit::Value::from(&store.address), format_exact_size(store.capacity));
+            text += &format!("\n[[stores]]\naddress = {address}\ncapacity = \"{capacity}\"\n");
+        }
+        text + "\n[settings]\n"
+    }
+
+    /// Returns `text` with each `KEY=VALUE` of `overrides` in its `[settings]` table, if the result is valid.
+    pub fn override_settings(text: &str, overrides: &[String]) -> Result<String, ConfigError> {
+        let mut document =
+            text.parse::<toml_edit::DocumentMut>().map_err(|error| ConfigError(error.to_string()))?;
+        let settings = (document.entry("settings").or_insert_with(toml_edit::table).as_table_like_mut())
+            .ok_or_else(|| ConfigError("settings must be a table".into()))?;
+        for assignment in overrides {
+            let reject = |reason: &str| ConfigError(format!("invalid setting {assignment:?}: {reason}"));
+            let (key, value) = assignment.split_once('=').ok_or_else(|| reject("expected KEY=VALUE"))?;
+            // Sizes and durations are strings, and need no quotes here.
+            let value = value.parse().unwrap_or_else(|_| toml_edit::Value::from(value));
+            toml::from_str::<Settings>(&format!("{} = {value}", toml_edit::Key::new(key)))
+                .map_err(|error| reject(error.message()))?;
+            settings.insert(key, value.into());
+        }
+        let text = document.to_string();
+        Self::parse(&text)?;
+        Ok(text)
+    }
+
+    fn validate(&self) -> Result<(), ConfigError> {
+        check_range("the number of servers", self.servers.len(), 1..=MAX_SERVER_COUNT)?;
+        check_range("the number of stores", self.stores.len(), 1..=MAX_STORE_COUNT)?;
+        for store in &self.stores {
+            check_range("store capacity", store.capacity, ByteSize::mib(16)..=ByteSize::pib(1))?;
+        }
+        let mut addresses = HashSet::default();
+        for address in self.servers.iter().chain(self.stores.iter().map(|store| &store.address)) {
+            let is_valid = address
+                .rsplit_once(':')
+                .is_some_and(|(host, port)| !host.is_empty() && port.parse::<NonZeroU16>().is_ok());
+            if !is_valid {
+                return Err(ConfigError(format!("an address must be HOST:PORT (address={address:?})")));
+            }
+            if !addresses.insert(address) {
+                return Err(ConfigError(format!("two nodes have the same address (address={address:?})")));
+            }
+        }
+        self.settings.validate()
+    }
+}
+
+pub(crate) fn check_range<T: PartialOrd + Debug>(
+    name: &str,
+    value: T,
+    range: RangeInclusive<T>,
+) -> Result<(), ConfigError> {
+    if range.contains(&value) {
+        return Ok(());
+    }
+    Err(ConfigError(format!(
+        "{name} is out of range (value={value:?}, minimum={:?}, maximum={:?})",
+        range.start(),
+        range.end()
+    )))
+}
+
+/// The `Display` of `ByteSize` rounds.
+fn format_exact_size(ByteSize(bytes): ByteSize) -> String {
+    const UNITS: [&str; 5] = ["B", "KiB", "MiB", "GiB", "TiB"];
+    let unit_index = (bytes.trailing_zeros() as usize / 10).min(UNITS.len() - 1);
+    format!("{}{}", bytes >> (10 * unit_index), UNITS[unit_index])
 }

@@ -5,6 +5,8 @@ use std::time::Duration;
 pub use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 
+use crate::config::{ConfigError, check_range};
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
@@ -87,5 +89,36 @@ impl Default for Settings {
             backlog_hard_bytes: ByteSize::gib(64),
             log_index_limit: ByteSize::gib(4),
         }
+    }
+}
+
+impl Settings {
+    pub fn validate(&self) -> Result<(), ConfigError> {
+        let (millis, hour) = (Duration::from_millis, Duration::from_secs(3600));
+        let (kib, gib) = (ByteSize::kib, ByteSize::gib);
+        macro_rules! check_ranges {
+            ($($field:ident: $range:expr,)*) => { $(check_range(stringify!($field), self.$field, $range)?;)* };
+        }
+        check_ranges! {
+            lease: millis(500)..=hour,
+            commit_interval: millis(1)..=hour,
+            dirty_limit: kib(4)..=gib(1),
+            item_cache_size: kib(4)..=gib(1024),
+            block_cache_size: kib(0)..=gib(1024),
+            inline_data_limit: kib(0)..=kib(32),
+            log_tree_limit: kib(1)..=gib(16),
+            log_node_size: ByteSize(256)..=kib(64),
+            main_leaf_size: ByteSize(256)..=kib(64),
+            main_parent_size: ByteSize(256)..=kib(64),
+            merge_interval: millis(10)..=24 * hour,
+            merge_window_size: kib(1)..=gib(16),
+            merge_task_size: kib(1)..=gib(16),
+            backlog_hard_trees: 1..=1_000_000,
+            backlog_soft_trees: 0..=self.backlog_hard_trees,
+            backlog_hard_bytes: kib(64)..=ByteSize::pib(1),
+            backlog_soft_bytes: kib(0)..=self.backlog_hard_bytes,
+            log_index_limit: kib(64)..=gib(1024),
+        }
+        Ok(())
     }
 }

@@ -1,0 +1,283 @@
+//! An ordered stream of messages in each direction of a connection.
+//!
+//! Senders encode into one shared buffer, and one task writes all that has accumulated. The peer receives a
+//! prefix of the messages in the order of the `send` calls: a message that cannot be queued ends the connection.
+
+use std::io;
+use std::marker::PhantomData;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use logmerge_runtime::{Counter, Environment};
+use parking_lot::{Mutex, MutexGuard};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::io::{AsyncWriteExt, ReadHalf, WriteHalf};
+use tokio::sync::Notify;
+use tokio_util::sync::CancellationToken;
+
+use crate::frame::{FrameDecoder, IDLE_BUFFER_BYTES, encode_frame};
+use crate::handshake::{SecureStream, TlsStream};
+use crate::{MAX_FRAME_BYTES, RpcError};
+
+/// A peer that lets this much accumulate is not reading.
+pub(crate) const MAX_QUEUED_BYTES: usize = MAX_FRAME_BYTES;
+/// Queue length at which senders with backpressure wait.
+pub(crate) const BACKPRESSURE_BYTES: usize = 512 << 10;
+/// The two halves of a TLS stream share a mutex, so the length of one write bounds the delay of a read.
+const WRITE_CHUNK_BYTES: usize = 128 << 10;
+
+struct ChannelState {
+    peer_address: String,
+    queue: Mutex<Vec<u8>>,
+    /// Why no more messages can be sent. Set while `queue` is locked.
+    error: OnceLock<RpcError>,
+    /// `queue` is no longer empty, or `error` is set.
+    writer_wakeup: Notify,
+    /// `queue` is below `BACKPRESSURE_BYTES` again, or `error` is set.
+    capacity_available: Notify,
+    /// Keeps senders with backpressure in FIFO order.
+    backpressure_order: tokio::sync::Mutex<()>,
+    sending_stopped: CancellationToken,
+    receiving_stopped: CancellationToken,
+    /// Writes of a whole chunk. Socket buffers are finite, so this stops rising if the peer stops reading.
+    written_chunk_count: AtomicU64,
+}
+
+impl ChannelState {
+    /// Refuses further messages, and returns the first error of the connection.
+    fn record_error(&self, _queue: &MutexGuard<Vec<u8>>, error: RpcError) -> RpcError {
+        self.error.get_or_init(|| error.add_peer_address(&self.peer_address)).clone()
+    }
+
+    fn stop_sending(&self, error: RpcError) -> RpcError {
+        let error = self.record_error(&self.queue.lock(), error);
+        self.writer_wakeup.notify_one();
+        self.capacity_available.notify_waiters();
+        self.sending_stopped.cancel();
+        error
+    }
+
+    fn close(&self, error: RpcError) -> RpcError {
+        let error = self.stop_sending(error);
+        self.receiving_stopped.cancel();
+        error
+    }
+}
+
+fn create_closed_error() -> RpcError {
+    RpcError::Disconnected("closed locally".into())
+}
+
+pub(crate) fn create_channel<Tx, Rx>(
+    stream: SecureStream,
+    peer_address: String,
+    environment: &Environment,
+) -> (Sender<Tx>, Receiver<Rx>) {
+    let SecureStream { mut stream, mut decoder } = stream;
+    decoder.set_limit(MAX_FRAME_BYTES);
+    match &mut *stream {
+        TlsStream::Client(stream) => stream.get_mut().1.set_buffer_limit(Some(WRITE_CHUNK_BYTES)),
+        TlsStream::Server(stream) => stream.get_mut().1.set_buffer_limit(Some(WRITE_CHUNK_BYTES)),
+    }
+    let (read_half, write_half) = tokio::io::split(stream);
+    let state = Arc::new(ChannelState {
+        peer_address,
+        queue: Mutex::default(),
+        error: OnceLock::new(),
+        writer_wakeup: Notify::new(),
+        capacity_available: Notify::new(),
+        backpressure_order: tokio::sync::Mutex::default(),
+        sending_stopped: CancellationToken::new(),
+        receiving_stopped: CancellationToken::new(),
+        written_chunk_count: AtomicU64::new(0),
+    });
+    let metrics = &environment.metrics;
+    let writer = QueueWriter {
+        state: state.clone(),
+        stream: write_half,
+        sent_bytes: metrics.register_metric("rpc_sent_bytes", "Bytes of messages sent"),
+        batch_count: metrics.register_metric("rpc_sent_batches", "Batches of messages sent"),
+    };
+    tokio::spawn(writer.run(environment.settings.lease));
+    (
+        Sender { guard: Arc::new(SenderGuard(state.clone())), message_type: PhantomData },
+        Receiver { state, stream: read_half, decoder, message_type: PhantomData },
+    )
+}
+
+struct QueueWriter {
+    state: Arc<ChannelState>,
+    stream: WriteHalf<Box<TlsStream>>,
+    sent_bytes: Counter,
+    batch_count: Counter,
+}
+
+impl QueueWriter {
+    /// Ends at most `linger_timeout` after sending has stopped.
+    async fn run(mut self, linger_timeout: Duration) {
+        let state = self.state.clone();
+        let linger = async {
+            state.sending_stopped.cancelled().await;
+            tokio::time::sleep(linger_timeout).await;
+        };
+        tokio::select! {
+            biased;
+            // The receiver continues: the peer's last messages may still be unread.
+            result = self.write_queue() => if let Err(error) = result {
+                state.stop_sending(error.into());
+            },
+            () = linger => {}
+        }
+        *state.queue.lock() = Vec::new();
+    }
+
+    async fn write_queue(&mut self) -> io::Result<()> {
+        let mut batch = Vec::new();
+        loop {
+            // Read before the swap, so that the last batch holds every accepted message.
+            let is_last_batch = self.state.error.get().is_some();
+            std::mem::swap(&mut batch, &mut *self.state.queue.lock());
+            if !batch.is_empty() {
+                self.write_batch(&batch).await?;
+                batch.clear();
+            } else if is_last_batch {
+                return self.stream.shutdown().await;
+            } else {
+                batch.shrink_to(IDLE_BUFFER_BYTES);
+                self.state.queue.lock().shrink_to(IDLE_BUFFER_BYTES);
+                self.state.writer_wakeup.notified().await;
+            }
+        }
+    }
+
+    async fn write_batch(&mut self, batch: &[u8]) -> io::Result<()> {
+        if batch.len() >= BACKPRESSURE_BYTES {
+            self.state.capacity_available.notify_waiters();
+        }
+        self.sent_bytes.inc_by(batch.len() as u64);
+        self.batch_count.inc();
+        for chunk in batch.chunks(WRITE_CHUNK_BYTES) {
+            self.stream.write_all(chunk).await?;
+            if chunk.len() == WRITE_CHUNK_BYTES {
+                self.state.written_chunk_count.fetch_add(1, Ordering::Relaxed);
+            }
+        }
+        self.stream.flush().await
+    }
+}
+
+struct SenderGuard(Arc<ChannelState>);
+
+impl Drop for SenderGuard {
+    fn drop(&mut self) {
+        self.0.stop_sending(create_closed_error());
+    }
+}
+
+/// Dropping the last clone flushes the queued messages and ends the peer's stream.
+pub struct Sender<T> {
+    guard: Arc<SenderGuard>,
+    message_type: PhantomData<fn(T)>,
+}
+
+impl<T> Clone for Sender<T> {
+    fn clone(&self) -> Self {
+        Self { guard: self.guard.clone(), message_type: PhantomData }
+    }
+}
+
+impl<T: Serialize> Sender<T> {
+    /// Queues `message` without blocking, from any thread. Every error is final. A queue over its limit is an
+    /// error.
+    pub fn send(&self, message: &T) -> Result<(), RpcError> {
+        self.queue_message(message)
+    }
+
+    /// Waits until the queue is short, then queues `message`. Concurrent calls queue in the order of their start.
+    pub async fn send_with_backpressure(&self, message: &T) -> Result<(), RpcError> {
+        let _order_guard = self.wait_for_capacity().await;
+        self.send(message)
+    }
+}
+
+impl<T> Sender<T> {
+    /// Fails the local [`Receiver`] at once, flushes the queued messages and ends the connection.
+    pub fn close(&self) {
+        self.guard.0.close(create_closed_error());
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.guard.0.error.get().is_some()
+    }
+
+    /// Closes the connection, and returns its first error.
+    pub(crate) fn close_with_error(&self, error: RpcError) -> RpcError {
+        self.guard.0.close(error)
+    }
+
+    /// Like `send`, for any type that has the encoding of `T`.
+    pub(crate) fn queue_message(&self, message: &impl Serialize) -> Result<(), RpcError> {
+        let state = &self.guard.0;
+        let mut queue = state.queue.lock();
+        if let Some(error) = state.error.get() {
+            return Err(error.clone());
+        }
+        let queued_bytes = queue.len();
+        let result = if queued_bytes <= MAX_QUEUED_BYTES {
+            encode_frame(message, &mut queue)
+        } else {
+            Err(RpcError::Disconnected(format!(
+                "send queue is full (queued_bytes={queued_bytes}, limit_bytes={MAX_QUEUED_BYTES})"
+            )))
+        };
+        let result = result.map_err(|error| state.record_error(&queue, error));
+        drop(queue);
+        if queued_bytes == 0 {
+            state.writer_wakeup.notify_one();
+        }
+        result.map_err(|error| state.close(error))
+    }
+
+    /// Later callers wait until the returned guard is dropped.
+    pub(crate) async fn wait_for_capacity(&self) -> tokio::sync::MutexGuard<'_, ()> {
+        let state = &self.guard.0;
+        let order_guard = state.backpressure_order.lock().await;
+        loop {
+            let capacity_available = state.capacity_available.notified();
+            if state.queue.lock().len() < BACKPRESSURE_BYTES || self.is_closed() {
+                return order_guard;
+            }
+            capacity_available.await;
+        }
+    }
+}
+
+pub struct Receiver<T> {
+    state: Arc<ChannelState>,
+    stream: ReadHalf<Box<TlsStream>>,
+    decoder: FrameDecoder,
+    message_type: PhantomData<fn() -> T>,
+}
+
+impl<T: DeserializeOwned> Receiver<T> {
+    /// Cancel-safe. Every error is final, and closes the [`Sender`] too.
+    pub async fn receive(&mut self) -> Result<T, RpcError> {
+        let message = self.decoder.read_message(&mut self.stream);
+        let result = self.state.receiving_stopped.run_until_cancelled(message).await;
+        result.unwrap_or_else(|| Err(create_closed_error())).map_err(|error| self.state.close(error))
+    }
+
+    /// Returns a message that is already buffered, if there is one.
+    pub fn try_receive(&mut self) -> Result<Option<T>, RpcError> {
+        let is_stopped = self.state.receiving_stopped.is_cancelled();
+        let result = if is_stopped { Err(create_closed_error()) } else { self.decoder.decode_message() };
+        result.map_err(|error| self.state.close(error))
+    }
+
+    /// Returns a number that rises while the peer sends bytes or reads a bulk transfer.
+    pub(crate) fn get_activity_count(&self) -> u64 {
+        self.decoder.get_read_count() + self.state.written_chunk_count.load(Ordering::Relaxed)
+    }
+}

@@ -1,0 +1,181 @@
+//! Per-role TLS credentials.
+//!
+//! A cluster's certificate authority signs one certificate for each role, and its key is then discarded. The
+//! role and the cluster id are subject alternative names, so no holder of one role can obtain another.
+
+use std::fmt;
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use logmerge_runtime::{ClusterId, ConfigError};
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair, PKCS_ED25519};
+use rustls::client::{Resumption, verify_server_name};
+use rustls::crypto::{CryptoProvider, ring};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Role {
+    Server,
+    Store,
+    Worker,
+    Client,
+    Admin,
+}
+
+impl Role {
+    pub const ALL: [Self; 5] = [Self::Server, Self::Store, Self::Worker, Self::Client, Self::Admin];
+
+    pub(crate) fn to_subject_name(self) -> ServerName<'static> {
+        format_subject_name("role", self)
+    }
+
+    pub(crate) fn from_certificate(certificate: &CertificateDer) -> Option<Self> {
+        Self::ALL.into_iter().find(|role| has_subject_name(certificate, &role.to_subject_name()))
+    }
+
+    fn get_credentials_path(self, directory: &Path) -> PathBuf {
+        directory.join(format!("{self}.pem"))
+    }
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Server => "server",
+            Self::Store => "store",
+            Self::Worker => "worker",
+            Self::Client => "client",
+            Self::Admin => "admin",
+        })
+    }
+}
+
+fn format_subject_name(attribute: &str, value: impl fmt::Display) -> ServerName<'static> {
+    format!("{value}.{attribute}.logmerge.invalid").try_into().expect("roles and cluster ids are DNS labels")
+}
+
+fn has_subject_name(certificate: &CertificateDer, name: &ServerName) -> bool {
+    ParsedCertificate::try_from(certificate).is_ok_and(|parsed| verify_server_name(&parsed, name).is_ok())
+}
+
+/// The credentials of every role, in memory.
+#[derive(Clone)]
+pub struct ClusterCredentials {
+    cluster_id: ClusterId,
+    /// By role: its private key, its certificate and the authority's certificate.
+    pem_texts: Arc<[String]>,
+}
+
+impl ClusterCredentials {
+    pub fn generate(cluster_id: ClusterId) -> Self {
+        Self {
+            cluster_id,
+            pem_texts: generate_pem_texts(cluster_id).expect("the certificate parameters are valid"),
+        }
+    }
+
+    pub fn get_credentials(&self, role: Role) -> Credentials {
+        Credentials::parse(self.pem_texts[role as usize].as_bytes(), self.cluster_id, role)
+            .expect("generated credentials are valid")
+    }
+
+    /// Creates `directory`, with one file `ROLE.pem` of mode 0600 for each role. Overwrites nothing.
+    pub fn save(&self, directory: &Path) -> io::Result<()> {
+        fs::DirBuilder::new().mode(0o700).create(directory)?;
+        for role in Role::ALL {
+            let path = role.get_credentials_path(directory);
+            let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
+            file.write_all(self.pem_texts[role as usize].as_bytes())?;
+            file.sync_all()?;
+        }
+        File::open(directory)?.sync_all()
+    }
+}
+
+/// Ed25519 and fixed serial numbers give every handshake the same length, which a simulation needs to repeat.
+fn generate_pem_texts(cluster_id: ClusterId) -> Result<Arc<[String]>, rcgen::Error> {
+    let mut parameters = CertificateParams::default();
+    parameters.distinguished_name.push(DnType::CommonName, format!("logmerge cluster {cluster_id}"));
+    parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    parameters.serial_number = Some(1.into());
+    let authority = CertifiedIssuer::self_signed(parameters, KeyPair::generate_for(&PKCS_ED25519)?)?;
+
+    let issue_credentials = |role: Role| {
+        let names = [role.to_subject_name(), format_subject_name("cluster", cluster_id)];
+        let mut parameters = CertificateParams::new(names.map(|name| name.to_str().into_owned()))?;
+        parameters.distinguished_name.push(DnType::CommonName, format!("logmerge {role}"));
+        parameters.serial_number = Some((2 + role as u64).into());
+        let key = KeyPair::generate_for(&PKCS_ED25519)?;
+        Ok(key.serialize_pem() + &parameters.signed_by(&key, &authority)?.pem() + &authority.pem())
+    };
+    Role::ALL.into_iter().map(issue_credentials).collect()
+}
+
+/// The credentials of one role. Cheap to clone.
+#[derive(Clone)]
+pub struct Credentials {
+    pub(crate) role: Role,
+    pub(crate) client_config: Arc<ClientConfig>,
+    pub(crate) server_config: Arc<ServerConfig>,
+}
+
+impl Credentials {
+    /// Reads `directory/ROLE.pem`, and checks that it was issued for `cluster_id` and `role`.
+    pub fn load(directory: &Path, cluster_id: ClusterId, role: Role) -> Result<Self, ConfigError> {
+        let path = role.get_credentials_path(directory);
+        fs::read(&path)
+            .map_err(Into::into)
+            .and_then(|pem_text| Self::parse(&pem_text, cluster_id, role))
+            .map_err(|error| {
+                ConfigError(format!("load credentials failed: {error} (path={})", path.display()))
+            })
+    }
+
+    fn parse(pem_text: &[u8], cluster_id: ClusterId, role: Role) -> Result<Self, Box<dyn std::error::Error>> {
+        let certificates = CertificateDer::pem_slice_iter(pem_text).collect::<Result<Vec<_>, _>>()?;
+        let (Ok(key), Ok([certificate, authority])) =
+            (PrivateKeyDer::from_pem_slice(pem_text), <[_; 2]>::try_from(certificates))
+        else {
+            return Err("expected a private key and two certificates in PEM format".into());
+        };
+        if !has_subject_name(&certificate, &format_subject_name("cluster", cluster_id)) {
+            return Err(format!("the certificate belongs to a cluster other than {cluster_id}").into());
+        }
+        if Role::from_certificate(&certificate) != Some(role) {
+            return Err(format!("the certificate has a role other than {role}").into());
+        }
+
+        let mut roots = RootCertStore::empty();
+        roots.add(authority)?;
+        let roots = Arc::new(roots);
+        #[expect(
+            deprecated,
+            reason = "ring has no post-quantum key exchange, but builds with only a C compiler"
+        )]
+        let provider = Arc::new(CryptoProvider {
+            cipher_suites: vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256],
+            ..ring::default_provider()
+        });
+
+        let mut client_config = ClientConfig::builder_with_provider(provider.clone())
+            .with_safe_default_protocol_versions()?
+            .with_root_certificates(roots.clone())
+            .with_client_auth_cert(vec![certificate.clone()], key.clone_key())?;
+        client_config.resumption = Resumption::disabled();
+
+        let mut server_config = ServerConfig::builder_with_provider(provider.clone())
+            .with_safe_default_protocol_versions()?
+            .with_client_cert_verifier(WebPkiClientVerifier::builder_with_provider(roots, provider).build()?)
+            .with_single_cert(vec![certificate], key)?;
+        server_config.send_tls13_tickets = 0;
+
+        Ok(Self { role, client_config: Arc::new(client_config), server_config: Arc::new(server_config) })
+    }
+}

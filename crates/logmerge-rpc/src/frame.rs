@@ -1,0 +1,116 @@
+//! Frames: a little-endian `u32` length, then one postcard message of that length.
+
+use std::io;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::io::{AsyncRead, AsyncReadExt};
+
+use crate::RpcError;
+
+/// The largest encoded message.
+pub const MAX_FRAME_BYTES: usize = 256 << 20;
+/// The largest buffer that an idle connection keeps for each purpose.
+pub(crate) const IDLE_BUFFER_BYTES: usize = 1024;
+const HEADER_BYTES: usize = size_of::<u32>();
+/// The most that a header alone makes a reader allocate. It holds a data block.
+const INITIAL_FRAME_BUFFER_BYTES: usize = 256 << 10;
+/// Beyond its initial size, a buffer is at most this multiple of the bytes that have arrived.
+const BUFFER_GROWTH_FACTOR: usize = 8;
+
+/// Appends the frame of `message` to `buffer`. An error leaves `buffer` unchanged.
+pub(crate) fn encode_frame(message: &impl Serialize, buffer: &mut Vec<u8>) -> Result<(), RpcError> {
+    let header_offset = buffer.len();
+    buffer.extend_from_slice(&[0; HEADER_BYTES]);
+    let length = postcard::serialize_with_flavor(message, &mut *buffer)
+        .map_err(|error| RpcError::InvalidMessage(format!("encode message failed: {error}")))
+        .and_then(|()| check_length(buffer.len() - header_offset - HEADER_BYTES, MAX_FRAME_BYTES))
+        .inspect_err(|_| buffer.truncate(header_offset))?;
+    buffer[header_offset..][..HEADER_BYTES].copy_from_slice(&(length as u32).to_le_bytes());
+    Ok(())
+}
+
+fn check_length(length_bytes: usize, limit_bytes: usize) -> Result<usize, RpcError> {
+    if length_bytes > limit_bytes {
+        return Err(RpcError::InvalidMessage(format!(
+            "message is too large (length_bytes={length_bytes}, limit_bytes={limit_bytes})"
+        )));
+    }
+    Ok(length_bytes)
+}
+
+/// Splits a byte stream into messages. Its buffer grows as bytes arrive and shrinks when it is empty.
+pub(crate) struct FrameDecoder {
+    buffer: Vec<u8>,
+    /// The start of the first frame that is not yet decoded.
+    offset: usize,
+    limit_bytes: usize,
+    read_count: u64,
+}
+
+impl FrameDecoder {
+    pub(crate) fn new(limit_bytes: usize) -> Self {
+        Self { buffer: Vec::new(), offset: 0, limit_bytes, read_count: 0 }
+    }
+
+    pub(crate) fn set_limit(&mut self, limit_bytes: usize) {
+        self.limit_bytes = limit_bytes;
+    }
+
+    pub(crate) fn get_read_count(&self) -> u64 {
+        self.read_count
+    }
+
+    /// Returns the size of the next frame with its header, or of the header if that is incomplete.
+    fn get_frame_bytes(&self) -> Result<usize, RpcError> {
+        let length = self.buffer[self.offset..].first_chunk().map_or(0, |header| u32::from_le_bytes(*header));
+        Ok(HEADER_BYTES + check_length(length as usize, self.limit_bytes)?)
+    }
+
+    /// Returns the next message if all of it is buffered.
+    pub(crate) fn decode_message<T: DeserializeOwned>(&mut self) -> Result<Option<T>, RpcError> {
+        let frame_bytes = self.get_frame_bytes()?;
+        let Some(payload) = self.buffer[self.offset..].get(HEADER_BYTES..frame_bytes) else {
+            return Ok(None);
+        };
+        let message = postcard::from_bytes_exact(payload).map_err(|error| {
+            RpcError::InvalidMessage(format!(
+                "decode message failed: {error} (length_bytes={})",
+                payload.len()
+            ))
+        })?;
+        self.offset += frame_bytes;
+        Ok(Some(message))
+    }
+
+    /// Cancel-safe.
+    pub(crate) async fn read_message<T: DeserializeOwned>(
+        &mut self,
+        stream: &mut (impl AsyncRead + Unpin),
+    ) -> Result<T, RpcError> {
+        loop {
+            if let Some(message) = self.decode_message()? {
+                return Ok(message);
+            }
+            self.resize_buffer()?;
+            if stream.read_buf(&mut self.buffer).await? == 0 {
+                return Err(io::Error::from(io::ErrorKind::UnexpectedEof).into());
+            }
+            self.read_count += 1;
+        }
+    }
+
+    /// Makes space for more of an incomplete frame. The buffer of a large frame ends where the frame does, so
+    /// that no part of the next frame has to be moved.
+    fn resize_buffer(&mut self) -> Result<(), RpcError> {
+        self.buffer.drain(..std::mem::take(&mut self.offset));
+        let received_bytes = self.buffer.len();
+        let frame_capacity = self.get_frame_bytes()?.max(IDLE_BUFFER_BYTES);
+        self.buffer.shrink_to(frame_capacity);
+        if received_bytes == self.buffer.capacity() {
+            let max_capacity = INITIAL_FRAME_BUFFER_BYTES.max(BUFFER_GROWTH_FACTOR * received_bytes);
+            self.buffer.reserve_exact(frame_capacity.min(max_capacity) - received_bytes);
+        }
+        Ok(())
+    }
+}

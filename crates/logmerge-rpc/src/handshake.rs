@@ -1,0 +1,171 @@
+//! The start of a connection.
+//!
+//! 1. Mutual TLS. The connecting side requires the role that provides the service.
+//! 2. The connecting side sends its protocol version in a frame of its own, then a [`Hello`].
+//! 3. The accepting side answers `Ok(())`, or `Err` with the reason for its refusal.
+//!
+//! The version frame and the answer have the same encoding in every protocol version.
+
+use std::io;
+
+use logmerge_runtime::{ByteStream, ClusterId};
+use rustls::{AlertDescription, CertificateError};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::io::AsyncWriteExt;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::frame::{FrameDecoder, encode_frame};
+use crate::read_ahead::ReadAheadStream;
+use crate::{Credentials, Role, RpcError};
+
+/// Messages have no field tags, so any change to one needs a new version.
+pub const PROTOCOL_VERSION: u32 = 1;
+const MAX_HANDSHAKE_FRAME_BYTES: usize = 1024;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Service {
+    /// Admits clients and administrators.
+    Session,
+    /// Admits every role.
+    Server,
+    /// Admits servers.
+    Raft,
+    /// Admits every role.
+    Store,
+}
+
+impl Service {
+    fn get_provider_role(self) -> Role {
+        match self {
+            Self::Session | Self::Server | Self::Raft => Role::Server,
+            Self::Store => Role::Store,
+        }
+    }
+
+    fn admits_role(self, role: Role) -> bool {
+        match self {
+            Self::Session => matches!(role, Role::Client | Role::Admin),
+            Self::Raft => role == Role::Server,
+            Self::Server | Self::Store => true,
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Hello {
+    pub(crate) cluster_id: ClusterId,
+    pub(crate) service: Service,
+}
+
+pub(crate) type TlsStream = tokio_rustls::TlsStream<ReadAheadStream>;
+
+/// A connection whose peer holds credentials of this cluster.
+pub(crate) struct SecureStream {
+    pub(crate) stream: Box<TlsStream>,
+    /// May hold bytes that follow the handshake.
+    pub(crate) decoder: FrameDecoder,
+}
+
+impl SecureStream {
+    fn from_tls_result(result: io::Result<impl Into<TlsStream>>) -> Result<Self, RpcError> {
+        let stream = Box::new(result.map_err(explain_tls_error)?.into());
+        Ok(Self { stream, decoder: FrameDecoder::new(MAX_HANDSHAKE_FRAME_BYTES) })
+    }
+
+    pub(crate) async fn connect(
+        stream: Box<dyn ByteStream>,
+        credentials: &Credentials,
+        service: Service,
+    ) -> Result<Self, RpcError> {
+        let connector = TlsConnector::from(credentials.client_config.clone());
+        let peer_name = service.get_provider_role().to_subject_name();
+        Self::from_tls_result(connector.connect(peer_name, ReadAheadStream::new(stream)).await)
+    }
+
+    pub(crate) async fn accept(
+        stream: Box<dyn ByteStream>,
+        credentials: &Credentials,
+    ) -> Result<Self, RpcError> {
+        let acceptor = TlsAcceptor::from(credentials.server_config.clone());
+        Self::from_tls_result(acceptor.accept(ReadAheadStream::new(stream)).await)
+    }
+
+    pub(crate) async fn send_hello(&mut self, protocol_version: u32, hello: Hello) -> Result<(), RpcError> {
+        let mut frames = Vec::new();
+        encode_frame(&protocol_version, &mut frames)?;
+        encode_frame(&hello, &mut frames)?;
+        self.write_frames(&frames).await?;
+        self.read_message::<Result<(), String>>().await?.map_err(RpcError::Refused)
+    }
+
+    /// Returns the role of the peer and the service that it requested.
+    pub(crate) async fn answer_hello(
+        &mut self,
+        cluster_id: ClusterId,
+        local_role: Role,
+    ) -> Result<(Role, Service), RpcError> {
+        let result = self.check_hello(cluster_id, local_role).await;
+        let mut frame = Vec::new();
+        encode_frame(&result.as_ref().map(drop).map_err(RpcError::to_string), &mut frame)?;
+        let write_result = self.write_frames(&frame).await;
+        result.and_then(|peer| write_result.map(|()| peer))
+    }
+
+    async fn check_hello(
+        &mut self,
+        cluster_id: ClusterId,
+        local_role: Role,
+    ) -> Result<(Role, Service), RpcError> {
+        let refuse = |reason| Err(RpcError::Refused(reason));
+        let peer_version: u32 = self.read_message().await?;
+        if peer_version != PROTOCOL_VERSION {
+            return refuse(format!(
+                "protocol version mismatch (expected={PROTOCOL_VERSION}, actual={peer_version})"
+            ));
+        }
+        let Hello { cluster_id: peer_cluster_id, service } = self.read_message().await?;
+        if peer_cluster_id != cluster_id {
+            return refuse(format!("cluster id mismatch (expected={cluster_id}, actual={peer_cluster_id})"));
+        }
+        if service.get_provider_role() != local_role {
+            return refuse(format!(
+                "role does not provide the service (role={local_role}, service={service:?})"
+            ));
+        }
+        let certificates = self.stream.get_ref().1.peer_certificates().unwrap_or_default();
+        match certificates.first().and_then(Role::from_certificate) {
+            Some(role) if service.admits_role(role) => Ok((role, service)),
+            Some(role) => refuse(format!("role may not use the service (role={role}, service={service:?})")),
+            None => refuse("the certificate has no role".into()),
+        }
+    }
+
+    async fn read_message<T: DeserializeOwned>(&mut self) -> Result<T, RpcError> {
+        self.decoder.read_message(&mut self.stream).await
+    }
+
+    pub(crate) async fn write_frames(&mut self, frames: &[u8]) -> Result<(), RpcError> {
+        self.stream.write_all(frames).await?;
+        Ok(self.stream.flush().await?)
+    }
+}
+
+fn explain_tls_error(error: io::Error) -> RpcError {
+    use rustls::Error::{AlertReceived, InvalidCertificate, NoCertificatesPresented};
+    let Some(tls_error) = error.get_ref().and_then(|source| source.downcast_ref()) else {
+        return error.into();
+    };
+    let reason = match tls_error {
+        InvalidCertificate(CertificateError::NotValidForNameContext { .. }) => {
+            "the peer's role does not provide the service"
+        }
+        InvalidCertificate(CertificateError::UnknownIssuer | CertificateError::BadSignature)
+        | AlertReceived(AlertDescription::UnknownCA) => {
+            "the two sides have credentials of different clusters"
+        }
+        NoCertificatesPresented => "the peer has no credentials",
+        _ => "TLS handshake failed",
+    };
+    RpcError::Refused(format!("{reason} ({tls_error})"))
+}

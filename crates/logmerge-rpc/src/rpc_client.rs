@@ -1,0 +1,320 @@
+//! Concurrent requests to one peer over one connection.
+//!
+//! The connection is made by the first request that needs it. After a failure, requests fail at once until a
+//! backoff has passed. While requests are unanswered the client pings a quiet peer, so a slow handler keeps its
+//! connection and a paused or unreachable peer loses it. An idle client has no timer.
+
+use std::marker::PhantomData;
+use std::pin::pin;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use logmerge_runtime::HashMap;
+use parking_lot::Mutex;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::sync::{Notify, oneshot, watch};
+use tokio::time::{Instant, sleep};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::rpc_server::Envelope;
+use crate::{Backoff, Receiver, RpcError, Sender, Service, Transport};
+
+/// The peer's activity is checked this many times in one lease.
+const PROBE_INTERVALS_PER_LEASE: u32 = 20;
+/// Half a lease.
+const DEFAULT_MAX_SILENT_INTERVALS: u32 = PROBE_INTERVALS_PER_LEASE / 2;
+
+type ConnectionTask = Arc<OnceLock<AbortOnDropHandle<()>>>;
+
+/// Clones share one connection.
+pub struct RpcClient<Request, Response> {
+    peer: Arc<Peer<Response>>,
+    task: ConnectionTask,
+    request_type: PhantomData<fn(Request)>,
+}
+
+impl<Request, Response> Clone for RpcClient<Request, Response> {
+    fn clone(&self) -> Self {
+        Self { peer: self.peer.clone(), task: self.task.clone(), request_type: PhantomData }
+    }
+}
+
+impl<Request: Serialize + 'static, Response: DeserializeOwned + Send + 'static> RpcClient<Request, Response> {
+    pub fn new(transport: Transport, address: impl Into<String>, service: Service) -> Self {
+        Self::with_silence_limit(transport, address.into(), service, DEFAULT_MAX_SILENT_INTERVALS)
+    }
+
+    pub(crate) fn with_silence_limit(
+        transport: Transport,
+        address: String,
+        service: Service,
+        max_silent_intervals: u32,
+    ) -> Self {
+        let peer = Peer {
+            probe_interval: transport.environment().settings.lease / PROBE_INTERVALS_PER_LEASE,
+            max_silent_intervals,
+            transport,
+            address,
+            service,
+            state: watch::Sender::new(PeerState::Idle),
+            is_down: AtomicBool::new(false),
+        };
+        Self { peer: Arc::new(peer), task: Arc::default(), request_type: PhantomData }
+    }
+
+    pub fn address(&self) -> &str {
+        &self.peer.address
+    }
+
+    /// Whether the last attempt to reach the peer failed. Only a request makes another attempt.
+    pub fn is_down(&self) -> bool {
+        self.peer.is_down.load(Ordering::Relaxed)
+    }
+
+    /// Sends `request` once.
+    pub async fn call(&self, request: &Request, timeout: Duration) -> Result<Response, RpcError> {
+        self.send_request(request, timeout).await?.receive().await
+    }
+
+    /// Returns when `request` is queued, so successive requests that share a connection arrive in order.
+    /// `timeout` includes the response.
+    pub async fn send_request(
+        &self,
+        request: &Request,
+        timeout: Duration,
+    ) -> Result<PendingResponse<Response>, RpcError> {
+        let started_at = Instant::now();
+        let send = async {
+            let connection = self.get_connection().await?;
+            let _order_guard = connection.sender.wait_for_capacity().await;
+            let request_id = connection.next_request_id.fetch_add(1, Ordering::Relaxed);
+            let (response_sender, response_receiver) = oneshot::channel();
+            connection.waiters.lock().insert(request_id, response_sender);
+            let pending = PendingResponse {
+                peer: self.peer.clone(),
+                _task: self.task.clone(),
+                connection: connection.clone(),
+                request_id,
+                response_receiver,
+                started_at,
+                timeout,
+            };
+            connection.sender.queue_message(&Envelope::Call { request_id, body: request })?;
+            connection.request_sent.notify_one();
+            Ok(pending)
+        };
+        tokio::time::timeout(timeout, send).await.map_err(|_| self.peer.create_timeout_error(timeout))?
+    }
+
+    async fn get_connection(&self) -> Result<Arc<Connection<Response>>, RpcError> {
+        if let PeerState::Connected(connection) = &*self.peer.state.borrow() {
+            return Ok(connection.clone());
+        }
+        self.task
+            .get_or_init(|| AbortOnDropHandle::new(tokio::spawn(self.peer.clone().maintain_connection())));
+        let mut state_changes = self.peer.state.subscribe();
+        loop {
+            match &*state_changes.borrow_and_update() {
+                PeerState::Connected(connection) => return Ok(connection.clone()),
+                PeerState::Down(error) => return Err(error.clone()),
+                PeerState::Idle | PeerState::Connecting => {}
+            }
+            self.peer.state.send_if_modified(|state| {
+                let is_idle = matches!(state, PeerState::Idle);
+                if is_idle {
+                    *state = PeerState::Connecting;
+                }
+                is_idle
+            });
+            state_changes.changed().await.expect("the peer owns the sender");
+        }
+    }
+}
+
+/// A request that has been sent. Dropping it discards the response.
+pub struct PendingResponse<Response> {
+    peer: Arc<Peer<Response>>,
+    _task: ConnectionTask,
+    connection: Arc<Connection<Response>>,
+    request_id: u64,
+    response_receiver: oneshot::Receiver<Result<Response, RpcError>>,
+    started_at: Instant,
+    timeout: Duration,
+}
+
+impl<Response> PendingResponse<Response> {
+    pub async fn receive(mut self) -> Result<Response, RpcError> {
+        let remaining_time = self.timeout.saturating_sub(self.started_at.elapsed());
+        match tokio::time::timeout(remaining_time, &mut self.response_receiver).await {
+            Ok(result) => result.expect("a waiter is answered when it is removed"),
+            Err(_) => Err(self.peer.create_timeout_error(self.timeout)),
+        }
+    }
+}
+
+impl<Response> Drop for PendingResponse<Response> {
+    fn drop(&mut self) {
+        self.connection.waiters.lock().remove(&self.request_id);
+    }
+}
+
+enum PeerState<Response> {
+    /// The next request connects.
+    Idle,
+    /// Requests wait.
+    Connecting,
+    Connected(Arc<Connection<Response>>),
+    /// Requests fail with this error.
+    Down(RpcError),
+}
+
+struct Connection<Response> {
+    sender: Sender<Envelope<()>>,
+    next_request_id: AtomicU64,
+    /// One entry for each unanswered `PendingResponse`.
+    waiters: Mutex<HashMap<u64, oneshot::Sender<Result<Response, RpcError>>>>,
+    request_sent: Notify,
+}
+
+struct Peer<Response> {
+    transport: Transport,
+    address: String,
+    service: Service,
+    probe_interval: Duration,
+    /// Probe intervals without activity after which a connection or a handshake is abandoned.
+    max_silent_intervals: u32,
+    state: watch::Sender<PeerState<Response>>,
+    is_down: AtomicBool,
+}
+
+impl<Response> Peer<Response> {
+    fn create_timeout_error(&self, timeout: Duration) -> RpcError {
+        RpcError::TimedOut(format!("request timed out (address={}, timeout={timeout:?})", self.address))
+    }
+
+    fn get_silence_timeout(&self) -> Duration {
+        self.probe_interval * self.max_silent_intervals
+    }
+}
+
+impl<Response: DeserializeOwned> Peer<Response> {
+    async fn maintain_connection(self: Arc<Self>) {
+        let mut state_changes = self.state.subscribe();
+        let mut backoff = Backoff::new(self.transport.environment());
+        let mut previous_error = None;
+        while state_changes.wait_for(|state| matches!(state, PeerState::Connecting)).await.is_ok() {
+            let mut has_answered = false;
+            let error = self.run_connection(previous_error.clone(), &mut has_answered).await;
+            if previous_error.take().as_ref() != Some(&error) {
+                error.log_connection_end();
+            }
+            if has_answered {
+                backoff.reset();
+            }
+            // A working connection that is closed or reset does not show that the peer is down.
+            if !(has_answered && matches!(error, RpcError::Disconnected(_))) {
+                self.is_down.store(true, Ordering::Relaxed);
+                self.state.send_replace(PeerState::Down(error.clone()));
+                previous_error = Some(error);
+                backoff.wait().await;
+            }
+            self.state.send_replace(PeerState::Idle);
+        }
+    }
+
+    /// Connects, delivers responses until the connection ends, and fails the remaining requests.
+    async fn run_connection(&self, previous_error: Option<RpcError>, has_answered: &mut bool) -> RpcError {
+        // Requests to a peer that was down wait for one probe interval, not for the handshake timeout.
+        let fail_waiting_requests = async {
+            sleep(self.probe_interval).await;
+            if let Some(error) = previous_error {
+                self.state.send_replace(PeerState::Down(error));
+            }
+            std::future::pending().await
+        };
+        let connect =
+            self.transport.connect_with_timeout(&self.address, self.service, self.get_silence_timeout());
+        let result = tokio::select! {
+            biased;
+            result = connect => result,
+            result = fail_waiting_requests => result,
+        };
+        let (sender, receiver) = match result {
+            Ok(channel) => channel,
+            Err(error) => return error,
+        };
+
+        let connection = Arc::new(Connection {
+            sender,
+            next_request_id: AtomicU64::new(0),
+            waiters: Mutex::default(),
+            request_sent: Notify::new(),
+        });
+        self.is_down.store(false, Ordering::Relaxed);
+        self.state.send_replace(PeerState::Connected(connection.clone()));
+        let error = self.deliver_responses(&connection, receiver, has_answered).await;
+        // A request that registers its waiter after this point fails to queue its message.
+        let error = connection.sender.close_with_error(error);
+        for (_, waiter) in connection.waiters.lock().drain() {
+            let _ = waiter.send(Err(error.clone()));
+        }
+        error
+    }
+
+    /// Silence is counted in probe intervals and not in elapsed time, so a pause of this process is not
+    /// attributed to the peer.
+    async fn deliver_responses(
+        &self,
+        connection: &Connection<Response>,
+        mut receiver: Receiver<Envelope<Response>>,
+        has_answered: &mut bool,
+    ) -> RpcError {
+        let mut probe_timer = pin!(sleep(Duration::ZERO));
+        let mut is_probing = false;
+        let mut activity_count = 0;
+        let mut silent_intervals = 0;
+        loop {
+            tokio::select! {
+                biased;
+                received = receiver.receive() => {
+                    match received {
+                        Ok(Envelope::Ping) => {}
+                        Ok(Envelope::Call { request_id, body }) => {
+                            *has_answered = true;
+                            let waiter = connection.waiters.lock().remove(&request_id);
+                            if let Some(waiter) = waiter {
+                                let _ = waiter.send(Ok(body));
+                            }
+                        }
+                        Err(error) => return error,
+                    }
+                    continue;
+                }
+                () = connection.request_sent.notified(), if !is_probing => is_probing = true,
+                () = &mut probe_timer, if is_probing => {
+                    if receiver.get_activity_count() == activity_count {
+                        silent_intervals += 1;
+                    } else {
+                        silent_intervals = 0;
+                        is_probing = !connection.waiters.lock().is_empty();
+                    }
+                }
+            }
+            if silent_intervals == self.max_silent_intervals {
+                return RpcError::TimedOut(format!(
+                    "no answer to a ping (timeout={:?})",
+                    self.get_silence_timeout()
+                ));
+            }
+            if silent_intervals == 1
+                && let Err(error) = connection.sender.send(&Envelope::Ping)
+            {
+                return error;
+            }
+            activity_count = receiver.get_activity_count();
+            probe_timer.as_mut().reset(Instant::now() + self.probe_interval);
+        }
+    }
+}

@@ -1,0 +1,61 @@
+//! The answering side of requests and responses.
+
+use futures::stream::{FuturesUnordered, StreamExt};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::Incoming;
+
+/// The message type of both directions.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Envelope<T> {
+    /// Answered by `Ping`.
+    Ping,
+    Call {
+        request_id: u64,
+        body: T,
+    },
+}
+
+impl Incoming {
+    /// Answers an [`RpcClient`](crate::RpcClient) until the connection ends, and then drops the unfinished
+    /// futures of `handler`. `handler` is called in arrival order, and up to `max_concurrency` of its futures
+    /// run concurrently within the calling task.
+    pub async fn serve_requests<Request, Response, Reply>(
+        self,
+        max_concurrency: usize,
+        mut handler: impl FnMut(Request) -> Reply,
+    ) where
+        Request: DeserializeOwned,
+        Response: Serialize,
+        Reply: Future<Output = Response>,
+    {
+        assert!(max_concurrency > 0, "max_concurrency must be positive");
+        let (sender, mut receiver) = self.into_channel::<Envelope<Response>, Envelope<Request>>();
+        let sender = &sender;
+        let mut replies = FuturesUnordered::new();
+        let error = loop {
+            let result = tokio::select! {
+                biased;
+                Some(result) = replies.next() => result,
+                received = receiver.receive(), if replies.len() < max_concurrency => match received {
+                    Ok(Envelope::Ping) => sender.send(&Envelope::Ping),
+                    Ok(Envelope::Call { request_id, body }) => {
+                        let reply = handler(body);
+                        replies.push(async move {
+                            let body = reply.await;
+                            let _order_guard = sender.wait_for_capacity().await;
+                            sender.send(&Envelope::Call { request_id, body })
+                        });
+                        Ok(())
+                    }
+                    Err(error) => Err(error),
+                },
+            };
+            if let Err(error) = result {
+                break error;
+            }
+        };
+        error.log_connection_end();
+    }
+}

@@ -1,0 +1,105 @@
+//! Requests to whichever server is the leader.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use crate::messages::{ServerError, ServerRequest, ServerResponse};
+use crate::{Backoff, RpcClient, RpcError, Service, Transport};
+
+/// A fifth of the lease: about as long as the other servers take to elect a new leader.
+const MAX_SILENT_INTERVALS: u32 = 4;
+
+/// Clones share their connections and their knowledge of the leader.
+#[derive(Clone)]
+pub struct ServerClient(Arc<ServerSet>);
+
+struct ServerSet {
+    transport: Transport,
+    servers: Vec<RpcClient<ServerRequest, Result<ServerResponse, ServerError>>>,
+    /// The server that the next request tries first.
+    leader_index: AtomicUsize,
+}
+
+impl ServerClient {
+    pub fn new(transport: Transport) -> Self {
+        let create_client = |address: &String| {
+            RpcClient::with_silence_limit(
+                transport.clone(),
+                address.clone(),
+                Service::Server,
+                MAX_SILENT_INTERVALS,
+            )
+        };
+        let servers = transport.server_addresses().iter().map(create_client).collect();
+        Self(Arc::new(ServerSet { transport, servers, leader_index: AtomicUsize::new(0) }))
+    }
+
+    /// Repeats `request` until the leader answers, waiting up to one lease for each answer. Fails only with
+    /// `Rejected`, with `InvalidMessage`, or with `Refused` if every server refuses this node.
+    pub async fn call(&self, request: ServerRequest) -> Result<ServerResponse, RpcError> {
+        self.call_leader(&request, &mut Vec::new()).await
+    }
+
+    /// Like [`call`](Self::call), but fails with `TimedOut`, and the last error of each server, after `timeout`.
+    pub async fn call_with_timeout(
+        &self,
+        request: ServerRequest,
+        timeout: Duration,
+    ) -> Result<ServerResponse, RpcError> {
+        let mut errors = Vec::new();
+        let result = tokio::time::timeout(timeout, self.call_leader(&request, &mut errors)).await;
+        result.unwrap_or_else(|_| {
+            let details: String = (errors.iter().enumerate())
+                .filter_map(|(index, error)| Some(format!("; server {index}: {}", error.as_ref()?)))
+                .collect();
+            Err(RpcError::TimedOut(format!("no leader answered (timeout={timeout:?}){details}")))
+        })
+    }
+
+    /// Records the last error of each server in `errors`.
+    async fn call_leader(
+        &self,
+        request: &ServerRequest,
+        errors: &mut Vec<Option<RpcError>>,
+    ) -> Result<ServerResponse, RpcError> {
+        let ServerSet { transport, servers, leader_index } = &*self.0;
+        let environment = transport.environment();
+        let mut backoff = Backoff::new(environment);
+        let mut index = leader_index.load(Ordering::Relaxed);
+        // The servers tried since the last backoff. Each round reaches every server, whatever the hints say.
+        let mut tried_indexes = Vec::new();
+        loop {
+            let (error, leader_hint) = match servers[index].call(request, environment.settings.lease).await {
+                Ok(Ok(response)) => {
+                    leader_index.store(index, Ordering::Relaxed);
+                    return Ok(response);
+                }
+                Ok(Err(ServerError::Rejected(reason))) => return Err(RpcError::Rejected(reason)),
+                Ok(Err(error @ ServerError::NotLeader { leader })) => {
+                    (RpcError::Rejected(error.to_string()), leader)
+                }
+                Err(error @ RpcError::InvalidMessage(_)) => return Err(error),
+                Err(error) => (error, None),
+            };
+            errors.resize(servers.len(), None);
+            errors[index] = Some(error.clone());
+            if errors.iter().all(|error| matches!(error, Some(RpcError::Refused(_)))) {
+                return Err(error);
+            }
+
+            tried_indexes.push(index);
+            if tried_indexes.len() == servers.len() {
+                tried_indexes.clear();
+                backoff.wait().await;
+            }
+            let next_index = (leader_hint.map(|hint| hint as usize).into_iter())
+                .chain((1..=servers.len()).map(|offset| (index + offset) % servers.len()))
+                .find(|candidate| *candidate < servers.len() && !tried_indexes.contains(candidate))
+                .expect("one server is untried");
+            // A caller with a short timeout must not start at the same silent server each time.
+            let _ = leader_index.compare_exchange(index, next_index, Ordering::Relaxed, Ordering::Relaxed);
+            index = next_index;
+        }
+    }
+}

@@ -1,0 +1,174 @@
+//! Making and accepting authenticated connections.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use logmerge_runtime::{ByteStream, ClusterConfig, ConfigError, Counter, Environment, StreamListener};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::task::JoinSet;
+
+use crate::channel::create_channel;
+use crate::handshake::{Hello, SecureStream};
+use crate::{Backoff, Credentials, PROTOCOL_VERSION, Receiver, Role, RpcError, Sender, Service};
+
+/// Further connections wait in the kernel's accept queue.
+const MAX_CONCURRENT_HANDSHAKES: usize = 4096;
+
+/// The environment, configuration and credentials of one node. Cheap to clone.
+#[derive(Clone)]
+pub struct Transport(Arc<TransportParts>);
+
+struct TransportParts {
+    environment: Environment,
+    config: Arc<ClusterConfig>,
+    credentials: Credentials,
+}
+
+impl Transport {
+    pub fn new(environment: Environment, config: Arc<ClusterConfig>, credentials: Credentials) -> Self {
+        Self(Arc::new(TransportParts { environment, config, credentials }))
+    }
+
+    /// Uses the system environment and the credentials of `role` in `config.credentials_directory`.
+    pub fn for_system(config: ClusterConfig, role: Role) -> Result<Self, ConfigError> {
+        let credentials = Credentials::load(&config.credentials_directory, config.cluster_id, role)?;
+        Ok(Self::new(Environment::for_system(config.settings.clone()), Arc::new(config), credentials))
+    }
+
+    pub fn environment(&self) -> &Environment {
+        &self.0.environment
+    }
+
+    pub fn config(&self) -> &Arc<ClusterConfig> {
+        &self.0.config
+    }
+
+    pub fn role(&self) -> Role {
+        self.0.credentials.role
+    }
+
+    pub fn server_addresses(&self) -> &[String] {
+        &self.0.config.servers
+    }
+
+    /// Times out after half a lease.
+    pub async fn connect<Tx: Serialize, Rx: DeserializeOwned>(
+        &self,
+        address: &str,
+        service: Service,
+    ) -> Result<(Sender<Tx>, Receiver<Rx>), RpcError> {
+        self.connect_with_timeout(address, service, self.environment().settings.lease / 2).await
+    }
+
+    pub async fn connect_with_timeout<Tx, Rx>(
+        &self,
+        address: &str,
+        service: Service,
+        timeout: Duration,
+    ) -> Result<(Sender<Tx>, Receiver<Rx>), RpcError> {
+        // The TLS state takes kilobytes, which every caller's future would otherwise hold permanently.
+        let handshake = Box::pin(async {
+            let stream = self.environment().network.connect(address).await?;
+            let mut stream = SecureStream::connect(stream, &self.0.credentials, service).await?;
+            stream
+                .send_hello(PROTOCOL_VERSION, Hello { cluster_id: self.config().cluster_id, service })
+                .await?;
+            Ok(stream)
+        });
+        let stream = run_handshake(address, timeout, handshake).await?;
+        Ok(create_channel(stream, address.to_owned(), self.environment()))
+    }
+
+    pub async fn listen(&self, address: &str) -> io::Result<Listener> {
+        let listener = self.environment().network.listen(address).await.map_err(|error| {
+            io::Error::new(error.kind(), format!("listen failed: {error} (address={address})"))
+        })?;
+        let failure_count = self
+            .environment()
+            .metrics
+            .register_metric("rpc_failed_handshakes", "Incoming connections that were refused or abandoned");
+        Ok(Listener { transport: self.clone(), listener, handshakes: JoinSet::new(), failure_count })
+    }
+
+    pub(crate) async fn accept_stream(
+        self,
+        stream: Box<dyn ByteStream>,
+        peer_address: String,
+    ) -> Result<Incoming, RpcError> {
+        let handshake = async {
+            let mut stream = SecureStream::accept(stream, &self.0.credentials).await?;
+            Ok((stream.answer_hello(self.config().cluster_id, self.role()).await?, stream))
+        };
+        let ((role, service), stream) =
+            run_handshake(&peer_address, self.environment().settings.lease, handshake).await?;
+        Ok(Incoming { role, service, peer_address, stream, transport: self })
+    }
+}
+
+async fn run_handshake<T>(
+    peer_address: &str,
+    timeout: Duration,
+    handshake: impl Future<Output = Result<T, RpcError>>,
+) -> Result<T, RpcError> {
+    tokio::time::timeout(timeout, handshake)
+        .await
+        .unwrap_or_else(|_| Err(RpcError::TimedOut(format!("handshake timed out (timeout={timeout:?})"))))
+        .map_err(|error| error.add_peer_address(peer_address))
+}
+
+pub struct Listener {
+    transport: Transport,
+    listener: Box<dyn StreamListener>,
+    handshakes: JoinSet<Result<Incoming, RpcError>>,
+    failure_count: Counter,
+}
+
+impl Listener {
+    /// Returns the next connection that passes the handshake, and logs those that fail. Cancel-safe.
+    pub async fn accept(&mut self) -> Incoming {
+        let mut backoff = Backoff::new(self.transport.environment());
+        loop {
+            tokio::select! {
+                biased;
+                Some(joined) = self.handshakes.join_next() => {
+                    match joined {
+                        Ok(Ok(incoming)) => return incoming,
+                        Ok(Err(error @ RpcError::Disconnected(_))) => tracing::debug!(%error, "handshake abandoned"),
+                        Ok(Err(error)) => tracing::warn!(%error, "connection refused"),
+                        Err(error) => tracing::warn!(%error, "handshake task failed"),
+                    }
+                    self.failure_count.inc();
+                }
+                accepted = self.listener.accept(), if self.handshakes.len() < MAX_CONCURRENT_HANDSHAKES => {
+                    match accepted {
+                        Ok((stream, address)) => {
+                            self.handshakes.spawn(self.transport.clone().accept_stream(stream, address));
+                        }
+                        Err(error) => {
+                            tracing::warn!(%error, "accept failed");
+                            backoff.wait().await;
+                        }
+                    }
+                }
+            }
+        }
+    }
+}
+
+/// An accepted connection. Dropping it closes the connection.
+pub struct Incoming {
+    /// The role in the peer's certificate.
+    pub role: Role,
+    pub service: Service,
+    pub peer_address: String,
+    stream: SecureStream,
+    transport: Transport,
+}
+
+impl Incoming {
+    pub fn into_channel<Tx: Serialize, Rx: DeserializeOwned>(self) -> (Sender<Tx>, Receiver<Rx>) {
+        create_channel(self.stream, self.peer_address, self.transport.environment())
+    }
+}
