@@ -24,6 +24,9 @@ pub enum ServerRequest {
     /// Workers and clients. Answered by `Worker`.
     Worker(WorkerRequest),
 
+    /// Servers. Any server answers it, by `ReachableStores`.
+    ProbeStores,
+
     /// Answered by `Status`.
     GetStatus,
     /// Administrators. Answered by `Done`.
@@ -43,6 +46,7 @@ pub enum ServerResponse {
     /// `None` if the leader no longer has the changes after that version: read the whole ledger.
     LedgerChanges(Option<LedgerChanges>),
     Worker(WorkerResponse),
+    ReachableStores(Vec<StoreId>),
     Status(Box<ClusterStatus>),
     /// Every earlier commit is in a cut with at most this number.
     Cut {

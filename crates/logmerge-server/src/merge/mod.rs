@@ -30,7 +30,12 @@ pub(crate) fn apply_command(state: &mut ClusterState, command: MergeCommand) -> 
 }
 pub(crate) struct MergeScheduler {}
 impl MergeScheduler {
-    pub(crate) fn start(transport: Transport, leadership: Leadership<ClusterState>, merge_request: Arc<Notify>, disk: Arc<dyn Disk>) -> Self {
+    pub(crate) fn start(
+        transport: Transport,
+        leadership: Leadership<ClusterState>,
+        merge_request: Arc<Notify>,
+        disk: Arc<dyn Disk>,
+    ) -> Self {
         Self {}
     }
     pub(crate) async fn handle_request(&self, request: WorkerRequest) -> Result<WorkerResponse, ServerError> {

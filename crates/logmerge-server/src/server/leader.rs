@@ -1,0 +1,89 @@
+//! The services and soft state of one term as leader.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use logmerge_format::StoreId;
+use logmerge_raft::{Leadership, NotLeader};
+use logmerge_rpc::Transport;
+use logmerge_rpc::messages::StoreReport;
+use logmerge_runtime::Disk;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+use super::Node;
+use crate::merge::MergeScheduler;
+use crate::session::SessionService;
+use crate::state::{ClusterState, Command, StoreSpec};
+
+pub(super) struct Leader {
+    pub transport: Transport,
+    pub server_index: u32,
+    pub leadership: Leadership<ClusterState>,
+    pub sessions: SessionService,
+    pub merge_scheduler: MergeScheduler,
+    pub merge_request: Arc<Notify>,
+    /// The last report of each store in the cluster map, and its arrival time.
+    pub store_reports: Mutex<BTreeMap<StoreId, (StoreReport, Instant)>>,
+}
+
+impl Leader {
+    /// Creates the cluster map first if this is the cluster's first term, so no service sees an empty one.
+    pub async fn start(
+        node: &Node,
+        leadership: Leadership<ClusterState>,
+        disk: Arc<dyn Disk>,
+    ) -> Result<Self, NotLeader> {
+        let transport = node.transport.clone();
+        if leadership.read(|state| state.cluster_map().groups.is_empty()) {
+            let stores = (0..).zip(&transport.config().stores).map(|(store_index, store)| StoreSpec {
+                store_id: StoreId(store_index),
+                address: store.address.clone(),
+                capacity_bytes: store.capacity.as_u64(),
+            });
+            leadership.propose(Command::InitializeMap { stores: stores.collect() }).await?;
+        }
+        let merge_request = Arc::new(Notify::new());
+        Ok(Self {
+            sessions: SessionService::start(
+                transport.environment().clone(),
+                leadership.clone(),
+                merge_request.clone(),
+            ),
+            merge_scheduler: MergeScheduler::start(
+                transport.clone(),
+                leadership.clone(),
+                merge_request.clone(),
+                disk,
+            ),
+            transport,
+            server_index: node.server_index,
+            leadership,
+            merge_request,
+            store_reports: Mutex::default(),
+        })
+    }
+
+    pub fn lease(&self) -> Duration {
+        self.transport.environment().settings.lease
+    }
+
+    pub fn is_store_up(&self, store_id: StoreId) -> bool {
+        self.store_reports
+            .lock()
+            .get(&store_id)
+            .is_some_and(|(_, arrival_time)| arrival_time.elapsed() < self.lease() / 2)
+    }
+
+    /// Proposes one step at a time, so that commits are applied between the steps.
+    pub async fn sweep_log_index(&self) -> Result<(), NotLeader> {
+        loop {
+            while self.leadership.read(ClusterState::needs_log_index_sweep) {
+                self.leadership.propose(Command::SweepLogIndex).await?;
+            }
+            tokio::time::sleep(self.lease() / 20).await;
+        }
+    }
+}

@@ -1,0 +1,191 @@
+//! A server process: its Raft replica, its listener, and the services that it runs during each term as leader.
+
+mod leader;
+mod requests;
+mod status;
+mod store_probe;
+
+use std::sync::Arc;
+
+use logmerge_raft::{Replica, ReplicaError};
+use logmerge_rpc::messages::ServerMessage;
+use logmerge_rpc::{Incoming, Listener, Service, Transport};
+use logmerge_runtime::{ClusterConfig, Disk};
+use parking_lot::RwLock;
+use tokio::task::{JoinError, JoinSet};
+
+use self::leader::Leader;
+use crate::ClusterState;
+
+/// Of one connection.
+const MAX_CONCURRENT_REQUESTS: usize = 256;
+
+/// An error that keeps a server from starting, or stops it.
+#[derive(Debug, thiserror::Error)]
+pub enum ServerFailure {
+    #[error(
+        "server index is not in the configuration (server_index={server_index}, server_count={server_count})"
+    )]
+    UnknownIndex { server_index: u32, server_count: usize },
+    #[error("listen failed (address={address}): {error}")]
+    Listen { address: String, error: std::io::Error },
+    #[error(transparent)]
+    Replica(#[from] ReplicaError),
+    #[error(transparent)]
+    Panic(#[from] JoinError),
+}
+
+/// Stops when dropped.
+pub struct Server {
+    node: Arc<Node>,
+    tasks: tokio::sync::Mutex<JoinSet<()>>,
+}
+
+struct Node {
+    transport: Transport,
+    server_index: u32,
+    replica: Replica<ClusterState>,
+    leader: RwLock<Option<Arc<Leader>>>,
+}
+
+fn get_server_address(config: &ClusterConfig, server_index: u32) -> Result<&String, ServerFailure> {
+    let server_count = config.servers.len();
+    config
+        .servers
+        .get(server_index as usize)
+        .ok_or(ServerFailure::UnknownIndex { server_index, server_count })
+}
+
+impl Server {
+    /// Prepares the empty `disk` as one server of a new cluster. Blocks.
+    pub fn format(
+        config: &ClusterConfig,
+        disk: Arc<dyn Disk>,
+        server_index: u32,
+    ) -> Result<(), ServerFailure> {
+        get_server_address(config, server_index)?;
+        Ok(Replica::<ClusterState>::format(
+            disk,
+            config.cluster_id,
+            server_index,
+            config.servers.len() as u32,
+        )?)
+    }
+
+    /// Returns once the server listens.
+    pub async fn start(
+        transport: Transport,
+        disk: Arc<dyn Disk>,
+        server_index: u32,
+    ) -> Result<Self, ServerFailure> {
+        let address = get_server_address(transport.config(), server_index)?.clone();
+        let listener =
+            transport.listen(&address).await.map_err(|error| ServerFailure::Listen { address, error })?;
+        let replica = Replica::start(transport.clone(), disk.clone(), server_index).await?;
+        let node = Arc::new(Node { transport, server_index, replica, leader: RwLock::default() });
+        let mut tasks = JoinSet::new();
+        tasks.spawn(node.clone().accept_connections(listener));
+        tasks.spawn(node.clone().lead_terms(disk));
+        tasks.spawn(node.clone().update_gauges());
+        Ok(Self { node, tasks: tasks.into() })
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.node.get_leader().is_some()
+    }
+
+    pub fn replica(&self) -> &Replica<ClusterState> {
+        &self.node.replica
+    }
+
+    /// Waits for an error after which the process must exit.
+    pub async fn wait_for_failure(&self) -> ServerFailure {
+        let mut tasks = self.tasks.lock().await;
+        tokio::select! {
+            biased;
+            error = self.node.replica.wait_for_failure() => error.into(),
+            Some(Err(error)) = tasks.join_next() => error.into(),
+        }
+    }
+
+    /// Returns once the address and the disk are released.
+    pub async fn shutdown(self) {
+        self.tasks.into_inner().shutdown().await;
+        self.node.leader.write().take();
+        self.node.replica.shutdown().await;
+    }
+}
+
+impl Node {
+    fn get_leader(&self) -> Option<Arc<Leader>> {
+        self.leader.read().clone().filter(|leader| !leader.leadership.has_ended())
+    }
+
+    async fn lead_terms(self: Arc<Self>, disk: Arc<dyn Disk>) {
+        loop {
+            let leadership = self.replica.wait_for_leadership().await;
+            let lead_term = async {
+                let leader = Arc::new(Leader::start(&self, leadership.clone(), disk.clone()).await?);
+                tracing::info!(
+                    server_index = self.server_index,
+                    term = leadership.term(),
+                    "serving as leader"
+                );
+                *self.leader.write() = Some(leader.clone());
+                futures::try_join!(leader.sweep_log_index(), leader.monitor_store_reachability())
+            };
+            tokio::select! {
+                biased;
+                () = leadership.wait_for_end() => {}
+                _ = lead_term => leadership.wait_for_end().await,
+            }
+            self.leader.write().take();
+            tracing::info!(server_index = self.server_index, term = leadership.term(), "leadership ended");
+        }
+    }
+
+    async fn accept_connections(self: Arc<Self>, mut listener: Listener) {
+        let mut connections = JoinSet::new();
+        loop {
+            tokio::select! {
+                biased;
+                Some(result) = connections.join_next() => {
+                    // A panic may have left the leader's soft state inconsistent, so it stops the server.
+                    if let Err(Ok(panic)) = result.map_err(JoinError::try_into_panic) {
+                        std::panic::resume_unwind(panic);
+                    }
+                }
+                incoming = listener.accept() => {
+                    connections.spawn(self.clone().serve_connection(incoming));
+                }
+            }
+        }
+    }
+
+    async fn serve_connection(self: Arc<Self>, incoming: Incoming) {
+        match incoming.service {
+            Service::Raft => self.replica.serve_peer(incoming).await,
+            Service::Server => {
+                let role = incoming.role;
+                incoming
+                    .serve_requests(MAX_CONCURRENT_REQUESTS, |request| self.handle_request(role, request))
+                    .await;
+            }
+            Service::Session => {
+                let (sender, receiver) = incoming.into_channel();
+                match self.get_leader() {
+                    Some(leader) => leader.sessions.serve_session(sender, receiver).await,
+                    None => {
+                        _ = sender.send(&ServerMessage::NotLeader { leader: self.replica.get_leader_hint() })
+                    }
+                }
+            }
+            Service::Store => {
+                tracing::warn!(
+                    peer_address = incoming.peer_address,
+                    "peer expects a store at this server's address"
+                );
+            }
+        }
+    }
+}

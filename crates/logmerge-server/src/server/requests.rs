@@ -1,0 +1,145 @@
+//! Authorizes and answers the requests of [`Service::Server`](logmerge_rpc::Service::Server).
+//!
+//! A read first confirms the leadership with a quorum. Otherwise a deposed leader could give a store the
+//! ledger of a time at which a group was not placed on it, and the store would drop that group's blocks (I7).
+
+use logmerge_format::StoreId;
+use logmerge_raft::NotLeader;
+use logmerge_rpc::Role;
+use logmerge_rpc::messages::{ServerError, ServerRequest, ServerResponse};
+use tokio::time::Instant;
+
+use super::store_probe::probe_stores;
+use super::{Leader, Node};
+use crate::state::{ClusterState, Command, Output, StoreSpec};
+
+fn authorize_request(role: Role, request: &ServerRequest) -> Result<(), ServerError> {
+    use ServerRequest::*;
+    let allowed_roles: &[Role] = match request {
+        GetClusterMap | GetStatus => return Ok(()),
+        RegisterStore { .. } | ReportStore(_) => &[Role::Store],
+        ReadLedger { .. } | ReadLedgerChanges { .. } => &[Role::Store, Role::Admin],
+        Worker(_) => &[Role::Worker, Role::Client, Role::Admin],
+        ProbeStores => &[Role::Server],
+        SetMergePaused(_) | Finalize | EvictClient(_) => &[Role::Admin],
+    };
+    if allowed_roles.contains(&role) {
+        return Ok(());
+    }
+    Err(ServerError::Rejected(format!("permission denied (role={role:?}, allowed_roles={allowed_roles:?})")))
+}
+
+/// `Node::handle_request` fills in the leader hint.
+fn convert_not_leader(_: NotLeader) -> ServerError {
+    ServerError::NotLeader { leader: None }
+}
+
+fn check_store(state: &ClusterState, store_id: StoreId) -> Result<(), ServerError> {
+    state.get_store_capacity_bytes(store_id).map(drop).map_err(ServerError::Rejected)
+}
+
+impl Node {
+    pub(super) async fn handle_request(
+        &self,
+        role: Role,
+        request: ServerRequest,
+    ) -> Result<ServerResponse, ServerError> {
+        authorize_request(role, &request)?;
+        let result = match (request, self.get_leader()) {
+            (ServerRequest::ProbeStores, _) => {
+                let addresses = self.replica.read(|state| state.cluster_map().store_addresses.clone());
+                Ok(ServerResponse::ReachableStores(probe_stores(&self.transport, &addresses).await))
+            }
+            (request, Some(leader)) => tokio::select! {
+                biased;
+                result = leader.handle_request(request) => result,
+                () = leader.leadership.wait_for_end() => Err(convert_not_leader(NotLeader)),
+            },
+            (_, None) => Err(convert_not_leader(NotLeader)),
+        };
+        result.map_err(|error| match error {
+            ServerError::NotLeader { .. } => {
+                ServerError::NotLeader { leader: self.replica.get_leader_hint() }
+            }
+            error => error,
+        })
+    }
+}
+
+impl Leader {
+    async fn handle_request(&self, request: ServerRequest) -> Result<ServerResponse, ServerError> {
+        Ok(match request {
+            ServerRequest::GetClusterMap => {
+                ServerResponse::ClusterMap(self.read_confirmed_state().await?.cluster_map().clone())
+            }
+            ServerRequest::RegisterStore { store_id, address, capacity_bytes } => {
+                self.propose_command(Command::RegisterStore(StoreSpec { store_id, address, capacity_bytes }))
+                    .await?;
+                let map = self.leadership.read(|state| state.cluster_map().clone());
+                tracing::info!(store_id = store_id.0, capacity_bytes, epoch = map.epoch, "store registered");
+                ServerResponse::ClusterMap(map)
+            }
+            ServerRequest::ReportStore(report) => {
+                self.leadership.read(|state| check_store(state, report.store_id))?;
+                self.store_reports.lock().insert(report.store_id, (report, Instant::now()));
+                ServerResponse::MapEpoch(self.leadership.read(|state| state.cluster_map().epoch))
+            }
+            ServerRequest::ReadLedger { store_id, first_segment_id } => {
+                let state = self.read_confirmed_state().await?;
+                check_store(&state, store_id)?;
+                ServerResponse::LedgerPage(state.ledger.read_page(
+                    state.cluster_map(),
+                    store_id,
+                    first_segment_id,
+                ))
+            }
+            ServerRequest::ReadLedgerChanges { store_id, after_version } => {
+                let state = self.read_confirmed_state().await?;
+                check_store(&state, store_id)?;
+                ServerResponse::LedgerChanges(state.ledger.read_changes(
+                    state.cluster_map(),
+                    store_id,
+                    after_version,
+                ))
+            }
+            ServerRequest::Worker(request) => {
+                ServerResponse::Worker(self.merge_scheduler.handle_request(request).await?)
+            }
+            ServerRequest::GetStatus => {
+                ServerResponse::Status(Box::new(self.build_status(&self.read_confirmed_state().await?)))
+            }
+            ServerRequest::SetMergePaused(is_paused) => {
+                self.propose_command(Command::SetMergePaused(is_paused)).await?;
+                ServerResponse::Done
+            }
+            ServerRequest::Finalize => {
+                self.propose_command(Command::MakeCut).await?;
+                self.merge_request.notify_one();
+                ServerResponse::Cut { cut_number: self.leadership.read(ClusterState::last_cut_number) }
+            }
+            ServerRequest::EvictClient(client_id) => {
+                if !self.leadership.read(|state| state.was_registered(client_id)) {
+                    return Err(ServerError::Rejected(format!(
+                        "no client has had this id (client_id={client_id})"
+                    )));
+                }
+                self.sessions.evict_client(client_id);
+                ServerResponse::Done
+            }
+            ServerRequest::ProbeStores => unreachable!("Node::handle_request answers ProbeStores"),
+        })
+    }
+
+    async fn propose_command(&self, command: Command) -> Result<(), ServerError> {
+        match self.leadership.propose(command).await.map_err(convert_not_leader)? {
+            Output::Invalid(reason) => Err(ServerError::Rejected(reason)),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns a clone of the state that includes every command committed before the call.
+    async fn read_confirmed_state(&self) -> Result<ClusterState, ServerError> {
+        self.leadership.confirm_leadership().await.map_err(convert_not_leader)?;
+        Ok(self.leadership.read(ClusterState::clone))
+    }
+}

@@ -1,0 +1,140 @@
+//! The cluster status, and the gauges that export its figures.
+
+use std::sync::Arc;
+
+use logmerge_rpc::messages::{
+    ClusterStatus, MainTreeStatus, MergeStatus, ServerStatus, SpaceStatus, StoreStatus,
+};
+use logmerge_runtime::{Environment, Gauge};
+
+use super::{Leader, Node};
+use crate::ClusterState;
+
+/// Returns the figures that the replicated state holds.
+fn build_replicated_status(state: &ClusterState, environment: &Environment) -> ClusterStatus {
+    let mut backlog = state.get_backlog_status();
+    if let Some(commit_time) = state.get_oldest_commit_time() {
+        let current_time = environment.clock.get_wall_time_nanos().max(state.max_time());
+        backlog.oldest_commit_seconds = (current_time - commit_time) as f64 / 1e9;
+    }
+    let main_tree = state.main_root.map(|root| MainTreeStatus {
+        items: root.item_count,
+        bytes: root.stored_bytes,
+        height: u32::from(root.level) + 1,
+    });
+    ClusterStatus {
+        clients: state.get_clients().len() as u64,
+        backlog,
+        main_tree: main_tree.unwrap_or_default(),
+        space: SpaceStatus {
+            used_bytes: state.get_used_bytes(),
+            capacity_bytes: state.get_capacity_bytes(),
+            available_bytes: 0,
+        },
+        merge: MergeStatus {
+            progress: state.round.get_progress(),
+            paused: state.is_merge_paused(),
+            last_cut_number: state.last_cut_number(),
+            retired_cut_number: state.retired_cut_number(),
+        },
+        commit_count: state.commit_count(),
+        ledger_version: state.ledger.version(),
+        ..ClusterStatus::default()
+    }
+}
+
+impl Leader {
+    pub(super) fn build_status(&self, state: &ClusterState) -> ClusterStatus {
+        let mut status = build_replicated_status(state, self.transport.environment());
+        status.leader = Some(self.server_index);
+        status.space.available_bytes = self.sessions.get_available_bytes();
+        status.throttled_count = self.sessions.get_throttled_count();
+        status.servers = self.list_servers();
+        status.stores = self.list_stores(state);
+        status.healthy = status.servers.iter().all(|server| server.caught_up)
+            && status.stores.iter().all(|store| store.caught_up);
+        status
+    }
+
+    pub(super) fn list_servers(&self) -> Vec<ServerStatus> {
+        let servers = (0..).zip(self.transport.server_addresses()).zip(self.leadership.get_server_health());
+        let statuses = servers.map(|((index, address), health)| ServerStatus {
+            index,
+            address: address.clone(),
+            up: health.up,
+            caught_up: health.up && health.caught_up,
+        });
+        statuses.collect()
+    }
+
+    fn list_stores(&self, state: &ClusterState) -> Vec<StoreStatus> {
+        let map = state.cluster_map();
+        let statuses = map.store_addresses.iter().map(|(&store_id, address)| {
+            let up = self.is_store_up(store_id);
+            let report = self
+                .store_reports
+                .lock()
+                .get(&store_id)
+                .map(|(report, _)| report.clone())
+                .unwrap_or_default();
+            let mut groups = map.groups.iter().filter(|group| group.stores.contains(&store_id));
+            StoreStatus {
+                index: store_id,
+                address: address.clone(),
+                up,
+                caught_up: up && groups.all(|group| group.epoch <= report.reconciled_epoch),
+                used_bytes: report.used_bytes,
+                capacity_bytes: state.get_store_capacity_bytes(store_id).unwrap_or_default(),
+                reconciled_version: report.reconciled_version,
+            }
+        });
+        statuses.collect()
+    }
+}
+
+impl Node {
+    /// A follower exports zero for the figures that only the leader has.
+    pub(super) async fn update_gauges(self: Arc<Self>) {
+        let environment = self.transport.environment();
+        loop {
+            let status = match self.get_leader() {
+                Some(leader) => leader.build_status(&self.replica.read(ClusterState::clone)),
+                None => self.replica.read(|state| build_replicated_status(state, environment)),
+            };
+            set_gauges(environment, &status);
+            tokio::time::sleep(environment.settings.lease / 10).await;
+        }
+    }
+}
+
+fn set_gauges(environment: &Environment, status: &ClusterStatus) {
+    let ClusterStatus { backlog, main_tree, space, merge, .. } = status;
+    let server_count = status.servers.iter().filter(|server| server.caught_up).count() as u64;
+    let store_count = status.stores.iter().filter(|store| store.caught_up).count() as u64;
+    let age_seconds = backlog.oldest_commit_seconds as u64;
+    for (name, help, value) in [
+        ("server_is_leader", "1 if this server is the leader", status.leader.is_some().into()),
+        ("cluster_healthy", "1 if every server and store has caught up", status.healthy.into()),
+        ("cluster_healthy_servers", "Servers that are up and have caught up", server_count),
+        ("cluster_healthy_stores", "Stores that are up and have caught up", store_count),
+        ("cluster_clients", "Registered clients", status.clients),
+        ("cluster_commits", "Commits applied since format", status.commit_count),
+        ("cluster_throttled_requests", "Credit requests slowed in this term", status.throttled_count),
+        ("backlog_trees", "Finalized, unmerged log trees", backlog.trees),
+        ("backlog_bytes", "Bytes of finalized, unmerged log trees", backlog.bytes),
+        ("backlog_active_trees", "Log trees that accept commits", backlog.active_trees),
+        ("backlog_active_bytes", "Bytes of log trees that accept commits", backlog.active_bytes),
+        ("backlog_index_bytes", "Size of the log index", backlog.index_bytes),
+        ("backlog_oldest_commit_seconds", "Age of the oldest unmerged commit", age_seconds),
+        ("main_tree_items", "Items in the main tree", main_tree.items),
+        ("main_tree_bytes", "Bytes of the main tree", main_tree.bytes),
+        ("space_used_bytes", "Bytes of one replica of the live blocks", space.used_bytes),
+        ("space_capacity_bytes", "Used bytes at which the first store is full", space.capacity_bytes),
+        ("space_available_bytes", "Capacity less the used bytes and reserves", space.available_bytes),
+        ("merge_paused", "1 if merging is paused", merge.paused.into()),
+        ("merge_last_cut_number", "Number of the last cut", merge.last_cut_number),
+        ("merge_retired_cut_number", "Number of the last retired cut", merge.retired_cut_number),
+    ] {
+        environment.metrics.register_metric::<Gauge>(name, help).set(value as i64);
+    }
+}

@@ -1,0 +1,84 @@
+//! Moves the leadership away from a server that cannot reach the stores, since the leader writes the splices.
+//!
+//! Missing reports do not tell a partition from stores that are down. So the leader asks every server which
+//! stores it can connect to, and steps down only if another one can write to more placement groups. Stores
+//! that are down for all servers cause no election.
+
+use std::collections::BTreeMap;
+
+use futures::future::join_all;
+use logmerge_format::StoreId;
+use logmerge_raft::NotLeader;
+use logmerge_rpc::messages::{ClusterMap, ServerError, ServerRequest, ServerResponse};
+use logmerge_rpc::{RpcClient, Service, Transport};
+use tokio::time::{sleep, timeout};
+
+use super::Leader;
+
+/// Returns the stores that complete a handshake.
+pub(super) async fn probe_stores(
+    transport: &Transport,
+    addresses: &BTreeMap<StoreId, String>,
+) -> Vec<StoreId> {
+    let probe_timeout = transport.environment().settings.lease / 10;
+    let probes = addresses.iter().map(|(store_id, address)| async move {
+        let connection = timeout(probe_timeout, transport.connect::<(), ()>(address, Service::Store)).await;
+        matches!(connection, Ok(Ok(_))).then_some(*store_id)
+    });
+    join_all(probes).await.into_iter().flatten().collect()
+}
+
+fn count_writable_groups(map: &ClusterMap, store_ids: &[StoreId]) -> usize {
+    let count_reachable =
+        |stores: &[StoreId]| stores.iter().filter(|store_id| store_ids.contains(store_id)).count();
+    map.groups.iter().filter(|group| count_reachable(&group.stores) > group.stores.len() / 2).count()
+}
+
+impl Leader {
+    /// Returns after stepping down.
+    pub(super) async fn monitor_store_reachability(&self) -> Result<(), NotLeader> {
+        loop {
+            sleep(self.lease() / 4).await;
+            let state = self.leadership.read(Clone::clone);
+            let map = state.cluster_map();
+            let up_stores: Vec<StoreId> =
+                map.store_addresses.keys().copied().filter(|store_id| self.is_store_up(*store_id)).collect();
+            if count_writable_groups(map, &up_stores) == map.groups.len() {
+                continue;
+            }
+            // The leader probes last, so that stores which start between the probes count in its favor.
+            let peer_group_count = self.find_best_peer_group_count(map).await;
+            let own_group_count =
+                count_writable_groups(map, &probe_stores(&self.transport, &map.store_addresses).await);
+            if peer_group_count > own_group_count {
+                tracing::warn!(
+                    own_group_count,
+                    peer_group_count,
+                    "stepping down: another server can write to more placement groups"
+                );
+                self.leadership.step_down();
+                return Err(NotLeader);
+            }
+        }
+    }
+
+    /// Returns the highest number of groups that another voting server can write to.
+    async fn find_best_peer_group_count(&self, map: &ClusterMap) -> usize {
+        let peers = self
+            .list_servers()
+            .into_iter()
+            .filter(|server| server.index != self.server_index && server.caught_up);
+        let probes = peers.map(|server| async move {
+            let client = RpcClient::<_, Result<ServerResponse, ServerError>>::new(
+                self.transport.clone(),
+                server.address,
+                Service::Server,
+            );
+            match client.call(&ServerRequest::ProbeStores, self.lease() / 4).await {
+                Ok(Ok(ServerResponse::ReachableStores(store_ids))) => count_writable_groups(map, &store_ids),
+                _ => 0,
+            }
+        });
+        join_all(probes).await.into_iter().max().unwrap_or(0)
+    }
+}

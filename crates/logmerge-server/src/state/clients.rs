@@ -1,0 +1,235 @@
+//! Client registration, fencing and commits.
+//!
+//! A record applies only if its client is registered and its transaction number is the previous one plus one.
+//! A repeat of the previous record returns the stored outcome (I5).
+
+use std::sync::Arc;
+
+use imbl::{OrdMap, Vector};
+use logmerge_format::{ClientId, HybridTime, InodeGroup, Sequence, TreeId};
+use logmerge_rpc::messages::{CommitOutcome, CommitRecord};
+use logmerge_runtime::HashSet;
+use serde::{Deserialize, Serialize};
+
+use super::{ClusterState, EVENT_TARGET, Output, SegmentKind, WriteError, Writer, log_index};
+
+const MAX_CLIENTS: usize = 1 << 16;
+/// A longer name is truncated.
+const MAX_CLIENT_NAME_BYTES: usize = 256;
+pub(super) const MAX_FENCED_CLIENTS: usize = if cfg!(test) { 64 } else { 1 << 16 };
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Client {
+    name: Arc<str>,
+    active_tree: Option<TreeId>,
+    /// The transaction number and outcome of the last record, applied or refused.
+    last_outcome: Option<(u64, CommitOutcome)>,
+    last_applied_transaction: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Clients {
+    registered: OrdMap<ClientId, Client>,
+    /// The last applied transaction of the most recently fenced clients that have one.
+    fenced: OrdMap<ClientId, u64>,
+    /// The keys of `fenced`, oldest fence first.
+    fence_order: Vector<ClientId>,
+    last_client_id: ClientId,
+    last_inode_group: InodeGroup,
+    max_sequence: Sequence,
+    max_time: HybridTime,
+    commit_count: u64,
+}
+
+impl Clients {
+    pub fn take_active_tree(&mut self, client_id: ClientId) -> Option<TreeId> {
+        self.registered.get_mut(&client_id)?.active_tree.take()
+    }
+
+    pub fn allocate_inode_group(&mut self) -> InodeGroup {
+        self.last_inode_group.0 += 1;
+        self.last_inode_group
+    }
+}
+
+impl ClusterState {
+    /// Returns the id and name of each registered client.
+    pub fn get_clients(&self) -> impl ExactSizeIterator<Item = (ClientId, &str)> {
+        self.clients.registered.iter().map(|(client_id, client)| (*client_id, &*client.name))
+    }
+
+    pub fn is_registered(&self, client_id: ClientId) -> bool {
+        self.clients.registered.contains_key(&client_id)
+    }
+
+    /// Fenced clients included.
+    pub fn was_registered(&self, client_id: ClientId) -> bool {
+        (ClientId(1)..=self.clients.last_client_id).contains(&client_id)
+    }
+
+    /// Returns 0 if no record of the client has applied, or if the record of its fence has expired.
+    pub fn get_last_applied_transaction(&self, client_id: ClientId) -> u64 {
+        match self.clients.registered.get(&client_id) {
+            Some(client) => client.last_applied_transaction,
+            None => self.clients.fenced.get(&client_id).copied().unwrap_or(0),
+        }
+    }
+
+    pub fn max_sequence(&self) -> Sequence {
+        self.clients.max_sequence
+    }
+
+    pub fn max_time(&self) -> HybridTime {
+        self.clients.max_time
+    }
+
+    pub fn commit_count(&self) -> u64 {
+        self.clients.commit_count
+    }
+
+    pub fn last_inode_group(&self) -> InodeGroup {
+        self.clients.last_inode_group
+    }
+
+    pub(super) fn register_client(&mut self, name: &str) -> Result<ClientId, String> {
+        if self.cluster_map().groups.is_empty() {
+            return Err("the cluster map is not initialized".to_owned());
+        }
+        if self.clients.registered.len() >= MAX_CLIENTS {
+            return Err(format!("too many registered clients (limit={MAX_CLIENTS})"));
+        }
+        self.clients.last_client_id.0 += 1;
+        let (client_id, name) =
+            (self.clients.last_client_id, &name[..name.floor_char_boundary(MAX_CLIENT_NAME_BYTES)]);
+        let client =
+            Client { name: name.into(), active_tree: None, last_outcome: None, last_applied_transaction: 0 };
+        self.clients.registered.insert(client_id, client);
+        let raft_index = self.applied_index;
+        tracing::info!(target: EVENT_TARGET, event = "register", raft_index, client_id = client_id.0, name);
+        Ok(client_id)
+    }
+
+    /// `client_id` is registered.
+    pub(super) fn fence_client(&mut self, client_id: ClientId) -> Output {
+        let last_applied_transaction = self.get_last_applied_transaction(client_id);
+        self.freeze_active_tree(client_id);
+        self.ledger.seal_writer(Writer::Client(client_id));
+        let clients = &mut self.clients;
+        clients.registered.remove(&client_id);
+        if last_applied_transaction > 0 {
+            clients.fenced.insert(client_id, last_applied_transaction);
+            clients.fence_order.push_back(client_id);
+        }
+        if clients.fence_order.len() > MAX_FENCED_CLIENTS
+            && let Some(expired_client_id) = clients.fence_order.pop_front()
+        {
+            clients.fenced.remove(&expired_client_id);
+        }
+        let (raft_index, client_id) = (self.applied_index, client_id.0);
+        tracing::info!(target: EVENT_TARGET, event = "fence", raft_index, client_id, last_applied_transaction);
+        Output::Fenced { last_applied_transaction }
+    }
+
+    /// `client_id` is registered. An error changes nothing.
+    pub(super) fn apply_commit(
+        &mut self,
+        client_id: ClientId,
+        record: &CommitRecord,
+    ) -> Result<CommitOutcome, String> {
+        let last_outcome = self.clients.registered[&client_id].last_outcome;
+        let expected_number = match last_outcome {
+            Some((number, outcome)) if number == record.transaction_number => return Ok(outcome),
+            Some((number, _)) => number + 1,
+            None => 1,
+        };
+        if record.transaction_number != expected_number {
+            return Err(format!(
+                "transaction_number is out of order (expected={expected_number}, actual={})",
+                record.transaction_number
+            ));
+        }
+        let outcome = self.check_commit(client_id, record)?;
+        if let CommitOutcome::Applied { tree_id } = outcome {
+            self.publish_commit(client_id, tree_id, record);
+        }
+        self.clients.registered[&client_id].last_outcome = Some((record.transaction_number, outcome));
+        Ok(outcome)
+    }
+
+    fn check_commit(&self, client_id: ClientId, record: &CommitRecord) -> Result<CommitOutcome, String> {
+        let tree_id = match record.base_tree {
+            None => TreeId(self.trees.last_tree_id.0 + 1),
+            Some(tree_id) if record.base_tree == self.clients.registered[&client_id].active_tree => tree_id,
+            Some(tree_id) if tree_id <= self.last_finalized_tree_id() => {
+                return Ok(CommitOutcome::TreeFinalized);
+            }
+            Some(tree_id) => {
+                return Err(format!("base_tree is not the client's active tree (base_tree={tree_id})"));
+            }
+        };
+        log_index::check_summary(&record.summary)?;
+        self.ledger.check_frees(SegmentKind::Data, &record.released_blocks)?;
+
+        let root_id = record.root.block.id;
+        let is_root_written = record.log_writes.iter().any(|write| {
+            write.segment_id == root_id.segment_id && write.block_indexes.contains(&root_id.block_index)
+        });
+        if !is_root_written && self.ledger.get_live_block_kind(root_id) != Some(SegmentKind::Log(tree_id)) {
+            return Err(format!("root is not a block of the tree (tree_id={tree_id}, root={root_id:?})"));
+        }
+        if !record.data_writes.is_empty() {
+            let log_segment_ids: HashSet<_> =
+                record.log_writes.iter().map(|write| write.segment_id).collect();
+            if let Some(write) =
+                record.data_writes.iter().find(|write| log_segment_ids.contains(&write.segment_id))
+            {
+                return Err(format!(
+                    "segment has both log and data writes (segment_id={})",
+                    write.segment_id
+                ));
+            }
+        }
+        for (kind, writes) in
+            [(SegmentKind::Log(tree_id), &record.log_writes), (SegmentKind::Data, &record.data_writes)]
+        {
+            match self.ledger.check_writes(self.cluster_map(), Writer::Client(client_id), kind, writes) {
+                Ok(()) => {}
+                Err(WriteError::StaleEpoch) => return Ok(CommitOutcome::StaleEpoch),
+                Err(WriteError::Invalid(reason)) => return Err(reason),
+            }
+        }
+        Ok(CommitOutcome::Applied { tree_id })
+    }
+
+    fn publish_commit(&mut self, client_id: ClientId, tree_id: TreeId, record: &CommitRecord) {
+        if record.base_tree.is_none() {
+            self.freeze_active_tree(client_id);
+        }
+        self.extend_tree(tree_id, client_id, record);
+        self.ledger.free_blocks(&record.released_blocks);
+        self.ledger.publish_writes(SegmentKind::Log(tree_id), &record.log_writes);
+        self.ledger.publish_writes(SegmentKind::Data, &record.data_writes);
+        for &segment_id in &record.sealed_segments {
+            if self.ledger.get_writer(segment_id) == Some(Writer::Client(client_id)) {
+                self.ledger.seal_segment(segment_id);
+            }
+        }
+        let clients = &mut self.clients;
+        clients.max_sequence = clients.max_sequence.max(record.sequence);
+        clients.max_time = clients.max_time.max(record.time);
+        clients.commit_count += 1;
+        let client = &mut clients.registered[&client_id];
+        client.active_tree = Some(tree_id);
+        client.last_applied_transaction = record.transaction_number;
+        tracing::debug!(
+            target: EVENT_TARGET,
+            event = "commit",
+            raft_index = self.applied_index,
+            client_id = client_id.0,
+            transaction_number = record.transaction_number,
+            tree_id = tree_id.0,
+            sequence = record.sequence,
+            released_block_count = record.released_blocks.len(),
+        );
+    }
+}

@@ -1,0 +1,186 @@
+//! The replicated state.
+//!
+//! 1. `apply` is deterministic and does no I/O (I5). It checks a whole command before it changes anything, and
+//!    answers an invalid one with [`Output::Invalid`].
+//! 2. Every collection is persistent, so a clone takes constant time. Snapshots, merge planning and ledger
+//!    reads work on a clone, outside the lock.
+//! 3. Every server logs the events of each command that it applies, also when it replays its log after a
+//!    restart. `raft_index` identifies the repeats.
+
+mod clients;
+mod ledger;
+mod log_index;
+mod placement;
+#[cfg(test)]
+pub(crate) mod tests;
+mod trees;
+
+use std::sync::Arc;
+
+use logmerge_format::{ClientId, InodeGroup, KeyRange, NodeRef, StoreId};
+use logmerge_raft::StateMachine;
+use logmerge_rpc::messages::{ClusterMap, CommitOutcome, CommitRecord, SegmentBatch, View};
+use serde::{Deserialize, Serialize};
+
+pub use self::ledger::{BATCH_SEGMENTS, Ledger, SegmentKind, WriteError, Writer};
+pub use self::placement::StoreSpec;
+pub use self::trees::{Cut, LogTree, MergeInput, TreeTotals};
+use crate::merge::{self, MergeCommand, MergeOutput, RoundState};
+
+/// The `tracing` target of the events that the history checker reads.
+pub const EVENT_TARGET: &str = "logmerge::event";
+
+const BLOCK_OVERHEAD_BYTES: u64 = 32;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    /// Creates the cluster map if there is none. Output: `Done`.
+    InitializeMap { stores: Vec<StoreSpec> },
+    /// Raises the epoch of the store's groups. Output: `Done`.
+    RegisterStore(StoreSpec),
+    /// Output: `Registered`.
+    RegisterClient { name: String },
+    /// Unregisters the client, freezes its tree and seals its segments. Output: `Fenced`.
+    FenceClient { client_id: ClientId },
+    /// Output: `Committed`.
+    Commit { client_id: ClientId, record: Box<CommitRecord> },
+    /// Output: `Segments`.
+    AllocateSegments { client_id: ClientId },
+    /// Output: `InodeGroup`.
+    AllocateInodeGroup,
+    /// Output: `Cut`.
+    MakeCut,
+    /// Output: `Done`.
+    SetMergePaused(bool),
+    /// Removes a bounded number of retired trees' rows from the log index. Output: `Done`.
+    SweepLogIndex,
+    /// Output: `Merge`.
+    Merge(MergeCommand),
+}
+
+#[derive(Debug, PartialEq)]
+pub enum Output {
+    Done,
+    Registered(ClientId),
+    /// Also the output of any command whose `client_id` is not registered.
+    Fenced {
+        last_applied_transaction: u64,
+    },
+    Committed(CommitOutcome),
+    Segments(SegmentBatch),
+    InodeGroup(InodeGroup),
+    Cut {
+        cut_number: u64,
+    },
+    Merge(MergeOutput),
+    /// The command changed nothing, for this reason.
+    Invalid(String),
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct ClusterState {
+    applied_index: u64,
+    placement: Arc<placement::Placement>,
+    clients: clients::Clients,
+    trees: trees::LogTrees,
+    log_index: log_index::LogIndex,
+    is_merge_paused: bool,
+    pub ledger: Ledger,
+    pub main_root: Option<NodeRef>,
+    pub(crate) round: RoundState,
+}
+
+impl StateMachine for ClusterState {
+    type Command = Command;
+    type Output = Output;
+
+    fn apply(&mut self, log_index: u64, command: Command) -> Output {
+        self.applied_index = log_index;
+        let output = self.execute_command(command).unwrap_or_else(Output::Invalid);
+        let segment_ids: Vec<u64> =
+            self.ledger.take_freed_segments().into_iter().map(|segment_id| segment_id.0).collect();
+        if !segment_ids.is_empty() {
+            tracing::info!(target: EVENT_TARGET, event = "free", raft_index = log_index, ?segment_ids);
+        }
+        output
+    }
+}
+
+impl ClusterState {
+    fn execute_command(&mut self, command: Command) -> Result<Output, String> {
+        match command {
+            Command::FenceClient { client_id }
+            | Command::Commit { client_id, .. }
+            | Command::AllocateSegments { client_id }
+                if !self.is_registered(client_id) =>
+            {
+                return Ok(Output::Fenced {
+                    last_applied_transaction: self.get_last_applied_transaction(client_id),
+                });
+            }
+            Command::RegisterClient { name } => return self.register_client(&name).map(Output::Registered),
+            Command::FenceClient { client_id } => return Ok(self.fence_client(client_id)),
+            Command::Commit { client_id, record } => {
+                return self.apply_commit(client_id, &record).map(Output::Committed);
+            }
+            Command::AllocateSegments { client_id } => {
+                return Ok(Output::Segments(
+                    self.ledger.allocate_segments(Writer::Client(client_id), BATCH_SEGMENTS),
+                ));
+            }
+            Command::AllocateInodeGroup => {
+                return Ok(Output::InodeGroup(self.clients.allocate_inode_group()));
+            }
+            Command::MakeCut => return Ok(Output::Cut { cut_number: self.make_cut() }),
+            Command::Merge(command) => return Ok(Output::Merge(merge::apply_command(self, command))),
+            Command::InitializeMap { .. } if !self.cluster_map().groups.is_empty() => {}
+            Command::InitializeMap { stores } if stores.is_empty() => {
+                return Err("stores is empty".to_owned());
+            }
+            Command::InitializeMap { stores } => self.placement = Arc::new(placement::Placement::new(stores)),
+            Command::RegisterStore(store) => Arc::make_mut(&mut self.placement).register_store(store)?,
+            Command::SetMergePaused(is_paused) => self.is_merge_paused = is_paused,
+            Command::SweepLogIndex => self.log_index.sweep_dead_rows(),
+        }
+        Ok(Output::Done)
+    }
+
+    pub fn applied_index(&self) -> u64 {
+        self.applied_index
+    }
+
+    pub fn cluster_map(&self) -> &ClusterMap {
+        &self.placement.map
+    }
+
+    pub fn is_merge_paused(&self) -> bool {
+        self.is_merge_paused
+    }
+
+    pub fn needs_log_index_sweep(&self) -> bool {
+        self.log_index.needs_sweep()
+    }
+
+    /// Returns the space that one replica of the live blocks takes on the stores.
+    pub fn get_used_bytes(&self) -> u64 {
+        self.ledger.live_bytes() + self.ledger.live_block_count() * BLOCK_OVERHEAD_BYTES
+    }
+
+    /// Returns the used bytes at which the first store is full.
+    pub fn get_capacity_bytes(&self) -> u64 {
+        self.placement.capacity_bytes
+    }
+
+    pub fn get_store_capacity_bytes(&self, store_id: StoreId) -> Result<u64, String> {
+        self.placement.get_store_capacity_bytes(store_id)
+    }
+
+    /// Returns the view of the lock ranges `ranges`, which may overlap.
+    pub fn build_view(&self, ranges: &[KeyRange]) -> View {
+        View {
+            applied_index: self.applied_index,
+            main_root: self.main_root,
+            ..self.log_index.build_view(ranges, |tree_id| self.trees.by_id[&tree_id].root)
+        }
+    }
+}

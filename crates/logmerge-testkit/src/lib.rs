@@ -1,0 +1,313 @@
+//! An in-process cluster of real servers, stores and workers, on a simulated network and simulated disks.
+//!
+//! Use it with `#[tokio::test(start_paused = true)]`, so that timeouts take no real time. Hosts are named
+//! `server-0`, `store-0`, `worker-0`, `client-0` and so on, and `admin`. Set `RUST_LOG` to see the nodes' logs.
+//! Every method panics on failure.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use logmerge_format::StoreId;
+use logmerge_merge::Worker;
+use logmerge_rpc::messages::{ClusterStatus, ServerRequest, ServerResponse};
+use logmerge_rpc::{ClusterCredentials, Role, ServerClient, Transport};
+use logmerge_runtime::simulated::{SimulatedDisk, SimulatedNetwork};
+use logmerge_runtime::{ByteSize, ClusterConfig, ClusterId, Settings, StoreConfig};
+use logmerge_server::{ClusterState, Server};
+use logmerge_store::{StoreNode, StoreOptions};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+use tracing_subscriber::EnvFilter;
+
+/// The number of leases after which a request or a wait fails.
+const TIMEOUT_LEASES: u32 = 30;
+const PORT: u16 = 7000;
+
+#[derive(Clone, Debug)]
+pub struct ClusterOptions {
+    pub seed: u64,
+    pub server_count: u32,
+    pub store_count: u32,
+    pub worker_count: u32,
+    pub store_capacity: ByteSize,
+    pub settings: Settings,
+}
+
+impl Default for ClusterOptions {
+    fn default() -> Self {
+        Self {
+            seed: 1,
+            server_count: 3,
+            store_count: 3,
+            worker_count: 2,
+            store_capacity: ByteSize::gib(4),
+            settings: Settings::default(),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum NodeId {
+    Server(u32),
+    Store(u32),
+    Worker(u32),
+}
+
+impl NodeId {
+    pub fn to_host(self) -> String {
+        match self {
+            Self::Server(index) => format!("server-{index}"),
+            Self::Store(index) => format!("store-{index}"),
+            Self::Worker(index) => format!("worker-{index}"),
+        }
+    }
+
+    pub fn to_address(self) -> String {
+        format!("{}:{PORT}", self.to_host())
+    }
+}
+
+/// A running node, which stops when dropped.
+enum Process {
+    Server(Server),
+    Store(StoreNode),
+    Worker { _worker: Worker },
+}
+
+struct TransportFactory {
+    config: Arc<ClusterConfig>,
+    credentials: ClusterCredentials,
+    network: SimulatedNetwork,
+}
+
+impl TransportFactory {
+    fn create_transport(&self, host: &str, role: Role) -> Transport {
+        let environment = self.network.create_environment(host, self.config.settings.clone());
+        Transport::new(environment, self.config.clone(), self.credentials.get_credentials(role))
+    }
+}
+
+pub struct TestCluster {
+    factory: TransportFactory,
+    admin_client: ServerClient,
+    disks: BTreeMap<NodeId, SimulatedDisk>,
+    processes: Mutex<BTreeMap<NodeId, (Process, Transport)>>,
+    client_count: AtomicU32,
+}
+
+impl TestCluster {
+    /// Starts three servers, three stores and two workers, and waits until the cluster is healthy.
+    pub async fn start(settings: Settings) -> Self {
+        Self::start_with_options(ClusterOptions { settings, ..ClusterOptions::default() }).await
+    }
+
+    pub async fn start_with_options(options: ClusterOptions) -> Self {
+        // Only the first cluster of a process can install the subscriber.
+        let _ = tracing_subscriber::fmt()
+            .with_env_filter(EnvFilter::from_default_env())
+            .with_test_writer()
+            .try_init();
+        let servers = (0..options.server_count).map(NodeId::Server);
+        let stores = (0..options.store_count).map(NodeId::Store);
+        let workers = (0..options.worker_count).map(NodeId::Worker);
+        let config = ClusterConfig::new(
+            ClusterId(options.seed),
+            servers.clone().map(NodeId::to_address).collect(),
+            stores
+                .clone()
+                .map(|node| StoreConfig { address: node.to_address(), capacity: options.store_capacity })
+                .collect(),
+            options.settings,
+        );
+        let factory = TransportFactory {
+            credentials: ClusterCredentials::generate(config.cluster_id),
+            config: Arc::new(config),
+            network: SimulatedNetwork::new(options.seed),
+        };
+        let disks = (0..).map(|index| SimulatedDisk::new(options.seed.rotate_left(16) ^ index));
+        let cluster = Self {
+            admin_client: ServerClient::new(factory.create_transport("admin", Role::Admin)),
+            factory,
+            disks: servers.chain(stores).chain(workers).zip(disks).collect(),
+            processes: Mutex::default(),
+            client_count: AtomicU32::new(0),
+        };
+        for node in cluster.list_nodes() {
+            if let NodeId::Server(index) = node {
+                Server::format(cluster.config(), Arc::new(cluster.get_disk(node).clone()), index)
+                    .expect("format server");
+            }
+            cluster.start_node(node).await;
+        }
+        cluster.wait_until_healthy().await;
+        cluster
+    }
+
+    pub fn config(&self) -> &ClusterConfig {
+        &self.factory.config
+    }
+
+    pub fn network(&self) -> &SimulatedNetwork {
+        &self.factory.network
+    }
+
+    /// Stopped nodes included.
+    pub fn list_nodes(&self) -> Vec<NodeId> {
+        self.disks.keys().copied().collect()
+    }
+
+    pub fn get_disk(&self, node: NodeId) -> &SimulatedDisk {
+        &self.disks[&node]
+    }
+
+    /// Returns the transport of a running node, whose environment has the node's metrics.
+    pub fn get_transport(&self, node: NodeId) -> Transport {
+        self.processes.lock()[&node].1.clone()
+    }
+
+    /// Returns the transport of a new process on `host`.
+    pub fn create_transport(&self, host: &str, role: Role) -> Transport {
+        self.factory.create_transport(host, role)
+    }
+
+    /// Returns a transport on a new host: `client-0`, then `client-1` and so on.
+    pub fn create_client_transport(&self) -> Transport {
+        self.create_transport(
+            &format!("client-{}", self.client_count.fetch_add(1, Ordering::Relaxed)),
+            Role::Client,
+        )
+    }
+
+    pub fn is_running(&self, node: NodeId) -> bool {
+        self.processes.lock().contains_key(&node)
+    }
+
+    /// Returns once the node listens. A worker may have any index.
+    pub async fn start_node(&self, node: NodeId) {
+        assert!(!self.is_running(node), "node is already running (node={node:?})");
+        let role = match node {
+            NodeId::Server(_) => Role::Server,
+            NodeId::Store(_) => Role::Store,
+            NodeId::Worker(_) => Role::Worker,
+        };
+        let transport = self.create_transport(&node.to_host(), role);
+        let open_disk = || Arc::new(self.get_disk(node).clone());
+        let process = match node {
+            NodeId::Server(index) => Process::Server(
+                Server::start(transport.clone(), open_disk(), index).await.expect("start server"),
+            ),
+            NodeId::Store(index) => {
+                let capacity_bytes = self.config().stores[index as usize].capacity.as_u64();
+                let options =
+                    StoreOptions { store_id: StoreId(index), address: node.to_address(), capacity_bytes };
+                Process::Store(
+                    StoreNode::start(transport.clone(), open_disk(), options).await.expect("start store"),
+                )
+            }
+            NodeId::Worker(_) => {
+                Process::Worker { _worker: Worker::start(transport.clone(), node.to_host()) }
+            }
+        };
+        self.processes.lock().insert(node, (process, transport));
+    }
+
+    /// Kills the node: its connections are reset and its disk loses a random part of the unsynced writes.
+    pub async fn stop_node(&self, node: NodeId) {
+        let process = self.processes.lock().remove(&node);
+        assert!(process.is_some(), "node is not running (node={node:?})");
+        self.network().reset_connections(&node.to_host());
+        drop(process);
+        self.disks.get(&node).inspect(|disk| disk.lose_power());
+        // The runtime drops the aborted tasks, which releases the node's address.
+        sleep(self.config().settings.lease / 1000).await;
+    }
+
+    pub async fn restart_node(&self, node: NodeId) {
+        self.stop_node(node).await;
+        self.start_node(node).await;
+    }
+
+    /// Sends `request` to the leader as an administrator.
+    pub async fn call_leader(&self, request: ServerRequest) -> ServerResponse {
+        let result = self
+            .admin_client
+            .call_with_timeout(request.clone(), self.config().settings.lease * TIMEOUT_LEASES)
+            .await;
+        result.unwrap_or_else(|error| panic!("request failed (request={request:?}): {error}"))
+    }
+
+    pub async fn get_status(&self) -> ClusterStatus {
+        match self.call_leader(ServerRequest::GetStatus).await {
+            ServerResponse::Status(status) => *status,
+            response => panic!("unexpected response to GetStatus (response={response:?})"),
+        }
+    }
+
+    /// Returns the first status that satisfies `condition`.
+    pub async fn wait_for_status(&self, condition: impl Fn(&ClusterStatus) -> bool) -> ClusterStatus {
+        let lease = self.config().settings.lease;
+        let deadline = Instant::now() + lease * TIMEOUT_LEASES;
+        loop {
+            let status = self.get_status().await;
+            if condition(&status) {
+                return status;
+            }
+            assert!(
+                Instant::now() < deadline,
+                "timed out waiting for a status condition (status={status:#?})"
+            );
+            sleep(lease / 100).await;
+        }
+    }
+
+    pub async fn wait_until_healthy(&self) -> ClusterStatus {
+        self.wait_for_status(|status| status.healthy).await
+    }
+
+    pub async fn wait_for_leader(&self) -> NodeId {
+        NodeId::Server(self.get_status().await.leader.expect("only the leader answers GetStatus"))
+    }
+
+    /// Returns the state that a running server has applied.
+    pub fn get_server_state(&self, node: NodeId) -> ClusterState {
+        match self.processes.lock().get(&node) {
+            Some((Process::Server(server), _)) => server.replica().read(ClusterState::clone),
+            _ => panic!("node is not a running server (node={node:?})"),
+        }
+    }
+
+    pub async fn get_leader_state(&self) -> ClusterState {
+        self.get_server_state(self.wait_for_leader().await)
+    }
+
+    pub fn get_store_used_bytes(&self, node: NodeId) -> u64 {
+        match self.processes.lock().get(&node) {
+            Some((Process::Store(store), _)) => store.get_used_bytes(),
+            _ => panic!("node is not a running store (node={node:?})"),
+        }
+    }
+
+    pub async fn set_merge_paused(&self, is_paused: bool) {
+        self.call_leader(ServerRequest::SetMergePaused(is_paused)).await;
+    }
+
+    /// Makes a cut, and returns its number.
+    pub async fn finalize_trees(&self) -> u64 {
+        match self.call_leader(ServerRequest::Finalize).await {
+            ServerResponse::Cut { cut_number } => cut_number,
+            response => panic!("unexpected response to Finalize (response={response:?})"),
+        }
+    }
+
+    /// Returns once every earlier commit is merged, and the stores that are up have dropped the freed blocks.
+    pub async fn merge_and_wait(&self) -> ClusterStatus {
+        let cut_number = self.finalize_trees().await;
+        let version =
+            self.wait_for_status(|status| status.merge.retired_cut_number >= cut_number).await.ledger_version;
+        self.wait_for_status(|status| {
+            status.stores.iter().all(|store| !store.up || store.reconciled_version >= version)
+        })
+        .await
+    }
+}
