@@ -279,7 +279,7 @@ impl KeyRange {
     }
 
     pub fn overlaps(&self, other: &Self) -> bool {
-        self.start < other.end && other.start < self.end
+        self.start < other.end && other.start < self.end && !self.is_empty() && !other.is_empty()
     }
 
     pub fn intersect(&self, other: &Self) -> Option<Self> {

@@ -1,0 +1,233 @@
+//! Round trips of generated nodes, and decoding of mutated blocks.
+
+use std::alloc::{GlobalAlloc, Layout, System};
+use std::cell::Cell;
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use logmerge_format::*;
+use rand::prelude::*;
+
+thread_local! {
+    static LARGEST_ALLOCATION_BYTES: Cell<usize> = const { Cell::new(0) };
+}
+
+struct RecordingAllocator;
+
+// SAFETY: every call is forwarded unchanged to the system allocator.
+unsafe impl GlobalAlloc for RecordingAllocator {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        LARGEST_ALLOCATION_BYTES.set(LARGEST_ALLOCATION_BYTES.get().max(layout.size()));
+        // SAFETY: the caller meets the same contract.
+        unsafe { System.alloc(layout) }
+    }
+
+    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        // SAFETY: the caller meets the same contract.
+        unsafe { System.dealloc(pointer, layout) }
+    }
+}
+
+#[global_allocator]
+static ALLOCATOR: RecordingAllocator = RecordingAllocator;
+
+fn generate_integer(random: &mut StdRng) -> u64 {
+    let any_magnitude = random.random::<u64>() >> random.random_range(0..64);
+    *[0, 1, u64::MAX, 1 << 63, any_magnitude, any_magnitude].choose(random).unwrap()
+}
+
+fn generate_bytes(random: &mut StdRng, max_length: usize) -> Vec<u8> {
+    let max_byte = *[1, 15, u8::MAX].choose(random).unwrap();
+    (0..random.random_range(0..=max_length)).map(|_| random.random_range(0..=max_byte)).collect()
+}
+
+fn generate_timestamp(random: &mut StdRng) -> Timestamp {
+    if random.random_ratio(1, 10) {
+        return Timestamp { seconds: generate_integer(random) as i64, nanoseconds: random.random() };
+    }
+    generate_integer(random).into()
+}
+
+fn generate_keys(random: &mut StdRng) -> BTreeSet<Key> {
+    let key_count = 1 << random.random_range(0..7);
+    let generate_key = |_| {
+        let inode = InodeNumber(random.random_range(240..270));
+        match random.random_range(0..8) {
+            0 => Key::from_bytes(&generate_bytes(random, 12)),
+            1 => Key::from_bytes(&generate_bytes(random, MAX_KEY_BYTES)),
+            2 => Key::for_entry(inode, &generate_bytes(random, 30)),
+            3 => Key::for_directory_time(inode),
+            4 => Key::for_data(inode, 0),
+            _ => Key::for_inode(inode),
+        }
+    };
+    (0..key_count).map(generate_key).collect()
+}
+
+fn generate_value(random: &mut StdRng, key: &Key, sequence: Sequence) -> Bytes {
+    let [a, b, c, d, e, f, g, h] = [(); 8].map(|()| generate_integer(random));
+    let [atime, mtime, ctime] = [(); 3].map(|()| generate_timestamp(random));
+    match key.kind().filter(|_| random.random_ratio(9, 10)) {
+        Some(KeyKind::Inode) => {
+            let [mode, uid, gid, link_count, flags] = [a, b, c, d, e].map(|field| field as u32);
+            let (size_bytes, allocated_bytes, parent_or_device) = (f, g, h);
+            InodeValue {
+                mode,
+                uid,
+                gid,
+                link_count,
+                flags,
+                size_bytes,
+                allocated_bytes,
+                parent_or_device,
+                atime,
+                mtime,
+                ctime,
+            }
+            .encode()
+        }
+        Some(KeyKind::DirectoryEntry) => EntryValue { inode: a, file_type: b as u8 }.encode(),
+        Some(KeyKind::DirectoryTime) => {
+            DirectoryTimeValue { ctime: *[sequence, a].choose(random).unwrap(), mtime }.encode()
+        }
+        _ => generate_bytes(random, 300).into(),
+    }
+}
+
+fn generate_node(random: &mut StdRng) -> Node {
+    let keys = generate_keys(random);
+    if random.random_ratio(3, 4) {
+        let mut leaf = Leaf::default();
+        for key in keys {
+            let sequence = generate_integer(random);
+            let value = random.random_ratio(9, 10).then(|| generate_value(random, &key, sequence));
+            leaf.push_item(Item { key, sequence, value }.as_item_ref());
+        }
+        return leaf.into();
+    }
+    let level = random.random_range(0..u8::MAX);
+    let generate_child = |first_key| {
+        let [segment_id, block_index, checksum, item_count, item_bytes, stored_bytes] =
+            [(); 6].map(|()| generate_integer(random));
+        let id = BlockId { segment_id: SegmentId(segment_id), block_index: block_index as u32 };
+        let block = BlockRef { id, length_bytes: random.random_range(0..=MAX_BLOCK_BYTES as u32), checksum };
+        Child { first_key, node: NodeRef { block, level, item_count, item_bytes, stored_bytes } }
+    };
+    Parent { children: keys.into_iter().map(generate_child).collect() }.into()
+}
+
+/// Returns the length of the block.
+fn check_round_trip(items: &[Item]) -> usize {
+    let node = Node::from(Leaf::from_items(items.iter().map(Item::as_item_ref)));
+    let block = node.encode();
+    let decoded = Node::decode(&block).unwrap();
+    assert_eq!(decoded, node);
+    assert_eq!(decoded.memory_bytes(), node.memory_bytes());
+    block.len()
+}
+
+#[test]
+fn any_node_round_trips() {
+    for seed in 0..5_000 {
+        let node = generate_node(&mut StdRng::seed_from_u64(seed));
+        assert_eq!(Node::decode(&node.encode()), Ok(node), "seed={seed}");
+    }
+}
+
+#[test]
+fn extreme_leaves_fit_a_block() {
+    let random = &mut StdRng::seed_from_u64(0);
+    let value = Some(random.random_iter::<u8>().take(MAX_VALUE_BYTES).collect());
+    let largest_item = Item { key: Key::from_bytes(&[7; MAX_KEY_BYTES]), sequence: u64::MAX, value };
+    assert!(check_round_trip(&[largest_item]) <= MAX_BLOCK_BYTES);
+
+    let create_item = |index: u16| Item {
+        key: Key::from_bytes(&index.to_be_bytes()),
+        sequence: random.random(),
+        value: Some(Bytes::new()),
+    };
+    let smallest_items: Vec<_> = (0..(MAX_LEAF_ITEM_BYTES / 10) as u16).map(create_item).collect();
+    assert!(check_round_trip(&smallest_items) <= MAX_BLOCK_BYTES);
+}
+
+#[test]
+fn text_is_compressed_and_random_data_has_little_overhead() {
+    let random = &mut StdRng::seed_from_u64(0);
+    for (max_byte, max_block_bytes) in [(3, 5_000), (u8::MAX, 15 * 1_025 + 80)] {
+        let create_item = |inode| {
+            let contents = (0..1_024).map(|_| random.random_range(0..=max_byte)).collect();
+            Item {
+                key: Key::for_data(InodeNumber(inode), 0),
+                sequence: 1,
+                value: Some(DataValue::Inline(contents).encode()),
+            }
+        };
+        let block_bytes = check_round_trip(&(0..15).map(create_item).collect::<Vec<_>>());
+        assert!(block_bytes <= max_block_bytes, "block_bytes={block_bytes}");
+    }
+}
+
+#[test]
+fn consecutive_inodes_cost_only_their_time_deltas() {
+    let create_item = |inode| {
+        let time = Timestamp::from(1_800_000_000_000_000_000 + inode * 500_000);
+        let value = InodeValue {
+            mode: 0o100_644,
+            link_count: 1,
+            atime: time,
+            mtime: time,
+            ctime: time,
+            ..Default::default()
+        };
+        Item { key: Key::for_inode(InodeNumber(inode)), sequence: 9, value: Some(value.encode()) }
+    };
+    assert!(check_round_trip(&(0..160).map(create_item).collect::<Vec<_>>()) <= 160 * 3 + 80);
+}
+
+#[test]
+fn other_format_version_is_reported() {
+    let error = Node::decode(&[FORMAT_VERSION + 1, 0, 0]).unwrap_err();
+    assert!(error.0.contains(&format!("version (expected={FORMAT_VERSION}, actual={})", FORMAT_VERSION + 1)));
+}
+
+fn mutate_block(random: &mut StdRng, block: &mut Vec<u8>) {
+    // Half of the mutations are in the length fields at the start.
+    let end = if random.random() { block.len() } else { block.len().min(16) };
+    let offset = random.random_range(0..=end);
+    let end = block.len().min(offset + 1);
+    match random.random_range(0..8) {
+        0 => block.truncate(offset),
+        1 => block.insert(offset, random.random()),
+        2 => drop(block.drain(offset..end)),
+        3 => drop(block.splice(offset..offset, vec![0xff; random.random_range(1..12)])),
+        _ => block[offset..end].iter_mut().for_each(|byte| *byte ^= 1 << random.random_range(0..8)),
+    }
+}
+
+#[test]
+fn mutated_block_gives_an_error_or_a_valid_node_without_a_large_allocation() {
+    let (mut accepted_count, mut rejected_count) = (0, 0);
+    for seed in 0..2_000 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let original = generate_node(random).encode();
+        for _ in 0..100 {
+            let mut block = original.to_vec();
+            (0..random.random_range(1..4)).for_each(|_| mutate_block(random, &mut block));
+            LARGEST_ALLOCATION_BYTES.set(0);
+            let result =
+                std::panic::catch_unwind(|| Node::decode(&block)).unwrap_or_else(|_| panic!("seed={seed}"));
+            assert!((1..=MAX_BLOCK_BYTES).contains(&LARGEST_ALLOCATION_BYTES.get()), "seed={seed}");
+            match result {
+                Ok(node) => {
+                    if let Node::Leaf(leaf) = &node {
+                        assert!(leaf.iter().is_sorted_by(|left, right| left.key < right.key), "seed={seed}");
+                    }
+                    assert_eq!(Node::decode(&node.encode()), Ok(node), "seed={seed}");
+                    accepted_count += 1;
+                }
+                Err(_) => rejected_count += 1,
+            }
+        }
+    }
+    assert!(accepted_count > 1_000 && rejected_count > 1_000);
+}
