@@ -9,7 +9,10 @@ mod error;
 mod node;
 mod protocol;
 mod storage;
+#[cfg(test)]
+mod tests;
 
 pub use client::{BlockClient, SegmentAllocator, SegmentWriter};
 pub use error::StoreError;
 pub use node::{StoreNode, StoreOptions};
+pub use storage::BLOCK_OVERHEAD_BYTES;

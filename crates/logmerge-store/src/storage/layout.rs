@@ -16,6 +16,8 @@ use crate::protocol::Block;
 pub const ZONE_HEADER_BYTES: u32 = 512;
 pub const RECORD_HEADER_BYTES: u32 = size_of::<RecordHeader>() as u32;
 pub const SUMMARY_ENTRY_BYTES: u32 = size_of::<SummaryEntry>() as u32;
+/// The space that a block occupies on a store beyond its length.
+pub const BLOCK_OVERHEAD_BYTES: u32 = RECORD_HEADER_BYTES + SUMMARY_ENTRY_BYTES;
 /// One open zone for new blocks, one for relocated blocks, and a free one that only compaction may take.
 const RESERVED_ZONE_COUNT: u32 = 3;
 const MIN_ZONE_BYTES: u64 = 1 << 20;
@@ -24,7 +26,7 @@ pub const MIN_FILE_BYTES: u64 = 8 * MIN_ZONE_BYTES;
 
 /// The space that a block of `length_bytes` occupies in a zone.
 pub const fn compute_footprint(length_bytes: u32) -> u32 {
-    RECORD_HEADER_BYTES + length_bytes + SUMMARY_ENTRY_BYTES
+    length_bytes + BLOCK_OVERHEAD_BYTES
 }
 
 pub fn compute_checksum(bytes: &[u8]) -> u64 {

@@ -1,1 +1,344 @@
+use std::collections::BTreeMap;
+use std::time::Duration;
 
+use futures::future::join_all;
+use logmerge_format::{FORMAT_VERSION, MAX_BLOCK_BYTES, StoreId};
+use logmerge_runtime::ClusterId;
+use logmerge_runtime::simulated::SimulatedDisk;
+use proptest::prelude::{ProptestConfig, proptest};
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+
+use super::identity::IDENTITY_FILE_NAME;
+use super::layout::{MIN_FILE_BYTES, RECORD_HEADER_BYTES};
+use super::*;
+use crate::protocol::Block;
+
+const OPTIONS: StorageOptions =
+    StorageOptions { cluster_id: ClusterId(7), store_id: StoreId(1), max_file_bytes: MIN_FILE_BYTES };
+
+/// A storage on a simulated disk, and a model of the blocks that it must hold.
+struct Fixture {
+    disk: SimulatedDisk,
+    options: StorageOptions,
+    storage: Arc<BlockStorage>,
+    expected: BTreeMap<BlockId, Block>,
+    random: Xoshiro256PlusPlus,
+    block_count: u32,
+}
+
+fn open_storage(disk: &SimulatedDisk, options: StorageOptions) -> Result<Arc<BlockStorage>, StoreError> {
+    BlockStorage::open(Arc::new(disk.clone()), options, &Metrics::default())
+}
+
+impl Fixture {
+    fn new(seed: u64, max_file_bytes: u64) -> Self {
+        let disk = SimulatedDisk::new(seed);
+        let options = StorageOptions { max_file_bytes, ..OPTIONS };
+        let storage = open_storage(&disk, options).unwrap();
+        let random = Xoshiro256PlusPlus::seed_from_u64(seed);
+        Self { disk, options, storage, expected: BTreeMap::new(), random, block_count: 0 }
+    }
+
+    fn create_block(&mut self, length_bytes: usize) -> Block {
+        self.block_count += 1;
+        let id = BlockId {
+            segment_id: SegmentId((self.block_count % 37).into()),
+            block_index: self.block_count / 37,
+        };
+        let mut contents = vec![0u8; length_bytes];
+        self.random.fill(&mut contents[..]);
+        Block::new(id, contents.into())
+    }
+
+    async fn write_blocks(&mut self, lengths: impl IntoIterator<Item = usize>) -> Result<(), RequestError> {
+        let blocks: Vec<_> =
+            lengths.into_iter().map(|length_bytes| self.create_block(length_bytes)).collect();
+        self.storage.write_blocks(blocks.clone()).await?;
+        self.expected.extend(blocks.into_iter().map(|block| (block.id, block)));
+        Ok(())
+    }
+
+    /// Writes until the storage is full, and returns the used fraction of its capacity.
+    async fn fill_storage(&mut self, length_bytes: usize) -> f64 {
+        loop {
+            match self.write_blocks(vec![length_bytes; (32_usize << 10).div_ceil(length_bytes)]).await {
+                Ok(()) => {}
+                Err(RequestError::Full { used_bytes, capacity_bytes }) => {
+                    return used_bytes as f64 / capacity_bytes as f64;
+                }
+                Err(error) => panic!("{error}"),
+            }
+        }
+    }
+
+    fn free_random_blocks(&mut self, probability: f64) {
+        self.expected.retain(|_, _| !self.random.random_bool(probability));
+        self.drop_dead_blocks();
+    }
+
+    fn drop_dead_blocks(&self) {
+        for segment_id in (0..37).map(SegmentId) {
+            self.storage.drop_blocks(segment_id, |block_index| {
+                !self.expected.contains_key(&BlockId { segment_id, block_index })
+            });
+        }
+    }
+
+    fn reopen_storage(&mut self) {
+        self.disk.close_files();
+        self.disk.inject_errors(0, 0);
+        self.storage = open_storage(&self.disk, self.options).unwrap();
+    }
+
+    /// Asserts that every acknowledged block is there, and that no listed block is torn.
+    fn verify_blocks(&self) {
+        for (&id, block) in &self.expected {
+            assert!(self.storage.read_block(id) == ReadResult::Found(block.clone()), "lost {id:?}");
+        }
+        for id in self.storage.list_block_ids(FIRST_BLOCK_ID, usize::MAX) {
+            assert!(
+                self.expected.contains_key(&id)
+                    || matches!(self.storage.read_block(id), ReadResult::Found(_)),
+                "torn {id:?}"
+            );
+        }
+        assert!(self.get_file_bytes() <= self.options.max_file_bytes);
+    }
+
+    fn get_file_bytes(&self) -> u64 {
+        self.storage.file.file.get_length().unwrap()
+    }
+
+    fn corrupt_block(&self, id: BlockId) {
+        let location = self.storage.index.lock().get_entry(id).unwrap().location;
+        let offset = self
+            .storage
+            .file
+            .geometry
+            .get_file_offset(location.zone_index, location.offset + RECORD_HEADER_BYTES);
+        self.disk.corrupt_byte(BLOCK_FILE_NAME, offset).unwrap();
+    }
+
+    /// Returns whether the step succeeded or found the storage full.
+    async fn run_random_step(&mut self) -> bool {
+        let result = match self.random.random_range(0..20) {
+            0 => {
+                self.free_random_blocks(0.15);
+                Ok(())
+            }
+            1..4 => self.storage.compact_zones().map(drop),
+            _ => {
+                let max_length = [600, 20_000, MAX_BLOCK_BYTES][self.random.random_range(0..3)];
+                let lengths: Vec<_> = (0..self.random.random_range(1..8))
+                    .map(|_| self.random.random_range(0..=max_length))
+                    .collect();
+                self.write_blocks(lengths).await
+            }
+        };
+        matches!(result, Ok(()) | Err(RequestError::Full { .. }))
+    }
+}
+
+#[tokio::main(flavor = "current_thread", start_paused = true)]
+async fn run_crash_scenario(seed: u64) {
+    let mut fixture = Fixture::new(seed, MIN_FILE_BYTES);
+    for _ in 0..25 {
+        // A few failures are transient errors. Endless ones stop the process at that operation.
+        let failure_count = [1, 3, u64::MAX, u64::MAX][fixture.random.random_range(0..4)];
+        fixture.disk.inject_errors(fixture.random.random_range(0..150), failure_count);
+        for _ in 0..30 {
+            if !fixture.run_random_step().await && failure_count == u64::MAX {
+                break;
+            }
+        }
+        if fixture.random.random_bool(0.3) {
+            // What a restart lists counts as durable, also if it was only in the page cache.
+            fixture.reopen_storage();
+            for id in fixture.storage.list_block_ids(FIRST_BLOCK_ID, usize::MAX) {
+                let ReadResult::Found(block) = fixture.storage.read_block(id) else { panic!("torn {id:?}") };
+                fixture.expected.entry(id).or_insert(block);
+            }
+        }
+        fixture.disk.lose_power();
+        fixture.reopen_storage();
+        fixture.verify_blocks();
+        fixture.free_random_blocks(0.1);
+    }
+    fixture.free_random_blocks(0.5);
+    assert!(fixture.fill_storage(3000).await > 0.98);
+    fixture.verify_blocks();
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 48, ..ProptestConfig::default() })]
+
+    #[test]
+    fn acknowledged_blocks_survive_disk_errors_and_torn_writes(seed: u64) {
+        run_crash_scenario(seed);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn fragmented_space_is_refilled_to_capacity_with_any_block_size() {
+    let mut fixture = Fixture::new(1, 32 << 20);
+    for length_bytes in [100, MAX_BLOCK_BYTES, 1024, 131_072, 5000] {
+        let used_fraction = fixture.fill_storage(length_bytes).await;
+        assert!(used_fraction > 0.98, "length_bytes={length_bytes}, used_fraction={used_fraction}");
+        fixture.verify_blocks();
+        fixture.free_random_blocks(0.3);
+    }
+}
+
+#[test]
+fn capacity_of_a_one_gibibyte_store_exceeds_94_percent() {
+    assert!(Fixture::new(1, 1 << 30).storage.get_capacity_bytes() > (1 << 30) / 100 * 94);
+}
+
+#[tokio::test(start_paused = true)]
+async fn file_stops_growing_under_steady_churn() {
+    let mut fixture = Fixture::new(2, 256 << 20);
+    assert!(fixture.disk.get_allocated_bytes() <= 4096);
+    for _ in 0..200 {
+        fixture.write_blocks([10_000; 100]).await.unwrap();
+        fixture.free_random_blocks(0.2);
+        while fixture.storage.compact_zones().unwrap() {}
+    }
+    fixture.verify_blocks();
+    assert!(fixture.get_file_bytes() <= 24 << 20, "file_bytes={}", fixture.get_file_bytes());
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_writes_share_one_sync_and_repeated_writes_need_none() {
+    let mut fixture = Fixture::new(3, 1 << 30);
+    fixture.write_blocks([100]).await.unwrap();
+    fixture.disk.set_latency(Duration::from_millis(1)..=Duration::from_millis(1));
+    let blocks: Vec<_> = (0..500).map(|_| fixture.create_block(2000)).collect();
+    let initial_sync_count = fixture.disk.get_sync_count();
+    for _ in 0..2 {
+        let results =
+            join_all(blocks.iter().map(|block| fixture.storage.write_blocks(vec![block.clone()]))).await;
+        assert!(results.iter().all(Result::is_ok));
+        assert_eq!(fixture.disk.get_sync_count(), initial_sync_count + 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn restart_reads_summaries_and_not_the_records_of_closed_zones() {
+    let mut fixture = Fixture::new(4, MIN_FILE_BYTES);
+    fixture.write_blocks([1000]).await.unwrap();
+    let (id, block) = fixture.expected.pop_first().unwrap();
+    fixture.fill_storage(1000).await;
+    fixture.corrupt_block(id);
+    fixture.reopen_storage();
+    assert!(fixture.storage.list_intact_blocks(id.segment_id).contains(id.block_index));
+
+    assert_eq!(fixture.storage.read_block(id), ReadResult::Corrupt);
+    assert!(fixture.storage.take_corruption_flag());
+    assert!(!fixture.storage.list_intact_blocks(id.segment_id).contains(id.block_index));
+
+    // The repaired copy wins over the older, corrupt one at the next restart.
+    fixture.expected.retain(|other_id, _| other_id.block_index % 2 == 0);
+    fixture.expected.insert(id, block.clone());
+    fixture.drop_dead_blocks();
+    fixture.storage.write_blocks(vec![block]).await.unwrap();
+    fixture.reopen_storage();
+    fixture.verify_blocks();
+}
+
+#[tokio::test(start_paused = true)]
+async fn compaction_survives_a_corrupt_header_and_discards_a_corrupt_record() {
+    let mut fixture = Fixture::new(5, MIN_FILE_BYTES);
+    fixture.write_blocks([10_000; 150]).await.unwrap();
+    fixture.free_random_blocks(0.8);
+    let id = *fixture.expected.keys().find(|id| id.block_index == 0).unwrap();
+    fixture.expected.remove(&id);
+    fixture.corrupt_block(id);
+    fixture.disk.corrupt_byte(BLOCK_FILE_NAME, 3).unwrap();
+    assert!(fixture.storage.compact_zones().unwrap());
+    assert!(fixture.storage.take_corruption_flag());
+    assert_eq!(fixture.storage.read_block(id), ReadResult::Absent);
+    fixture.verify_blocks();
+}
+
+#[tokio::test(start_paused = true)]
+async fn full_file_system_fails_writes_until_blocks_are_freed() {
+    let mut fixture = Fixture::new(6, MIN_FILE_BYTES);
+    fixture.disk.set_capacity(Some(2500 << 10));
+    while fixture.write_blocks([100_000]).await.is_ok() {}
+    assert!(matches!(fixture.write_blocks([100_000]).await, Err(RequestError::Disk(_))));
+    fixture.disk.lose_power();
+    fixture.reopen_storage();
+    fixture.verify_blocks();
+
+    fixture.free_random_blocks(1.0);
+    assert!(fixture.storage.compact_zones().unwrap());
+    fixture.write_blocks([100_000; 15]).await.unwrap();
+    fixture.verify_blocks();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reads_that_race_with_compaction_see_no_corruption() {
+    let mut fixture = Fixture::new(7, MIN_FILE_BYTES);
+    let storage = fixture.storage.clone();
+    let is_running = Arc::new(AtomicBool::new(true));
+    let spawn_loop = |step: fn(&BlockStorage)| {
+        let (storage, is_running) = (storage.clone(), is_running.clone());
+        std::thread::spawn(move || {
+            while is_running.load(Ordering::SeqCst) {
+                step(&storage)
+            }
+        })
+    };
+    let threads = [
+        spawn_loop(|storage| _ = storage.compact_zones().unwrap()),
+        spawn_loop(|storage| {
+            for id in storage.list_block_ids(FIRST_BLOCK_ID, usize::MAX) {
+                assert_ne!(storage.read_block(id), ReadResult::Corrupt);
+            }
+        }),
+    ];
+    for _ in 0..100 {
+        assert!(fixture.fill_storage(20_000).await > 0.98);
+        fixture.free_random_blocks(0.3);
+    }
+    is_running.store(false, Ordering::SeqCst);
+    threads.into_iter().for_each(|thread| thread.join().unwrap());
+    fixture.verify_blocks();
+    assert!(!storage.take_corruption_flag());
+}
+
+#[tokio::test(start_paused = true)]
+async fn foreign_data_directory_is_refused_unchanged() {
+    let mut fixture = Fixture::new(8, 32 << 20);
+    fixture.fill_storage(100_000).await;
+    let (disk, options) = (&fixture.disk, fixture.options);
+    let read_files = || -> Vec<Vec<u8>> {
+        let read_file = |name: String| {
+            let file = disk.open_file(&name).unwrap();
+            let mut bytes = vec![0; file.get_length().unwrap() as usize];
+            file.read_exact_at(&mut bytes, 0).unwrap();
+            bytes
+        };
+        disk.list_files().unwrap().into_iter().map(read_file).collect()
+    };
+    let assert_refused = |options, expected_message: &str| {
+        let initial_files = read_files();
+        let message = open_storage(disk, options).err().unwrap().to_string();
+        assert!(message.contains(expected_message), "{message}");
+        assert!(read_files() == initial_files);
+    };
+    assert_refused(StorageOptions { cluster_id: ClusterId(8), ..options }, "another cluster");
+    assert_refused(
+        StorageOptions { store_id: StoreId(2), ..options },
+        "another store (expected=2, actual=1)",
+    );
+    assert_refused(StorageOptions { max_file_bytes: 1000, ..options }, "capacity is too small");
+    assert_refused(StorageOptions { max_file_bytes: MIN_FILE_BYTES, ..options }, "existing block file");
+    disk.corrupt_byte(IDENTITY_FILE_NAME, 22).unwrap();
+    assert_refused(options, "checksum mismatch");
+    disk.open_file(IDENTITY_FILE_NAME).unwrap().write_all_at(&[FORMAT_VERSION + 1], 8).unwrap();
+    assert_refused(options, "unsupported format version");
+    disk.remove_file(IDENTITY_FILE_NAME).unwrap();
+    assert_refused(options, "neither empty nor a store's");
+}

@@ -1,0 +1,119 @@
+use bytes::Bytes;
+use futures::FutureExt;
+use logmerge_format::{BlockError, BlockReader, BlockWriter, MAX_BLOCK_BYTES, MAX_SEGMENT_BLOCKS, SegmentId};
+use logmerge_runtime::Settings;
+use tokio::time::Instant;
+
+use super::cluster::{Cluster, LEASE, sum_footprints, write_blocks};
+
+#[tokio::test(start_paused = true)]
+async fn writer_reports_each_block_once_and_rolls_to_a_new_segment() {
+    let cluster = Cluster::start(Settings::default()).await;
+    let mut writer = cluster.create_writer();
+    assert_eq!(writer.flush().await.unwrap(), []);
+    write_blocks(&mut writer, 6, 100).await;
+    assert_eq!(writer.flush().await.unwrap()[0].block_indexes, 0..6);
+
+    let blocks = write_blocks(&mut writer, MAX_SEGMENT_BLOCKS as usize, 100).await;
+    let writes = writer.flush().await.unwrap();
+    let actual: Vec<_> = writes
+        .into_iter()
+        .map(|write| (write.segment_id.0, write.block_indexes, write.length_bytes))
+        .collect();
+    assert_eq!(actual, [(0, 6..MAX_SEGMENT_BLOCKS, 6_553_000), (1, 0..6, 600)]);
+    assert_eq!(writer.take_finished_segments(), [SegmentId(0)]);
+    cluster.assert_readable(&blocks[blocks.len() - 20..]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_is_durable_at_two_replicas_and_fails_at_one() {
+    let mut cluster = Cluster::start(Settings::default()).await;
+    cluster.stop_store(0).await;
+    let blocks = cluster.publish_segments(1).await;
+    cluster.stop_store(1).await;
+    cluster.assert_readable(&blocks).await;
+
+    let mut writer = cluster.create_writer();
+    let lost_block = write_blocks(&mut writer, 1, 100).await[0];
+    assert!(matches!(writer.flush().await, Err(BlockError::Unavailable(_))));
+    cluster.start_store(1).await;
+    assert!(writer.flush().await.is_err());
+    writer.abandon_writes();
+    assert_eq!(writer.take_finished_segments(), [lost_block.id.segment_id]);
+    assert_ne!(write_blocks(&mut writer, 1, 100).await[0].id.segment_id, lost_block.id.segment_id);
+    assert_eq!(writer.flush().await.unwrap().len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn cancelled_flush_is_not_followed_by_a_successful_one() {
+    let cluster = Cluster::start(Settings::default()).await;
+    let mut writer = cluster.create_writer();
+    write_blocks(&mut writer, 1, 100).await;
+    assert!(writer.flush().now_or_never().is_none());
+    assert!(writer.flush().await.is_err());
+    assert!(writer.write_block(Bytes::new()).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn failing_disks_refuse_a_write_with_their_errors() {
+    let cluster = Cluster::start(Settings::default()).await;
+    cluster.disks[0].inject_errors(0, u64::MAX);
+    cluster.disks[1].set_capacity(Some(0));
+    let mut writer = cluster.create_writer();
+    write_blocks(&mut writer, 1, 100).await;
+    let message = writer.flush().await.unwrap_err().to_string();
+    assert!(
+        message.contains("write refused") && message.contains("store 1: disk error: No space"),
+        "{message}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_under_an_epoch_before_a_store_restart_is_confirmed_under_the_new_one() {
+    let mut cluster = Cluster::start(Settings::default()).await;
+    let old_epoch = cluster.client.refresh_map().await.unwrap().epoch;
+    cluster.stop_store(0).await;
+    cluster.start_store(0).await;
+    cluster.wait_until_reconciled().await;
+    let mut writer = cluster.create_writer();
+    write_blocks(&mut writer, 1, 100).await;
+    assert_eq!(writer.flush().await.unwrap()[0].epoch, old_epoch + 1);
+}
+
+// The clock is simulated, so elapsed times count timeouts and round trips.
+#[tokio::test(start_paused = true)]
+async fn silent_store_delays_one_read_and_no_write() {
+    let cluster = Cluster::start(Settings::default()).await;
+    let blocks = cluster.publish_segments(2).await;
+    let (live_blocks, freed_blocks) = blocks.split_at(100);
+    cluster.lock_leader().free_blocks(freed_blocks);
+    cluster.wait_until_reconciled().await;
+    cluster.network.partition_hosts("client", "store0");
+
+    let start_time = Instant::now();
+    cluster.assert_readable(live_blocks).await;
+    assert_eq!(cluster.get_client_counter("block_hedged_reads"), 1);
+    assert_eq!(
+        cluster.client.read_block(freed_blocks[0]).await,
+        Err(BlockError::NotFound(freed_blocks[0].id))
+    );
+    let mut writer = cluster.create_writer();
+    let large_blocks = write_blocks(&mut writer, 128, MAX_BLOCK_BYTES).await;
+    let writes = writer.flush().await.unwrap();
+    assert!(start_time.elapsed() < LEASE / 10, "elapsed={:?}", start_time.elapsed());
+    // Of 64 batches of 512 KiB, at most 8 MiB stay in memory.
+    assert!(cluster.get_client_counter("block_skipped_writes") >= 48);
+
+    cluster.lock_leader().publish_writes(&writes);
+    cluster.wait_until_reconciled().await;
+    assert_eq!(cluster.get_used_bytes(0), sum_footprints(live_blocks) + sum_footprints(&large_blocks));
+}
+
+#[tokio::test(start_paused = true)]
+async fn block_that_differs_from_its_reference_is_corrupt() {
+    let cluster = Cluster::start(Settings::default()).await;
+    let mut block = cluster.publish_segments(1).await[0];
+    cluster.wait_until_reconciled().await;
+    block.checksum ^= 1;
+    assert!(matches!(cluster.client.read_block(block).await, Err(BlockError::Corrupt { .. })));
+}
