@@ -1,0 +1,14 @@
+//! The leader's soft lock state. Nothing here does I/O; a new leader rebuilds it from the clients' reports.
+
+mod advisory;
+mod contention;
+mod holders;
+mod open_inodes;
+mod policy;
+mod queue;
+mod table;
+#[cfg(test)]
+mod tests;
+
+pub(crate) use advisory::AdvisoryTable;
+pub(crate) use table::{LockEvent, LockRequest, LockTable};

@@ -1,0 +1,79 @@
+//! How much a grant gives beyond the required range and mode. No choice made here affects correctness.
+
+use logmerge_format::{ClientId, KeyFields, KeyKind, KeyRange};
+use logmerge_rpc::messages::{LockMode, LockSpec};
+
+use super::contention::Contention;
+use super::holders::{Holders, find_conflicts};
+use super::queue::WaitQueue;
+
+/// A desired range with more held ranges than this is in use by many clients, and is not examined further.
+const MAX_EXAMINED_RANGES: usize = 64;
+
+pub(super) struct GrantPolicy<'a> {
+    pub client_id: ClientId,
+    pub holders: &'a Holders,
+    pub queue: &'a WaitQueue,
+    pub contention: &'a Contention,
+}
+
+impl GrantPolicy<'_> {
+    /// Chooses the range and mode to grant for `lock`, whose required range has no conflicting holder.
+    pub fn choose_lock(&self, lock: &LockSpec) -> (KeyRange, LockMode) {
+        let LockSpec { required, desired, mode } = lock;
+        let upgrade_if_free = || {
+            let is_free = self.is_free(required, LockMode::Exclusive);
+            (required.clone(), if is_free { LockMode::Exclusive } else { *mode })
+        };
+        let Some(KeyFields { inode, kind: kind @ (KeyKind::DirectoryEntry | KeyKind::DirectoryTime), suffix }) =
+            required.start.parse_fields()
+        else {
+            return (self.extend_range(lock), *mode);
+        };
+        if self.contention.is_contended(inode) {
+            // The kernel looks a name up before it creates it; an exclusive lock saves the second round trip.
+            let is_one_name =
+                kind == KeyKind::DirectoryEntry && !suffix.is_empty() && required.end == required.start.to_successor();
+            return if is_one_name { upgrade_if_free() } else { (required.clone(), *mode) };
+        }
+        if *mode == LockMode::ConcurrentWrite {
+            // A single writer can then read the time that it wrote.
+            return upgrade_if_free();
+        }
+        // Names are unordered in use, so part of a directory would only have to be revoked again.
+        (if self.is_free(desired, *mode) { desired } else { required }.clone(), *mode)
+    }
+
+    fn is_free(&self, range: &KeyRange, mode: LockMode) -> bool {
+        self.holders.iter_overlapping(range).enumerate().all(|(index, (_, holders))| {
+            index < MAX_EXAMINED_RANGES && find_conflicts(holders, self.client_id, mode).next().is_none()
+        }) && self.queue.iter_conflicts(self.client_id, range, mode).next().is_none()
+    }
+
+    /// The required range, extended in both directions up to the nearest conflict within the desired range.
+    fn extend_range(&self, LockSpec { required, desired, mode }: &LockSpec) -> KeyRange {
+        if required == desired {
+            return required.clone();
+        }
+        let mut conflicts = Vec::new();
+        for (index, (range, holders)) in self.holders.iter_overlapping(desired).enumerate() {
+            if index == MAX_EXAMINED_RANGES {
+                return required.clone();
+            }
+            conflicts.extend(find_conflicts(holders, self.client_id, *mode).next().map(|_| (&range.start, &range.end)));
+        }
+        let waiting = self.queue.iter_conflicts(self.client_id, desired, *mode);
+        conflicts.extend(waiting.map(|(_, range)| (&range.start, &range.end)));
+
+        let (mut start, mut end) = (&desired.start, &desired.end);
+        for (conflict_start, conflict_end) in conflicts {
+            if *conflict_start < required.start {
+                start = start.max(conflict_end.min(&required.start));
+            }
+            if *conflict_end > required.end {
+                end = end.min(conflict_start.max(&required.end));
+            }
+        }
+        KeyRange::new(start.clone(), end.clone())
+    }
+}

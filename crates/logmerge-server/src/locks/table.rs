@@ -1,0 +1,312 @@
+//! The key-range lock table.
+//!
+//! A request lists all locks of one operation and is granted whole. It waits only for revocations and for older
+//! conflicting requests. A holder answers a revocation without acquiring any lock, so the waits form no cycle
+//! and the oldest request is always granted. A request is evaluated again only when all its blockers have ended,
+//! which keeps a revocation from n holders linear in n.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use logmerge_format::{ClientId, InodeNumber, KeyKind, KeyRange};
+use logmerge_rpc::messages::{ClientReport, Grant, LockMode, LockSpec, Release, RequestId, Revocation, Ticket};
+use logmerge_runtime::{HashMap, Settings};
+
+use super::contention::Contention;
+use super::holders::{Holders, find_conflicts};
+use super::open_inodes::OpenInodes;
+use super::policy::GrantPolicy;
+use super::queue::{WaitQueue, Waiter, WaiterId};
+
+pub(crate) struct LockRequest {
+    pub request_id: RequestId,
+    pub ticket: Option<Ticket>,
+    pub locks: Vec<LockSpec>,
+}
+
+/// A message for a client. The events of one client must reach it in order.
+#[derive(Debug)]
+pub(crate) enum LockEvent {
+    /// The sender fills in the view, the sequence and the time.
+    Grant(Box<Grant>),
+    Revoke(Revocation),
+}
+
+struct PendingRevocation {
+    required: KeyRange,
+    retained: Option<LockMode>,
+    sent_at: Duration,
+    dependents: Vec<WaiterId>,
+}
+
+/// The state of one client's stream.
+#[derive(Default)]
+struct Stream {
+    grant_count: u64,
+    waiters: BTreeSet<WaiterId>,
+    /// By revocation id, so oldest first.
+    revocations: BTreeMap<u64, PendingRevocation>,
+}
+
+pub(crate) struct LockTable {
+    holders: Holders,
+    queue: WaitQueue,
+    contention: Contention,
+    pub open_inodes: OpenInodes,
+    streams: HashMap<ClientId, Stream>,
+    /// Requests whose blockers have all ended.
+    unblocked: BTreeSet<WaiterId>,
+    events: Vec<(ClientId, LockEvent)>,
+    /// The last ticket, arrival number or revocation id.
+    last_number: u64,
+    /// Age of a revocation at which the requests that wait for it stop delaying other requests.
+    stall_timeout: Duration,
+    now: Duration,
+}
+
+/// The directory whose time item is the required range of `lock`.
+fn get_time_directory(lock: &LockSpec) -> Option<InodeNumber> {
+    let fields = lock.required.start.parse_fields().filter(|fields| fields.kind == KeyKind::DirectoryTime)?;
+    KeyRange::for_kind(fields.inode, fields.kind).contains_range(&lock.required).then_some(fields.inode)
+}
+
+impl LockTable {
+    pub fn new(settings: &Settings, now: Duration) -> Self {
+        Self {
+            holders: Holders::default(),
+            queue: WaitQueue::default(),
+            contention: Contention::new(settings.commit_interval),
+            open_inodes: OpenInodes::default(),
+            streams: HashMap::default(),
+            unblocked: BTreeSet::new(),
+            events: Vec::new(),
+            last_number: 0,
+            stall_timeout: settings.lease / 20,
+            now,
+        }
+    }
+
+    pub fn drain_events(&mut self) -> impl Iterator<Item = (ClientId, LockEvent)> {
+        self.events.drain(..)
+    }
+
+    pub fn count_ranges(&self) -> usize {
+        self.holders.count_ranges()
+    }
+
+    pub fn count_waiters(&self) -> usize {
+        self.queue.len()
+    }
+
+    pub fn count_client_waiters(&self, client_id: ClientId) -> usize {
+        self.streams.get(&client_id).map_or(0, |stream| stream.waiters.len())
+    }
+
+    /// The time at which the client's oldest unanswered revocation was first sent.
+    pub fn get_oldest_revocation_time(&self, client_id: ClientId) -> Option<Duration> {
+        Some(self.streams.get(&client_id)?.revocations.first_key_value()?.1.sent_at)
+    }
+
+    /// Gives every holder its full time again, after a pause in which this leader could not receive releases.
+    pub fn restart_revocation_deadlines(&mut self, now: Duration) {
+        for pending in self.streams.values_mut().flat_map(|stream| stream.revocations.values_mut()) {
+            pending.sent_at = now;
+        }
+    }
+
+    pub fn request_locks(&mut self, client_id: ClientId, LockRequest { request_id, ticket, locks }: LockRequest) {
+        for lock in locks.iter().filter(|lock| lock.mode == LockMode::ConcurrentWrite) {
+            if let Some(directory) = get_time_directory(lock) {
+                self.contention.record_write_request(directory, client_id, self.now);
+            }
+        }
+        self.last_number += 1;
+        let id = WaiterId { ticket: ticket.unwrap_or(self.last_number), arrival_number: self.last_number };
+        let waiter = Waiter {
+            client_id,
+            request_id,
+            locks,
+            unlocked_times: Vec::new(),
+            blocker_count: 0,
+            dependents: Vec::new(),
+            is_stalled: false,
+        };
+        self.evaluate_request(id, waiter);
+    }
+
+    pub fn release_locks(&mut self, client_id: ClientId, release: &Release) {
+        self.open_inodes.add_inodes(client_id, &release.open_inodes);
+        for (range, retained) in &release.ranges {
+            self.holders.restrict_locks(client_id, range, *retained, release.grant_count);
+        }
+        let stream = self.streams.entry(client_id).or_default();
+        if let Some(revocation) = release.revocation_id.and_then(|id| stream.revocations.remove(&id)) {
+            self.remove_blocker(revocation.dependents);
+            self.evaluate_unblocked();
+        }
+    }
+
+    /// Replaces all state of the client by `report`. Fails, changing nothing, with a reported range on which
+    /// another client holds a conflicting lock.
+    pub fn replace_client(&mut self, client_id: ClientId, report: &ClientReport) -> Result<(), KeyRange> {
+        if let Some((range, _)) = report.locks.iter().find(|(range, mode)| self.holders.has_conflict(client_id, range, *mode)) {
+            return Err(range.clone());
+        }
+        let oldest_revocation_time = self.get_oldest_revocation_time(client_id);
+        self.clear_client(client_id);
+        for (range, mode) in &report.locks {
+            self.holders.add_lock(client_id, range, *mode, 0, &mut Vec::new());
+        }
+        self.open_inodes.add_inodes(client_id, &report.open_inodes);
+        self.evaluate_unblocked();
+        // Reconnecting does not extend the deadline of a revocation.
+        let resent = self.streams.entry(client_id).or_default().revocations.values_mut().next();
+        if let (Some(revocation), Some(sent_at)) = (resent, oldest_revocation_time) {
+            revocation.sent_at = sent_at;
+        }
+        Ok(())
+    }
+
+    pub fn remove_client(&mut self, client_id: ClientId) {
+        self.clear_client(client_id);
+        self.evaluate_unblocked();
+    }
+
+    pub fn record_directory_commit(&mut self, client_id: ClientId, directory: InodeNumber) {
+        self.contention.record_commit(directory, client_id, self.now);
+    }
+
+    /// Advances the table's clock. A request that waits for a silent holder also lists locks that the holder does
+    /// not have; it is marked stalled so that those stay available.
+    pub fn advance_time(&mut self, now: Duration) {
+        self.now = now;
+        self.contention.remove_expired(now);
+        let mut dependents = Vec::new();
+        for stream in self.streams.values() {
+            let overdue = stream.revocations.values().take_while(|pending| now >= pending.sent_at + self.stall_timeout);
+            for id in overdue.flat_map(|pending| &pending.dependents) {
+                if let Some(waiter) = self.queue.get_mut(*id) {
+                    waiter.is_stalled = true;
+                    dependents.append(&mut waiter.dependents);
+                }
+            }
+        }
+        self.remove_blocker(dependents);
+        self.evaluate_unblocked();
+    }
+
+    fn clear_client(&mut self, client_id: ClientId) {
+        self.holders.remove_client(client_id);
+        self.open_inodes.remove_client(client_id);
+        let stream = self.streams.remove(&client_id).unwrap_or_default();
+        for id in stream.waiters {
+            let waiter = self.queue.remove(id).expect("a stream lists only queued requests");
+            self.remove_blocker(waiter.dependents);
+        }
+        for revocation in stream.revocations.into_values() {
+            self.remove_blocker(revocation.dependents);
+        }
+    }
+
+    fn remove_blocker(&mut self, dependents: Vec<WaiterId>) {
+        for id in dependents {
+            if let Some(waiter) = self.queue.get_mut(id) {
+                waiter.blocker_count -= 1;
+                if waiter.blocker_count == 0 {
+                    self.unblocked.insert(id);
+                }
+            }
+        }
+    }
+
+    fn evaluate_unblocked(&mut self) {
+        while let Some(id) = self.unblocked.pop_first() {
+            if let Some(waiter) = self.queue.remove(id) {
+                self.evaluate_request(id, waiter);
+            }
+        }
+    }
+
+    /// Grants the request, or queues it behind its blockers.
+    fn evaluate_request(&mut self, id: WaiterId, mut waiter: Waiter) {
+        waiter.is_stalled = false;
+        waiter.locks.retain(|lock| {
+            let unlocked_time = get_time_directory(lock)
+                .filter(|directory| lock.mode == LockMode::Shared && self.contention.is_contended(*directory));
+            waiter.unlocked_times.extend(unlocked_time);
+            unlocked_time.is_none()
+        });
+
+        let conflicts = waiter.locks.iter().flat_map(|lock| self.queue.iter_conflicts(waiter.client_id, &lock.required, lock.mode));
+        let predecessor = conflicts.map(|(other_id, _)| other_id).filter(|other_id| *other_id < id).max();
+        if let Some(predecessor) = predecessor.and_then(|other_id| self.queue.get_mut(other_id)) {
+            predecessor.dependents.push(id);
+            waiter.blocker_count = 1;
+        } else {
+            waiter.blocker_count = waiter.locks.iter().map(|lock| self.revoke_conflicts(id, waiter.client_id, lock)).sum();
+        }
+
+        if waiter.blocker_count == 0 {
+            self.grant_request(id, waiter);
+        } else {
+            self.streams.entry(waiter.client_id).or_default().waiters.insert(id);
+            self.queue.insert(id, waiter);
+        }
+    }
+
+    /// Makes request `id` depend on a revocation from each conflicting holder, and returns their number.
+    fn revoke_conflicts(&mut self, id: WaiterId, client_id: ClientId, lock: &LockSpec) -> usize {
+        let holder_ids: BTreeSet<ClientId> = self
+            .holders
+            .iter_overlapping(&lock.required)
+            .flat_map(|(_, holders)| find_conflicts(holders, client_id, lock.mode))
+            .collect();
+        let retained = (lock.mode != LockMode::Exclusive).then_some(lock.mode);
+        for &holder_id in &holder_ids {
+            let revocations = &mut self.streams.entry(holder_id).or_default().revocations;
+            let sufficient = revocations.values_mut().find(|pending| {
+                pending.required.contains_range(&lock.required) && pending.retained.is_none_or(|mode| Some(mode) == retained)
+            });
+            if let Some(pending) = sufficient {
+                pending.dependents.push(id);
+                continue;
+            }
+            self.last_number += 1;
+            let revocation_id = self.last_number;
+            let LockSpec { required, desired, .. } = lock.clone();
+            let pending = PendingRevocation { required: required.clone(), retained, sent_at: self.now, dependents: vec![id] };
+            revocations.insert(revocation_id, pending);
+            self.events.push((holder_id, LockEvent::Revoke(Revocation { revocation_id, required, desired, retained })));
+        }
+        holder_ids.len()
+    }
+
+    fn grant_request(&mut self, id: WaiterId, waiter: Waiter) {
+        let Waiter { client_id, request_id, locks, unlocked_times, dependents, .. } = waiter;
+        let stream = self.streams.entry(client_id).or_default();
+        stream.waiters.remove(&id);
+        stream.grant_count += 1;
+        let mut grant = Box::new(Grant { request_id, ticket: id.ticket, unlocked_times, ..Grant::default() });
+        for lock in &locks {
+            // The release that answers a revocation may be in transit, so such a range is granted again.
+            let is_revoked = stream.revocations.values().any(|pending| pending.required.overlaps(&lock.required));
+            if !is_revoked && self.holders.is_held(client_id, &lock.required, lock.mode) {
+                continue;
+            }
+            if let Some(directory) = get_time_directory(lock).filter(|_| lock.mode == LockMode::Exclusive) {
+                // Readers must see the time that `utimensat` sets, without waiting for its commit.
+                self.contention.remove_directory(directory);
+            }
+            let policy = GrantPolicy { client_id, holders: &self.holders, queue: &self.queue, contention: &self.contention };
+            let (range, mode) = policy.choose_lock(lock);
+            self.holders.add_lock(client_id, &range, mode, stream.grant_count, &mut grant.locks);
+        }
+        let exclusive = grant.locks.iter().filter(|(_, mode)| *mode == LockMode::Exclusive);
+        for (first, last) in exclusive.filter_map(|(range, _)| range.get_locked_inodes()) {
+            grant.open_elsewhere.extend(self.open_inodes.iter_other_opens(client_id, first..=last).map(|open| open.0));
+        }
+        grant.open_elsewhere.dedup();
+        self.events.push((client_id, LockEvent::Grant(grant)));
+        self.remove_blocker(dependents);
+    }
+}

@@ -1,0 +1,283 @@
+//! Credit: the permission to dirty items, without which a client changes nothing (P5).
+//!
+//! Credit that is outstanding is charged against the free space at its worst-case cost, so an admitted
+//! transaction can always commit. Capacity is divided as follows, from the top:
+//!
+//! 1. The merge reserve, which no commit takes.
+//! 2. The delete reserve, which only `CreditKind::Deletes` takes.
+//! 3. Headroom that `CreditKind::Data` leaves, so that a write that got its data credit also gets its item credit.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use logmerge_format::ClientId;
+use logmerge_rpc::messages::{BacklogStatus, Credit, CreditKind, CreditRefusal, ServerMessage};
+use logmerge_runtime::Settings;
+
+use crate::merge::compute_merge_reserve;
+
+/// Stored bytes per byte of credit, by kind: an item has a log copy, one refused rewrite and a main tree copy,
+/// and a data block has itself and one refused rewrite.
+const SPACE_COSTS: [u64; 3] = [3, 2, 3];
+const DELETE_RESERVE_PERCENT: u64 = 3;
+const MIN_DELETE_RESERVE_BYTES: u64 = 2 << 20;
+const ITEM_HEADROOM_BYTES: u64 = 1 << 20;
+/// Beyond what it requires, a grant takes at most this fraction of the free space.
+const FREE_SPACE_SHARES: u64 = 16;
+pub(super) const MAX_CREDIT_BYTES: u64 = 1 << 40;
+
+/// The figures of the replicated state that admission depends on.
+#[derive(Clone, Default)]
+pub(super) struct ClusterLoad {
+    pub backlog: BacklogStatus,
+    pub used_bytes: u64,
+    pub capacity_bytes: u64,
+    pub is_merge_paused: bool,
+}
+
+impl ClusterLoad {
+    fn get_unmerged_bytes(&self) -> u64 {
+        self.backlog.bytes + self.backlog.active_bytes
+    }
+
+    /// Space for new changes, once the reserves and the main tree copy of the backlog are set aside.
+    pub fn get_available_bytes(&self, kind: CreditKind) -> u64 {
+        let delete_reserve = (self.capacity_bytes / 100 * DELETE_RESERVE_PERCENT).max(MIN_DELETE_RESERVE_BYTES);
+        let reserved_bytes = match kind {
+            CreditKind::Deletes => 0,
+            CreditKind::Items => delete_reserve + self.get_unmerged_bytes(),
+            CreditKind::Data => delete_reserve + self.get_unmerged_bytes() + ITEM_HEADROOM_BYTES,
+        };
+        self.capacity_bytes.saturating_sub(self.used_bytes + compute_merge_reserve(self.capacity_bytes) + reserved_bytes)
+    }
+
+    /// 0 up to the soft limits, and 1 from the first hard limit.
+    fn compute_backlog_pressure(&self, settings: &Settings) -> f64 {
+        let index_limit = settings.log_index_limit.as_u64();
+        [
+            (self.backlog.trees, settings.backlog_soft_trees, settings.backlog_hard_trees),
+            (self.get_unmerged_bytes(), settings.backlog_soft_bytes.as_u64(), settings.backlog_hard_bytes.as_u64()),
+            (self.backlog.index_bytes, index_limit / 2, index_limit),
+        ]
+        .into_iter()
+        .map(|(value, soft, hard)| match value {
+            _ if value >= hard => 1.0,
+            _ if value <= soft => 0.0,
+            _ => (value - soft) as f64 / (hard - soft) as f64,
+        })
+        .fold(0.0, f64::max)
+    }
+}
+
+pub(super) struct CreditRequest {
+    pub client_id: ClientId,
+    pub kind: CreditKind,
+    pub required_bytes: u64,
+    pub desired_bytes: u64,
+    pub received_at: Duration,
+}
+
+#[derive(Default)]
+struct Account {
+    credit: Credit,
+    /// `RevokeCredit` has been sent since the last grant.
+    is_revoked: bool,
+}
+
+fn compute_space_cost(credit: &Credit) -> u64 {
+    credit.iter().zip(SPACE_COSTS).map(|(bytes, cost)| bytes * cost).sum()
+}
+
+pub(super) struct Admission {
+    settings: Settings,
+    accounts: BTreeMap<ClientId, Account>,
+    /// The space cost of all accounts.
+    outstanding_bytes: u64,
+    pending: Vec<CreditRequest>,
+    pub messages: Vec<(ClientId, ServerMessage)>,
+    /// Set when an immediate merge round would let requests through.
+    pub is_merge_requested: bool,
+    pub throttled_count: u64,
+}
+
+impl Admission {
+    pub fn new(settings: Settings) -> Self {
+        Self {
+            settings,
+            accounts: BTreeMap::new(),
+            outstanding_bytes: 0,
+            pending: Vec::new(),
+            messages: Vec::new(),
+            is_merge_requested: false,
+            throttled_count: 0,
+        }
+    }
+
+    pub fn remove_client(&mut self, client_id: ClientId) {
+        self.pending.retain(|request| request.client_id != client_id);
+        self.outstanding_bytes -= compute_space_cost(&self.accounts.remove(&client_id).unwrap_or_default().credit);
+    }
+
+    pub fn replace_client(&mut self, client_id: ClientId, credit: Credit) {
+        self.remove_client(client_id);
+        self.outstanding_bytes += compute_space_cost(&credit);
+        self.accounts.insert(client_id, Account { credit, is_revoked: false });
+    }
+
+    pub fn return_credit(&mut self, client_id: ClientId, returned: Credit) {
+        let credit = &mut self.accounts.entry(client_id).or_default().credit;
+        self.outstanding_bytes -= compute_space_cost(credit);
+        *credit = std::array::from_fn(|index| credit[index].saturating_sub(returned[index]));
+        self.outstanding_bytes += compute_space_cost(credit);
+    }
+
+    pub fn request_credit(&mut self, request: CreditRequest, load: &ClusterLoad) {
+        self.throttled_count += u64::from(load.compute_backlog_pressure(&self.settings) > 0.0);
+        self.pending.retain(|other| (other.client_id, other.kind) != (request.client_id, request.kind));
+        if !self.try_answer(&request, load, request.received_at) {
+            self.pending.push(request);
+        }
+    }
+
+    /// Answers the delayed requests that are due, and revokes credit that the cluster can no longer honor.
+    pub fn advance_time(&mut self, load: &ClusterLoad, now: Duration) {
+        let pressure = load.compute_backlog_pressure(&self.settings);
+        // Small commits write more bytes of tree nodes than their credit, so space can shrink without a request.
+        let is_overcommitted = self.outstanding_bytes > load.get_available_bytes(CreditKind::Items);
+        if pressure >= 1.0 || is_overcommitted {
+            self.revoke_all_credit();
+        }
+        self.is_merge_requested |= pressure > 0.0 && !load.is_merge_paused;
+        let mut pending = std::mem::take(&mut self.pending);
+        pending.retain(|request| !self.try_answer(request, load, now));
+        self.pending = pending;
+    }
+
+    fn revoke_all_credit(&mut self) {
+        for (client_id, account) in &mut self.accounts {
+            if account.credit != Credit::default() && !std::mem::replace(&mut account.is_revoked, true) {
+                self.messages.push((*client_id, ServerMessage::RevokeCredit));
+            }
+        }
+    }
+
+    fn try_answer(&mut self, request: &CreditRequest, load: &ClusterLoad, now: Duration) -> bool {
+        let Some(result) = self.decide_request(request, load, now.saturating_sub(request.received_at)) else { return false };
+        if let Ok(granted_bytes) = result {
+            let account = self.accounts.entry(request.client_id).or_default();
+            account.credit[request.kind as usize] += granted_bytes;
+            account.is_revoked = false;
+            self.outstanding_bytes += granted_bytes * SPACE_COSTS[request.kind as usize];
+        }
+        self.messages.push((request.client_id, ServerMessage::Credit { kind: request.kind, result }));
+        true
+    }
+
+    /// Returns `None` if the request, which has waited for `waited`, must wait longer.
+    fn decide_request(
+        &mut self,
+        request: &CreditRequest,
+        load: &ClusterLoad,
+        waited: Duration,
+    ) -> Option<Result<u64, CreditRefusal>> {
+        let lease = self.settings.lease;
+        let pressure = load.compute_backlog_pressure(&self.settings);
+        if waited < (lease / 10).mul_f64(pressure * pressure) {
+            return None;
+        }
+        if pressure >= 1.0 {
+            return Some(Err(CreditRefusal::BacklogFull));
+        }
+
+        let cost = SPACE_COSTS[request.kind as usize];
+        let available_bytes = load.get_available_bytes(request.kind);
+        let affordable_bytes = available_bytes.saturating_sub(self.outstanding_bytes) / cost;
+        if request.required_bytes <= affordable_bytes {
+            let backlog_share = match request.kind {
+                CreditKind::Data => u64::MAX,
+                _ => (self.settings.backlog_hard_bytes.as_u64() - load.get_unmerged_bytes()) / self.accounts.len().max(1) as u64,
+            };
+            let limit_bytes = request.desired_bytes.min(affordable_bytes / FREE_SPACE_SHARES).min(backlog_share);
+            return Some(Ok(request.required_bytes.max((limit_bytes as f64 * (1.0 - pressure)) as u64)));
+        }
+
+        // Idle credit, uncommitted deletes and unmerged trees may each give space back.
+        self.revoke_all_credit();
+        let can_merge = load.get_unmerged_bytes() > 0 && !load.is_merge_paused;
+        self.is_merge_requested |= can_merge;
+        if request.kind == CreditKind::Deletes {
+            // With nothing left to reclaim, one delete at a time borrows from the merge reserve.
+            let is_idle = load.get_unmerged_bytes() == 0 && (self.outstanding_bytes == 0 || waited >= lease / 2);
+            return if is_idle { Some(Ok(request.required_bytes)) } else { (waited >= lease).then_some(Err(CreditRefusal::BacklogFull)) };
+        }
+        let reclaimable_bytes = available_bytes + if can_merge { 2 * load.get_unmerged_bytes() } else { 0 };
+        let timeout = if request.required_bytes * cost <= reclaimable_bytes { lease * 3 } else { lease };
+        let is_settled = self.outstanding_bytes == 0 && !can_merge;
+        (is_settled || waited >= timeout).then_some(Err(CreditRefusal::NoSpace))
+    }
+
+    /// The clients that were asked to return credit for which requests are waiting.
+    pub fn iter_awaited_clients(&self) -> impl Iterator<Item = ClientId> {
+        let is_awaited = |account: &Account| account.is_revoked && account.credit != Credit::default();
+        let accounts = self.accounts.iter().take_while(|_| !self.pending.is_empty());
+        accounts.filter(move |(_, account)| is_awaited(account)).map(|(client_id, _)| *client_id)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: u64 = 1 << 20;
+
+    fn create_load(used_bytes: u64, trees: u64) -> ClusterLoad {
+        let backlog = BacklogStatus { trees, ..BacklogStatus::default() };
+        ClusterLoad { backlog, used_bytes, capacity_bytes: 1000 * MIB, is_merge_paused: false }
+    }
+
+    fn create_request(client: u64, kind: CreditKind, required_bytes: u64) -> CreditRequest {
+        CreditRequest { client_id: ClientId(client), kind, required_bytes, desired_bytes: 4 * MIB, received_at: Duration::ZERO }
+    }
+
+    fn take_results(admission: &mut Admission) -> Vec<Result<u64, CreditRefusal>> {
+        let get_result = |(_, message)| match message {
+            ServerMessage::Credit { result, .. } => Some(result),
+            _ => None,
+        };
+        admission.messages.drain(..).filter_map(get_result).collect()
+    }
+
+    #[test]
+    fn credit_shrinks_between_the_limits_and_is_refused_at_the_hard_limit() {
+        for (trees, expected) in [(6_000, Ok(4 * MIB)), (9_000, Ok(2 * MIB)), (12_000, Err(CreditRefusal::BacklogFull))] {
+            let (mut admission, load) = (Admission::new(Settings::default()), create_load(0, trees));
+            admission.request_credit(create_request(1, CreditKind::Items, 100), &load);
+            assert_eq!(admission.pending.len() as u64, admission.throttled_count);
+            assert_eq!(admission.throttled_count, u64::from(trees > 6_000));
+            admission.advance_time(&load, Duration::from_secs(1));
+            assert_eq!(take_results(&mut admission), [expected]);
+        }
+    }
+
+    #[test]
+    fn idle_credit_is_reclaimed_instead_of_reporting_no_space() {
+        let (mut admission, load) = (Admission::new(Settings::default()), create_load(0, 0));
+        admission.replace_client(ClientId(1), [0, 500 * MIB, 0]);
+        admission.request_credit(create_request(2, CreditKind::Data, MIB), &load);
+        assert_eq!(admission.messages, [(ClientId(1), ServerMessage::RevokeCredit)]);
+        assert_eq!(admission.iter_awaited_clients().collect::<Vec<_>>(), [ClientId(1)]);
+        admission.return_credit(ClientId(1), [0, 500 * MIB, 0]);
+        admission.advance_time(&load, Duration::from_millis(100));
+        assert_eq!(take_results(&mut admission), [Ok(4 * MIB)]);
+    }
+
+    #[test]
+    fn full_file_system_refuses_growth_and_admits_deletes() {
+        for used_bytes in [900 * MIB, 990 * MIB] {
+            let (mut admission, load) = (Admission::new(Settings::default()), create_load(used_bytes, 0));
+            admission.request_credit(create_request(1, CreditKind::Items, 100), &load);
+            admission.request_credit(create_request(1, CreditKind::Deletes, 100), &load);
+            assert!(matches!(take_results(&mut admission)[..], [Err(CreditRefusal::NoSpace), Ok(100..)]));
+        }
+    }
+}

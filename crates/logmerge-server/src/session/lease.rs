@@ -1,0 +1,101 @@
+//! One client's lease, as the leader sees it.
+//!
+//! The client counts a renewal from its send time and the leader from its arrival, so the client's lease ends
+//! first. A renewal is recorded before it is confirmed, and none is recorded once a fence is proposed. A new leader
+//! starts every lease anew, which outlasts any that its predecessor confirmed.
+
+use std::time::Duration;
+
+/// Leases of silence after which a client is fenced even though nobody waits for it.
+const SILENT_LEASE_LIMIT: u32 = 18;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum LeaseState {
+    Renewable,
+    /// Gets no more renewals, and is fenced at expiry.
+    Evicted,
+    FenceProposed,
+}
+
+pub(super) struct Lease {
+    duration: Duration,
+    renewed_at: Duration,
+    state: LeaseState,
+    /// Another client has needed something that this one holds since its last renewal.
+    is_awaited: bool,
+}
+
+impl Lease {
+    pub fn new(duration: Duration, now: Duration) -> Self {
+        Self { duration, renewed_at: now, state: LeaseState::Renewable, is_awaited: false }
+    }
+
+    /// Extends the lease, unless the client is evicted or has left a revocation unanswered for a whole lease.
+    pub fn try_renew(&mut self, now: Duration, oldest_revocation_time: Option<Duration>) -> bool {
+        let is_renewable = self.state == LeaseState::Renewable
+            && oldest_revocation_time.is_none_or(|sent_at| now < sent_at + self.duration);
+        if is_renewable {
+            self.renewed_at = now;
+            self.is_awaited = false;
+        }
+        is_renewable
+    }
+
+    pub fn mark_awaited(&mut self) {
+        self.is_awaited = true;
+    }
+
+    pub fn stop_renewals(&mut self) {
+        if self.state == LeaseState::Renewable {
+            self.state = LeaseState::Evicted;
+        }
+    }
+
+    pub fn mark_fence_proposed(&mut self) {
+        self.state = LeaseState::FenceProposed;
+    }
+
+    /// Restarts the lease after a time in which this leader could not have received a renewal.
+    pub fn extend_after_pause(&mut self, now: Duration) {
+        self.renewed_at = now;
+    }
+
+    /// `blocks_locks` is whether a lock request or lock recovery waits for the client.
+    pub fn is_fence_due(&self, now: Duration, blocks_locks: bool) -> bool {
+        let silence = now.saturating_sub(self.renewed_at);
+        let drift_margin = self.duration / 10;
+        match self.state {
+            LeaseState::FenceProposed => false,
+            LeaseState::Renewable if !blocks_locks && !self.is_awaited => silence > self.duration * SILENT_LEASE_LIMIT,
+            _ => silence > self.duration + drift_margin,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    #[test]
+    fn silent_client_is_fenced_after_the_margin_only_if_awaited() {
+        let mut lease = Lease::new(SECOND * 10, Duration::ZERO);
+        assert!(!lease.is_fence_due(SECOND * 11, true));
+        assert!(lease.is_fence_due(SECOND * 12, true));
+        assert!(!lease.is_fence_due(SECOND * 180, false));
+        assert!(lease.is_fence_due(SECOND * 181, false));
+        lease.mark_awaited();
+        assert!(lease.is_fence_due(SECOND * 12, false));
+    }
+
+    #[test]
+    fn overdue_revocation_and_proposed_fence_stop_renewals() {
+        let mut lease = Lease::new(SECOND * 10, Duration::ZERO);
+        assert!(lease.try_renew(SECOND * 9, Some(Duration::ZERO)));
+        assert!(!lease.try_renew(SECOND * 10, Some(Duration::ZERO)));
+        assert!(lease.try_renew(SECOND * 11, None));
+        lease.mark_fence_proposed();
+        assert!(!lease.try_renew(SECOND * 12, None));
+    }
+}

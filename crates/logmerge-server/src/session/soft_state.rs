@@ -1,0 +1,288 @@
+//! All that a leader knows of its clients beyond the replicated state: leases, locks and credit.
+//!
+//! One mutex guards this state. Messages for a client are queued under it, which fixes their order; the client's
+//! stream task adds views and encodes them outside it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use logmerge_format::{ClientId, HybridTime, TreeId};
+use logmerge_rpc::messages::{AdvisoryAction, ClientMessage, ClientReport, CommitRecord, ServerMessage};
+use logmerge_runtime::Settings;
+use tokio::sync::mpsc;
+
+use super::admission::{Admission, ClusterLoad, CreditRequest};
+use super::lease::Lease;
+use super::validation::MAX_REQUEST_COUNT;
+use crate::locks::{AdvisoryTable, LockEvent, LockRequest, LockTable};
+
+/// Identifies one stream of one client.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct StreamId {
+    pub client_id: ClientId,
+    pub stream_number: u64,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub(super) enum StreamError {
+    #[error("the client is fenced")]
+    Fenced,
+    #[error("the client has opened a newer stream")]
+    Superseded,
+    #[error("the client's lease is not renewable")]
+    NotRenewable,
+    #[error("the server is no longer the leader")]
+    NotLeader(#[from] logmerge_raft::NotLeader),
+    #[error(transparent)]
+    Connection(#[from] logmerge_rpc::RpcError),
+    #[error("protocol violation: {0}")]
+    Protocol(String),
+}
+
+struct ClientState {
+    lease: Lease,
+    stream_number: Option<u64>,
+    /// Bounded by the client's unanswered requests and by the requests that wait for its locks.
+    outgoing: Option<mpsc::UnboundedSender<ServerMessage>>,
+    /// Requests that wait for lock recovery.
+    deferred: Vec<ClientMessage>,
+}
+
+impl ClientState {
+    fn send_message(&self, message: ServerMessage) {
+        if let Some(outgoing) = &self.outgoing {
+            // The client repeats its requests on its next stream.
+            let _ = outgoing.send(message);
+        }
+    }
+}
+
+pub(super) struct SoftState {
+    lease_duration: Duration,
+    clients: BTreeMap<ClientId, ClientState>,
+    /// Clients of earlier leaders that may hold locks unknown to this one.
+    unreported: BTreeSet<ClientId>,
+    pub locks: LockTable,
+    advisory: AdvisoryTable,
+    pub admission: Admission,
+    /// The latest clock reading of any release or report.
+    time: HybridTime,
+    announced_tree_id: TreeId,
+    advanced_at: Duration,
+    /// The client that was last asked to sweep orphans, and when.
+    last_sweep: (ClientId, Duration),
+}
+
+impl SoftState {
+    pub fn new(settings: &Settings, registered: BTreeSet<ClientId>, now: Duration) -> Self {
+        let mut state = Self {
+            lease_duration: settings.lease,
+            clients: BTreeMap::new(),
+            unreported: registered.clone(),
+            locks: LockTable::new(settings, now),
+            advisory: AdvisoryTable::default(),
+            admission: Admission::new(settings.clone()),
+            time: 0,
+            announced_tree_id: TreeId::default(),
+            advanced_at: now,
+            last_sweep: (ClientId::default(), now),
+        };
+        registered.into_iter().for_each(|client_id| state.add_client(client_id, now));
+        state
+    }
+
+    pub fn add_client(&mut self, client_id: ClientId, now: Duration) {
+        let lease = Lease::new(self.lease_duration, now);
+        self.clients.insert(client_id, ClientState { lease, stream_number: None, outgoing: None, deferred: Vec::new() });
+    }
+
+    /// Frees all that a client holds, once its fence is applied.
+    pub fn remove_client(&mut self, client_id: ClientId, last_applied_transaction: u64) {
+        if let Some(client) = self.clients.remove(&client_id) {
+            client.send_message(ServerMessage::Fenced { last_applied_transaction });
+        }
+        self.locks.remove_client(client_id);
+        self.advisory.remove_client(client_id);
+        self.admission.remove_client(client_id);
+        self.mark_reported(client_id);
+    }
+
+    pub fn get_lease(&mut self, client_id: ClientId) -> Option<&mut Lease> {
+        self.clients.get_mut(&client_id).map(|client| &mut client.lease)
+    }
+
+    fn get_client(&mut self, stream: StreamId) -> Result<&mut ClientState, StreamError> {
+        let client = self.clients.get_mut(&stream.client_id).ok_or(StreamError::Fenced)?;
+        if client.stream_number == Some(stream.stream_number) { Ok(client) } else { Err(StreamError::Superseded) }
+    }
+
+    /// Makes `stream` the client's only stream, renews its lease and replaces its state by `report`.
+    pub fn open_stream(
+        &mut self,
+        StreamId { client_id, stream_number }: StreamId,
+        report: &ClientReport,
+        now: Duration,
+    ) -> Result<mpsc::UnboundedReceiver<ServerMessage>, StreamError> {
+        let client = self.clients.get_mut(&client_id).ok_or(StreamError::Fenced)?;
+        if client.stream_number >= Some(stream_number) {
+            return Err(StreamError::Superseded);
+        }
+        if let Err(range) = self.locks.replace_client(client_id, report) {
+            client.lease.stop_renewals();
+            return Err(StreamError::Protocol(format!("reported lock conflicts with another client's (range={range:?})")));
+        }
+        let (sender, receiver) = mpsc::unbounded_channel();
+        client.stream_number = Some(stream_number);
+        client.outgoing = Some(sender);
+        client.deferred.clear();
+        let is_renewed = client.lease.try_renew(now, self.locks.get_oldest_revocation_time(client_id));
+
+        self.time = self.time.max(report.time);
+        self.admission.replace_client(client_id, report.credit);
+        self.advisory.remove_client(client_id);
+        report.advisory_locks.iter().for_each(|lock| self.advisory.restore_lock(client_id, *lock));
+        self.mark_reported(client_id);
+        if is_renewed { Ok(receiver) } else { Err(StreamError::NotRenewable) }
+    }
+
+    fn mark_reported(&mut self, client_id: ClientId) {
+        if self.unreported.remove(&client_id) && self.unreported.is_empty() {
+            tracing::info!(client_count = self.clients.len(), "lock recovery finished");
+            let deferred: Vec<_> = self.clients.iter_mut().map(|(id, client)| (*id, std::mem::take(&mut client.deferred))).collect();
+            for (client_id, messages) in deferred {
+                messages.into_iter().for_each(|message| self.apply_lock_request(client_id, message));
+            }
+        }
+    }
+
+    pub fn renew_lease(&mut self, stream: StreamId, now: Duration) -> Result<bool, StreamError> {
+        let oldest_revocation_time = self.locks.get_oldest_revocation_time(stream.client_id);
+        Ok(self.get_client(stream)?.lease.try_renew(now, oldest_revocation_time))
+    }
+
+    pub fn request_credit(&mut self, stream: StreamId, request: CreditRequest, load: &ClusterLoad) -> Result<(), StreamError> {
+        self.get_client(stream)?;
+        self.admission.request_credit(request, load);
+        Ok(())
+    }
+
+    pub fn record_commit(&mut self, stream: StreamId, record: &CommitRecord) -> Result<(), StreamError> {
+        self.get_client(stream)?;
+        for fields in record.summary.directory_times.iter().filter_map(|item| item.key.parse_fields()) {
+            self.locks.record_directory_commit(stream.client_id, fields.inode);
+        }
+        Ok(())
+    }
+
+    /// Evicts the client for a protocol violation, unless `stream` is old and its messages were only delayed.
+    pub fn evict_stream_client(&mut self, stream: StreamId) {
+        if let Ok(client) = self.get_client(stream) {
+            client.lease.stop_renewals();
+        }
+    }
+
+    /// Handles a message that needs neither the clock nor the replicated state.
+    pub fn handle_message(&mut self, stream: StreamId, message: ClientMessage) -> Result<(), StreamError> {
+        let client_id = stream.client_id;
+        let (is_recovering, waiter_count) = (!self.unreported.is_empty(), self.locks.count_client_waiters(client_id));
+        let client = self.get_client(stream)?;
+        match message {
+            ClientMessage::Release(release) => {
+                self.time = self.time.max(release.time);
+                self.locks.release_locks(client_id, &release);
+            }
+            ClientMessage::CloseInodes(inodes) => self.locks.open_inodes.remove_inodes(client_id, &inodes),
+            ClientMessage::ReturnCredit(credit) => self.admission.return_credit(client_id, credit),
+            ClientMessage::Open { .. } => return Err(StreamError::Protocol("second Open on one stream".into())),
+            _ if client.deferred.len() + waiter_count >= MAX_REQUEST_COUNT => {
+                return Err(StreamError::Protocol(format!("too many unanswered requests (limit={MAX_REQUEST_COUNT})")));
+            }
+            message if is_recovering => client.deferred.push(message),
+            message => self.apply_lock_request(client_id, message),
+        }
+        Ok(())
+    }
+
+    /// Handles a request whose answer depends on what the other clients hold.
+    fn apply_lock_request(&mut self, client_id: ClientId, message: ClientMessage) {
+        let (holder_id, reply) = match message {
+            ClientMessage::RequestLocks { request_id, ticket, locks } => {
+                return self.locks.request_locks(client_id, LockRequest { request_id, ticket, locks });
+            }
+            ClientMessage::CheckOpenElsewhere { request_id, inode } => {
+                let holder_id = self.locks.open_inodes.iter_other_opens(client_id, inode..=inode).next().map(|open| open.1);
+                (holder_id, ServerMessage::OpenElsewhere { request_id, is_open: holder_id.is_some() })
+            }
+            ClientMessage::Advisory { request_id, action, lock } => {
+                let (holder_id, conflict) = self.advisory.apply_action(client_id, action, lock).unzip();
+                (holder_id, ServerMessage::Advisory { request_id, conflict })
+            }
+            message => unreachable!("the stream task handles {message:?}"),
+        };
+        if let Some(lease) = holder_id.and_then(|holder_id| self.get_lease(holder_id)) {
+            lease.mark_awaited();
+        }
+        self.clients[&client_id].send_message(reply);
+    }
+
+    /// Runs the timers, and returns the clients whose fence the caller must propose.
+    pub fn advance_time(&mut self, now: Duration, load: &ClusterLoad, last_finalized_tree_id: TreeId) -> Vec<ClientId> {
+        if now > std::mem::replace(&mut self.advanced_at, now) + self.lease_duration / 2 {
+            self.clients.values_mut().for_each(|client| client.lease.extend_after_pause(now));
+            self.locks.restart_revocation_deadlines(now);
+        }
+        self.locks.advance_time(now);
+        self.admission.advance_time(load, now);
+        for client_id in self.admission.iter_awaited_clients() {
+            self.clients.entry(client_id).and_modify(|client| client.lease.mark_awaited());
+        }
+        if std::mem::replace(&mut self.announced_tree_id, last_finalized_tree_id) != last_finalized_tree_id {
+            for client in self.clients.values() {
+                client.send_message(ServerMessage::TreesFinalized { last_tree_id: last_finalized_tree_id });
+            }
+        }
+        if now >= self.last_sweep.1 + self.lease_duration / 4 && self.unreported.is_empty() {
+            self.request_orphan_sweep(now);
+        }
+
+        let mut due = Vec::new();
+        for (&client_id, client) in &mut self.clients {
+            let blocks_locks = self.unreported.contains(&client_id) || self.locks.get_oldest_revocation_time(client_id).is_some();
+            if client.lease.is_fence_due(now, blocks_locks) {
+                client.lease.mark_fence_proposed();
+                due.push(client_id);
+            }
+        }
+        due
+    }
+
+    /// Asks the connected clients in turn.
+    fn request_orphan_sweep(&mut self, now: Duration) {
+        let next_id = ClientId(self.last_sweep.0.0 + 1);
+        let mut clients = self.clients.range(next_id..).chain(self.clients.range(..next_id));
+        let is_connected = |client: &ClientState| client.outgoing.as_ref().is_some_and(|outgoing| !outgoing.is_closed());
+        if let Some((client_id, client)) = clients.find(|(_, client)| is_connected(client)) {
+            client.send_message(ServerMessage::SweepOrphans);
+            self.last_sweep = (*client_id, now);
+        }
+    }
+
+    /// Moves the messages that the tables have produced to their clients' streams.
+    pub fn dispatch_messages(&mut self) {
+        let time = self.time;
+        let lock_messages = self.locks.drain_events().map(|(client_id, event)| match event {
+            LockEvent::Grant(mut grant) => {
+                grant.time = time;
+                (client_id, ServerMessage::Grant(grant))
+            }
+            LockEvent::Revoke(revocation) => (client_id, ServerMessage::Revoke(revocation)),
+        });
+        let notifications = self.advisory.take_notifications().into_iter();
+        let notifications = notifications.map(|(client_id, inode)| (client_id, ServerMessage::AdvisoryLocksChanged(inode)));
+        for (client_id, message) in lock_messages.chain(notifications).chain(self.admission.messages.drain(..)) {
+            if let Some(client) = self.clients.get(&client_id) {
+                client.send_message(message);
+            }
+        }
+    }
+}

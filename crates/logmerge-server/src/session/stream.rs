@@ -1,0 +1,197 @@
+//! The task that serves one client's stream.
+
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use logmerge_format::{ClientId, KeyKind, KeyRange};
+use logmerge_rpc::messages::{ClientMessage, Grant, LockMode, ServerMessage};
+use logmerge_rpc::{Receiver, Sender};
+use tokio::sync::mpsc;
+
+use super::Context;
+use super::admission::CreditRequest;
+use super::lease::Lease;
+use super::soft_state::{StreamError, StreamId};
+use super::validation::validate_message;
+use crate::state::{ClusterState, Command, Output};
+
+/// The stream is not read while this many of its messages wait for Raft.
+const MAX_PENDING_REPLIES: usize = 256;
+
+pub(super) async fn serve_stream(context: &Context, sender: Sender<ServerMessage>, mut receiver: Receiver<ClientMessage>) {
+    let id = StreamId { client_id: ClientId::default(), stream_number: 0 };
+    let mut stream = Stream { context, sender, id, replies: FuturesUnordered::new() };
+    let Err(error) = tokio::select! {
+        biased;
+        () = context.leadership.wait_for_end() => Err(logmerge_raft::NotLeader.into()),
+        result = async {
+            let outgoing = stream.open_session(&mut receiver).await?;
+            stream.exchange_messages(&mut receiver, outgoing).await
+        } => result,
+    };
+    let client_id = stream.id.client_id;
+    tracing::debug!(client_id = client_id.0, %error, "session stream ended");
+    let last_message = match error {
+        StreamError::NotLeader(_) => ServerMessage::NotLeader { leader: None },
+        StreamError::Fenced => {
+            let last_applied_transaction = context.leadership.read(|state| state.get_last_applied_transaction(client_id));
+            ServerMessage::Fenced { last_applied_transaction }
+        }
+        StreamError::Protocol(reason) => {
+            tracing::error!(client_id = client_id.0, reason, "evicting a client that violated the protocol");
+            return context.update_state(|state| state.evict_stream_client(stream.id));
+        }
+        StreamError::Superseded | StreamError::NotRenewable | StreamError::Connection(_) => return,
+    };
+    // A client that misses this message learns the same on its next stream.
+    let _ = stream.sender.send(&last_message);
+}
+
+/// Adds what a grant needs from the replicated state. Every commit of the ranges' previous holders was applied
+/// before their releases arrived, so any later snapshot is valid.
+fn complete_grant(grant: &mut Grant, state: &ClusterState) {
+    let times = grant.unlocked_times.iter().map(|directory| KeyRange::for_kind(*directory, KeyKind::DirectoryTime));
+    let ranges: Vec<_> = grant.locks.iter().map(|(range, _)| range.clone()).chain(times).collect();
+    grant.view = state.build_view(&ranges);
+    grant.max_sequence = state.max_sequence();
+    grant.time = grant.time.max(state.max_time());
+}
+
+fn convert_refusal(output: Output) -> StreamError {
+    match output {
+        Output::Fenced { .. } => StreamError::Fenced,
+        Output::Invalid(reason) => StreamError::Protocol(reason),
+        output => unreachable!("a client command returned {output:?}"),
+    }
+}
+
+struct Stream<'a> {
+    context: &'a Context,
+    sender: Sender<ServerMessage>,
+    id: StreamId,
+    /// Replies that wait for Raft.
+    replies: FuturesUnordered<BoxFuture<'a, Result<ServerMessage, StreamError>>>,
+}
+
+impl<'a> Stream<'a> {
+    async fn open_session(
+        &mut self,
+        receiver: &mut Receiver<ClientMessage>,
+    ) -> Result<mpsc::UnboundedReceiver<ServerMessage>, StreamError> {
+        let context = self.context;
+        self.sender.send(&ServerMessage::Ready)?;
+        let message = receiver.receive().await?;
+        validate_message(&message).map_err(StreamError::Protocol)?;
+        let ClientMessage::Open { client_id, stream_number, name, report } = message else {
+            return Err(StreamError::Protocol("the first message is not Open".into()));
+        };
+        let client_id = match client_id {
+            Some(client_id) => context.leadership.confirm_leadership().await.map(|()| client_id)?,
+            None => match context.leadership.propose(Command::RegisterClient { name }).await? {
+                Output::Registered(client_id) => {
+                    context.update_state(|state| state.add_client(client_id, context.get_time()));
+                    client_id
+                }
+                output => return Err(convert_refusal(output)),
+            },
+        };
+        self.id = StreamId { client_id, stream_number };
+        let outgoing = context.update_state(|state| state.open_stream(self.id, &report, context.get_time()))?;
+        self.sender.send(&ServerMessage::Opened { client_id, lease: context.environment.settings.lease })?;
+        Ok(outgoing)
+    }
+
+    async fn exchange_messages(
+        &mut self,
+        receiver: &mut Receiver<ClientMessage>,
+        mut outgoing: mpsc::UnboundedReceiver<ServerMessage>,
+    ) -> Result<std::convert::Infallible, StreamError> {
+        loop {
+            tokio::select! {
+                biased;
+                Some(reply) = self.replies.next() => self.send_message(reply?)?,
+                message = outgoing.recv() => self.send_message(message.ok_or(StreamError::Superseded)?)?,
+                message = receiver.receive(), if self.replies.len() < MAX_PENDING_REPLIES => {
+                    self.handle_message(message?).await?;
+                }
+            }
+        }
+    }
+
+    fn send_message(&mut self, mut message: ServerMessage) -> Result<(), StreamError> {
+        if let ServerMessage::Grant(grant) = &mut message {
+            self.context.leadership.read(|state| complete_grant(grant, state));
+            self.context.grant_count.inc();
+        } else if let ServerMessage::Revoke(_) = message {
+            self.context.revocation_count.inc();
+        }
+        Ok(self.sender.send(&message)?)
+    }
+
+    /// Proposes `command`. `build_reply` returns the outputs that it does not expect.
+    fn propose_command(&mut self, command: Command, build_reply: impl FnOnce(Output) -> Result<ServerMessage, Output> + Send + 'a) {
+        let output = self.context.leadership.propose(command);
+        self.replies.push(async move { build_reply(output.await?).map_err(convert_refusal) }.boxed());
+    }
+
+    async fn handle_message(&mut self, message: ClientMessage) -> Result<(), StreamError> {
+        let (context, id, client_id) = (self.context, self.id, self.id.client_id);
+        context.message_count.inc();
+        validate_message(&message).map_err(StreamError::Protocol)?;
+        match message {
+            ClientMessage::Close => {
+                context.update_state(|state| state.get_lease(client_id).map(Lease::mark_fence_proposed));
+                context.fence_client(client_id).await?;
+                return Err(StreamError::Fenced);
+            }
+            ClientMessage::RenewLease { sent_at } => {
+                if context.update_state(|state| state.renew_lease(id, context.get_time()))? {
+                    let confirmation = async move {
+                        context.leadership.confirm_leadership().await?;
+                        Ok(ServerMessage::LeaseRenewed { sent_at })
+                    };
+                    self.replies.push(confirmation.boxed());
+                }
+            }
+            ClientMessage::Commit(record) => {
+                context.update_state(|state| state.record_commit(id, &record))?;
+                let transaction_number = record.transaction_number;
+                self.propose_command(Command::Commit { client_id, record }, move |output| match output {
+                    Output::Committed(outcome) => Ok(ServerMessage::Committed { transaction_number, outcome }),
+                    output => Err(output),
+                });
+            }
+            ClientMessage::AllocateSegments { request_id } => {
+                self.propose_command(Command::AllocateSegments { client_id }, move |output| match output {
+                    Output::Segments(batch) => Ok(ServerMessage::Segments { request_id, batch }),
+                    output => Err(output),
+                });
+            }
+            ClientMessage::AllocateInodeGroup { request_id } => {
+                self.propose_command(Command::AllocateInodeGroup, move |output| match output {
+                    Output::InodeGroup(group) => Ok(ServerMessage::InodeGroup { request_id, group }),
+                    output => Err(output),
+                });
+            }
+            ClientMessage::GetView { request_id, range } => {
+                let view = Box::new(context.leadership.read(|state| state.build_view(&[range])));
+                self.send_message(ServerMessage::View { request_id, view })?;
+            }
+            ClientMessage::RequestCredit { kind, required_bytes, desired_bytes } => {
+                let request = CreditRequest { client_id, kind, required_bytes, desired_bytes, received_at: context.get_time() };
+                let load = context.read_load();
+                context.update_state(|state| state.request_credit(id, request, &load))?;
+            }
+            message => {
+                // A directory time may be read without a lock, which is linearizable only on a current leader.
+                if let ClientMessage::RequestLocks { locks, .. } = &message
+                    && locks.iter().any(|lock| lock.mode == LockMode::Shared && lock.required.start.kind() == Some(KeyKind::DirectoryTime))
+                {
+                    context.leadership.check_leader_lease().await?;
+                }
+                context.update_state(|state| state.handle_message(id, message))?;
+            }
+        }
+        Ok(())
+    }
+}

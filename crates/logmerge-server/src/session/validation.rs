@@ -1,0 +1,53 @@
+//! Checks that a client's message is well formed, before it reaches the soft state.
+
+use logmerge_format::KeyRange;
+use logmerge_rpc::messages::{AdvisoryLock, ClientMessage, LockSpec};
+
+use super::admission::MAX_CREDIT_BYTES;
+
+/// The limit on the locks of one request, and on the unanswered requests of one stream.
+pub(super) const MAX_REQUEST_COUNT: usize = 1 << 14;
+
+fn check_range(range: &KeyRange) -> Result<(), String> {
+    if range.is_lock_range() { Ok(()) } else { Err(format!("not a lock range (range={range:?})")) }
+}
+
+fn check_lock(LockSpec { required, desired, .. }: &LockSpec) -> Result<(), String> {
+    if required.is_empty() || !desired.contains_range(required) {
+        return Err(format!("required range is empty or outside the desired range (required={required:?}, desired={desired:?})"));
+    }
+    check_range(desired)
+}
+
+fn check_credit(credit_bytes: &u64) -> Result<(), String> {
+    if *credit_bytes > MAX_CREDIT_BYTES {
+        return Err(format!("credit is too large (bytes={credit_bytes}, limit={MAX_CREDIT_BYTES})"));
+    }
+    Ok(())
+}
+
+fn check_advisory_lock(AdvisoryLock { first_byte, last_byte, .. }: &AdvisoryLock) -> Result<(), String> {
+    if first_byte > last_byte {
+        return Err(format!("advisory lock range is empty (first_byte={first_byte}, last_byte={last_byte})"));
+    }
+    Ok(())
+}
+
+pub(super) fn validate_message(message: &ClientMessage) -> Result<(), String> {
+    match message {
+        ClientMessage::Open { report, .. } => {
+            report.locks.iter().try_for_each(|(range, _)| check_range(range))?;
+            report.advisory_locks.iter().try_for_each(check_advisory_lock)?;
+            report.credit.iter().try_for_each(check_credit)
+        }
+        ClientMessage::RequestLocks { locks, .. } if locks.len() > MAX_REQUEST_COUNT => {
+            Err(format!("too many locks in one request (count={}, limit={MAX_REQUEST_COUNT})", locks.len()))
+        }
+        ClientMessage::RequestLocks { locks, .. } => locks.iter().try_for_each(check_lock),
+        ClientMessage::Release(release) => release.ranges.iter().try_for_each(|(range, _)| check_range(range)),
+        ClientMessage::GetView { range, .. } => check_range(range),
+        ClientMessage::RequestCredit { required_bytes, .. } => check_credit(required_bytes),
+        ClientMessage::Advisory { lock, .. } => check_advisory_lock(lock),
+        _ => Ok(()),
+    }
+}
