@@ -1,10 +1,10 @@
 //! Replicated state, locks, leases, admission and merge scheduling.
 
+mod locks;
 mod merge;
 
 mod server;
 
-#[path = "session_stub.rs"]
 mod session;
 
 pub mod state;

@@ -29,7 +29,9 @@ impl AdvisoryTable {
         let locks = self.inodes.entry(lock.inode).or_default();
         let mut all_held = locks.held.iter().flat_map(|(id, held)| held.iter().map(|held| (*id, *held)));
         let conflict = all_held.find(|(id, held)| {
-            (*id, held.owner) != (client_id, lock.owner) && held.overlaps(&lock) && (held.is_exclusive || lock.is_exclusive)
+            (*id, held.owner) != (client_id, lock.owner)
+                && held.overlaps(&lock)
+                && (held.is_exclusive || lock.is_exclusive)
         });
         match (action, conflict) {
             (AdvisoryAction::Test, Some(_)) => return conflict,
@@ -64,7 +66,12 @@ impl AdvisoryTable {
         std::mem::take(&mut self.notifications)
     }
 
-    fn update_locks(&mut self, client_id: ClientId, inode: InodeNumber, update: impl FnOnce(&mut Vec<AdvisoryLock>)) {
+    fn update_locks(
+        &mut self,
+        client_id: ClientId,
+        inode: InodeNumber,
+        update: impl FnOnce(&mut Vec<AdvisoryLock>),
+    ) {
         let locks = self.inodes.entry(inode).or_default();
         let held = locks.held.entry(client_id).or_default();
         update(held);

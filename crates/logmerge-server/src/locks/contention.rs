@@ -31,7 +31,9 @@ impl Contention {
     }
 
     pub fn is_contended(&self, directory: InodeNumber) -> bool {
-        self.directories.get(&directory).is_some_and(|history| history.change_count >= CONTENDED_WRITER_CHANGES)
+        self.directories
+            .get(&directory)
+            .is_some_and(|history| history.change_count >= CONTENDED_WRITER_CHANGES)
     }
 
     pub fn record_write_request(&mut self, directory: InodeNumber, writer: ClientId, now: Duration) {
@@ -48,8 +50,14 @@ impl Contention {
     }
 
     fn record_change(&mut self, directory: InodeNumber, writer: ClientId, now: Duration) {
-        if let Some(history) = self.directories.get_mut(&directory).filter(|history| history.last_writer != writer) {
-            *history = WriterHistory { last_writer: writer, changed_at: now, change_count: history.change_count + 1 };
+        if let Some(history) =
+            self.directories.get_mut(&directory).filter(|history| history.last_writer != writer)
+        {
+            *history = WriterHistory {
+                last_writer: writer,
+                changed_at: now,
+                change_count: history.change_count + 1,
+            };
         }
     }
 

@@ -31,7 +31,10 @@ fn to_std_range(range: &KeyRange) -> Range<Key> {
 }
 
 /// Splits `range` into consecutive parts that each have one value in `map`, or none.
-fn split_range<V: Clone + Eq>(map: &RangeMap<Key, V>, range: &KeyRange) -> SmallVec<[(KeyRange, Option<V>); 2]> {
+fn split_range<V: Clone + Eq>(
+    map: &RangeMap<Key, V>,
+    range: &KeyRange,
+) -> SmallVec<[(KeyRange, Option<V>); 2]> {
     let mut parts = SmallVec::new();
     let mut position = &range.start;
     for (part, value) in map.overlapping(to_std_range(range)) {
@@ -60,12 +63,16 @@ pub(super) fn find_conflicts(
 
 impl Holders {
     /// The held ranges that overlap `range`, in key order and not clipped.
-    pub fn iter_overlapping(&self, range: &KeyRange) -> impl Iterator<Item = (&Range<Key>, &HolderList)> + use<'_> {
+    pub fn iter_overlapping(
+        &self,
+        range: &KeyRange,
+    ) -> impl Iterator<Item = (&Range<Key>, &HolderList)> + use<'_> {
         self.by_key.overlapping(to_std_range(range))
     }
 
     pub fn has_conflict(&self, client_id: ClientId, range: &KeyRange, mode: LockMode) -> bool {
-        self.iter_overlapping(range).any(|(_, holders)| find_conflicts(holders, client_id, mode).next().is_some())
+        self.iter_overlapping(range)
+            .any(|(_, holders)| find_conflicts(holders, client_id, mode).next().is_some())
     }
 
     pub fn is_held(&self, client_id: ClientId, range: &KeyRange, mode: LockMode) -> bool {
@@ -103,7 +110,13 @@ impl Holders {
     }
 
     /// Restricts to `retained` the locks in `range` that the client's first `grant_count` grants gave it.
-    pub fn restrict_locks(&mut self, client_id: ClientId, range: &KeyRange, retained: Option<LockMode>, grant_count: u64) {
+    pub fn restrict_locks(
+        &mut self,
+        client_id: ClientId,
+        range: &KeyRange,
+        retained: Option<LockMode>,
+        grant_count: u64,
+    ) {
         let Some(locks) = self.by_client.get(&client_id) else { return };
         for (part, held) in split_range(locks, range) {
             let Some(held) = held.filter(|held| held.grant_number <= grant_count) else { continue };
@@ -139,7 +152,10 @@ impl Holders {
             holders.retain(|(id, _)| *id != client_id);
             if let Some(mode) = mode {
                 let conflict = find_conflicts(&holders, client_id, mode).next();
-                assert_eq!(conflict, None, "conflicting lock (client_id={client_id}, range={part:?}, mode={mode:?})");
+                assert_eq!(
+                    conflict, None,
+                    "conflicting lock (client_id={client_id}, range={part:?}, mode={mode:?})"
+                );
                 holders.insert(holders.partition_point(|(id, _)| *id < client_id), (client_id, mode));
             }
             if holders.is_empty() {

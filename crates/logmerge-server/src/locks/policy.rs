@@ -25,15 +25,19 @@ impl GrantPolicy<'_> {
             let is_free = self.is_free(required, LockMode::Exclusive);
             (required.clone(), if is_free { LockMode::Exclusive } else { *mode })
         };
-        let Some(KeyFields { inode, kind: kind @ (KeyKind::DirectoryEntry | KeyKind::DirectoryTime), suffix }) =
-            required.start.parse_fields()
+        let Some(KeyFields {
+            inode,
+            kind: kind @ (KeyKind::DirectoryEntry | KeyKind::DirectoryTime),
+            suffix,
+        }) = required.start.parse_fields()
         else {
             return (self.extend_range(lock), *mode);
         };
         if self.contention.is_contended(inode) {
             // The kernel looks a name up before it creates it; an exclusive lock saves the second round trip.
-            let is_one_name =
-                kind == KeyKind::DirectoryEntry && !suffix.is_empty() && required.end == required.start.to_successor();
+            let is_one_name = kind == KeyKind::DirectoryEntry
+                && !suffix.is_empty()
+                && required.end == required.start.to_successor();
             return if is_one_name { upgrade_if_free() } else { (required.clone(), *mode) };
         }
         if *mode == LockMode::ConcurrentWrite {
@@ -60,7 +64,9 @@ impl GrantPolicy<'_> {
             if index == MAX_EXAMINED_RANGES {
                 return required.clone();
             }
-            conflicts.extend(find_conflicts(holders, self.client_id, *mode).next().map(|_| (&range.start, &range.end)));
+            conflicts.extend(
+                find_conflicts(holders, self.client_id, *mode).next().map(|_| (&range.start, &range.end)),
+            );
         }
         let waiting = self.queue.iter_conflicts(self.client_id, desired, *mode);
         conflicts.extend(waiting.map(|(_, range)| (&range.start, &range.end)));

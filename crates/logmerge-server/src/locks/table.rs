@@ -9,7 +9,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use logmerge_format::{ClientId, InodeNumber, KeyKind, KeyRange};
-use logmerge_rpc::messages::{ClientReport, Grant, LockMode, LockSpec, Release, RequestId, Revocation, Ticket};
+use logmerge_rpc::messages::{
+    ClientReport, Grant, LockMode, LockSpec, Release, RequestId, Revocation, Ticket,
+};
 use logmerge_runtime::{HashMap, Settings};
 
 use super::contention::Contention;
@@ -114,7 +116,11 @@ impl LockTable {
         }
     }
 
-    pub fn request_locks(&mut self, client_id: ClientId, LockRequest { request_id, ticket, locks }: LockRequest) {
+    pub fn request_locks(
+        &mut self,
+        client_id: ClientId,
+        LockRequest { request_id, ticket, locks }: LockRequest,
+    ) {
         for lock in locks.iter().filter(|lock| lock.mode == LockMode::ConcurrentWrite) {
             if let Some(directory) = get_time_directory(lock) {
                 self.contention.record_write_request(directory, client_id, self.now);
@@ -149,7 +155,9 @@ impl LockTable {
     /// Replaces all state of the client by `report`. Fails, changing nothing, with a reported range on which
     /// another client holds a conflicting lock.
     pub fn replace_client(&mut self, client_id: ClientId, report: &ClientReport) -> Result<(), KeyRange> {
-        if let Some((range, _)) = report.locks.iter().find(|(range, mode)| self.holders.has_conflict(client_id, range, *mode)) {
+        if let Some((range, _)) =
+            report.locks.iter().find(|(range, mode)| self.holders.has_conflict(client_id, range, *mode))
+        {
             return Err(range.clone());
         }
         let oldest_revocation_time = self.get_oldest_revocation_time(client_id);
@@ -183,7 +191,8 @@ impl LockTable {
         self.contention.remove_expired(now);
         let mut dependents = Vec::new();
         for stream in self.streams.values() {
-            let overdue = stream.revocations.values().take_while(|pending| now >= pending.sent_at + self.stall_timeout);
+            let overdue =
+                stream.revocations.values().take_while(|pending| now >= pending.sent_at + self.stall_timeout);
             for id in overdue.flat_map(|pending| &pending.dependents) {
                 if let Some(waiter) = self.queue.get_mut(*id) {
                     waiter.is_stalled = true;
@@ -231,19 +240,24 @@ impl LockTable {
     fn evaluate_request(&mut self, id: WaiterId, mut waiter: Waiter) {
         waiter.is_stalled = false;
         waiter.locks.retain(|lock| {
-            let unlocked_time = get_time_directory(lock)
-                .filter(|directory| lock.mode == LockMode::Shared && self.contention.is_contended(*directory));
+            let unlocked_time = get_time_directory(lock).filter(|directory| {
+                lock.mode == LockMode::Shared && self.contention.is_contended(*directory)
+            });
             waiter.unlocked_times.extend(unlocked_time);
             unlocked_time.is_none()
         });
 
-        let conflicts = waiter.locks.iter().flat_map(|lock| self.queue.iter_conflicts(waiter.client_id, &lock.required, lock.mode));
+        let conflicts = waiter
+            .locks
+            .iter()
+            .flat_map(|lock| self.queue.iter_conflicts(waiter.client_id, &lock.required, lock.mode));
         let predecessor = conflicts.map(|(other_id, _)| other_id).filter(|other_id| *other_id < id).max();
         if let Some(predecessor) = predecessor.and_then(|other_id| self.queue.get_mut(other_id)) {
             predecessor.dependents.push(id);
             waiter.blocker_count = 1;
         } else {
-            waiter.blocker_count = waiter.locks.iter().map(|lock| self.revoke_conflicts(id, waiter.client_id, lock)).sum();
+            waiter.blocker_count =
+                waiter.locks.iter().map(|lock| self.revoke_conflicts(id, waiter.client_id, lock)).sum();
         }
 
         if waiter.blocker_count == 0 {
@@ -265,7 +279,8 @@ impl LockTable {
         for &holder_id in &holder_ids {
             let revocations = &mut self.streams.entry(holder_id).or_default().revocations;
             let sufficient = revocations.values_mut().find(|pending| {
-                pending.required.contains_range(&lock.required) && pending.retained.is_none_or(|mode| Some(mode) == retained)
+                pending.required.contains_range(&lock.required)
+                    && pending.retained.is_none_or(|mode| Some(mode) == retained)
             });
             if let Some(pending) = sufficient {
                 pending.dependents.push(id);
@@ -274,9 +289,17 @@ impl LockTable {
             self.last_number += 1;
             let revocation_id = self.last_number;
             let LockSpec { required, desired, .. } = lock.clone();
-            let pending = PendingRevocation { required: required.clone(), retained, sent_at: self.now, dependents: vec![id] };
+            let pending = PendingRevocation {
+                required: required.clone(),
+                retained,
+                sent_at: self.now,
+                dependents: vec![id],
+            };
             revocations.insert(revocation_id, pending);
-            self.events.push((holder_id, LockEvent::Revoke(Revocation { revocation_id, required, desired, retained })));
+            self.events.push((
+                holder_id,
+                LockEvent::Revoke(Revocation { revocation_id, required, desired, retained }),
+            ));
         }
         holder_ids.len()
     }
@@ -289,7 +312,8 @@ impl LockTable {
         let mut grant = Box::new(Grant { request_id, ticket: id.ticket, unlocked_times, ..Grant::default() });
         for lock in &locks {
             // The release that answers a revocation may be in transit, so such a range is granted again.
-            let is_revoked = stream.revocations.values().any(|pending| pending.required.overlaps(&lock.required));
+            let is_revoked =
+                stream.revocations.values().any(|pending| pending.required.overlaps(&lock.required));
             if !is_revoked && self.holders.is_held(client_id, &lock.required, lock.mode) {
                 continue;
             }
@@ -297,13 +321,20 @@ impl LockTable {
                 // Readers must see the time that `utimensat` sets, without waiting for its commit.
                 self.contention.remove_directory(directory);
             }
-            let policy = GrantPolicy { client_id, holders: &self.holders, queue: &self.queue, contention: &self.contention };
+            let policy = GrantPolicy {
+                client_id,
+                holders: &self.holders,
+                queue: &self.queue,
+                contention: &self.contention,
+            };
             let (range, mode) = policy.choose_lock(lock);
             self.holders.add_lock(client_id, &range, mode, stream.grant_count, &mut grant.locks);
         }
         let exclusive = grant.locks.iter().filter(|(_, mode)| *mode == LockMode::Exclusive);
         for (first, last) in exclusive.filter_map(|(range, _)| range.get_locked_inodes()) {
-            grant.open_elsewhere.extend(self.open_inodes.iter_other_opens(client_id, first..=last).map(|open| open.0));
+            grant
+                .open_elsewhere
+                .extend(self.open_inodes.iter_other_opens(client_id, first..=last).map(|open| open.0));
         }
         grant.open_elsewhere.dedup();
         self.events.push((client_id, LockEvent::Grant(grant)));

@@ -3,7 +3,9 @@ use std::time::Duration;
 
 use logmerge_format::{ClientId, InodeNumber, Key, KeyKind, KeyRange};
 use logmerge_rpc::messages::LockMode::{ConcurrentWrite, Exclusive, Shared};
-use logmerge_rpc::messages::{AdvisoryAction, AdvisoryLock, ClientReport, Grant, LockMode, LockSpec, Release, Revocation};
+use logmerge_rpc::messages::{
+    AdvisoryAction, AdvisoryLock, ClientReport, Grant, LockMode, LockSpec, Release, Revocation,
+};
 use logmerge_runtime::Settings;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -63,13 +65,21 @@ fn request_locks(table: &mut LockTable, client: u64, ticket: Option<u64>, locks:
     take_events(table)
 }
 
-fn create_release(revocation_id: Option<u64>, grant_count: u64, range: KeyRange, retained: Option<LockMode>) -> Release {
+fn create_release(
+    revocation_id: Option<u64>,
+    grant_count: u64,
+    range: KeyRange,
+    retained: Option<LockMode>,
+) -> Release {
     Release { revocation_id, grant_count, ranges: vec![(range, retained)], open_inodes: Vec::new(), time: 0 }
 }
 
 fn answer_revocations(table: &mut LockTable, events: Events) -> Events {
     for (client, Revocation { revocation_id, required, retained, .. }) in events.revocations {
-        table.release_locks(ClientId(client), &create_release(Some(revocation_id), u64::MAX, required, retained));
+        table.release_locks(
+            ClientId(client),
+            &create_release(Some(revocation_id), u64::MAX, required, retained),
+        );
     }
     take_events(table)
 }
@@ -101,7 +111,8 @@ fn operation_keeps_its_name_while_it_requests_the_inode_under_its_ticket() {
     request_locks(&mut table, 1, None, vec![specify_file(Exclusive)]);
     let ticket = request_locks(&mut table, 2, None, vec![specify_name("a", Shared)]).grants[0].1.ticket;
     let replacement = request_locks(&mut table, 1, None, vec![specify_name("a", Exclusive)]);
-    let lookup = request_locks(&mut table, 2, Some(ticket), vec![specify_name("a", Shared), specify_file(Shared)]);
+    let lookup =
+        request_locks(&mut table, 2, Some(ticket), vec![specify_name("a", Shared), specify_file(Shared)]);
     assert!(answer_revocations(&mut table, replacement).grants.is_empty());
     assert_eq!(answer_revocations(&mut table, lookup).get_granted_clients(), [2]);
 }
@@ -139,7 +150,12 @@ fn reconnecting_keeps_the_revocation_deadline_and_the_open_inodes() {
     request_locks(&mut table, 2, None, vec![specify_file(Exclusive)]);
     table.advance_time(Duration::from_secs(5));
     let locks = vec![(KeyRange::for_attributes(FILE), Shared)];
-    table.replace_client(ClientId(1), &ClientReport { locks, open_inodes: vec![FILE], ..ClientReport::default() }).unwrap();
+    table
+        .replace_client(
+            ClientId(1),
+            &ClientReport { locks, open_inodes: vec![FILE], ..ClientReport::default() },
+        )
+        .unwrap();
     assert_eq!(table.get_oldest_revocation_time(ClientId(1)), Some(Duration::ZERO));
     let resent = take_events(&mut table);
     assert_eq!(answer_revocations(&mut table, resent).grants[0].1.open_elsewhere, [FILE]);
@@ -148,7 +164,15 @@ fn reconnecting_keeps_the_revocation_deadline_and_the_open_inodes() {
 #[test]
 fn advisory_conflict_is_notified_when_the_holder_is_removed() {
     let mut table = AdvisoryTable::default();
-    let lock = AdvisoryLock { inode: FILE, is_flock: false, owner: 1, process_id: 1, first_byte: 0, last_byte: 9, is_exclusive: true };
+    let lock = AdvisoryLock {
+        inode: FILE,
+        is_flock: false,
+        owner: 1,
+        process_id: 1,
+        first_byte: 0,
+        last_byte: 9,
+        is_exclusive: true,
+    };
     let middle = AdvisoryLock { first_byte: 4, last_byte: 5, ..lock };
     assert_eq!(table.apply_action(ClientId(1), AdvisoryAction::Lock, lock), None);
     assert_eq!(table.apply_action(ClientId(1), AdvisoryAction::Unlock, middle), None);
@@ -185,7 +209,11 @@ fn generate_lock(random: &mut StdRng) -> LockSpec {
     let mut bounds: [usize; 4] = std::array::from_fn(|_| random.random_range(0..MODEL_INODE_COUNT));
     bounds.sort();
     let mode = [Shared, ConcurrentWrite, Exclusive][random.random_range(0..3)];
-    LockSpec { required: get_model_range(bounds[1], bounds[2]), desired: get_model_range(bounds[0], bounds[3]), mode }
+    LockSpec {
+        required: get_model_range(bounds[1], bounds[2]),
+        desired: get_model_range(bounds[0], bounds[3]),
+        mode,
+    }
 }
 
 impl ModelClient {
@@ -197,7 +225,12 @@ impl ModelClient {
 
     fn release_range(&mut self, revocation_id: Option<u64>, range: KeyRange, retained: Option<LockMode>) {
         self.update_modes(&range, |mode| mode?.restrict_to(retained));
-        self.sent.push_back(ModelMessage::Release(create_release(revocation_id, self.grant_count, range, retained)));
+        self.sent.push_back(ModelMessage::Release(create_release(
+            revocation_id,
+            self.grant_count,
+            range,
+            retained,
+        )));
     }
 
     fn receive_event(&mut self) {
@@ -218,7 +251,11 @@ impl ModelClient {
 
     fn reconnect(&mut self) -> ClientReport {
         *self = Self { modes: self.modes, ..Self::default() };
-        let locks = self.modes.iter().enumerate().filter_map(|(index, mode)| Some((get_model_range(index, index), (*mode)?)));
+        let locks = self
+            .modes
+            .iter()
+            .enumerate()
+            .filter_map(|(index, mode)| Some((get_model_range(index, index), (*mode)?)));
         ClientReport { locks: locks.collect(), ..ClientReport::default() }
     }
 }
@@ -230,7 +267,8 @@ fn delayed_messages_never_give_conflicting_locks_and_every_request_is_granted() 
         let mut clients: [ModelClient; 4] = Default::default();
         for step in 0..4_000 {
             let index = random.random_range(0..clients.len());
-            let (client_id, client, is_draining) = (ClientId(index as u64), &mut clients[index], step >= 1_500);
+            let (client_id, client, is_draining) =
+                (ClientId(index as u64), &mut clients[index], step >= 1_500);
             match random.random_range(0..100) {
                 0..40 => client.receive_event(),
                 40..80 => match client.sent.pop_front() {
@@ -243,7 +281,11 @@ fn delayed_messages_never_give_conflicting_locks_and_every_request_is_granted() 
                     let locks = (0..random.random_range(1..3)).map(|_| generate_lock(&mut random)).collect();
                     let ticket = random.random_bool(0.3).then(|| random.random_range(0..=step));
                     client.unanswered_count += 1;
-                    client.sent.push_back(ModelMessage::Request(LockRequest { request_id: step, ticket, locks }));
+                    client.sent.push_back(ModelMessage::Request(LockRequest {
+                        request_id: step,
+                        ticket,
+                        locks,
+                    }));
                 }
                 92..97 => client.release_range(None, generate_lock(&mut random).required, None),
                 97 => table.replace_client(client_id, &client.reconnect()).unwrap(),
@@ -254,7 +296,10 @@ fn delayed_messages_never_give_conflicting_locks_and_every_request_is_granted() 
             }
             for inode_index in 0..MODEL_INODE_COUNT {
                 let modes: Vec<_> = clients.iter().filter_map(|client| client.modes[inode_index]).collect();
-                assert!(modes.windows(2).all(|pair| pair[0].is_compatible(pair[1])), "seed={seed}, modes={modes:?}");
+                assert!(
+                    modes.windows(2).all(|pair| pair[0].is_compatible(pair[1])),
+                    "seed={seed}, modes={modes:?}"
+                );
             }
         }
         assert!(clients.iter().all(|client| client.unanswered_count == 0), "seed={seed}");

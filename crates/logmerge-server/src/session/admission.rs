@@ -14,17 +14,22 @@ use logmerge_format::ClientId;
 use logmerge_rpc::messages::{BacklogStatus, Credit, CreditKind, CreditRefusal, ServerMessage};
 use logmerge_runtime::Settings;
 
-use crate::merge::compute_merge_reserve;
-
 /// Stored bytes per byte of credit, by kind: an item has a log copy, one refused rewrite and a main tree copy,
 /// and a data block has itself and one refused rewrite.
 const SPACE_COSTS: [u64; 3] = [3, 2, 3];
+const MERGE_RESERVE_PERCENT: u64 = 8;
+const MIN_MERGE_RESERVE_BYTES: u64 = 16 << 20;
 const DELETE_RESERVE_PERCENT: u64 = 3;
 const MIN_DELETE_RESERVE_BYTES: u64 = 2 << 20;
 const ITEM_HEADROOM_BYTES: u64 = 1 << 20;
 /// Beyond what it requires, a grant takes at most this fraction of the free space.
 const FREE_SPACE_SHARES: u64 = 16;
 pub(super) const MAX_CREDIT_BYTES: u64 = 1 << 40;
+
+/// The space that admission keeps free for the output of merge tasks.
+pub(crate) fn compute_merge_reserve(capacity_bytes: u64) -> u64 {
+    (capacity_bytes / 100 * MERGE_RESERVE_PERCENT).max(MIN_MERGE_RESERVE_BYTES)
+}
 
 /// The figures of the replicated state that admission depends on.
 #[derive(Clone, Default)]
@@ -42,13 +47,15 @@ impl ClusterLoad {
 
     /// Space for new changes, once the reserves and the main tree copy of the backlog are set aside.
     pub fn get_available_bytes(&self, kind: CreditKind) -> u64 {
-        let delete_reserve = (self.capacity_bytes / 100 * DELETE_RESERVE_PERCENT).max(MIN_DELETE_RESERVE_BYTES);
+        let delete_reserve =
+            (self.capacity_bytes / 100 * DELETE_RESERVE_PERCENT).max(MIN_DELETE_RESERVE_BYTES);
         let reserved_bytes = match kind {
             CreditKind::Deletes => 0,
             CreditKind::Items => delete_reserve + self.get_unmerged_bytes(),
             CreditKind::Data => delete_reserve + self.get_unmerged_bytes() + ITEM_HEADROOM_BYTES,
         };
-        self.capacity_bytes.saturating_sub(self.used_bytes + compute_merge_reserve(self.capacity_bytes) + reserved_bytes)
+        self.capacity_bytes
+            .saturating_sub(self.used_bytes + compute_merge_reserve(self.capacity_bytes) + reserved_bytes)
     }
 
     /// 0 up to the soft limits, and 1 from the first hard limit.
@@ -56,7 +63,11 @@ impl ClusterLoad {
         let index_limit = settings.log_index_limit.as_u64();
         [
             (self.backlog.trees, settings.backlog_soft_trees, settings.backlog_hard_trees),
-            (self.get_unmerged_bytes(), settings.backlog_soft_bytes.as_u64(), settings.backlog_hard_bytes.as_u64()),
+            (
+                self.get_unmerged_bytes(),
+                settings.backlog_soft_bytes.as_u64(),
+                settings.backlog_hard_bytes.as_u64(),
+            ),
             (self.backlog.index_bytes, index_limit / 2, index_limit),
         ]
         .into_iter()
@@ -115,7 +126,8 @@ impl Admission {
 
     pub fn remove_client(&mut self, client_id: ClientId) {
         self.pending.retain(|request| request.client_id != client_id);
-        self.outstanding_bytes -= compute_space_cost(&self.accounts.remove(&client_id).unwrap_or_default().credit);
+        self.outstanding_bytes -=
+            compute_space_cost(&self.accounts.remove(&client_id).unwrap_or_default().credit);
     }
 
     pub fn replace_client(&mut self, client_id: ClientId, credit: Credit) {
@@ -162,7 +174,9 @@ impl Admission {
     }
 
     fn try_answer(&mut self, request: &CreditRequest, load: &ClusterLoad, now: Duration) -> bool {
-        let Some(result) = self.decide_request(request, load, now.saturating_sub(request.received_at)) else { return false };
+        let Some(result) = self.decide_request(request, load, now.saturating_sub(request.received_at)) else {
+            return false;
+        };
         if let Ok(granted_bytes) = result {
             let account = self.accounts.entry(request.client_id).or_default();
             account.credit[request.kind as usize] += granted_bytes;
@@ -195,9 +209,13 @@ impl Admission {
         if request.required_bytes <= affordable_bytes {
             let backlog_share = match request.kind {
                 CreditKind::Data => u64::MAX,
-                _ => (self.settings.backlog_hard_bytes.as_u64() - load.get_unmerged_bytes()) / self.accounts.len().max(1) as u64,
+                _ => {
+                    (self.settings.backlog_hard_bytes.as_u64() - load.get_unmerged_bytes())
+                        / self.accounts.len().max(1) as u64
+                }
             };
-            let limit_bytes = request.desired_bytes.min(affordable_bytes / FREE_SPACE_SHARES).min(backlog_share);
+            let limit_bytes =
+                request.desired_bytes.min(affordable_bytes / FREE_SPACE_SHARES).min(backlog_share);
             return Some(Ok(request.required_bytes.max((limit_bytes as f64 * (1.0 - pressure)) as u64)));
         }
 
@@ -207,8 +225,13 @@ impl Admission {
         self.is_merge_requested |= can_merge;
         if request.kind == CreditKind::Deletes {
             // With nothing left to reclaim, one delete at a time borrows from the merge reserve.
-            let is_idle = load.get_unmerged_bytes() == 0 && (self.outstanding_bytes == 0 || waited >= lease / 2);
-            return if is_idle { Some(Ok(request.required_bytes)) } else { (waited >= lease).then_some(Err(CreditRefusal::BacklogFull)) };
+            let is_idle =
+                load.get_unmerged_bytes() == 0 && (self.outstanding_bytes == 0 || waited >= lease / 2);
+            return if is_idle {
+                Some(Ok(request.required_bytes))
+            } else {
+                (waited >= lease).then_some(Err(CreditRefusal::BacklogFull))
+            };
         }
         let reclaimable_bytes = available_bytes + if can_merge { 2 * load.get_unmerged_bytes() } else { 0 };
         let timeout = if request.required_bytes * cost <= reclaimable_bytes { lease * 3 } else { lease };
@@ -236,7 +259,13 @@ mod tests {
     }
 
     fn create_request(client: u64, kind: CreditKind, required_bytes: u64) -> CreditRequest {
-        CreditRequest { client_id: ClientId(client), kind, required_bytes, desired_bytes: 4 * MIB, received_at: Duration::ZERO }
+        CreditRequest {
+            client_id: ClientId(client),
+            kind,
+            required_bytes,
+            desired_bytes: 4 * MIB,
+            received_at: Duration::ZERO,
+        }
     }
 
     fn take_results(admission: &mut Admission) -> Vec<Result<u64, CreditRefusal>> {
@@ -249,7 +278,9 @@ mod tests {
 
     #[test]
     fn credit_shrinks_between_the_limits_and_is_refused_at_the_hard_limit() {
-        for (trees, expected) in [(6_000, Ok(4 * MIB)), (9_000, Ok(2 * MIB)), (12_000, Err(CreditRefusal::BacklogFull))] {
+        for (trees, expected) in
+            [(6_000, Ok(4 * MIB)), (9_000, Ok(2 * MIB)), (12_000, Err(CreditRefusal::BacklogFull))]
+        {
             let (mut admission, load) = (Admission::new(Settings::default()), create_load(0, trees));
             admission.request_credit(create_request(1, CreditKind::Items, 100), &load);
             assert_eq!(admission.pending.len() as u64, admission.throttled_count);

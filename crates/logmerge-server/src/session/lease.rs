@@ -66,7 +66,9 @@ impl Lease {
         let drift_margin = self.duration / 10;
         match self.state {
             LeaseState::FenceProposed => false,
-            LeaseState::Renewable if !blocks_locks && !self.is_awaited => silence > self.duration * SILENT_LEASE_LIMIT,
+            LeaseState::Renewable if !blocks_locks && !self.is_awaited => {
+                silence > self.duration * SILENT_LEASE_LIMIT
+            }
             _ => silence > self.duration + drift_margin,
         }
     }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use logmerge_format::{ClientId, HybridTime, TreeId};
-use logmerge_rpc::messages::{AdvisoryAction, ClientMessage, ClientReport, CommitRecord, ServerMessage};
+use logmerge_rpc::messages::{ClientMessage, ClientReport, CommitRecord, ServerMessage};
 use logmerge_runtime::Settings;
 use tokio::sync::mpsc;
 
@@ -93,7 +93,10 @@ impl SoftState {
 
     pub fn add_client(&mut self, client_id: ClientId, now: Duration) {
         let lease = Lease::new(self.lease_duration, now);
-        self.clients.insert(client_id, ClientState { lease, stream_number: None, outgoing: None, deferred: Vec::new() });
+        self.clients.insert(
+            client_id,
+            ClientState { lease, stream_number: None, outgoing: None, deferred: Vec::new() },
+        );
     }
 
     /// Frees all that a client holds, once its fence is applied.
@@ -113,7 +116,11 @@ impl SoftState {
 
     fn get_client(&mut self, stream: StreamId) -> Result<&mut ClientState, StreamError> {
         let client = self.clients.get_mut(&stream.client_id).ok_or(StreamError::Fenced)?;
-        if client.stream_number == Some(stream.stream_number) { Ok(client) } else { Err(StreamError::Superseded) }
+        if client.stream_number == Some(stream.stream_number) {
+            Ok(client)
+        } else {
+            Err(StreamError::Superseded)
+        }
     }
 
     /// Makes `stream` the client's only stream, renews its lease and replaces its state by `report`.
@@ -129,7 +136,9 @@ impl SoftState {
         }
         if let Err(range) = self.locks.replace_client(client_id, report) {
             client.lease.stop_renewals();
-            return Err(StreamError::Protocol(format!("reported lock conflicts with another client's (range={range:?})")));
+            return Err(StreamError::Protocol(format!(
+                "reported lock conflicts with another client's (range={range:?})"
+            )));
         }
         let (sender, receiver) = mpsc::unbounded_channel();
         client.stream_number = Some(stream_number);
@@ -148,7 +157,11 @@ impl SoftState {
     fn mark_reported(&mut self, client_id: ClientId) {
         if self.unreported.remove(&client_id) && self.unreported.is_empty() {
             tracing::info!(client_count = self.clients.len(), "lock recovery finished");
-            let deferred: Vec<_> = self.clients.iter_mut().map(|(id, client)| (*id, std::mem::take(&mut client.deferred))).collect();
+            let deferred: Vec<_> = self
+                .clients
+                .iter_mut()
+                .map(|(id, client)| (*id, std::mem::take(&mut client.deferred)))
+                .collect();
             for (client_id, messages) in deferred {
                 messages.into_iter().for_each(|message| self.apply_lock_request(client_id, message));
             }
@@ -160,7 +173,12 @@ impl SoftState {
         Ok(self.get_client(stream)?.lease.try_renew(now, oldest_revocation_time))
     }
 
-    pub fn request_credit(&mut self, stream: StreamId, request: CreditRequest, load: &ClusterLoad) -> Result<(), StreamError> {
+    pub fn request_credit(
+        &mut self,
+        stream: StreamId,
+        request: CreditRequest,
+        load: &ClusterLoad,
+    ) -> Result<(), StreamError> {
         self.get_client(stream)?;
         self.admission.request_credit(request, load);
         Ok(())
@@ -184,7 +202,8 @@ impl SoftState {
     /// Handles a message that needs neither the clock nor the replicated state.
     pub fn handle_message(&mut self, stream: StreamId, message: ClientMessage) -> Result<(), StreamError> {
         let client_id = stream.client_id;
-        let (is_recovering, waiter_count) = (!self.unreported.is_empty(), self.locks.count_client_waiters(client_id));
+        let (is_recovering, waiter_count) =
+            (!self.unreported.is_empty(), self.locks.count_client_waiters(client_id));
         let client = self.get_client(stream)?;
         match message {
             ClientMessage::Release(release) => {
@@ -193,9 +212,13 @@ impl SoftState {
             }
             ClientMessage::CloseInodes(inodes) => self.locks.open_inodes.remove_inodes(client_id, &inodes),
             ClientMessage::ReturnCredit(credit) => self.admission.return_credit(client_id, credit),
-            ClientMessage::Open { .. } => return Err(StreamError::Protocol("second Open on one stream".into())),
+            ClientMessage::Open { .. } => {
+                return Err(StreamError::Protocol("second Open on one stream".into()));
+            }
             _ if client.deferred.len() + waiter_count >= MAX_REQUEST_COUNT => {
-                return Err(StreamError::Protocol(format!("too many unanswered requests (limit={MAX_REQUEST_COUNT})")));
+                return Err(StreamError::Protocol(format!(
+                    "too many unanswered requests (limit={MAX_REQUEST_COUNT})"
+                )));
             }
             message if is_recovering => client.deferred.push(message),
             message => self.apply_lock_request(client_id, message),
@@ -210,7 +233,12 @@ impl SoftState {
                 return self.locks.request_locks(client_id, LockRequest { request_id, ticket, locks });
             }
             ClientMessage::CheckOpenElsewhere { request_id, inode } => {
-                let holder_id = self.locks.open_inodes.iter_other_opens(client_id, inode..=inode).next().map(|open| open.1);
+                let holder_id = self
+                    .locks
+                    .open_inodes
+                    .iter_other_opens(client_id, inode..=inode)
+                    .next()
+                    .map(|open| open.1);
                 (holder_id, ServerMessage::OpenElsewhere { request_id, is_open: holder_id.is_some() })
             }
             ClientMessage::Advisory { request_id, action, lock } => {
@@ -226,7 +254,12 @@ impl SoftState {
     }
 
     /// Runs the timers, and returns the clients whose fence the caller must propose.
-    pub fn advance_time(&mut self, now: Duration, load: &ClusterLoad, last_finalized_tree_id: TreeId) -> Vec<ClientId> {
+    pub fn advance_time(
+        &mut self,
+        now: Duration,
+        load: &ClusterLoad,
+        last_finalized_tree_id: TreeId,
+    ) -> Vec<ClientId> {
         if now > std::mem::replace(&mut self.advanced_at, now) + self.lease_duration / 2 {
             self.clients.values_mut().for_each(|client| client.lease.extend_after_pause(now));
             self.locks.restart_revocation_deadlines(now);
@@ -247,7 +280,8 @@ impl SoftState {
 
         let mut due = Vec::new();
         for (&client_id, client) in &mut self.clients {
-            let blocks_locks = self.unreported.contains(&client_id) || self.locks.get_oldest_revocation_time(client_id).is_some();
+            let blocks_locks = self.unreported.contains(&client_id)
+                || self.locks.get_oldest_revocation_time(client_id).is_some();
             if client.lease.is_fence_due(now, blocks_locks) {
                 client.lease.mark_fence_proposed();
                 due.push(client_id);
@@ -260,7 +294,8 @@ impl SoftState {
     fn request_orphan_sweep(&mut self, now: Duration) {
         let next_id = ClientId(self.last_sweep.0.0 + 1);
         let mut clients = self.clients.range(next_id..).chain(self.clients.range(..next_id));
-        let is_connected = |client: &ClientState| client.outgoing.as_ref().is_some_and(|outgoing| !outgoing.is_closed());
+        let is_connected =
+            |client: &ClientState| client.outgoing.as_ref().is_some_and(|outgoing| !outgoing.is_closed());
         if let Some((client_id, client)) = clients.find(|(_, client)| is_connected(client)) {
             client.send_message(ServerMessage::SweepOrphans);
             self.last_sweep = (*client_id, now);
@@ -278,8 +313,11 @@ impl SoftState {
             LockEvent::Revoke(revocation) => (client_id, ServerMessage::Revoke(revocation)),
         });
         let notifications = self.advisory.take_notifications().into_iter();
-        let notifications = notifications.map(|(client_id, inode)| (client_id, ServerMessage::AdvisoryLocksChanged(inode)));
-        for (client_id, message) in lock_messages.chain(notifications).chain(self.admission.messages.drain(..)) {
+        let notifications =
+            notifications.map(|(client_id, inode)| (client_id, ServerMessage::AdvisoryLocksChanged(inode)));
+        for (client_id, message) in
+            lock_messages.chain(notifications).chain(self.admission.messages.drain(..))
+        {
             if let Some(client) = self.clients.get(&client_id) {
                 client.send_message(message);
             }

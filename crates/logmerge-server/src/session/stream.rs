@@ -18,7 +18,11 @@ use crate::state::{ClusterState, Command, Output};
 /// The stream is not read while this many of its messages wait for Raft.
 const MAX_PENDING_REPLIES: usize = 256;
 
-pub(super) async fn serve_stream(context: &Context, sender: Sender<ServerMessage>, mut receiver: Receiver<ClientMessage>) {
+pub(super) async fn serve_stream(
+    context: &Context,
+    sender: Sender<ServerMessage>,
+    mut receiver: Receiver<ClientMessage>,
+) {
     let id = StreamId { client_id: ClientId::default(), stream_number: 0 };
     let mut stream = Stream { context, sender, id, replies: FuturesUnordered::new() };
     let Err(error) = tokio::select! {
@@ -34,7 +38,8 @@ pub(super) async fn serve_stream(context: &Context, sender: Sender<ServerMessage
     let last_message = match error {
         StreamError::NotLeader(_) => ServerMessage::NotLeader { leader: None },
         StreamError::Fenced => {
-            let last_applied_transaction = context.leadership.read(|state| state.get_last_applied_transaction(client_id));
+            let last_applied_transaction =
+                context.leadership.read(|state| state.get_last_applied_transaction(client_id));
             ServerMessage::Fenced { last_applied_transaction }
         }
         StreamError::Protocol(reason) => {
@@ -50,7 +55,8 @@ pub(super) async fn serve_stream(context: &Context, sender: Sender<ServerMessage
 /// Adds what a grant needs from the replicated state. Every commit of the ranges' previous holders was applied
 /// before their releases arrived, so any later snapshot is valid.
 fn complete_grant(grant: &mut Grant, state: &ClusterState) {
-    let times = grant.unlocked_times.iter().map(|directory| KeyRange::for_kind(*directory, KeyKind::DirectoryTime));
+    let times =
+        grant.unlocked_times.iter().map(|directory| KeyRange::for_kind(*directory, KeyKind::DirectoryTime));
     let ranges: Vec<_> = grant.locks.iter().map(|(range, _)| range.clone()).chain(times).collect();
     grant.view = state.build_view(&ranges);
     grant.max_sequence = state.max_sequence();
@@ -96,7 +102,8 @@ impl<'a> Stream<'a> {
             },
         };
         self.id = StreamId { client_id, stream_number };
-        let outgoing = context.update_state(|state| state.open_stream(self.id, &report, context.get_time()))?;
+        let outgoing =
+            context.update_state(|state| state.open_stream(self.id, &report, context.get_time()))?;
         self.sender.send(&ServerMessage::Opened { client_id, lease: context.environment.settings.lease })?;
         Ok(outgoing)
     }
@@ -129,7 +136,11 @@ impl<'a> Stream<'a> {
     }
 
     /// Proposes `command`. `build_reply` returns the outputs that it does not expect.
-    fn propose_command(&mut self, command: Command, build_reply: impl FnOnce(Output) -> Result<ServerMessage, Output> + Send + 'a) {
+    fn propose_command(
+        &mut self,
+        command: Command,
+        build_reply: impl FnOnce(Output) -> Result<ServerMessage, Output> + Send + 'a,
+    ) {
         let output = self.context.leadership.propose(command);
         self.replies.push(async move { build_reply(output.await?).map_err(convert_refusal) }.boxed());
     }
@@ -157,7 +168,9 @@ impl<'a> Stream<'a> {
                 context.update_state(|state| state.record_commit(id, &record))?;
                 let transaction_number = record.transaction_number;
                 self.propose_command(Command::Commit { client_id, record }, move |output| match output {
-                    Output::Committed(outcome) => Ok(ServerMessage::Committed { transaction_number, outcome }),
+                    Output::Committed(outcome) => {
+                        Ok(ServerMessage::Committed { transaction_number, outcome })
+                    }
                     output => Err(output),
                 });
             }
@@ -178,14 +191,23 @@ impl<'a> Stream<'a> {
                 self.send_message(ServerMessage::View { request_id, view })?;
             }
             ClientMessage::RequestCredit { kind, required_bytes, desired_bytes } => {
-                let request = CreditRequest { client_id, kind, required_bytes, desired_bytes, received_at: context.get_time() };
+                let request = CreditRequest {
+                    client_id,
+                    kind,
+                    required_bytes,
+                    desired_bytes,
+                    received_at: context.get_time(),
+                };
                 let load = context.read_load();
                 context.update_state(|state| state.request_credit(id, request, &load))?;
             }
             message => {
                 // A directory time may be read without a lock, which is linearizable only on a current leader.
                 if let ClientMessage::RequestLocks { locks, .. } = &message
-                    && locks.iter().any(|lock| lock.mode == LockMode::Shared && lock.required.start.kind() == Some(KeyKind::DirectoryTime))
+                    && locks.iter().any(|lock| {
+                        lock.mode == LockMode::Shared
+                            && lock.required.start.kind() == Some(KeyKind::DirectoryTime)
+                    })
                 {
                     context.leadership.check_leader_lease().await?;
                 }

@@ -14,7 +14,9 @@ fn check_range(range: &KeyRange) -> Result<(), String> {
 
 fn check_lock(LockSpec { required, desired, .. }: &LockSpec) -> Result<(), String> {
     if required.is_empty() || !desired.contains_range(required) {
-        return Err(format!("required range is empty or outside the desired range (required={required:?}, desired={desired:?})"));
+        return Err(format!(
+            "required range is empty or outside the desired range (required={required:?}, desired={desired:?})"
+        ));
     }
     check_range(desired)
 }
@@ -44,7 +46,9 @@ pub(super) fn validate_message(message: &ClientMessage) -> Result<(), String> {
             Err(format!("too many locks in one request (count={}, limit={MAX_REQUEST_COUNT})", locks.len()))
         }
         ClientMessage::RequestLocks { locks, .. } => locks.iter().try_for_each(check_lock),
-        ClientMessage::Release(release) => release.ranges.iter().try_for_each(|(range, _)| check_range(range)),
+        ClientMessage::Release(release) => {
+            release.ranges.iter().try_for_each(|(range, _)| check_range(range))
+        }
         ClientMessage::GetView { range, .. } => check_range(range),
         ClientMessage::RequestCredit { required_bytes, .. } => check_credit(required_bytes),
         ClientMessage::Advisory { lock, .. } => check_advisory_lock(lock),

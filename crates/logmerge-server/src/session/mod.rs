@@ -1,0 +1,148 @@
+//! Client sessions for one term as leader: leases, lock recovery, locks and credit.
+
+mod admission;
+mod lease;
+mod soft_state;
+mod stream;
+mod validation;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use logmerge_format::ClientId;
+use logmerge_raft::{Leadership, NotLeader};
+use logmerge_rpc::messages::{ClientMessage, CreditKind, ServerMessage};
+use logmerge_rpc::{Receiver, Sender};
+use logmerge_runtime::{Counter, Environment, Gauge};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio_util::task::AbortOnDropHandle;
+
+use self::admission::ClusterLoad;
+pub(crate) use self::admission::compute_merge_reserve;
+use self::lease::Lease;
+use self::soft_state::SoftState;
+use crate::state::{ClusterState, Command, Output};
+
+const TIMER_TICKS_PER_LEASE: u32 = 100;
+
+struct Context {
+    environment: Environment,
+    leadership: Leadership<ClusterState>,
+    state: Mutex<SoftState>,
+    message_count: Counter,
+    grant_count: Counter,
+    revocation_count: Counter,
+}
+
+impl Context {
+    fn get_time(&self) -> Duration {
+        self.environment.clock.get_monotonic_time()
+    }
+
+    fn read_load(&self) -> ClusterLoad {
+        self.leadership.read(|state| ClusterLoad {
+            backlog: state.get_backlog_status(),
+            used_bytes: state.get_used_bytes(),
+            capacity_bytes: state.get_capacity_bytes(),
+            is_merge_paused: state.is_merge_paused(),
+        })
+    }
+
+    fn update_state<T>(&self, update: impl FnOnce(&mut SoftState) -> T) -> T {
+        let mut state = self.state.lock();
+        let result = update(&mut state);
+        state.dispatch_messages();
+        result
+    }
+
+    /// The client's locks are freed only after the fence applies, since its last commit may precede the fence.
+    async fn fence_client(&self, client_id: ClientId) -> Result<(), NotLeader> {
+        let output = self.leadership.propose(Command::FenceClient { client_id }).await?;
+        let Output::Fenced { last_applied_transaction } = output else {
+            unreachable!("FenceClient returned {output:?}")
+        };
+        self.update_state(|state| state.remove_client(client_id, last_applied_transaction));
+        Ok(())
+    }
+
+    async fn run_timers(self: Arc<Self>, merge_request: Arc<Notify>) {
+        let metrics = &self.environment.metrics;
+        let range_count: Gauge = metrics.register_metric("lock_ranges", "Key ranges that clients hold");
+        let waiter_count: Gauge = metrics.register_metric("lock_waiters", "Lock requests that are waiting");
+        let mut interval = tokio::time::interval(self.environment.settings.lease / TIMER_TICKS_PER_LEASE);
+        interval.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        let mut fences = FuturesUnordered::new();
+        loop {
+            tokio::select! {
+                biased;
+                Some(_) = fences.next() => continue,
+                _ = interval.tick() => {}
+            }
+            let (load, tree_id) =
+                (self.read_load(), self.leadership.read(ClusterState::last_finalized_tree_id));
+            let due = self.update_state(|state| {
+                let due = state.advance_time(self.get_time(), &load, tree_id);
+                range_count.set(state.locks.count_ranges() as i64);
+                waiter_count.set(state.locks.count_waiters() as i64);
+                if std::mem::take(&mut state.admission.is_merge_requested) {
+                    merge_request.notify_one();
+                }
+                due
+            });
+            for client_id in due {
+                tracing::warn!(client_id = client_id.0, "fencing a client whose lease expired");
+                fences.push(self.fence_client(client_id));
+            }
+        }
+    }
+}
+
+pub(crate) struct SessionService {
+    context: Arc<Context>,
+    _timers: AbortOnDropHandle<()>,
+}
+
+impl SessionService {
+    /// `merge_request` is notified when admission needs an immediate merge round.
+    pub fn start(
+        environment: Environment,
+        leadership: Leadership<ClusterState>,
+        merge_request: Arc<Notify>,
+    ) -> Self {
+        let registered =
+            leadership.read(|state| state.get_clients().map(|(client_id, _)| client_id).collect());
+        let state = SoftState::new(&environment.settings, registered, environment.clock.get_monotonic_time());
+        let metrics = &environment.metrics;
+        let context = Arc::new(Context {
+            state: Mutex::new(state),
+            message_count: metrics.register_metric("session_messages", "Messages received from clients"),
+            grant_count: metrics.register_metric("lock_grants", "Lock requests granted"),
+            revocation_count: metrics.register_metric("lock_revocations", "Lock revocations sent"),
+            environment,
+            leadership,
+        });
+        let timers = tokio::spawn(context.clone().run_timers(merge_request));
+        Self { context, _timers: AbortOnDropHandle::new(timers) }
+    }
+
+    /// Serves one stream until it, or this leadership, ends.
+    pub async fn serve_session(&self, sender: Sender<ServerMessage>, receiver: Receiver<ClientMessage>) {
+        stream::serve_stream(&self.context, sender, receiver).await;
+    }
+
+    /// Stops the client's renewals, so that it is fenced at expiry. Returns whether it is registered.
+    pub fn evict_client(&self, client_id: ClientId) -> bool {
+        self.context.update_state(|state| state.get_lease(client_id).map(Lease::stop_renewals)).is_some()
+    }
+
+    pub fn get_throttled_count(&self) -> u64 {
+        self.context.state.lock().admission.throttled_count
+    }
+
+    pub fn get_available_bytes(&self) -> u64 {
+        self.context.read_load().get_available_bytes(CreditKind::Data)
+    }
+}
