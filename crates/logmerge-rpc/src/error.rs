@@ -1,5 +1,9 @@
 //! The error of every connection and request.
 
+use std::io;
+
+use rustls::{AlertDescription, CertificateError};
+
 /// After `Disconnected` or `TimedOut`, the peer may or may not have received the message.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RpcError {
@@ -38,11 +42,36 @@ impl RpcError {
     }
 }
 
-impl From<std::io::Error> for RpcError {
-    fn from(error: std::io::Error) -> Self {
-        match error.kind() {
-            std::io::ErrorKind::UnexpectedEof => Self::Disconnected("closed by the peer".into()),
-            _ => Self::Disconnected(error.to_string()),
+impl From<io::Error> for RpcError {
+    fn from(error: io::Error) -> Self {
+        match error.get_ref().and_then(|source| source.downcast_ref::<rustls::Error>()) {
+            Some(tls_error) => tls_error.into(),
+            None if error.kind() == io::ErrorKind::UnexpectedEof => {
+                Self::Disconnected("closed by the peer".into())
+            }
+            None => Self::Disconnected(error.to_string()),
         }
+    }
+}
+
+impl From<&rustls::Error> for RpcError {
+    fn from(error: &rustls::Error) -> Self {
+        use rustls::Error::{AlertReceived, InvalidCertificate, InvalidMessage, NoCertificatesPresented};
+        let reason = match error {
+            InvalidCertificate(CertificateError::NotValidForNameContext { .. }) => {
+                "the peer's role does not provide the service"
+            }
+            InvalidCertificate(CertificateError::UnknownIssuer | CertificateError::BadSignature)
+            | AlertReceived(AlertDescription::UnknownCA | AlertDescription::DecryptError) => {
+                "the two sides have credentials of different clusters"
+            }
+            NoCertificatesPresented | AlertReceived(AlertDescription::CertificateRequired) => {
+                "the connecting side has no credentials"
+            }
+            InvalidCertificate(_) => "the peer's credentials are invalid",
+            InvalidMessage(_) => "the peer does not use TLS",
+            _ => return Self::Disconnected(format!("TLS failed: {error}")),
+        };
+        Self::Refused(format!("{reason} ({error})"))
     }
 }

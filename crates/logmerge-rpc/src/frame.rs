@@ -114,3 +114,84 @@ impl FrameDecoder {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use futures::executor::block_on;
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::messages::{ClientMessage, ServerError, ServerMessage, ServerRequest, ServerResponse};
+
+    /// Returns the messages before the first error, that error, and the buffer's capacity at that point.
+    fn decode_stream<T: DeserializeOwned>(mut stream: &[u8]) -> (Vec<T>, RpcError, usize) {
+        let mut decoder = FrameDecoder::new(MAX_FRAME_BYTES);
+        let mut messages = Vec::new();
+        loop {
+            match block_on(decoder.read_message(&mut stream)) {
+                Ok(message) => messages.push(message),
+                Err(error) => return (messages, error, decoder.buffer.capacity()),
+            }
+        }
+    }
+
+    fn add_header(length_bytes: usize, payload: &[u8]) -> Vec<u8> {
+        [&(length_bytes as u32).to_le_bytes(), payload].concat()
+    }
+
+    /// Whatever decodes as a `T` must decode again after it is encoded.
+    fn check_decoder<T: Serialize + DeserializeOwned>(stream: &[u8]) {
+        let (messages, _, capacity) = decode_stream::<T>(stream);
+        assert!(capacity <= INITIAL_FRAME_BUFFER_BYTES);
+        let mut frames = Vec::new();
+        messages.iter().for_each(|message| encode_frame(message, &mut frames).unwrap());
+        assert_eq!(decode_stream::<T>(&frames).0.len(), messages.len());
+    }
+
+    #[test]
+    fn oversized_frame_is_refused_without_allocation() {
+        let (_, error, capacity) = decode_stream::<Bytes>(&add_header(MAX_FRAME_BYTES + 1, &[]));
+        assert!(error.to_string().starts_with("message is too large (length_bytes=268435457"), "{error}");
+        assert_eq!(capacity, IDLE_BUFFER_BYTES);
+    }
+
+    #[test]
+    fn buffer_grows_only_as_bytes_arrive() {
+        for (received_bytes, max_capacity) in [(0, 1 << 10), (2000, 256 << 10), (1 << 20, 2 << 20)] {
+            let (_, _, capacity) =
+                decode_stream::<Bytes>(&add_header(MAX_FRAME_BYTES, &vec![0; received_bytes]));
+            assert!(capacity <= max_capacity, "received_bytes={received_bytes}, capacity={capacity}");
+        }
+    }
+
+    proptest! {
+        #[test]
+        fn frames_of_any_length_decode_and_leave_a_small_buffer(
+            lengths in vec(prop_oneof![0..8usize, 1000..1040usize, 0..600_000usize], 0..8),
+        ) {
+            let expected: Vec<_> = lengths.iter().map(|&length| Bytes::from(vec![length as u8; length])).collect();
+            let mut stream = Vec::new();
+            expected.iter().for_each(|message| encode_frame(message, &mut stream).unwrap());
+            let (actual, _, capacity) = decode_stream::<Bytes>(&stream);
+            prop_assert!(actual == expected);
+            prop_assert_eq!(capacity, IDLE_BUFFER_BYTES);
+        }
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(20_000))]
+
+        /// Small bytes are valid tags and lengths, so they reach nested fields.
+        #[test]
+        fn arbitrary_bytes_cause_no_panic(payload in vec(prop_oneof![6 => 0..2u8, 3 => 0..20u8, 1 => any::<u8>()], 0..96)) {
+            for stream in [add_header(payload.len(), &payload), payload] {
+                check_decoder::<ClientMessage>(&stream);
+                check_decoder::<ServerMessage>(&stream);
+                check_decoder::<ServerRequest>(&stream);
+                check_decoder::<Result<ServerResponse, ServerError>>(&stream);
+            }
+        }
+    }
+}

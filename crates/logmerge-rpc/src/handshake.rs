@@ -9,7 +9,6 @@
 use std::io;
 
 use logmerge_runtime::{ByteStream, ClusterId};
-use rustls::{AlertDescription, CertificateError};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
@@ -69,7 +68,7 @@ pub(crate) struct SecureStream {
 
 impl SecureStream {
     fn from_tls_result(result: io::Result<impl Into<TlsStream>>) -> Result<Self, RpcError> {
-        let stream = Box::new(result.map_err(explain_tls_error)?.into());
+        let stream = Box::new(result?.into());
         Ok(Self { stream, decoder: FrameDecoder::new(MAX_HANDSHAKE_FRAME_BYTES) })
     }
 
@@ -149,23 +148,4 @@ impl SecureStream {
         self.stream.write_all(frames).await?;
         Ok(self.stream.flush().await?)
     }
-}
-
-fn explain_tls_error(error: io::Error) -> RpcError {
-    use rustls::Error::{AlertReceived, InvalidCertificate, NoCertificatesPresented};
-    let Some(tls_error) = error.get_ref().and_then(|source| source.downcast_ref()) else {
-        return error.into();
-    };
-    let reason = match tls_error {
-        InvalidCertificate(CertificateError::NotValidForNameContext { .. }) => {
-            "the peer's role does not provide the service"
-        }
-        InvalidCertificate(CertificateError::UnknownIssuer | CertificateError::BadSignature)
-        | AlertReceived(AlertDescription::UnknownCA) => {
-            "the two sides have credentials of different clusters"
-        }
-        NoCertificatesPresented => "the peer has no credentials",
-        _ => "TLS handshake failed",
-    };
-    RpcError::Refused(format!("{reason} ({tls_error})"))
 }

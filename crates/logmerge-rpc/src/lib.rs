@@ -15,6 +15,8 @@ mod read_ahead;
 mod rpc_client;
 mod rpc_server;
 mod server_client;
+#[cfg(test)]
+mod tests;
 mod transport;
 
 pub use backoff::Backoff;

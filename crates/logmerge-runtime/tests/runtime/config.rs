@@ -1,0 +1,65 @@
+use std::time::Duration;
+
+use logmerge_runtime::{ByteSize, ClusterConfig, ClusterId, Settings, StoreConfig};
+
+/// Not a whole number of any unit.
+const CAPACITY: ByteSize = ByteSize(1_234_567_891);
+
+fn create_text() -> String {
+    ClusterConfig::create_text(
+        ClusterId(7),
+        &["a:1".into()],
+        &[StoreConfig { address: "b:2".into(), capacity: CAPACITY }],
+    )
+}
+
+#[test]
+fn file_loads_with_overrides_and_relative_credentials() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("cluster.toml");
+    std::fs::write(&path, create_text()).unwrap();
+    let overrides =
+        ["lease=1500ms", "dirty_limit=3MiB", "log_node_size=512", "mount_worker=false"].map(String::from);
+    let config = ClusterConfig::load(&path, &overrides).unwrap();
+    assert_eq!((config.cluster_id, config.stores[0].capacity), (ClusterId(7), CAPACITY));
+    assert_eq!(config.credentials_directory, directory.path().join("credentials"));
+    let expected = Settings {
+        lease: Duration::from_millis(1500),
+        dirty_limit: ByteSize::mib(3),
+        log_node_size: ByteSize(512),
+        mount_worker: false,
+        ..Settings::default()
+    };
+    assert_eq!(config.settings, expected);
+}
+
+#[test]
+fn invalid_override_names_the_mistake() {
+    for (assignment, expected) in [
+        ("lease", "expected KEY=VALUE"),
+        ("leese=1s", "unknown field `leese`"),
+        ("lease=10", "expected a duration"),
+        ("lease=0s", "lease is out of range (value=0ns, minimum=500ms, maximum=3600s)"),
+        ("dirty_limit=3Mib/s", "invalid setting \"dirty_limit=3Mib/s\""),
+        ("backlog_hard_trees=-1", "invalid setting"),
+        ("backlog_soft_trees=999999", "backlog_soft_trees is out of range"),
+    ] {
+        let error = ClusterConfig::override_settings(&create_text(), &[assignment.into()]).unwrap_err();
+        assert!(error.0.contains(expected), "{error}");
+    }
+}
+
+#[test]
+fn invalid_file_names_the_mistake() {
+    for (original, replacement, expected) in [
+        ("capacity", "size", "unknown field `size`"),
+        ("1234567891B", "1KiB", "store capacity is out of range"),
+        ("b:2", "a:1", "two nodes have the same address"),
+        ("b:2", "b", "an address must be HOST:PORT"),
+        ("\"a:1\"", "", "the number of servers is out of range"),
+        ("0000000000000007", "7", "cluster_id must be 16 hexadecimal digits"),
+    ] {
+        let error = ClusterConfig::parse(&create_text().replace(original, replacement)).unwrap_err();
+        assert!(error.0.contains(expected), "{error}");
+    }
+}
