@@ -69,7 +69,8 @@ pub struct InodeValue {
     pub size_bytes: u64,
     /// Sum of the lengths of the stored chunks.
     pub allocated_bytes: u64,
-    /// The parent's inode number for a directory, the device number for a device, otherwise 0.
+    /// The parent's inode number for a directory, the device number for a device, the offset of the first chunk
+    /// still to be deleted under `TRUNCATION_PENDING`, otherwise 0.
     pub parent_or_device: u64,
     pub atime: Timestamp,
     /// A directory's time item, where one exists, overrides this field.
@@ -83,6 +84,10 @@ impl InodeValue {
     pub const HAS_XATTRS: u32 = 1;
     /// Chunks that start at or past `size_bytes` remain to be deleted, and an orphan item lists the inode.
     pub const TRUNCATION_PENDING: u32 = 2;
+    /// The pending truncation is part of the inode's deletion, so the inode can no longer be opened.
+    pub const DELETION_PENDING: u32 = 4;
+    /// An `O_TMPFILE` inode that has never had a name. No other orphan can be linked.
+    pub const LINKABLE: u32 = 8;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]

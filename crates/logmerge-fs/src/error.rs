@@ -2,6 +2,9 @@
 
 use std::{fmt, io};
 
+use logmerge_client::{Blocked, ClientError};
+use logmerge_format::FormatError;
+
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 /// An errno, with a message where the cause is not a plain POSIX condition such as a missing name.
@@ -51,4 +54,34 @@ impl From<Error> for io::Error {
         let os_error = Self::from_raw_os_error(error.errno);
         if error.message.is_some() { Self::new(os_error.kind(), error) } else { os_error }
     }
+}
+
+impl From<ClientError> for Error {
+    fn from(error: ClientError) -> Self {
+        let errno = match error {
+            ClientError::BacklogFull => libc::EAGAIN,
+            ClientError::NoSpace => libc::ENOSPC,
+            ClientError::Closed => libc::ENOTCONN,
+            _ => libc::EIO,
+        };
+        Self::new(errno, error)
+    }
+}
+
+/// The client discards this error and restarts the operation, so no caller sees it.
+impl From<Blocked> for Error {
+    fn from(_: Blocked) -> Self {
+        Self::from_errno(libc::EINPROGRESS)
+    }
+}
+
+impl From<FormatError> for Error {
+    fn from(error: FormatError) -> Self {
+        Self::new(libc::EIO, error)
+    }
+}
+
+/// Fails with `errno` unless `condition` holds.
+pub(crate) fn ensure(condition: bool, errno: i32) -> Result<()> {
+    if condition { Ok(()) } else { Err(Error::from_errno(errno)) }
 }

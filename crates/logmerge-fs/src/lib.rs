@@ -1,193 +1,48 @@
-//! POSIX operations on items: the public library API.
-#![allow(unused)]
+//! The logmerge client library: a POSIX file system without a mount.
+//!
+//! A [`FileSystem`] is one client of a cluster, with its own locks, cache and log tree. A completed operation is
+//! visible on every client at once. It is durable after [`FileSystem::commit`] or [`File::sync`], or after the
+//! next timer commit.
+//!
+//! ```no_run
+//! # async fn run() -> logmerge_fs::Result<()> {
+//! let file_system = logmerge_fs::FileSystem::connect_with_config("cluster/cluster.toml").await?;
+//! file_system.create_dir_all("results/sample-1").await?;
+//! file_system.write("results/sample-1/calls.tmp", b"chr1\t12345\tA\tG\n").await?;
+//! file_system.rename_path("results/sample-1/calls.tmp", "results/sample-1/calls.tsv").await?;
+//! let sequence = file_system.commit().await?;
+//! println!("durable at sequence {sequence}");
+//! file_system.close().await
+//! # }
+//! ```
+//!
+//! Operations address files by inode number, starting from [`InodeNumber::ROOT`], or by path. The library stores
+//! owners and permissions but does not enforce them: a client's credentials give access to all file data.
 
+mod advisory;
+mod attributes;
+mod chunks;
+mod create;
+mod directory;
 mod error;
+mod file;
+mod file_system;
+mod inode;
+mod losses;
+mod orphans;
+mod path;
+mod remove;
+mod rename;
 mod types;
+mod xattr;
 
-use std::ffi::{OsStr, OsString};
-use std::path::{Path, PathBuf};
-
+pub use advisory::{FileLock, LockOwner};
 pub use bytes::Bytes;
-pub use error::*;
-pub use logmerge_format::{InodeNumber, MAX_NAME_BYTES, Sequence, Timestamp};
-use logmerge_rpc::Transport;
+pub use directory::Directory;
+pub use error::{Error, Result};
+pub use file::{File, MAX_ATOMIC_BYTES, ReadMode, WriteMode};
+pub use file_system::{Caller, FileSystem, Options, PageCache};
+pub use logmerge_format::{CHUNK_BYTES, InodeNumber, MAX_NAME_BYTES, Sequence, Timestamp};
+pub use logmerge_rpc::messages::SpaceStatus;
 pub use types::*;
-
-#[derive(Clone, Debug)]
-pub struct Options {
-    /// Identifies this client in the servers' logs.
-    pub name: String,
-    /// Owns new inodes by default, and the root directory if this client is the first.
-    pub owner: Owner,
-    /// At the hard backlog limit, wait (as a mount must) instead of returning a retryable error.
-    pub wait_for_admission: bool,
-}
-
-impl Default for Options {
-    fn default() -> Self {
-        Self { name: "library".into(), owner: Owner::default(), wait_for_admission: false }
-    }
-}
-
-impl Options {
-    /// The options of a mount: owned by this process's user, and waiting for admission.
-    pub fn for_mount(name: impl Into<String>) -> Self {
-        Self { name: name.into(), owner: Owner::for_process(), wait_for_admission: true }
-    }
-}
-
-/// One client. Cheap to clone.
-#[derive(Clone)]
-pub struct FileSystem {}
-
-/// An open regular file. Dropping it closes it.
-pub struct File {}
-
-impl File {
-    pub fn inode(&self) -> InodeNumber {
-        todo!()
-    }
-    pub async fn read_at(&self, offset: u64, length: usize) -> Result<Bytes> {
-        todo!()
-    }
-    pub async fn write_at(&self, offset: u64, data: &[u8]) -> Result<()> {
-        todo!()
-    }
-    pub async fn append(&self, data: &[u8]) -> Result<u64> {
-        todo!()
-    }
-    pub async fn sync(&self) -> Result<Sequence> {
-        todo!()
-    }
-}
-
-impl FileSystem {
-    pub async fn connect(transport: Transport, options: Options) -> Result<Self> {
-        todo!()
-    }
-    /// Connects as this process's user, given the path of `cluster.toml`.
-    pub async fn connect_with_config(config_path: impl AsRef<Path>) -> Result<Self> {
-        todo!()
-    }
-    pub async fn commit(&self) -> Result<Sequence> {
-        todo!()
-    }
-    pub async fn close(&self) -> Result<()> {
-        todo!()
-    }
-
-    // By inode. The root is `InodeNumber::ROOT`.
-    pub async fn lookup(&self, parent: InodeNumber, name: impl AsRef<OsStr>) -> Result<Attributes> {
-        todo!()
-    }
-    pub async fn get_attributes(&self, inode: InodeNumber) -> Result<Attributes> {
-        todo!()
-    }
-    pub async fn set_attributes(&self, inode: InodeNumber, changes: AttributeChanges) -> Result<Attributes> {
-        todo!()
-    }
-    /// `O_CREAT | O_EXCL`.
-    pub async fn create(
-        &self,
-        parent: InodeNumber,
-        name: impl AsRef<OsStr>,
-        options: impl Into<CreateOptions>,
-    ) -> Result<(File, Attributes)> {
-        todo!()
-    }
-    pub async fn open(&self, inode: InodeNumber) -> Result<File> {
-        todo!()
-    }
-    pub async fn mkdir(
-        &self,
-        parent: InodeNumber,
-        name: impl AsRef<OsStr>,
-        options: impl Into<CreateOptions>,
-    ) -> Result<Attributes> {
-        todo!()
-    }
-    pub async fn symlink(
-        &self,
-        parent: InodeNumber,
-        name: impl AsRef<OsStr>,
-        target: impl AsRef<Path>,
-        owner: Option<Owner>,
-    ) -> Result<Attributes> {
-        todo!()
-    }
-    pub async fn read_link(&self, inode: InodeNumber) -> Result<PathBuf> {
-        todo!()
-    }
-    pub async fn link(
-        &self,
-        inode: InodeNumber,
-        parent: InodeNumber,
-        name: impl AsRef<OsStr>,
-    ) -> Result<Attributes> {
-        todo!()
-    }
-    pub async fn unlink(&self, parent: InodeNumber, name: impl AsRef<OsStr>) -> Result<()> {
-        todo!()
-    }
-    pub async fn rmdir(&self, parent: InodeNumber, name: impl AsRef<OsStr>) -> Result<()> {
-        todo!()
-    }
-    pub async fn rename(
-        &self,
-        parent: InodeNumber,
-        name: impl AsRef<OsStr>,
-        new_parent: InodeNumber,
-        new_name: impl AsRef<OsStr>,
-        mode: RenameMode,
-    ) -> Result<()> {
-        todo!()
-    }
-    /// Up to `limit` entries in name order; an empty result is the end.
-    pub async fn list_entries(
-        &self,
-        directory: InodeNumber,
-        after_name: Option<&OsStr>,
-        limit: usize,
-    ) -> Result<Vec<DirectoryEntry>> {
-        todo!()
-    }
-
-    // By path, relative to the root, named as in `std::fs`.
-    pub async fn resolve_path(&self, path: impl AsRef<Path>) -> Result<InodeNumber> {
-        todo!()
-    }
-    pub async fn metadata(&self, path: impl AsRef<Path>) -> Result<Attributes> {
-        todo!()
-    }
-    pub async fn open_path(&self, path: impl AsRef<Path>) -> Result<File> {
-        todo!()
-    }
-    /// `O_CREAT | O_TRUNC`.
-    pub async fn create_path(&self, path: impl AsRef<Path>) -> Result<File> {
-        todo!()
-    }
-    pub async fn read(&self, path: impl AsRef<Path>) -> Result<Vec<u8>> {
-        todo!()
-    }
-    pub async fn write(&self, path: impl AsRef<Path>, contents: impl AsRef<[u8]>) -> Result<()> {
-        todo!()
-    }
-    pub async fn create_dir(&self, path: impl AsRef<Path>) -> Result<InodeNumber> {
-        todo!()
-    }
-    pub async fn create_dir_all(&self, path: impl AsRef<Path>) -> Result<InodeNumber> {
-        todo!()
-    }
-    pub async fn read_dir(&self, path: impl AsRef<Path>) -> Result<Vec<DirectoryEntry>> {
-        todo!()
-    }
-    pub async fn remove_file(&self, path: impl AsRef<Path>) -> Result<()> {
-        todo!()
-    }
-    pub async fn remove_dir(&self, path: impl AsRef<Path>) -> Result<()> {
-        todo!()
-    }
-    pub async fn rename_path(&self, from: impl AsRef<Path>, to: impl AsRef<Path>) -> Result<()> {
-        todo!()
-    }
-}
+pub use xattr::{MAX_XATTR_COUNT, MAX_XATTR_TOTAL_BYTES};

@@ -32,6 +32,10 @@ impl FileType {
             .into_iter()
             .find(|file_type| *file_type as u8 == code)
     }
+
+    pub fn is_device(self) -> bool {
+        matches!(self, Self::BlockDevice | Self::CharacterDevice)
+    }
 }
 
 /// The result of `stat`.
@@ -66,7 +70,7 @@ impl Attributes {
             link_count: value.link_count,
             size_bytes: value.size_bytes,
             allocated_bytes: value.allocated_bytes,
-            device: if file_type == FileType::Directory { 0 } else { value.parent_or_device },
+            device: if file_type.is_device() { value.parent_or_device } else { 0 },
             atime: value.atime,
             mtime: value.mtime,
             ctime: value.ctime,

@@ -1,32 +1,107 @@
-//! FUSE adapter and kernel cache invalidation.
-#![allow(unused)]
+//! Mounts a [`FileSystem`] through FUSE.
+//!
+//! Names and attributes have a TTL of 0, so the kernel asks for each one and the client's locks decide every
+//! answer (I10). The only kernel cache in use is the page cache, which `page_cache` invalidates.
+
+mod convert;
+mod dispatch;
+mod handles;
+mod namespace;
+mod negotiate;
+mod open;
+mod page_cache;
+mod process;
+mod replies;
+mod requests;
+mod stale;
 
 use std::io;
 use std::path::Path;
+use std::sync::Arc;
 
+use fuser::{Config, MountOption, Session, SessionACL, SessionUnmounter};
 use logmerge_fs::FileSystem;
+use tokio::sync::oneshot;
+
+use crate::dispatch::{Adapter, MountState};
+
+const MAX_DEFAULT_THREAD_COUNT: usize = 4;
 
 #[derive(Clone, Debug, Default)]
 pub struct MountOptions {
     /// Threads that read kernel requests. `None` is one per core, up to 4.
     pub thread_count: Option<usize>,
-    /// Leaves the FUSE features that Linux 5.14 lacks unnegotiated.
+    /// Leaves the FUSE features that Linux 5.14 lacks unnegotiated. For testing that kernel's code path.
     pub legacy_kernel: bool,
-    /// Keeps `fcntl` locks within this node, which saves the FLUSH request of each `close`.
+    /// Keeps `fcntl` locks within this node, which saves the FLUSH request of each `close`. Off by default because
+    /// such locks do not exclude other nodes; turn it on if no application shares them. `flock` is unaffected.
+    /// See `journal/fuse-adapter.md`.
     pub local_posix_locks: bool,
 }
 
-/// A mounted file system. Dropping it unmounts.
-pub struct Mount {}
+/// A mounted file system. Dropping it unmounts, which blocks the thread.
+pub struct Mount {
+    file_system: FileSystem,
+    unmounter: Option<SessionUnmounter>,
+    session_result: oneshot::Receiver<io::Result<()>>,
+}
 
-/// Mounts `file_system` (connected with `Options::for_mount`) and serves it on background threads.
+/// Mounts `file_system` (connected with `Options::for_mount`) and serves it on background threads. A mount made by
+/// root is open to every user; the kernel checks permissions.
 pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountOptions) -> io::Result<Mount> {
-    todo!()
+    if options.thread_count == Some(0) {
+        return Err(io::Error::new(io::ErrorKind::InvalidInput, "thread_count must be at least 1"));
+    }
+    let default_thread_count = std::thread::available_parallelism()?.get().min(MAX_DEFAULT_THREAD_COUNT);
+    let mut config = Config::default();
+    config.n_threads = Some(options.thread_count.unwrap_or(default_thread_count));
+    config.acl = if rustix::process::geteuid().is_root() { SessionACL::All } else { SessionACL::Owner };
+    config.mount_options = vec![
+        MountOption::FSName("logmerge".into()),
+        MountOption::Subtype("logmerge".into()),
+        MountOption::DefaultPermissions,
+        MountOption::NoAtime,
+    ];
+
+    let state = Arc::new(MountState::new(file_system.clone(), options.clone()));
+    let (adapter, path) = (Adapter(state.clone()), mount_point.to_owned());
+    let mut session = tokio::task::spawn_blocking(move || Session::new(adapter, path, &config))
+        .await?
+        .map_err(|error| {
+            io::Error::new(error.kind(), format!("mount failed: {error} (mount_point={mount_point:?})"))
+        })?;
+    state.page_cache.set_notifier(session.notifier());
+    file_system.set_page_cache(Arc::<page_cache::KernelPageCache>::downgrade(&state.page_cache));
+
+    let unmounter = Some(session.unmount_callable());
+    let (sender, session_result) = oneshot::channel();
+    std::thread::Builder::new().name("fuse-session".into()).spawn(move || sender.send(session.run()))?;
+    Ok(Mount { file_system, unmounter, session_result })
 }
 
 impl Mount {
     /// Waits for an external unmount, or unmounts when `shutdown` completes. Then commits and closes the client.
-    pub async fn serve_until(self, shutdown: impl Future<Output = ()>) -> io::Result<()> {
-        todo!()
+    /// Processes that still have files open after a shutdown get `ENOTCONN`.
+    pub async fn serve_until(mut self, shutdown: impl Future<Output = ()>) -> io::Result<()> {
+        let result = tokio::select! {
+            result = &mut self.session_result => {
+                result.unwrap_or_else(|_| Err(io::Error::other("the FUSE session thread panicked")))
+            }
+            () = shutdown => {
+                // Unmounting sends SYNCFS, which needs the runtime to make progress.
+                let mut unmounter = self.unmounter.take().expect("only this method takes it");
+                tokio::task::spawn_blocking(move || unmounter.unmount()).await?
+            }
+        };
+        self.file_system.close().await?;
+        result
+    }
+}
+
+impl Drop for Mount {
+    fn drop(&mut self) {
+        if let Some(Err(error)) = self.unmounter.as_mut().map(SessionUnmounter::unmount) {
+            tracing::warn!(%error, "unmount failed");
+        }
     }
 }

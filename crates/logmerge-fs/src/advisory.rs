@@ -1,0 +1,187 @@
+//! `flock` and `fcntl` locks. The leader arbitrates them; this module ties them to open files.
+
+use std::sync::Arc;
+
+use logmerge_client::AdvisoryLock;
+use logmerge_format::InodeNumber;
+use logmerge_runtime::HashMap;
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::task::JoinSet;
+
+use crate::error::ensure;
+use crate::file::FileDescription;
+use crate::losses::HandleStatus;
+use crate::{File, MAX_FILE_BYTES, Result};
+
+/// Locks of one owner replace each other and never conflict. The number is unique within a client. The two
+/// families do not conflict with each other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LockOwner {
+    Flock(u64),
+    Posix(u64),
+}
+
+/// An advisory lock on the bytes `first_byte..=last_byte`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FileLock {
+    pub owner: LockOwner,
+    /// Reported to callers whose lock conflicts with this one.
+    pub process_id: u32,
+    pub first_byte: u64,
+    pub last_byte: u64,
+    pub is_exclusive: bool,
+}
+
+impl FileLock {
+    pub fn for_whole_file(owner: LockOwner, is_exclusive: bool) -> Self {
+        Self { owner, process_id: 0, first_byte: 0, last_byte: MAX_FILE_BYTES, is_exclusive }
+    }
+
+    fn to_message(self, inode: InodeNumber) -> AdvisoryLock {
+        let Self { process_id, first_byte, last_byte, is_exclusive, .. } = self;
+        let (LockOwner::Flock(owner) | LockOwner::Posix(owner)) = self.owner;
+        let is_flock = matches!(self.owner, LockOwner::Flock(_));
+        AdvisoryLock { inode, is_flock, owner, process_id, first_byte, last_byte, is_exclusive }
+    }
+
+    fn from_message(lock: AdvisoryLock) -> Self {
+        let AdvisoryLock { process_id, first_byte, last_byte, is_exclusive, .. } = lock;
+        let owner = if lock.is_flock { LockOwner::Flock(lock.owner) } else { LockOwner::Posix(lock.owner) };
+        Self { owner, process_id, first_byte, last_byte, is_exclusive }
+    }
+}
+
+/// An owner that has requested a lock through an open file.
+struct LockHolder {
+    owner: LockOwner,
+    handle: Arc<HandleStatus>,
+}
+
+/// Entries end with their open file at the latest.
+pub(crate) struct LockHolders {
+    by_inode: Mutex<HashMap<InodeNumber, Vec<LockHolder>>>,
+    release_tasks: Mutex<JoinSet<()>>,
+    runtime: Handle,
+}
+
+impl LockHolders {
+    pub fn new() -> Self {
+        Self { by_inode: Mutex::default(), release_tasks: Mutex::default(), runtime: Handle::current() }
+    }
+
+    pub fn fail_handles(&self, lost_locks: &[AdvisoryLock]) {
+        let by_inode = self.by_inode.lock();
+        for lock in lost_locks {
+            let owner = FileLock::from_message(*lock).owner;
+            let holders = by_inode.get(&lock.inode).into_iter().flatten();
+            holders.filter(|holder| holder.owner == owner).for_each(|holder| holder.handle.mark_failed());
+        }
+    }
+
+    /// Removes the matching holders, and returns the requests that release their locks.
+    fn remove_holders(
+        &self,
+        inode: InodeNumber,
+        is_match: impl Fn(&LockHolder) -> bool,
+    ) -> Vec<AdvisoryLock> {
+        let mut by_inode = self.by_inode.lock();
+        let Some(holders) = by_inode.get_mut(&inode) else { return Vec::new() };
+        let removed = holders.extract_if(.., |holder| is_match(holder));
+        let locks =
+            removed.map(|holder| FileLock::for_whole_file(holder.owner, false).to_message(inode)).collect();
+        if holders.is_empty() {
+            by_inode.remove(&inode);
+        }
+        locks
+    }
+}
+
+impl FileDescription {
+    fn register_holder(&self, owner: LockOwner) {
+        let mut by_inode = self.shared.lock_holders.by_inode.lock();
+        let holders = by_inode.entry(self.inode).or_default();
+        if !holders.iter().any(|holder| holder.owner == owner && Arc::ptr_eq(&holder.handle, &self.status)) {
+            holders.push(LockHolder { owner, handle: self.status.clone() });
+        }
+    }
+
+    fn remove_holders(&self) -> Vec<AdvisoryLock> {
+        self.shared
+            .lock_holders
+            .remove_holders(self.inode, |holder| Arc::ptr_eq(&holder.handle, &self.status))
+    }
+
+    pub fn release_locks_in_background(&self) {
+        for lock in self.remove_holders() {
+            let client = self.shared.client.clone();
+            let mut tasks = self.shared.lock_holders.release_tasks.lock();
+            while tasks.try_join_next().is_some() {}
+            // A release fails only if the client is closed or fenced, which also ends the lock.
+            let release = async move { drop(client.release_advisory_lock(lock).await) };
+            tasks.spawn_on(release, &self.shared.lock_holders.runtime);
+        }
+    }
+}
+
+impl File {
+    fn build_lock_request(&self, lock: FileLock) -> Result<AdvisoryLock> {
+        self.check_usable()?;
+        ensure(lock.first_byte <= lock.last_byte && lock.last_byte <= MAX_FILE_BYTES, libc::EINVAL)?;
+        Ok(lock.to_message(self.inode()))
+    }
+
+    /// `F_GETLK`: returns a lock, on any client, that conflicts with `lock`.
+    pub async fn test_lock(&self, lock: FileLock) -> Result<Option<FileLock>> {
+        let conflict =
+            self.description.shared.client.test_advisory_lock(self.build_lock_request(lock)?).await?;
+        Ok(conflict.map(FileLock::from_message))
+    }
+
+    /// `F_SETLK`: returns whether the lock was acquired.
+    pub async fn try_lock(&self, lock: FileLock) -> Result<bool> {
+        let acquire =
+            self.description.shared.client.try_acquire_advisory_lock(self.build_lock_request(lock)?);
+        Ok(self.run_as_holder(lock.owner, acquire).await?.is_none())
+    }
+
+    /// `F_SETLKW`: waits for the lock, or fails with `EINTR` when `interrupt` completes.
+    pub async fn lock(&self, lock: FileLock, interrupt: impl Future<Output = ()>) -> Result<()> {
+        let request = self.build_lock_request(lock)?;
+        let acquire = self.description.shared.client.acquire_advisory_lock(request, interrupt);
+        ensure(self.run_as_holder(lock.owner, acquire).await?, libc::EINTR)
+    }
+
+    /// Registers `owner` before `acquire`, for a fence just after the grant, and again after it, because a
+    /// concurrent `unlock_owner` removes the registration.
+    async fn run_as_holder<T>(&self, owner: LockOwner, acquire: impl Future<Output = T>) -> T {
+        self.description.register_holder(owner);
+        let output = acquire.await;
+        self.description.register_holder(owner);
+        output
+    }
+
+    /// `F_UNLCK`: releases the byte range of `lock`.
+    pub async fn unlock(&self, lock: FileLock) -> Result<()> {
+        self.release_locks(vec![self.build_lock_request(lock)?]).await
+    }
+
+    /// Releases every lock of `owner` on this inode, through whichever handle it was acquired.
+    pub async fn unlock_owner(&self, owner: LockOwner) -> Result<()> {
+        let holders = &self.description.shared.lock_holders;
+        self.release_locks(holders.remove_holders(self.inode(), |holder| holder.owner == owner)).await
+    }
+
+    /// Releases every lock of each owner that locked through this handle. Dropping the handle does the same in the
+    /// background.
+    pub async fn unlock_all(&self) -> Result<()> {
+        self.release_locks(self.description.remove_holders()).await
+    }
+
+    async fn release_locks(&self, locks: Vec<AdvisoryLock>) -> Result<()> {
+        for lock in locks {
+            self.description.shared.client.release_advisory_lock(lock).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,173 @@
+//! Lookups, `stat` and attribute changes.
+
+use std::ffi::{OsStr, OsString};
+use std::os::unix::ffi::OsStringExt;
+use std::path::PathBuf;
+
+use logmerge_client::{LockMode, Operation};
+use logmerge_format::{InodeNumber, InodeValue, Key, Timestamp};
+
+use crate::chunks::compute_end;
+use crate::error::ensure;
+use crate::inode::{Entry, Inode, read_symlink_target};
+use crate::losses::HandleStatus;
+use crate::orphans::{Cleanup, reclaim_inode};
+use crate::types::PERMISSION_MASK;
+use crate::{AttributeChanges, Attributes, File, FileSystem, FileType, Result, TimeChange};
+
+impl FileSystem {
+    /// Returns the attributes of `name` in `parent`.
+    pub async fn lookup(&self, parent: InodeNumber, name: impl AsRef<OsStr>) -> Result<Attributes> {
+        let key = Entry::build_key(parent, name.as_ref())?;
+        self.run(|operation| load_child(operation, &key)?.read_attributes(operation)).await
+    }
+
+    /// Returns the inode number of `name` in `parent`, without reading the inode.
+    pub async fn lookup_inode(&self, parent: InodeNumber, name: impl AsRef<OsStr>) -> Result<InodeNumber> {
+        let key = Entry::build_key(parent, name.as_ref())?;
+        self.run(|operation| Ok(Entry::load(operation, &key, LockMode::Shared)?.inode)).await
+    }
+
+    /// Like [`lookup`](Self::lookup), but a directory's mtime and ctime omit changes to its entries, so clients
+    /// that write in it are not disturbed. With `keep_open`, the same operation opens an inode that is not a
+    /// directory, which prevents its deletion until the handle is dropped.
+    pub async fn lookup_for_walk(
+        &self,
+        parent: InodeNumber,
+        name: &OsStr,
+        keep_open: bool,
+    ) -> Result<(Attributes, Option<File>)> {
+        let key = Entry::build_key(parent, name)?;
+        let should_open = |file_type| keep_open && file_type != FileType::Directory;
+        let lookup = |operation: &mut Operation<'_>| {
+            let inode = load_child(operation, &key)?;
+            if should_open(inode.file_type) {
+                operation.open_inode(inode.number)?;
+            }
+            Ok(inode.to_attributes())
+        };
+        let attributes = self.run(lookup).await?;
+        Ok((attributes, should_open(attributes.file_type).then(|| File::new(self, attributes.inode))))
+    }
+
+    /// `stat`.
+    pub async fn get_attributes(&self, inode: InodeNumber) -> Result<Attributes> {
+        self.run(|operation| Inode::load(operation, inode, LockMode::Shared)?.read_attributes(operation))
+            .await
+    }
+
+    /// Caches `inodes` with one lock request, ahead of a [`get_attributes`](Self::get_attributes) of each.
+    pub async fn prefetch_attributes(&self, inodes: &[InodeNumber]) -> Result<()> {
+        self.run(|operation| {
+            for inode in inodes {
+                operation.declare_read(&Key::for_inode(*inode), LockMode::Shared);
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    pub async fn read_link(&self, inode: InodeNumber) -> Result<PathBuf> {
+        let target = self.run(|operation| read_symlink_target(operation, inode)).await?;
+        Ok(OsString::from_vec(target.into()).into())
+    }
+
+    /// Applies `changes` atomically, and returns the new attributes.
+    pub async fn set_attributes(&self, inode: InodeNumber, changes: AttributeChanges) -> Result<Attributes> {
+        self.modify_inode(inode, None, |operation, inode| inode.apply_changes(operation, &changes)).await
+    }
+
+    /// Applies `modify` to an inode that has no pending truncation, and stores it. A truncation that `modify`
+    /// starts is finished before this returns. `handle` is the open file, if any, that makes the change.
+    pub(crate) async fn modify_inode<T>(
+        &self,
+        number: InodeNumber,
+        handle: Option<&HandleStatus>,
+        modify: impl Fn(&mut Operation<'_>, &mut Inode) -> Result<T>,
+    ) -> Result<T> {
+        let try_modify = |operation: &mut Operation<'_>| {
+            let mut inode = match handle {
+                Some(handle) => Inode::load_open(operation, number, LockMode::Exclusive, handle)?,
+                None => Inode::load(operation, number, LockMode::Exclusive)?,
+            };
+            if inode.has_flag(InodeValue::TRUNCATION_PENDING) {
+                return Ok(None);
+            }
+            let output = modify(operation, &mut inode)?;
+            inode.store(operation)?;
+            Ok(Some((output, inode.has_flag(InodeValue::TRUNCATION_PENDING), operation.get_transaction())))
+        };
+        loop {
+            let Some((output, is_truncating, transaction)) = self.run_change(&[number], try_modify).await?
+            else {
+                let _ = Box::pin(reclaim_inode(&self.shared.client, number)).await?;
+                continue;
+            };
+            if let Some(handle) = handle {
+                handle.record_change(transaction);
+            }
+            if is_truncating {
+                self.finish_cleanup(Cleanup::MoreChunks(number)).await;
+            }
+            return Ok(output);
+        }
+    }
+}
+
+fn load_child(operation: &mut Operation<'_>, key: &Key) -> Result<Inode> {
+    let entry = Entry::load(operation, key, LockMode::Shared)?;
+    Inode::load(operation, entry.inode, LockMode::Shared)
+}
+
+impl Inode {
+    pub fn apply_changes(
+        &mut self,
+        operation: &mut Operation<'_>,
+        changes: &AttributeChanges,
+    ) -> Result<Attributes> {
+        let now = Timestamp::from(operation.read_clock());
+        let resolve_time = |change| match change {
+            TimeChange::Now => now,
+            TimeChange::At(time) => time,
+        };
+        let (atime, mtime) = (changes.atime.map(resolve_time), changes.mtime.map(resolve_time));
+        let are_times_valid = [atime, mtime].iter().flatten().all(|time| time.nanoseconds < 1_000_000_000);
+        ensure(are_times_valid, libc::EINVAL)?;
+
+        if let Some(size_bytes) = changes.size_bytes {
+            self.check_regular()?;
+            if size_bytes <= self.value.size_bytes {
+                operation.use_delete_credit();
+            }
+            self.truncate(operation, compute_end(0, size_bytes)?)?;
+            self.value.mtime = now;
+        }
+        let changes_owner = changes.uid.is_some() || changes.gid.is_some();
+        if !self.is_directory() && (changes_owner || changes.size_bytes.is_some() || changes.clear_setid) {
+            self.remove_privileges(operation, changes.clear_setid)?;
+        }
+        if let Some(permissions) = changes.permissions {
+            self.value.mode = self.value.mode & !PERMISSION_MASK | permissions & PERMISSION_MASK;
+        }
+        self.value.uid = changes.uid.unwrap_or(self.value.uid);
+        self.value.gid = changes.gid.unwrap_or(self.value.gid);
+        self.value.atime = atime.unwrap_or(self.value.atime);
+        self.value.ctime = now;
+        if let Some(mtime) = mtime {
+            self.value.mtime = mtime;
+            if self.is_directory() {
+                operation.set_directory_mtime(self.number, mtime)?;
+            }
+        }
+        self.read_attributes(operation)
+    }
+
+    /// What a write, truncate or chown removes: file capabilities and, with `clear_setid`, the set-id bits.
+    pub fn remove_privileges(&mut self, operation: &mut Operation<'_>, clear_setid: bool) -> Result<()> {
+        if clear_setid {
+            let setgid = if self.value.mode & libc::S_IXGRP != 0 { libc::S_ISGID } else { 0 };
+            self.value.mode &= !(libc::S_ISUID | setgid);
+        }
+        self.delete_xattr(operation, b"security.capability").map(drop)
+    }
+}

@@ -1,0 +1,216 @@
+//! Operations that add a name or an inode.
+//!
+//! None of them writes the parent's inode, so any number of clients create in one directory in parallel.
+
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+
+use bytes::Bytes;
+use logmerge_client::{LockMode, Operation};
+use logmerge_format::{InodeNumber, InodeValue, Key};
+
+use crate::error::ensure;
+use crate::inode::{Entry, Inode};
+use crate::{Attributes, CreateOptions, Error, File, FileSystem, FileType, MAX_SYMLINK_BYTES, Owner, Result};
+
+/// Checks that the entry `key` is absent, and returns its directory.
+fn prepare_new_entry(operation: &mut Operation<'_>, parent: InodeNumber, key: &Key) -> Result<Inode> {
+    Entry::declare_change(operation, parent, key);
+    let directory = Inode::load_directory(operation, parent)?;
+    ensure(Entry::find(operation, key, LockMode::Exclusive)?.is_none(), libc::EEXIST)?;
+    operation.touch_directory(parent)?;
+    Ok(directory)
+}
+
+impl FileSystem {
+    /// Creates and opens a regular file, as `O_CREAT | O_EXCL` does.
+    pub async fn create(
+        &self,
+        parent: InodeNumber,
+        name: impl AsRef<OsStr>,
+        options: impl Into<CreateOptions>,
+    ) -> Result<(File, Attributes)> {
+        let open = |operation: &mut Operation<'_>, inode: &mut Inode| Ok(operation.open_inode(inode.number)?);
+        let attributes =
+            self.create_node(parent, name.as_ref(), FileType::Regular, options.into(), open).await?;
+        Ok((File::new(self, attributes.inode), attributes))
+    }
+
+    /// Atomically opens a regular file or creates it, and returns whether it was created. Fails with `EISDIR` if
+    /// the name is a directory, and with `EEXIST` if it is of any other type.
+    pub async fn open_or_create(
+        &self,
+        parent: InodeNumber,
+        name: impl AsRef<OsStr>,
+        options: impl Into<CreateOptions>,
+    ) -> Result<(File, Attributes, bool)> {
+        let (key, options) = (Entry::build_key(parent, name.as_ref())?, options.into());
+        let open_or_create = |operation: &mut Operation<'_>| {
+            Entry::declare_change(operation, parent, &key);
+            let existing = Entry::find(operation, &key, LockMode::Exclusive)?;
+            let inode = if let Some(entry) = existing {
+                ensure(!entry.is_directory(), libc::EISDIR)?;
+                ensure(entry.file_type == FileType::Regular, libc::EEXIST)?;
+                Inode::load(operation, entry.inode, LockMode::Shared)?
+            } else {
+                let mut inode = self.link_new_inode(operation, parent, &key, FileType::Regular, options)?;
+                inode.store(operation)?;
+                inode
+            };
+            operation.open_inode(inode.number)?;
+            Ok((inode.to_attributes(), existing.is_none()))
+        };
+        let (attributes, is_created) = self.run_change(&[parent], open_or_create).await?;
+        Ok((File::new(self, attributes.inode), attributes, is_created))
+    }
+
+    /// `O_TMPFILE`: creates and opens a file without a name. [`link`](Self::link) can give it one.
+    pub async fn create_unnamed(
+        &self,
+        parent: InodeNumber,
+        options: impl Into<CreateOptions>,
+    ) -> Result<(File, Attributes)> {
+        let options = options.into();
+        let create = |operation: &mut Operation<'_>| {
+            let directory = Inode::load_directory(operation, parent)?;
+            let mut inode = self.allocate_inode(operation, &directory, FileType::Regular, options)?;
+            inode.value.link_count = 0;
+            inode.value.flags = InodeValue::LINKABLE;
+            inode.store(operation)?;
+            operation.open_inode(inode.number)?;
+            Ok(inode.to_attributes())
+        };
+        let attributes = self.run_change(&[], create).await?;
+        self.shared.orphans.track_inode(attributes.inode);
+        Ok((File::new(self, attributes.inode), attributes))
+    }
+
+    pub async fn mkdir(
+        &self,
+        parent: InodeNumber,
+        name: impl AsRef<OsStr>,
+        options: impl Into<CreateOptions>,
+    ) -> Result<Attributes> {
+        self.create_node(parent, name.as_ref(), FileType::Directory, options.into(), |_, inode| {
+            inode.value.parent_or_device = parent.0;
+            Ok(())
+        })
+        .await
+    }
+
+    /// Creates an empty regular file, a FIFO, a socket or a device. `device` applies only to devices.
+    pub async fn mknod(
+        &self,
+        parent: InodeNumber,
+        name: impl AsRef<OsStr>,
+        file_type: FileType,
+        device: u64,
+        options: impl Into<CreateOptions>,
+    ) -> Result<Attributes> {
+        ensure(!matches!(file_type, FileType::Directory | FileType::Symlink), libc::EINVAL)?;
+        self.create_node(parent, name.as_ref(), file_type, options.into(), |_, inode| {
+            if file_type.is_device() {
+                inode.value.parent_or_device = device;
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    /// Creates a symlink. `owner: None` is [`Options::owner`](crate::Options::owner).
+    pub async fn symlink(
+        &self,
+        parent: InodeNumber,
+        name: impl AsRef<OsStr>,
+        target: impl AsRef<Path>,
+        owner: Option<Owner>,
+    ) -> Result<Attributes> {
+        let target = target.as_ref().as_os_str().as_bytes();
+        ensure(!target.is_empty(), libc::ENOENT)?;
+        ensure(target.len() <= MAX_SYMLINK_BYTES, libc::ENAMETOOLONG)?;
+        ensure(!target.contains(&0), libc::EINVAL)?;
+        let options = CreateOptions { permissions: 0o777, owner };
+        self.create_node(parent, name.as_ref(), FileType::Symlink, options, |operation, inode| {
+            inode.value.size_bytes = target.len() as u64;
+            Ok(operation.put(Key::for_symlink(inode.number), Bytes::copy_from_slice(target))?)
+        })
+        .await
+    }
+
+    /// Adds a hard link to `inode`.
+    pub async fn link(
+        &self,
+        inode: InodeNumber,
+        parent: InodeNumber,
+        name: impl AsRef<OsStr>,
+    ) -> Result<Attributes> {
+        let key = Entry::build_key(parent, name.as_ref())?;
+        self.run_change(&[parent, inode], |operation| {
+            operation.declare_read(&Key::for_inode(inode), LockMode::Exclusive);
+            prepare_new_entry(operation, parent, &key)?;
+            let mut inode = Inode::load(operation, inode, LockMode::Exclusive)?;
+            ensure(!inode.is_directory(), libc::EPERM)?;
+            ensure(inode.value.link_count > 0 || inode.has_flag(InodeValue::LINKABLE), libc::ENOENT)?;
+            inode.value.link_count =
+                inode.value.link_count.checked_add(1).ok_or(Error::from_errno(libc::EMLINK))?;
+            inode.value.flags &= !InodeValue::LINKABLE;
+            inode.update_ctime(operation);
+            inode.store(operation)?;
+            inode.to_entry().store(operation, &key)?;
+            Ok(inode.to_attributes())
+        })
+        .await
+    }
+
+    async fn create_node(
+        &self,
+        parent: InodeNumber,
+        name: &OsStr,
+        file_type: FileType,
+        options: CreateOptions,
+        initialize: impl Fn(&mut Operation<'_>, &mut Inode) -> Result<()>,
+    ) -> Result<Attributes> {
+        let key = Entry::build_key(parent, name)?;
+        self.run_change(&[parent], |operation| {
+            let mut inode = self.link_new_inode(operation, parent, &key, file_type, options)?;
+            initialize(operation, &mut inode)?;
+            inode.store(operation)?;
+            Ok(inode.to_attributes())
+        })
+        .await
+    }
+
+    /// Writes the entry `key` for a new inode, which the caller stores.
+    fn link_new_inode(
+        &self,
+        operation: &mut Operation<'_>,
+        parent: InodeNumber,
+        key: &Key,
+        file_type: FileType,
+        options: CreateOptions,
+    ) -> Result<Inode> {
+        let directory = prepare_new_entry(operation, parent, key)?;
+        let inode = self.allocate_inode(operation, &directory, file_type, options)?;
+        inode.to_entry().store(operation, key)?;
+        Ok(inode)
+    }
+
+    fn allocate_inode(
+        &self,
+        operation: &mut Operation<'_>,
+        directory: &Inode,
+        file_type: FileType,
+        CreateOptions { mut permissions, owner }: CreateOptions,
+    ) -> Result<Inode> {
+        let mut owner = owner.unwrap_or(self.shared.default_owner);
+        if directory.value.mode & libc::S_ISGID != 0 {
+            owner.gid = directory.value.gid;
+            if file_type == FileType::Directory {
+                permissions |= libc::S_ISGID;
+            }
+        }
+        let number = operation.allocate_inode()?;
+        Ok(Inode::new(operation, number, file_type, permissions, owner))
+    }
+}

@@ -1,0 +1,170 @@
+//! Directory listing.
+//!
+//! A listing resumes after the last name that it returned, whether or not that name still exists, so it returns
+//! each unchanged name exactly once. [`Directory`] translates the numeric offsets of `readdir` to such names.
+
+use std::collections::BTreeMap;
+use std::ffi::{OsStr, OsString};
+
+use logmerge_client::{LockMode, Operation};
+use logmerge_format::{InodeNumber, Key, KeyKind, KeyRange};
+use parking_lot::Mutex;
+
+use crate::inode::{Entry, Inode};
+use crate::xattr::extract_name;
+use crate::{Attributes, DirectoryEntry, FileSystem, FileType, Result};
+
+/// Entries that one operation reads.
+const LIST_BATCH_COUNT: usize = 1024;
+/// `.` and `..` come first.
+const DOT_ENTRY_COUNT: u64 = 2;
+/// Offsets within this distance of the latest always keep their names. It exceeds a batch, so a sequential
+/// reader never needs any other.
+const RECENT_OFFSET_COUNT: u64 = 2 * LIST_BATCH_COUNT as u64;
+/// Names that an open directory keeps: at most 8,192 x 255 bytes.
+const MAX_CURSOR_COUNT: usize = 4 * RECENT_OFFSET_COUNT as usize;
+
+impl FileSystem {
+    /// Returns the first `limit` entries after `after_name`, in byte order, without `.` and `..`.
+    pub async fn list_entries(
+        &self,
+        directory: InodeNumber,
+        after_name: Option<&OsStr>,
+        limit: usize,
+    ) -> Result<Vec<DirectoryEntry>> {
+        let mut range = KeyRange::for_kind(directory, KeyKind::DirectoryEntry);
+        let mut entries: Vec<DirectoryEntry> = Vec::new();
+        while entries.len() < limit {
+            if let Some(name) = entries.last().map(|entry| entry.name.as_os_str()).or(after_name) {
+                range.start = Entry::build_key(directory, name)?.to_successor();
+            }
+            let batch_count = LIST_BATCH_COUNT.min(limit - entries.len());
+            let scan = |operation: &mut Operation<'_>| {
+                operation.declare_read(&Key::for_inode(directory), LockMode::Shared);
+                let items = operation.scan(&range, LockMode::Shared, batch_count)?;
+                Inode::load_directory(operation, directory).map(|_| items)
+            };
+            let items = self.run(scan).await?;
+            for (key, value) in &items {
+                let Entry { inode, file_type } = Entry::decode(value)?;
+                entries.push(DirectoryEntry { name: extract_name(key), inode, file_type });
+            }
+            if items.len() < batch_count {
+                break;
+            }
+        }
+        Ok(entries)
+    }
+
+    /// `opendir`.
+    pub async fn open_directory(&self, inode: InodeNumber) -> Result<Directory> {
+        let attributes =
+            self.run(|operation| Ok(Inode::load_directory(operation, inode)?.to_attributes())).await?;
+        Ok(Directory { file_system: self.clone(), attributes, cursors: Mutex::default() })
+    }
+
+    /// Returns the `..` of a directory.
+    pub async fn get_parent(&self, directory: InodeNumber) -> Result<InodeNumber> {
+        self.run(|operation| Ok(Inode::load_directory(operation, directory)?.parent())).await
+    }
+}
+
+/// For some offsets, the name of the entry before that offset.
+#[derive(Default)]
+struct Cursors {
+    names: BTreeMap<u64, OsString>,
+    /// Distant offsets are kept only if they are multiples of `1 << stride_shift`.
+    stride_shift: u32,
+}
+
+impl Cursors {
+    fn insert(&mut self, offset: u64, name: OsString) {
+        self.names.insert(offset, name);
+        if self.names.len() > MAX_CURSOR_COUNT {
+            // Dropping a quarter at once keeps the cost per insert constant.
+            while self.retain_near(offset) > MAX_CURSOR_COUNT / 4 * 3 {
+                self.stride_shift += 1;
+            }
+        }
+    }
+
+    /// Returns the number of names that remain.
+    fn retain_near(&mut self, latest_offset: u64) -> usize {
+        self.names.retain(|offset, _| {
+            offset.abs_diff(latest_offset) <= RECENT_OFFSET_COUNT
+                || offset.trailing_zeros() >= self.stride_shift
+        });
+        self.names.len()
+    }
+
+    /// The nearest known position at or before `offset`.
+    fn find_nearest(&self, offset: u64) -> (u64, Option<OsString>) {
+        let nearest = self.names.range(..=offset).next_back();
+        nearest.map_or((DOT_ENTRY_COUNT, None), |(offset, name)| (*offset, Some(name.clone())))
+    }
+}
+
+/// An open directory stream. An offset is the number of entries before a position, `.` and `..` included.
+pub struct Directory {
+    file_system: FileSystem,
+    attributes: Attributes,
+    cursors: Mutex<Cursors>,
+}
+
+impl Directory {
+    /// The attributes when the directory was opened, as [`FileSystem::lookup_for_walk`] reports them.
+    pub fn initial_attributes(&self) -> Attributes {
+        self.attributes
+    }
+
+    /// Returns up to `limit` entries (1,024 at most) from `offset`. An empty result is the end.
+    ///
+    /// Seeking more than 2,048 entries back in a directory of over 8,192 counts entries from a nearby name, so
+    /// the position shifts by the entries added or removed in between.
+    pub async fn read_entries(&self, offset: u64, limit: usize) -> Result<Vec<DirectoryEntry>> {
+        let (directory, limit) = (self.attributes.inode, limit.min(LIST_BATCH_COUNT));
+        let mut entries = Vec::new();
+        if offset < DOT_ENTRY_COUNT {
+            let dot_entries = [(".", directory), ("..", self.file_system.get_parent(directory).await?)];
+            for (name, inode) in dot_entries.into_iter().skip(offset as usize).take(limit) {
+                entries.push(DirectoryEntry { name: name.into(), inode, file_type: FileType::Directory });
+            }
+        }
+        let (mut position, mut after_name) = self.cursors.lock().find_nearest(offset);
+        while position < offset {
+            let skip_count = (offset - position).min(LIST_BATCH_COUNT as u64) as usize;
+            let mut skipped =
+                self.file_system.list_entries(directory, after_name.as_deref(), skip_count).await?;
+            position += skipped.len() as u64;
+            let Some(last) = skipped.pop() else { return Ok(entries) };
+            after_name = Some(last.name);
+        }
+        let listed =
+            self.file_system.list_entries(directory, after_name.as_deref(), limit - entries.len()).await?;
+        let mut cursors = self.cursors.lock();
+        for (entry, next_offset) in listed.into_iter().zip(position + 1..) {
+            cursors.insert(next_offset, entry.name.clone());
+            entries.push(entry);
+        }
+        Ok(entries)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn cursors_stay_bounded_and_keep_recent_offsets() {
+        let mut cursors = Cursors::default();
+        let last_offset = 1_000_000;
+        for offset in DOT_ENTRY_COUNT + 1..=last_offset {
+            cursors.insert(offset, offset.to_string().into());
+            assert!(cursors.names.len() <= MAX_CURSOR_COUNT);
+        }
+        for offset in last_offset - RECENT_OFFSET_COUNT..=last_offset {
+            assert_eq!(cursors.find_nearest(offset), (offset, Some(offset.to_string().into())));
+        }
+        assert!(500_001 - cursors.find_nearest(500_001).0 <= 512);
+    }
+}

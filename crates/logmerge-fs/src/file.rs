@@ -1,0 +1,330 @@
+//! Open files.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use logmerge_client::{LockMode, Operation};
+use logmerge_format::{InodeNumber, Sequence};
+
+use crate::chunks::{CHUNK_BATCH_COUNT, CHUNK_SIZE, compute_end};
+use crate::error::ensure;
+use crate::file_system::Shared;
+use crate::inode::Inode;
+use crate::losses::HandleStatus;
+use crate::{AttributeChanges, Attributes, Caller, Error, FileSystem, Result};
+
+/// The longest read, write or append that is one atomic operation. Longer ones are split.
+pub const MAX_ATOMIC_BYTES: usize = 1 << 20;
+
+/// Whether the [`PageCache`](crate::PageCache) keeps the result of a read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReadMode {
+    Direct,
+    CleanPages,
+    /// The pages may be modified through a mapping. The read takes the exclusive lock, because their writeback
+    /// during a revocation could not wait for it.
+    WritablePages,
+}
+
+/// Where a write goes, and how it relates to the [`PageCache`](crate::PageCache).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WriteMode {
+    Direct {
+        offset: u64,
+    },
+    /// At the end of the file, which is determined under the exclusive lock.
+    Append,
+    /// The page cache keeps the data.
+    WriteThrough {
+        offset: u64,
+    },
+    /// Modified pages of a mapping. Never extends the file.
+    Writeback {
+        offset: u64,
+        /// [`FileSystem::fence_count`] when the pages were read. After a later fence they may be older than the
+        /// file, so the write fails with `EIO`.
+        fence_count: u64,
+        /// A revocation waits for this write, so it is admitted on a full file system.
+        is_revocation: bool,
+    },
+}
+
+/// An open regular file. Clones share one open file description, which is closed when the last is dropped.
+///
+/// After a fence that discarded one of its changes or advisory locks, every operation fails with `EIO`.
+#[derive(Clone)]
+pub struct File {
+    pub(crate) description: Arc<FileDescription>,
+    caller: Caller,
+}
+
+pub(crate) struct FileDescription {
+    pub shared: Arc<Shared>,
+    pub inode: InodeNumber,
+    pub status: Arc<HandleStatus>,
+}
+
+impl Drop for FileDescription {
+    fn drop(&mut self) {
+        self.release_locks_in_background();
+        self.shared.client.close_inode(self.inode);
+        self.shared.orphans.handle_close(self.inode);
+    }
+}
+
+impl std::fmt::Debug for File {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("File").field("inode", &self.inode()).finish_non_exhaustive()
+    }
+}
+
+impl Inode {
+    /// Loads the inode of an open file. It can be missing only after a fence: its creation was lost, or another
+    /// client deleted it while this client's opens did not count.
+    pub fn load_open(
+        operation: &mut Operation<'_>,
+        number: InodeNumber,
+        mode: LockMode,
+        status: &HandleStatus,
+    ) -> Result<Self> {
+        let result = Self::load(operation, number, mode);
+        if result.as_ref().is_err_and(|error| error.errno() == libc::ESTALE) {
+            return Err(Error::new(libc::EIO, format!("open file was lost in a fence (inode={number})")));
+        }
+        status.check_usable(number)?;
+        result.and_then(|inode| inode.check_regular().map(|()| inode))
+    }
+
+    pub fn open_regular(operation: &mut Operation<'_>, number: InodeNumber) -> Result<InodeNumber> {
+        Self::load(operation, number, LockMode::Shared)?.check_regular()?;
+        operation.open_inode(number)?;
+        Ok(number)
+    }
+}
+
+impl FileSystem {
+    /// Opens a regular file for reading and writing.
+    pub async fn open(&self, inode: InodeNumber) -> Result<File> {
+        self.run(|operation| Inode::open_regular(operation, inode)).await?;
+        Ok(File::new(self, inode))
+    }
+}
+
+impl File {
+    /// Takes over the open count of a completed `Operation::open_inode`.
+    pub(crate) fn new(file_system: &FileSystem, inode: InodeNumber) -> Self {
+        let description =
+            FileDescription { shared: file_system.shared.clone(), inode, status: Arc::default() };
+        Self { description: Arc::new(description), caller: file_system.caller }
+    }
+
+    pub fn inode(&self) -> InodeNumber {
+        self.description.inode
+    }
+
+    /// Returns the same open file description, acting for `caller`.
+    pub fn with_caller(&self, caller: Caller) -> Self {
+        Self { description: self.description.clone(), caller }
+    }
+
+    fn to_file_system(&self) -> FileSystem {
+        FileSystem { shared: self.description.shared.clone(), caller: self.caller }
+    }
+
+    /// Fails with `EIO` if the handle has lost a change or an advisory lock.
+    pub fn check_usable(&self) -> Result<()> {
+        self.description.status.check_usable(self.inode())
+    }
+
+    async fn inspect_inode<T>(
+        &self,
+        mode: LockMode,
+        inspect: impl Fn(&mut Operation<'_>, &Inode) -> Result<T>,
+    ) -> Result<T> {
+        let FileDescription { shared, inode, status } = &*self.description;
+        let load_and_inspect = |operation: &mut Operation<'_>| {
+            let inode = Inode::load_open(operation, *inode, mode, status)?;
+            inspect(operation, &inode)
+        };
+        shared.client.run(load_and_inspect).await
+    }
+
+    async fn modify_inode<T>(
+        &self,
+        modify: impl Fn(&mut Operation<'_>, &mut Inode) -> Result<T>,
+    ) -> Result<T> {
+        self.to_file_system().modify_inode(self.inode(), Some(&self.description.status), modify).await
+    }
+
+    /// Reads `length` bytes, or fewer at the end of the file.
+    pub async fn read_at(&self, offset: u64, length: usize) -> Result<Bytes> {
+        let mut slices = Vec::new();
+        for start in (0..length).step_by(MAX_ATOMIC_BYTES) {
+            let part = self.read_slices(offset + start as u64, length - start, ReadMode::Direct).await?;
+            let is_last = part.iter().map(Bytes::len).sum::<usize>() < MAX_ATOMIC_BYTES;
+            slices.extend(part);
+            if is_last {
+                break;
+            }
+        }
+        Ok(if slices.len() == 1 { slices.swap_remove(0) } else { slices.concat().into() })
+    }
+
+    /// One atomic read of up to [`MAX_ATOMIC_BYTES`], without copying.
+    pub async fn read_slices(&self, offset: u64, length: usize, mode: ReadMode) -> Result<Vec<Bytes>> {
+        let end = offset.saturating_add(length.min(MAX_ATOMIC_BYTES) as u64);
+        let lock_mode = if mode == ReadMode::WritablePages { LockMode::Exclusive } else { LockMode::Shared };
+        self.inspect_inode(lock_mode, |operation, inode| {
+            if mode != ReadMode::Direct {
+                // operation.mark_pages_cached(inode.number);
+            }
+            inode.read_range(operation, offset..end)
+        })
+        .await
+    }
+
+    /// Writes all of `data`. A gap between the end of the file and `offset` becomes a hole.
+    pub async fn write_at(&self, mut offset: u64, data: &[u8]) -> Result<()> {
+        compute_end(offset, data.len() as u64)?;
+        for part in data.chunks(MAX_ATOMIC_BYTES) {
+            self.write_bytes(Bytes::copy_from_slice(part), WriteMode::Direct { offset }, false).await?;
+            offset += part.len() as u64;
+        }
+        Ok(())
+    }
+
+    /// Writes `data` at the end of the file, and returns the offset of its first byte. Appends of other clients
+    /// come between two parts of [`MAX_ATOMIC_BYTES`], never within one.
+    pub async fn append(&self, data: &[u8]) -> Result<u64> {
+        let mut parts = data.chunks(MAX_ATOMIC_BYTES).map(Bytes::copy_from_slice);
+        let offset = self.write_bytes(parts.next().unwrap_or_default(), WriteMode::Append, false).await?;
+        for part in parts {
+            self.write_bytes(part, WriteMode::Append, false).await?;
+        }
+        Ok(offset)
+    }
+
+    /// One atomic write of up to [`MAX_ATOMIC_BYTES`], without copying whole chunks. Returns its offset.
+    /// `clear_setid` is as in [`AttributeChanges`].
+    pub async fn write_bytes(&self, data: Bytes, mode: WriteMode, clear_setid: bool) -> Result<u64> {
+        ensure(data.len() <= MAX_ATOMIC_BYTES, libc::EINVAL)?;
+        self.modify_inode(|operation, inode| {
+            let mut data = data.clone();
+            let offset = match mode {
+                WriteMode::Direct { offset } => offset,
+                WriteMode::Append => inode.value.size_bytes,
+                WriteMode::WriteThrough { offset } => {
+                    // operation.mark_pages_cached(inode.number);
+                    offset
+                }
+                WriteMode::Writeback { offset, fence_count, is_revocation } => {
+                    if fence_count != self.to_file_system().fence_count() {
+                        self.description.status.mark_failed();
+                        self.check_usable()?;
+                    }
+                    if is_revocation {
+                        operation.use_delete_credit();
+                    }
+                    data.truncate(inode.value.size_bytes.saturating_sub(offset) as usize);
+                    offset
+                }
+            };
+            if !data.is_empty() {
+                inode.write_range(operation, offset, data)?;
+                inode.remove_privileges(operation, clear_setid)?;
+                inode.update_mtime_and_ctime(operation);
+            }
+            Ok(offset)
+        })
+        .await
+    }
+
+    /// Like [`FileSystem::set_attributes`], and the handle fails if the change is lost.
+    pub async fn set_attributes(&self, changes: AttributeChanges) -> Result<Attributes> {
+        self.modify_inode(|operation, inode| inode.apply_changes(operation, &changes)).await
+    }
+
+    /// `ftruncate`.
+    pub async fn set_size(&self, size_bytes: u64) -> Result<Attributes> {
+        self.set_attributes(AttributeChanges { size_bytes: Some(size_bytes), ..Default::default() }).await
+    }
+
+    /// `fallocate`: extends the file to at least `size_bytes`. It reserves no space, since every write is
+    /// copy-on-write.
+    pub async fn extend_to(&self, size_bytes: u64) -> Result<()> {
+        compute_end(0, size_bytes)?;
+        self.modify_inode(|operation, inode| {
+            inode.update_ctime(operation);
+            if size_bytes > inode.value.size_bytes {
+                inode.value.size_bytes = size_bytes;
+                inode.update_mtime_and_ctime(operation);
+            }
+            inode.remove_privileges(operation, self.caller.uid != 0)
+        })
+        .await
+    }
+
+    /// Deallocates a range, which then reads as zeros. The size is unchanged. Atomic for each 64 MiB of data.
+    pub async fn punch_hole(&self, offset: u64, length: u64) -> Result<()> {
+        let end = compute_end(offset, length)?;
+        let mut resume_offset = Some(offset);
+        while let Some(start) = resume_offset {
+            let zero_batch = |operation: &mut Operation<'_>, inode: &mut Inode| {
+                operation.use_delete_credit();
+                inode.update_mtime_and_ctime(operation);
+                inode.remove_privileges(operation, self.caller.uid != 0)?;
+                inode.zero_range(operation, start..end)
+            };
+            resume_offset = self.modify_inode(zero_batch).await?;
+        }
+        Ok(())
+    }
+
+    /// `SEEK_DATA`, with a granularity of one chunk. Fails with `ENXIO` if only a hole follows `offset`.
+    pub async fn seek_data(&self, offset: u64) -> Result<u64> {
+        let (chunk_indexes, _) = self.list_chunks(offset, 1).await?;
+        let chunk_index = chunk_indexes.first().ok_or(Error::from_errno(libc::ENXIO))?;
+        Ok(offset.max(chunk_index * CHUNK_SIZE))
+    }
+
+    /// `SEEK_HOLE`, with a granularity of one chunk. Fails with `ENXIO` at or past the end of the file.
+    pub async fn seek_hole(&self, offset: u64) -> Result<u64> {
+        let mut position = offset;
+        loop {
+            let (chunk_indexes, size_bytes) = self.list_chunks(position, CHUNK_BATCH_COUNT).await?;
+            ensure(offset < size_bytes, libc::ENXIO)?;
+            let first_index = position / CHUNK_SIZE;
+            let pairs = chunk_indexes.into_iter().zip(first_index..);
+            let adjacent_count = pairs.take_while(|(actual, expected)| actual == expected).count();
+            position = position.max((first_index + adjacent_count as u64) * CHUNK_SIZE);
+            if adjacent_count < CHUNK_BATCH_COUNT {
+                return Ok(position.min(size_bytes));
+            }
+        }
+    }
+
+    /// Returns the indexes of the first `limit` stored chunks between `offset` and the end, and the file size.
+    async fn list_chunks(&self, offset: u64, limit: usize) -> Result<(Vec<u64>, u64)> {
+        self.inspect_inode(LockMode::Shared, |operation, inode| {
+            let size_bytes = inode.value.size_bytes;
+            if offset >= size_bytes {
+                return Ok((Vec::new(), size_bytes));
+            }
+            let chunk_indexes = offset / CHUNK_SIZE..size_bytes.div_ceil(CHUNK_SIZE);
+            let chunks = operation.scan_chunks(inode.number, chunk_indexes, limit)?;
+            Ok((chunks.into_iter().map(|(chunk_index, _)| chunk_index).collect(), size_bytes))
+        })
+        .await
+    }
+
+    /// `fsync`. Commits every completed operation of this client, and returns the sequence of the commit.
+    pub async fn sync(&self) -> Result<Sequence> {
+        let file_system = self.to_file_system();
+        let sequence = file_system.sync_inode(self.inode()).await?;
+        if file_system.fence_count() > 0 {
+            // Only the inode shows whether the creation of a file that was never written is lost.
+            self.inspect_inode(LockMode::Shared, |_, _| Ok(())).await?;
+        }
+        self.check_usable().map(|()| sequence)
+    }
+}

@@ -1,0 +1,240 @@
+//! The client's life cycle: connect, commit, close, and the callbacks of the layer below.
+
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock, Weak};
+
+use async_trait::async_trait;
+use logmerge_client::{
+    AdvisoryLock, BacklogPolicy, Client, ClientListener, ClientOptions, LockMode, Operation,
+};
+use logmerge_format::{InodeNumber, Sequence};
+use logmerge_rpc::messages::{ServerRequest, ServerResponse, SpaceStatus};
+use logmerge_rpc::{Role, ServerClient, Transport};
+use logmerge_runtime::{ClusterConfig, Environment};
+use parking_lot::Mutex;
+
+use crate::advisory::LockHolders;
+use crate::inode::Inode;
+use crate::losses::LossTracker;
+use crate::orphans::Orphans;
+use crate::{Error, FileType, Owner, Result};
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// Identifies this client in the servers' logs.
+    pub name: String,
+    /// Owns new inodes by default, and the root directory if this client is the first.
+    pub owner: Owner,
+    /// At the hard backlog limit, wait (as a mount must) instead of returning a retryable error.
+    pub wait_for_admission: bool,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { name: "library".into(), owner: Owner::default(), wait_for_admission: false }
+    }
+}
+
+impl Options {
+    /// The options of a mount: owned by this process's user, and waiting for admission.
+    pub fn for_mount(name: impl Into<String>) -> Self {
+        Self { name: name.into(), owner: Owner::for_process(), wait_for_admission: true }
+    }
+}
+
+/// On whose behalf a [`FileSystem`] value acts. See [`FileSystem::with_caller`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Caller {
+    /// Any number that identifies a thread or task. Lost changes are reported once to each caller that made one.
+    pub id: u32,
+    /// Unless 0, the caller removes a name from a sticky directory only if it owns the directory or the file.
+    pub uid: u32,
+}
+
+/// A cache of file contents outside the library, which in practice is the kernel's.
+#[async_trait]
+pub trait PageCache: Send + Sync {
+    /// Writes back and drops the pages of `inodes`. Their locks are released when this returns.
+    async fn invalidate_pages(&self, inodes: Vec<InodeNumber>);
+}
+
+/// One client of a cluster. Clones share it.
+///
+/// Dropping the last clone without [`close`](Self::close) is a crash: uncommitted changes are lost, and other
+/// clients wait for the lease to expire.
+#[derive(Clone)]
+pub struct FileSystem {
+    pub(crate) shared: Arc<Shared>,
+    pub(crate) caller: Caller,
+}
+
+pub(crate) struct Shared {
+    pub client: Client,
+    pub default_owner: Owner,
+    pub losses: LossTracker,
+    pub orphans: Orphans,
+    pub lock_holders: LockHolders,
+    fence_count: AtomicU64,
+    page_cache: Mutex<Option<Weak<dyn PageCache>>>,
+    server_client: OnceLock<ServerClient>,
+}
+
+impl FileSystem {
+    /// Registers a client, waiting for a leader if there is none. The first client creates the root directory.
+    pub async fn connect(transport: Transport, options: Options) -> Result<Self> {
+        let backlog_policy =
+            if options.wait_for_admission { BacklogPolicy::Block } else { BacklogPolicy::Fail };
+        let client = Client::connect(transport, ClientOptions { name: options.name, backlog_policy }).await?;
+        let shared = Arc::new(Shared {
+            default_owner: options.owner,
+            losses: LossTracker::default(),
+            orphans: Orphans::start(client.clone()),
+            lock_holders: LockHolders::new(),
+            fence_count: AtomicU64::new(0),
+            page_cache: Mutex::new(None),
+            server_client: OnceLock::new(),
+            client,
+        });
+        shared.client.set_listener(Arc::<Shared>::downgrade(&shared));
+        let file_system = Self { shared, caller: Caller::default() };
+        file_system.create_root_if_absent().await?;
+        Ok(file_system)
+    }
+
+    /// Connects as this process's user, given the path of `cluster.toml`.
+    pub async fn connect_with_config(config_path: impl AsRef<Path>) -> Result<Self> {
+        let transport = ClusterConfig::load(config_path.as_ref(), &[])
+            .and_then(|config| Transport::for_system(config, Role::Client))
+            .map_err(|error| Error::new(libc::EINVAL, error))?;
+        Self::connect(transport, Options { owner: Owner::for_process(), ..Options::default() }).await
+    }
+
+    async fn create_root_if_absent(&self) -> Result<()> {
+        let create_root = |operation: &mut Operation<'_>| -> Result<bool> {
+            if Inode::find(operation, InodeNumber::ROOT, LockMode::Shared)?.is_some() {
+                return Ok(false);
+            }
+            let owner = self.shared.default_owner;
+            let mut root = Inode::new(operation, InodeNumber::ROOT, FileType::Directory, 0o755, owner);
+            root.value.parent_or_device = InodeNumber::ROOT.0;
+            root.store(operation)?;
+            Ok(true)
+        };
+        if self.run(create_root).await? {
+            self.commit().await?;
+        }
+        Ok(())
+    }
+
+    /// Registers the cache that [`ReadMode`](crate::ReadMode) and [`WriteMode`](crate::WriteMode) refer to.
+    pub fn set_page_cache(&self, page_cache: Weak<dyn PageCache>) {
+        *self.shared.page_cache.lock() = Some(page_cache);
+    }
+
+    /// Returns the same client, acting for `caller`.
+    pub fn with_caller(&self, caller: Caller) -> Self {
+        Self { shared: self.shared.clone(), caller }
+    }
+
+    pub fn caller(&self) -> Caller {
+        self.caller
+    }
+
+    pub fn environment(&self) -> &Environment {
+        self.shared.client.transport().environment()
+    }
+
+    /// How often this client has been fenced and has rejoined.
+    pub fn fence_count(&self) -> u64 {
+        self.shared.fence_count.load(Ordering::Acquire)
+    }
+
+    /// Makes every completed operation of this client durable, and returns the sequence of the commit.
+    ///
+    /// Fails with `EIO`, once, if a fence discarded a change of this [`Caller`] since its previous commit. Tasks
+    /// that share a client and commit independently must each use [`with_caller`](Self::with_caller).
+    pub async fn commit(&self) -> Result<Sequence> {
+        self.commit_and_report_loss(None).await
+    }
+
+    /// `fsync`: like [`commit`](Self::commit), and also fails, once, if anybody's change to `inode` was lost.
+    pub async fn sync_inode(&self, inode: InodeNumber) -> Result<Sequence> {
+        self.commit_and_report_loss(Some(inode)).await
+    }
+
+    async fn commit_and_report_loss(&self, inode: Option<InodeNumber>) -> Result<Sequence> {
+        let result = self.shared.client.commit().await;
+        self.shared.losses.report_loss(self.caller.id, inode)?;
+        Ok(result?)
+    }
+
+    /// Returns the id of each [`Caller`] with a lost change that has not been reported, and counts it as reported.
+    pub fn take_callers_with_losses(&self) -> Vec<u32> {
+        self.shared.losses.take_callers()
+    }
+
+    /// Commits, releases every lock and unregisters the client. Later operations fail with `ENOTCONN`.
+    pub async fn close(&self) -> Result<()> {
+        self.shared.orphans.reclaim_tracked(&self.shared.client).await;
+        self.shared.client.close().await?;
+        self.shared.losses.report_loss(self.caller.id, None)
+    }
+
+    /// `statfs`. Bytes count one replica.
+    pub async fn get_space(&self) -> Result<SpaceStatus> {
+        let transport = self.shared.client.transport();
+        let server_client = self.shared.server_client.get_or_init(|| ServerClient::new(transport.clone()));
+        match server_client.call(ServerRequest::GetStatus).await {
+            Ok(ServerResponse::Status(status)) => Ok(status.space),
+            response => Err(Error::new(libc::EIO, format!("get status failed (response={response:?})"))),
+        }
+    }
+
+    /// Deletes the committed orphans that no client has open, and finishes interrupted truncations. The leader
+    /// asks one client to do this periodically, so applications need not.
+    pub async fn sweep_orphans(&self) -> Result<()> {
+        crate::orphans::sweep_orphans(&self.shared.client).await
+    }
+
+    /// Runs `body` as one atomic operation. It may be called several times, so it must have no side effects.
+    pub(crate) fn run<T>(
+        &self,
+        body: impl FnMut(&mut Operation<'_>) -> Result<T>,
+    ) -> impl Future<Output = Result<T>> {
+        self.shared.client.run(body)
+    }
+
+    /// Like [`Self::run`], for a change whose loss the next `fsync` of the caller and of `inodes` must report.
+    pub(crate) async fn run_change<T>(
+        &self,
+        inodes: &[InodeNumber],
+        mut body: impl FnMut(&mut Operation<'_>) -> Result<T>,
+    ) -> Result<T> {
+        let (output, transaction) =
+            self.run(|operation| Ok((body(operation)?, operation.get_transaction()))).await?;
+        self.shared.losses.record_change(transaction, self.caller.id, inodes);
+        Ok(output)
+    }
+}
+
+#[async_trait]
+impl ClientListener for Shared {
+    async fn invalidate_inodes(&self, inodes: Vec<InodeNumber>) {
+        let page_cache = self.page_cache.lock().as_ref().and_then(Weak::upgrade);
+        if let Some(page_cache) = page_cache {
+            page_cache.invalidate_pages(inodes).await;
+        }
+    }
+
+    fn handle_fence(&self, lost_advisory_locks: Vec<AdvisoryLock>) {
+        self.fence_count.fetch_add(1, Ordering::Release);
+        self.lock_holders.fail_handles(&lost_advisory_locks);
+    }
+
+    async fn sweep_orphans(&self) {
+        if let Err(error) = crate::orphans::sweep_orphans(&self.client).await {
+            tracing::warn!(%error, "orphan sweep failed");
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! Who must be told that a fence discarded uncommitted changes.
+//!
+//! A handle that lost a change or an advisory lock fails until it is closed. The next commit of each caller, and
+//! the next `fsync` of each inode, that lost a change fails once.
+
+use std::collections::VecDeque;
+
+use logmerge_client::{ClientError, TransactionHandle, TransactionStatus};
+use logmerge_format::InodeNumber;
+use logmerge_runtime::HashSet;
+use parking_lot::Mutex;
+
+use crate::{Error, Result};
+
+/// Callers and inodes remembered for lost transactions. Past it, the oldest transaction is forgotten (I12).
+const MAX_SUBJECT_COUNT: usize = 1 << 20;
+
+struct TransactionChanges {
+    transaction: TransactionHandle,
+    caller_ids: HashSet<u32>,
+    inodes: HashSet<InodeNumber>,
+}
+
+impl TransactionChanges {
+    fn is_lost(&self) -> bool {
+        self.transaction.get_status() == TransactionStatus::Lost
+    }
+
+    fn count_subjects(&self) -> usize {
+        self.caller_ids.len() + self.inodes.len()
+    }
+}
+
+fn is_committed(transaction: &TransactionHandle) -> bool {
+    matches!(transaction.get_status(), TransactionStatus::Committed(_))
+}
+
+/// The changes of pending and lost transactions, oldest first.
+#[derive(Default)]
+pub(crate) struct LossTracker(Mutex<VecDeque<TransactionChanges>>);
+
+impl LossTracker {
+    pub fn record_change(&self, transaction: TransactionHandle, caller_id: u32, inodes: &[InodeNumber]) {
+        let mut history = self.0.lock();
+        let index =
+            history.iter().rposition(|changes| changes.transaction == transaction).unwrap_or_else(|| {
+                history.retain(|changes| !is_committed(&changes.transaction) && changes.count_subjects() > 0);
+                while history.iter().map(TransactionChanges::count_subjects).sum::<usize>()
+                    > MAX_SUBJECT_COUNT
+                    && history[0].is_lost()
+                {
+                    history.pop_front();
+                }
+                let (caller_ids, inodes) = Default::default();
+                history.push_back(TransactionChanges { transaction, caller_ids, inodes });
+                history.len() - 1
+            });
+        history[index].caller_ids.insert(caller_id);
+        history[index].inodes.extend(inodes);
+    }
+
+    /// Fails if the caller or `inode` has a lost change that has not been reported.
+    pub fn report_loss(&self, caller_id: u32, inode: Option<InodeNumber>) -> Result<()> {
+        let mut has_loss = false;
+        for changes in self.0.lock().iter_mut().filter(|changes| changes.is_lost()) {
+            has_loss |= changes.caller_ids.remove(&caller_id);
+            has_loss |= inode.is_some_and(|inode| changes.inodes.remove(&inode));
+        }
+        if has_loss { Err(ClientError::Fenced.into()) } else { Ok(()) }
+    }
+
+    pub fn take_callers(&self) -> Vec<u32> {
+        let mut history = self.0.lock();
+        let lost_changes = history.iter_mut().filter(|changes| changes.is_lost());
+        lost_changes.flat_map(|changes| std::mem::take(&mut changes.caller_ids)).collect()
+    }
+}
+
+/// Whether one open file has lost anything.
+#[derive(Default)]
+pub(crate) struct HandleStatus(Mutex<HandleChanges>);
+
+#[derive(Default)]
+struct HandleChanges {
+    is_failed: bool,
+    uncommitted: Vec<TransactionHandle>,
+}
+
+impl HandleStatus {
+    pub fn record_change(&self, transaction: TransactionHandle) {
+        let uncommitted = &mut self.0.lock().uncommitted;
+        if !uncommitted.contains(&transaction) {
+            uncommitted.retain(|earlier| !is_committed(earlier));
+            uncommitted.push(transaction);
+        }
+    }
+
+    pub fn mark_failed(&self) {
+        self.0.lock().is_failed = true;
+    }
+
+    pub fn check_usable(&self, inode: InodeNumber) -> Result<()> {
+        let changes = self.0.lock();
+        let is_lost = |transaction: &TransactionHandle| transaction.get_status() == TransactionStatus::Lost;
+        if changes.is_failed || changes.uncommitted.iter().any(is_lost) {
+            let message =
+                format!("handle lost a change or a lock in a fence; reopen the file (inode={inode})");
+            return Err(Error::new(libc::EIO, message));
+        }
+        Ok(())
+    }
+}

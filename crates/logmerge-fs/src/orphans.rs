@@ -1,0 +1,175 @@
+//! Deletion of inodes that outlive their last name, and completion of truncations that span several operations.
+//!
+//! Every step reads the inode under its exclusive lock and deletes only chunks that it finds, so any number of
+//! clients may reclaim one inode at once and each chunk is still freed once. The orphan item is written in the
+//! operation that creates the obligation, so the sweeper finishes whatever a crashed client leaves.
+
+use std::sync::Arc;
+
+use logmerge_client::{Client, LockMode, Operation};
+use logmerge_format::{InodeNumber, InodeValue, KeyKind, KeyRange};
+use logmerge_runtime::HashSet;
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::inode::Inode;
+use crate::{FileSystem, FileType, Result};
+
+/// Closed orphans that wait for deletion. Any beyond these are left to the sweeper.
+const MAX_QUEUED_ORPHANS: usize = 1 << 16;
+const SWEEP_BATCH_COUNT: usize = 1024;
+
+/// What an operation left to do for an inode.
+#[derive(Clone, Copy, PartialEq, Eq)]
+#[must_use]
+pub(crate) enum Cleanup {
+    /// Nothing, or nothing for this client: the sweeper deletes an orphan that is open elsewhere.
+    None,
+    AfterClose(InodeNumber),
+    MoreChunks(InodeNumber),
+}
+
+impl Inode {
+    /// Removes one link, and deletes the inode if that was the last and no client has it open.
+    pub fn remove_link(&mut self, operation: &mut Operation<'_>) -> Result<Cleanup> {
+        self.value.link_count = self.value.link_count.saturating_sub(1);
+        self.update_ctime(operation);
+        let cleanup = self.reclaim_batch(operation)?;
+        self.store_or_delete(operation, cleanup)
+    }
+
+    /// Deletes one batch of the chunks that are no longer needed.
+    fn reclaim_batch(&mut self, operation: &mut Operation<'_>) -> Result<Cleanup> {
+        let is_unlinked = self.value.link_count == 0;
+        let is_open_here = operation.is_open_here(self.number);
+        if is_unlinked && !is_open_here && !operation.is_open_elsewhere(self.number)? {
+            self.value.flags |= InodeValue::DELETION_PENDING;
+            if self.file_type == FileType::Regular {
+                self.truncate(operation, 0)?;
+            }
+        } else if self.has_flag(InodeValue::TRUNCATION_PENDING) {
+            self.truncate(operation, self.value.size_bytes)?;
+        }
+        Ok(if self.has_flag(InodeValue::TRUNCATION_PENDING) {
+            Cleanup::MoreChunks(self.number)
+        } else if is_unlinked && is_open_here {
+            Cleanup::AfterClose(self.number)
+        } else {
+            Cleanup::None
+        })
+    }
+
+    fn store_or_delete(&mut self, operation: &mut Operation<'_>, cleanup: Cleanup) -> Result<Cleanup> {
+        if self.has_flag(InodeValue::DELETION_PENDING) && cleanup == Cleanup::None {
+            self.delete(operation)?;
+        } else {
+            self.store(operation)?;
+        }
+        Ok(cleanup)
+    }
+}
+
+/// Runs batches until `number` has no chunks left to delete.
+pub(crate) async fn reclaim_inode(client: &Client, number: InodeNumber) -> Result<Cleanup> {
+    let reclaim_batch = |operation: &mut Operation<'_>| -> Result<Cleanup> {
+        operation.use_delete_credit();
+        let Some(mut inode) = Inode::find(operation, number, LockMode::Exclusive)? else {
+            return Ok(Cleanup::None);
+        };
+        let old_value = inode.value;
+        let cleanup = inode.reclaim_batch(operation)?;
+        if inode.value == old_value { Ok(cleanup) } else { inode.store_or_delete(operation, cleanup) }
+    };
+    loop {
+        match client.run(reclaim_batch).await? {
+            Cleanup::MoreChunks(_) => tokio::task::yield_now().await,
+            cleanup => return Ok(cleanup),
+        }
+    }
+}
+
+/// Like [`reclaim_inode`], where a failure only postpones the work until the next sweep.
+async fn reclaim_or_postpone(client: &Client, inode: InodeNumber) -> Cleanup {
+    // Boxed because this path is rare and would enlarge the future of every unlink and rename.
+    Box::pin(reclaim_inode(client, inode)).await.unwrap_or_else(|error| {
+        tracing::debug!(%inode, %error, "reclaim failed and is left to the orphan sweeper");
+        Cleanup::None
+    })
+}
+
+pub(crate) async fn sweep_orphans(client: &Client) -> Result<()> {
+    let mut range = KeyRange::for_kind(InodeNumber::ORPHAN_LIST, KeyKind::Orphan);
+    let mut result = Ok(());
+    loop {
+        let items = client.scan_committed(range.clone(), SWEEP_BATCH_COUNT).await?;
+        for (key, _) in &items {
+            range.start = key.to_successor();
+            // Asking first avoids revoking the lock of a client that is using the file.
+            if let Some(inode) =
+                key.parse_fields().and_then(|key| key.parse_numeric_suffix()).map(InodeNumber)
+                && !client.check_open_elsewhere(inode).await?
+            {
+                // One unreadable orphan must not keep the later ones from being deleted.
+                result = result.and(reclaim_inode(client, inode).await.map(drop));
+            }
+        }
+        if items.len() < SWEEP_BATCH_COUNT {
+            return result;
+        }
+    }
+}
+
+/// The orphans that this client made while it had them open. A task deletes each after its last close.
+pub(crate) struct Orphans {
+    tracked: Arc<Mutex<HashSet<InodeNumber>>>,
+    queue: mpsc::Sender<InodeNumber>,
+    _task: AbortOnDropHandle<()>,
+}
+
+impl Orphans {
+    pub fn start(client: Client) -> Self {
+        let tracked = Arc::new(Mutex::new(HashSet::default()));
+        let (queue, mut receiver) = mpsc::channel(MAX_QUEUED_ORPHANS);
+        let task_tracked = tracked.clone();
+        let task = tokio::spawn(async move {
+            while let Some(inode) = receiver.recv().await {
+                if reclaim_or_postpone(&client, inode).await == Cleanup::None {
+                    task_tracked.lock().remove(&inode);
+                }
+            }
+        });
+        Self { tracked, queue, _task: AbortOnDropHandle::new(task) }
+    }
+
+    pub fn track_inode(&self, inode: InodeNumber) {
+        self.tracked.lock().insert(inode);
+    }
+
+    pub fn handle_close(&self, inode: InodeNumber) {
+        let mut tracked = self.tracked.lock();
+        if tracked.contains(&inode) && self.queue.try_send(inode).is_err() {
+            tracked.remove(&inode);
+        }
+    }
+
+    pub async fn reclaim_tracked(&self, client: &Client) {
+        let tracked = std::mem::take(&mut *self.tracked.lock());
+        for inode in tracked {
+            let _ = reclaim_or_postpone(client, inode).await;
+        }
+    }
+}
+
+impl FileSystem {
+    pub(crate) async fn finish_cleanup(&self, mut cleanup: Cleanup) {
+        if let Cleanup::MoreChunks(inode) = cleanup {
+            cleanup = reclaim_or_postpone(&self.shared.client, inode).await;
+        }
+        if let Cleanup::AfterClose(inode) = cleanup {
+            self.shared.orphans.track_inode(inode);
+            // The last close may have come between the operation and `track_inode`.
+            self.shared.orphans.handle_close(inode);
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! `unlink` and `rmdir`.
+
+use std::ffi::OsStr;
+
+use logmerge_client::{LockMode, Operation};
+use logmerge_format::{InodeNumber, Key, KeyKind, KeyRange};
+
+use crate::error::ensure;
+use crate::inode::{Entry, Inode};
+use crate::orphans::Cleanup;
+use crate::{Attributes, FileSystem, Result};
+
+impl FileSystem {
+    /// Removes a name that is not a directory. A file stays usable while any client has it open.
+    pub async fn unlink(&self, parent: InodeNumber, name: impl AsRef<OsStr>) -> Result<()> {
+        self.remove_entry(parent, name.as_ref(), false).await.map(drop)
+    }
+
+    /// Removes an empty directory.
+    pub async fn rmdir(&self, parent: InodeNumber, name: impl AsRef<OsStr>) -> Result<()> {
+        self.remove_entry(parent, name.as_ref(), true).await.map(drop)
+    }
+
+    /// [`rmdir`](Self::rmdir) if `is_directory`, otherwise [`unlink`](Self::unlink). Returns the attributes after
+    /// the removal, as [`lookup_for_walk`](Self::lookup_for_walk) reports them.
+    pub async fn remove_entry(
+        &self,
+        parent: InodeNumber,
+        name: &OsStr,
+        is_directory: bool,
+    ) -> Result<Attributes> {
+        let key = Entry::build_key(parent, name)?;
+        let remove = |operation: &mut Operation<'_>| {
+            operation.use_delete_credit();
+            Entry::declare_change(operation, parent, &key);
+            let directory = Inode::load_directory(operation, parent)?;
+            let entry = Entry::load(operation, &key, LockMode::Exclusive)?;
+            let removed = self.unlink_inode(operation, &directory, entry, is_directory)?;
+            operation.delete(key.clone())?;
+            operation.touch_directory(parent)?;
+            Ok(removed)
+        };
+        let (attributes, cleanup) = self.run_change(&[parent], remove).await?;
+        self.finish_cleanup(cleanup).await;
+        Ok(attributes)
+    }
+
+    /// Drops the link that `entry` of `directory` holds. The caller deletes or overwrites the entry.
+    pub(crate) fn unlink_inode(
+        &self,
+        operation: &mut Operation<'_>,
+        directory: &Inode,
+        entry: Entry,
+        expects_directory: bool,
+    ) -> Result<(Attributes, Cleanup)> {
+        let type_errno = if expects_directory { libc::ENOTDIR } else { libc::EISDIR };
+        ensure(entry.is_directory() == expects_directory, type_errno)?;
+        if entry.is_directory() {
+            operation.declare_read(&Key::for_inode(entry.inode), LockMode::Exclusive);
+            operation.declare_lock(&Key::for_directory_time(entry.inode), LockMode::Exclusive);
+            let children = KeyRange::for_kind(entry.inode, KeyKind::DirectoryEntry);
+            ensure(operation.scan(&children, LockMode::Shared, 1)?.is_empty(), libc::ENOTEMPTY)?;
+        }
+        let mut inode = Inode::load(operation, entry.inode, LockMode::Exclusive)?;
+        self.check_sticky_bit(directory, &inode)?;
+        let cleanup = inode.remove_link(operation)?;
+        Ok((inode.to_attributes(), cleanup))
+    }
+
+    /// The kernel makes this check before the name is locked, when it may still refer to another file.
+    pub(crate) fn check_sticky_bit(&self, directory: &Inode, child: &Inode) -> Result<()> {
+        let is_exempt = [0, directory.value.uid, child.value.uid].contains(&self.caller.uid);
+        ensure(directory.value.mode & libc::S_ISVTX == 0 || is_exempt, libc::EPERM)
+    }
+}

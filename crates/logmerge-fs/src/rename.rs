@@ -1,0 +1,109 @@
+//! `rename`.
+//!
+//! Moving a directory reads the parent pointer of every ancestor of the destination under a shared lock, and
+//! changes the moved directory's pointer under an exclusive one, in one atomic operation. Two renames that would
+//! form a cycle therefore conflict on a lock, and the later one finds its source among the ancestors.
+
+use std::ffi::OsStr;
+
+use logmerge_client::{LockMode, Operation};
+use logmerge_format::{FormatError, InodeNumber, Key};
+use logmerge_runtime::HashSet;
+
+use crate::error::ensure;
+use crate::inode::{Entry, Inode};
+use crate::orphans::Cleanup;
+use crate::{FileSystem, RenameMode, Result};
+
+/// Whether `entry`, a child of `entry_parent`, is `directory` or one of its ancestors.
+fn is_ancestor(
+    operation: &mut Operation<'_>,
+    entry: Entry,
+    entry_parent: InodeNumber,
+    mut directory: InodeNumber,
+) -> Result<bool> {
+    let mut visited = HashSet::default();
+    while entry.is_directory() && directory != InodeNumber::ROOT && directory != entry_parent {
+        if directory == entry.inode {
+            return Ok(true);
+        }
+        if !visited.insert(directory) {
+            return Err(FormatError(format!("parent pointers form a cycle (inode={directory})")).into());
+        }
+        directory = Inode::load_directory(operation, directory)?.parent();
+    }
+    Ok(false)
+}
+
+impl FileSystem {
+    /// Atomically moves `name` in `parent` to `new_name` in `new_parent`.
+    pub async fn rename(
+        &self,
+        parent: InodeNumber,
+        name: impl AsRef<OsStr>,
+        new_parent: InodeNumber,
+        new_name: impl AsRef<OsStr>,
+        mode: RenameMode,
+    ) -> Result<()> {
+        let source_key = Entry::build_key(parent, name.as_ref())?;
+        let target_key = Entry::build_key(new_parent, new_name.as_ref())?;
+        let rename = |operation: &mut Operation<'_>| {
+            Entry::declare_change(operation, parent, &source_key);
+            Entry::declare_change(operation, new_parent, &target_key);
+            let source_directory = Inode::load_directory(operation, parent)?;
+            let target_directory = Inode::load_directory(operation, new_parent)?;
+            let source = Entry::load(operation, &source_key, LockMode::Exclusive)?;
+            operation.declare_read(&Key::for_inode(source.inode), LockMode::Exclusive);
+            let target = Entry::find(operation, &target_key, LockMode::Exclusive)?;
+            ensure(mode != RenameMode::NoReplace || target.is_none(), libc::EEXIST)?;
+            ensure(mode != RenameMode::Exchange || target.is_some(), libc::ENOENT)?;
+            if target == Some(source) {
+                return Ok(Cleanup::None);
+            }
+            ensure(!is_ancestor(operation, source, parent, new_parent)?, libc::EINVAL)?;
+
+            let mut cleanup = Cleanup::None;
+            match target {
+                Some(target) if mode == RenameMode::Exchange => {
+                    ensure(!is_ancestor(operation, target, new_parent, parent)?, libc::EINVAL)?;
+                    self.move_inode(operation, target, &target_directory, parent, &source_key)?;
+                }
+                Some(target) => {
+                    ensure(!is_ancestor(operation, target, new_parent, parent)?, libc::ENOTEMPTY)?;
+                    (_, cleanup) =
+                        self.unlink_inode(operation, &target_directory, target, source.is_directory())?;
+                    operation.delete(source_key.clone())?;
+                }
+                None => operation.delete(source_key.clone())?,
+            }
+            self.move_inode(operation, source, &source_directory, new_parent, &target_key)?;
+            operation.touch_directory(parent)?;
+            if new_parent != parent {
+                operation.touch_directory(new_parent)?;
+            }
+            Ok(cleanup)
+        };
+        let cleanup = self.run_change(&[parent, new_parent], rename).await?;
+        self.finish_cleanup(cleanup).await;
+        Ok(())
+    }
+
+    /// Writes `entry` under `new_key`, and updates its inode's ctime and parent pointer.
+    fn move_inode(
+        &self,
+        operation: &mut Operation<'_>,
+        entry: Entry,
+        old_directory: &Inode,
+        new_parent: InodeNumber,
+        new_key: &Key,
+    ) -> Result<()> {
+        let mut inode = Inode::load(operation, entry.inode, LockMode::Exclusive)?;
+        self.check_sticky_bit(old_directory, &inode)?;
+        if inode.is_directory() {
+            inode.value.parent_or_device = new_parent.0;
+        }
+        inode.update_ctime(operation);
+        inode.store(operation)?;
+        entry.store(operation, new_key)
+    }
+}

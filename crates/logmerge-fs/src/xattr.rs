@@ -1,0 +1,118 @@
+//! Extended attributes. The limits let one operation list or delete all those of an inode.
+
+use std::ffi::{OsStr, OsString};
+use std::os::unix::ffi::OsStrExt;
+
+use bytes::Bytes;
+use logmerge_client::{LockMode, Operation};
+use logmerge_format::{
+    InodeNumber, InodeValue, KEY_PREFIX_BYTES, Key, KeyKind, KeyRange, MAX_NAME_BYTES, MAX_VALUE_BYTES,
+};
+
+use crate::error::ensure;
+use crate::inode::Inode;
+use crate::{Error, FileSystem, Result, XattrMode};
+
+/// Attributes per inode. 256 names of 255 bytes and a terminator fill the 64 KiB that `listxattr` can return.
+pub const MAX_XATTR_COUNT: usize = 256;
+/// The sum of the value lengths of one inode's attributes.
+pub const MAX_XATTR_TOTAL_BYTES: usize = 1 << 20;
+
+fn validate_name(name: &OsStr) -> Result<&[u8]> {
+    let name = name.as_bytes();
+    ensure((1..=MAX_NAME_BYTES).contains(&name.len()), libc::ERANGE)?;
+    ensure(!name.contains(&0), libc::EINVAL)?;
+    // `system.` holds ACLs, which would be stored but not enforced.
+    let namespaces: [&[u8]; 3] = [b"user.", b"security.", b"trusted."];
+    ensure(namespaces.iter().any(|namespace| name.starts_with(namespace)), libc::EOPNOTSUPP)?;
+    Ok(name)
+}
+
+/// The name in an xattr key or a directory entry key.
+pub(crate) fn extract_name(key: &Key) -> OsString {
+    OsStr::from_bytes(&key.as_bytes()[KEY_PREFIX_BYTES..]).to_owned()
+}
+
+impl Inode {
+    fn find_xattr(&self, operation: &mut Operation<'_>, name: &[u8]) -> Result<Option<Bytes>> {
+        if !self.has_flag(InodeValue::HAS_XATTRS) {
+            return Ok(None);
+        }
+        Ok(operation.get(&Key::for_xattr(self.number, name), LockMode::Shared)?)
+    }
+
+    pub fn scan_xattrs(&self, operation: &mut Operation<'_>) -> Result<Vec<(Key, Bytes)>> {
+        if !self.has_flag(InodeValue::HAS_XATTRS) {
+            return Ok(Vec::new());
+        }
+        Ok(operation.scan(
+            &KeyRange::for_kind(self.number, KeyKind::Xattr),
+            LockMode::Shared,
+            MAX_XATTR_COUNT,
+        )?)
+    }
+
+    /// Returns whether the attribute existed.
+    pub fn delete_xattr(&self, operation: &mut Operation<'_>, name: &[u8]) -> Result<bool> {
+        let exists = self.find_xattr(operation, name)?.is_some();
+        if exists {
+            operation.delete(Key::for_xattr(self.number, name))?;
+        }
+        Ok(exists)
+    }
+}
+
+impl FileSystem {
+    /// Fails with `ENODATA` if the attribute does not exist.
+    pub async fn get_xattr(&self, inode: InodeNumber, name: impl AsRef<OsStr>) -> Result<Bytes> {
+        let name = validate_name(name.as_ref())?;
+        self.run(|operation| Inode::load(operation, inode, LockMode::Shared)?.find_xattr(operation, name))
+            .await?
+            .ok_or(Error::from_errno(libc::ENODATA))
+    }
+
+    /// Returns the attribute names in byte order.
+    pub async fn list_xattrs(&self, inode: InodeNumber) -> Result<Vec<OsString>> {
+        let items = self
+            .run(|operation| Inode::load(operation, inode, LockMode::Shared)?.scan_xattrs(operation))
+            .await?;
+        Ok(items.iter().map(|(key, _)| extract_name(key)).collect())
+    }
+
+    /// Sets an attribute in the `user`, `security` or `trusted` namespace. Fails with `E2BIG` for a value over
+    /// 64 KiB, and with `ENOSPC` past [`MAX_XATTR_COUNT`] or [`MAX_XATTR_TOTAL_BYTES`].
+    pub async fn set_xattr(
+        &self,
+        inode: InodeNumber,
+        name: impl AsRef<OsStr>,
+        value: &[u8],
+        mode: XattrMode,
+    ) -> Result<()> {
+        let key = Key::for_xattr(inode, validate_name(name.as_ref())?);
+        ensure(value.len() <= MAX_VALUE_BYTES, libc::E2BIG)?;
+        let value = Bytes::copy_from_slice(value);
+        self.modify_inode(inode, None, |operation, inode| {
+            let mut others = inode.scan_xattrs(operation)?;
+            let exists = others.extract_if(.., |(other_key, _)| *other_key == key).count() > 0;
+            ensure(mode != XattrMode::Create || !exists, libc::EEXIST)?;
+            ensure(mode != XattrMode::Replace || exists, libc::ENODATA)?;
+            let total_bytes = value.len() + others.iter().map(|(_, value)| value.len()).sum::<usize>();
+            ensure(others.len() < MAX_XATTR_COUNT && total_bytes <= MAX_XATTR_TOTAL_BYTES, libc::ENOSPC)?;
+            inode.value.flags |= InodeValue::HAS_XATTRS;
+            inode.update_ctime(operation);
+            Ok(operation.put(key.clone(), value.clone())?)
+        })
+        .await
+    }
+
+    /// Fails with `ENODATA` if the attribute does not exist.
+    pub async fn remove_xattr(&self, inode: InodeNumber, name: impl AsRef<OsStr>) -> Result<()> {
+        let name = validate_name(name.as_ref())?;
+        self.modify_inode(inode, None, |operation, inode| {
+            operation.use_delete_credit();
+            inode.update_ctime(operation);
+            ensure(inode.delete_xattr(operation, name)?, libc::ENODATA)
+        })
+        .await
+    }
+}

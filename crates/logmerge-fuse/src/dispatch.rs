@@ -1,0 +1,191 @@
+//! Runs requests and sends their replies.
+//!
+//! The thread that read a request polls it once. With everything cached that finishes it, and the reply costs no
+//! wake-up of another thread. Otherwise the request continues as a task, so a FUSE thread never blocks.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::task::Waker;
+
+use fuser::{Errno, Request, RequestId};
+use logmerge_fs::{Caller, Directory, Error, FileSystem, Result};
+use logmerge_runtime::{Counter, HashMap, HashSet};
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio_util::sync::CancellationToken;
+
+use crate::MountOptions;
+use crate::handles::HandleTable;
+use crate::open::OpenFile;
+use crate::page_cache::KernelPageCache;
+use crate::process::ThreadStatus;
+use crate::stale::{RetainedAttributes, Retries};
+
+pub trait ErrorReply: Send + 'static {
+    fn send_error(self, errno: Errno);
+}
+
+macro_rules! implement_error_reply {
+    ($($name:ident)*) => {$(
+        impl ErrorReply for fuser::$name {
+            fn send_error(self, errno: Errno) {
+                self.error(errno);
+            }
+        }
+    )*};
+}
+
+implement_error_reply! {
+    ReplyAttr ReplyCreate ReplyData ReplyDirectory ReplyDirectoryPlus ReplyEmpty ReplyEntry ReplyLock ReplyLseek
+    ReplyOpen ReplyStatfs ReplyWrite ReplyXattr
+}
+
+/// What a signal to the calling thread does to a request that is waiting.
+#[derive(Clone)]
+pub enum SignalPolicy {
+    /// A fatal signal drops the request. Programs do not expect `EINTR` from a disk file system.
+    AbortIfFatal,
+    /// Any signal cancels the token, and the request decides how to end.
+    Notify(CancellationToken),
+    Ignore,
+}
+
+struct PendingRequest {
+    thread_id: u32,
+    requires_fatal_signal: bool,
+    token: CancellationToken,
+}
+
+pub struct MountState {
+    pub file_system: FileSystem,
+    pub options: MountOptions,
+    /// Whether the kernel can map a file that is open for direct I/O.
+    pub has_direct_io_mmap: AtomicBool,
+    pub files: HandleTable<OpenFile>,
+    pub directories: HandleTable<Arc<Directory>>,
+    pub page_cache: Arc<KernelPageCache>,
+    pub retries: Arc<Retries>,
+    pub retained_attributes: RetainedAttributes,
+    /// Processes whose next `fsync` fails, because a fence discarded a change by one of their threads.
+    pub processes_with_losses: Mutex<HashSet<u32>>,
+    pending_requests: Mutex<HashMap<RequestId, PendingRequest>>,
+    runtime: Handle,
+    request_counter: Counter,
+    deferred_counter: Counter,
+}
+
+impl MountState {
+    pub fn new(file_system: FileSystem, options: MountOptions) -> Self {
+        let metrics = &file_system.environment().metrics;
+        Self {
+            options,
+            has_direct_io_mmap: AtomicBool::new(false),
+            files: HandleTable::new(),
+            directories: HandleTable::new(),
+            page_cache: Arc::new(KernelPageCache::new(file_system.environment())),
+            retries: Arc::default(),
+            retained_attributes: RetainedAttributes::default(),
+            processes_with_losses: Mutex::default(),
+            pending_requests: Mutex::default(),
+            runtime: Handle::current(),
+            request_counter: metrics.register_metric("fuse_requests", "FUSE requests that have a reply"),
+            deferred_counter: metrics
+                .register_metric("fuse_deferred_requests", "FUSE requests that had to wait"),
+            file_system,
+        }
+    }
+
+    fn convert_error(&self, error: &Error, thread_id: u32) -> Errno {
+        let timeout = self.file_system.environment().settings.lease;
+        match error.errno() {
+            // Within a retry only a removed directory is stale, and the kernel would pass `ESTALE` on.
+            libc::ESTALE if !self.retries.start_retry(thread_id, timeout) => return Errno::ENOENT,
+            libc::EIO => tracing::warn!(%error, thread_id, "request failed"),
+            _ => {}
+        }
+        Errno::from_i32(error.errno())
+    }
+
+    /// `EAGAIN` makes `fuser` ask again later, by when a fatal signal may have followed this one.
+    pub fn interrupt_request(&self, request_id: RequestId) -> Result<(), Errno> {
+        let pending_requests = self.pending_requests.lock();
+        let Some(request) = pending_requests.get(&request_id) else { return Ok(()) };
+        if request.requires_fatal_signal && !ThreadStatus::read(request.thread_id).has_fatal_signal() {
+            return Err(Errno::EAGAIN);
+        }
+        request.token.cancel();
+        Ok(())
+    }
+}
+
+/// What one request works with.
+pub struct Context {
+    pub state: Arc<MountState>,
+    /// Acts for the thread that sent the request.
+    pub file_system: FileSystem,
+}
+
+impl Context {
+    pub fn thread_id(&self) -> u32 {
+        self.file_system.caller().id
+    }
+}
+
+pub struct Adapter(pub Arc<MountState>);
+
+impl Adapter {
+    /// Runs `operation`, and answers with `send` or with the error.
+    pub fn respond<R: ErrorReply, T: Send, F: Future<Output = Result<T>> + Send + 'static>(
+        &self,
+        request: &Request,
+        reply: R,
+        send: impl FnOnce(R, T) + Send + 'static,
+        operation: impl FnOnce(Context) -> F,
+    ) {
+        self.respond_with_policy(SignalPolicy::AbortIfFatal, request, reply, send, operation);
+    }
+
+    pub fn respond_with_policy<R: ErrorReply, T: Send, F: Future<Output = Result<T>> + Send + 'static>(
+        &self,
+        policy: SignalPolicy,
+        request: &Request,
+        reply: R,
+        send: impl FnOnce(R, T) + Send + 'static,
+        operation: impl FnOnce(Context) -> F,
+    ) {
+        let (state, request_id, thread_id) = (&self.0, request.request_id(), request.pid());
+        let finish = move |state: &MountState, result| match result {
+            Ok(output) => send(reply, output),
+            Err(error) => reply.send_error(state.convert_error(&error, thread_id)),
+        };
+        state.request_counter.inc();
+        let caller = Caller { id: thread_id, uid: request.uid().unwrap_or(u32::MAX) };
+        let context = Context { state: state.clone(), file_system: state.file_system.with_caller(caller) };
+        let _runtime_guard = state.runtime.enter();
+        let mut future = Box::pin(operation(context));
+        if let std::task::Poll::Ready(result) =
+            future.as_mut().poll(&mut std::task::Context::from_waker(Waker::noop()))
+        {
+            return finish(state, result);
+        }
+
+        state.deferred_counter.inc();
+        let (requires_fatal_signal, token) = match policy {
+            SignalPolicy::AbortIfFatal => (true, CancellationToken::new()),
+            SignalPolicy::Notify(token) => (false, token),
+            SignalPolicy::Ignore => (false, CancellationToken::new()),
+        };
+        let pending_request = PendingRequest { thread_id, requires_fatal_signal, token: token.clone() };
+        state.pending_requests.lock().insert(request_id, pending_request);
+        let state = state.clone();
+        tokio::spawn(async move {
+            let result = tokio::select! {
+                biased;
+                result = future => result,
+                () = token.cancelled(), if requires_fatal_signal => Err(Error::from_errno(libc::EINTR)),
+            };
+            finish(&state, result);
+            state.pending_requests.lock().remove(&request_id);
+        });
+    }
+}

@@ -1,0 +1,85 @@
+//! Lookups, attributes and removals, where the kernel needs more than one library call.
+
+use std::ffi::OsStr;
+
+use fuser::FileHandle;
+use logmerge_fs::{Attributes, Caller, CreateOptions, DirectoryEntry, InodeNumber, Result};
+use rustix::thread::CapabilitySet;
+
+use crate::convert::to_create_options;
+use crate::dispatch::Context;
+use crate::process::ThreadStatus;
+
+impl Context {
+    pub async fn lookup_entry(&self, parent: InodeNumber, name: &OsStr) -> Result<Attributes> {
+        let is_retrying = self.state.retries.is_retrying(self.thread_id());
+        let (attributes, file) = self.file_system.lookup_for_walk(parent, name, is_retrying).await?;
+        if let Some(file) = file {
+            self.state.retries.pin_file(self.thread_id(), file);
+        }
+        Ok(self.retain_attributes(attributes))
+    }
+
+    pub fn retain_attributes(&self, attributes: Attributes) -> Attributes {
+        self.state.retained_attributes.record_attributes(&attributes);
+        attributes
+    }
+
+    pub async fn get_attributes(&self, inode: InodeNumber) -> Result<Attributes> {
+        let find_open_directory = || {
+            self.state.directories.find_map(|directory| {
+                let attributes = directory.initial_attributes();
+                (attributes.inode == inode).then_some(Attributes { link_count: 0, ..attributes })
+            })
+        };
+        match self.file_system.get_attributes(inode).await {
+            Err(error) if error.errno() == libc::ESTALE => {
+                self.state.retained_attributes.get_attributes(inode).or_else(find_open_directory).ok_or(error)
+            }
+            result => result,
+        }
+    }
+
+    /// Runs an operation that removes a name. The library's sticky bit check knows only the caller's uid, so a
+    /// refusal is overruled for a caller with `CAP_FOWNER`, whose scope the kernel has already checked.
+    pub async fn run_removal<T, F: Future<Output = Result<T>>>(
+        &self,
+        remove: impl Fn(logmerge_fs::FileSystem) -> F,
+    ) -> Result<T> {
+        let is_exempt = || ThreadStatus::read(self.thread_id()).has_capability(CapabilitySet::FOWNER);
+        match remove(self.file_system.clone()).await {
+            Err(error) if error.errno() == libc::EPERM && is_exempt() => {}
+            result => return result,
+        }
+        remove(self.file_system.with_caller(Caller { uid: 0, ..self.file_system.caller() })).await
+    }
+
+    /// A file that inherits a group that its creator is not in must not be setgid. Before Linux 6.0 the kernel
+    /// leaves that rule to the file system.
+    pub async fn build_file_options(
+        &self,
+        parent: InodeNumber,
+        mode: fuser::Mode,
+        owner: fuser::Owner,
+    ) -> Result<CreateOptions> {
+        let mut options = to_create_options(mode, owner);
+        if mode.contains(fuser::Mode::S_ISGID | fuser::Mode::S_IXGRP) && owner.uid != 0 {
+            let directory = self.file_system.get_attributes(parent).await?;
+            if directory.permissions & libc::S_ISGID != 0
+                && !ThreadStatus::read(self.thread_id()).is_in_group(directory.gid)
+            {
+                options.permissions &= !libc::S_ISGID;
+            }
+        }
+        Ok(options)
+    }
+
+    pub async fn read_directory(
+        &self,
+        handle: FileHandle,
+        offset: u64,
+        limit: usize,
+    ) -> Result<Vec<DirectoryEntry>> {
+        self.state.directories.inspect(handle, Clone::clone)?.read_entries(offset, limit).await
+    }
+}

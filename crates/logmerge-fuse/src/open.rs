@@ -1,0 +1,207 @@
+//! Open files: the choice between direct I/O and the page cache, and the requests that take a file handle.
+
+use std::ffi::OsStr;
+use std::sync::atomic::Ordering;
+
+use fuser::{FallocateFlags, FileHandle, FopenFlags, OpenAccMode, OpenFlags, WriteFlags};
+use logmerge_fs::{
+    AttributeChanges, Attributes, Bytes, CreateOptions, Error, File, InodeNumber, ReadMode, Result, Sequence,
+    WriteMode,
+};
+
+use crate::dispatch::Context;
+use crate::page_cache::MappableHandle;
+use crate::process::ThreadStatus;
+
+pub struct OpenFile {
+    file: File,
+    uses_page_cache: bool,
+    _mappable_handle: Option<MappableHandle>,
+}
+
+pub type OpenReply = (FileHandle, FopenFlags);
+
+fn has_flag(flags: OpenFlags, flag: i32) -> bool {
+    flags.0 & flag != 0
+}
+
+impl Context {
+    pub fn get_file(&self, handle: FileHandle) -> Result<File> {
+        self.state.files.inspect(handle, |open_file| open_file.file.with_caller(self.file_system.caller()))
+    }
+
+    pub fn register_file(&self, file: File, flags: OpenFlags) -> OpenReply {
+        let state = &self.state;
+        // The page cache would place an append at the size that the kernel last saw.
+        let uses_page_cache =
+            !state.has_direct_io_mmap.load(Ordering::Relaxed) && !has_flag(flags, libc::O_APPEND);
+        let mappable_handle = (flags.acc_mode() == OpenAccMode::O_RDWR)
+            .then(|| state.page_cache.register_mappable_handle(file.inode()));
+        let mut reply_flags = FopenFlags::empty();
+        reply_flags.set(FopenFlags::FOPEN_DIRECT_IO, !uses_page_cache);
+        // FLUSH is the only notice that a `close` must release the process's `fcntl` locks.
+        reply_flags
+            .set(FopenFlags::FOPEN_NOFLUSH, state.options.local_posix_locks && !state.options.legacy_kernel);
+        state.retries.finish_retry(self.thread_id());
+        (
+            state.files.insert(OpenFile { file, uses_page_cache, _mappable_handle: mappable_handle }),
+            reply_flags,
+        )
+    }
+
+    pub async fn open_file(
+        &self,
+        inode: InodeNumber,
+        flags: OpenFlags,
+        clear_setid: bool,
+    ) -> Result<OpenReply> {
+        let file = self.file_system.open(inode).await?;
+        truncate_on_open(&file, flags, clear_setid).await?;
+        Ok(self.register_file(file, flags))
+    }
+
+    /// The kernel sends CREATE after a lookup that found nothing, and checks no permission on the result. If the
+    /// name exists by now, `ESTALE` makes it look again. A retry cannot be repeated, so it opens the existing file
+    /// after a permission check here.
+    pub async fn create_file(
+        &self,
+        parent: InodeNumber,
+        name: &OsStr,
+        options: CreateOptions,
+        flags: OpenFlags,
+        clear_setid: bool,
+    ) -> Result<(Attributes, OpenReply)> {
+        let is_exclusive = has_flag(flags, libc::O_EXCL);
+        let convert_conflict = |error: Error| {
+            if error.errno() == libc::EEXIST && !is_exclusive {
+                Error::from_errno(libc::ESTALE)
+            } else {
+                error
+            }
+        };
+        if is_exclusive || !self.state.retries.is_retrying(self.thread_id()) {
+            let (file, attributes) =
+                self.file_system.create(parent, name, options).await.map_err(convert_conflict)?;
+            return Ok((attributes, self.register_file(file, flags)));
+        }
+        // If the name is now a symlink or a special file, only the kernel can open it, so `ESTALE` must reach it.
+        self.state.retries.finish_retry(self.thread_id());
+        let (file, mut attributes, is_created) =
+            self.file_system.open_or_create(parent, name, options).await.map_err(convert_conflict)?;
+        if !is_created {
+            let reads = flags.acc_mode() != OpenAccMode::O_WRONLY;
+            let writes = flags.acc_mode() != OpenAccMode::O_RDONLY || has_flag(flags, libc::O_TRUNC);
+            let access = (i32::from(reads) * libc::R_OK + i32::from(writes) * libc::W_OK) as u32;
+            if !ThreadStatus::read(self.thread_id()).has_access(
+                self.file_system.caller().uid,
+                &attributes,
+                access,
+            ) {
+                return Err(Error::from_errno(libc::EACCES));
+            }
+            attributes = truncate_on_open(&file, flags, clear_setid).await?.unwrap_or(attributes);
+        }
+        Ok((attributes, self.register_file(file, flags)))
+    }
+
+    pub async fn close_file(&self, handle: FileHandle) -> Result<()> {
+        let open_file = self.state.files.remove(handle).ok_or(Error::from_errno(libc::EBADF))?;
+        open_file.file.unlock_all().await
+    }
+
+    pub async fn read_file(
+        &self,
+        handle: FileHandle,
+        offset: u64,
+        length: usize,
+        fills_pages: bool,
+    ) -> Result<Vec<Bytes>> {
+        let file = self.get_file(handle)?;
+        if !fills_pages {
+            return file.read_slices(offset, length, ReadMode::Direct).await;
+        }
+        let mode = self.state.page_cache.prepare_fill(file.inode()).await;
+        let slices = file.read_slices(offset, length, mode).await?;
+        self.state.page_cache.record_fill(file.inode(), self.file_system.fence_count());
+        Ok(slices)
+    }
+
+    pub async fn write_file(
+        &self,
+        handle: FileHandle,
+        offset: u64,
+        data: Bytes,
+        write_flags: WriteFlags,
+        flags: OpenFlags,
+    ) -> Result<()> {
+        let (file, page_cache) = (self.get_file(handle)?, &self.state.page_cache);
+        if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
+            let mode = page_cache.get_writeback_mode(file.inode(), offset, self.file_system.fence_count());
+            return file.write_bytes(data, mode, false).await.map(drop);
+        }
+        let clear_setid = write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
+        if has_flag(flags, libc::O_APPEND) {
+            file.write_bytes(data, WriteMode::Append, clear_setid).await?;
+        } else if self.state.files.inspect(handle, |open_file| open_file.uses_page_cache)? {
+            page_cache.prepare_fill(file.inode()).await;
+            file.write_bytes(data, WriteMode::WriteThrough { offset }, clear_setid).await?;
+            page_cache.record_fill(file.inode(), self.file_system.fence_count());
+        } else {
+            file.write_bytes(data, WriteMode::Direct { offset }, clear_setid).await?;
+        }
+        // The kernel sends no FSYNC for a direct write. `O_SYNC` includes the bit of `O_DSYNC`.
+        if has_flag(flags, libc::O_DSYNC) {
+            self.report_process_loss(Box::pin(file.sync()).await)?;
+        }
+        Ok(())
+    }
+
+    pub async fn allocate_range(
+        &self,
+        handle: FileHandle,
+        offset: u64,
+        length: u64,
+        mode: FallocateFlags,
+    ) -> Result<()> {
+        if !FallocateFlags::all().contains(mode) {
+            return Err(Error::from_errno(libc::EOPNOTSUPP));
+        }
+        let file = self.get_file(handle)?;
+        if mode.intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE) {
+            file.punch_hole(offset, length).await?;
+        }
+        if !mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE) {
+            file.extend_to(offset.saturating_add(length)).await?;
+        }
+        Ok(())
+    }
+
+    /// Completes an `fsync`. The library reports losses by thread; this extends them to the whole process.
+    pub fn report_process_loss(&self, commit_result: Result<Sequence>) -> Result<()> {
+        let get_process_id = |thread_id| ThreadStatus::read(thread_id).get_process_id();
+        let mut processes = self.state.processes_with_losses.lock();
+        let thread_ids = self.file_system.take_callers_with_losses();
+        if !thread_ids.is_empty() {
+            processes.retain(|process_id| get_process_id(*process_id).is_some());
+            processes.extend(thread_ids.into_iter().filter_map(get_process_id));
+        }
+        if !processes.is_empty()
+            && let Some(process_id) = get_process_id(self.thread_id())
+            && processes.remove(&process_id)
+        {
+            return Err(Error::new(
+                libc::EIO,
+                format!("a fence discarded changes (process_id={process_id})"),
+            ));
+        }
+        commit_result.map(drop)
+    }
+}
+
+async fn truncate_on_open(file: &File, flags: OpenFlags, clear_setid: bool) -> Result<Option<Attributes>> {
+    if !has_flag(flags, libc::O_TRUNC) {
+        return Ok(None);
+    }
+    let changes = AttributeChanges { size_bytes: Some(0), clear_setid, ..AttributeChanges::default() };
+    Box::pin(file.set_attributes(changes)).await.map(Some)
+}

@@ -1,0 +1,512 @@
+//! Maps each FUSE request to an operation and a reply.
+
+use std::ffi::OsStr;
+use std::io;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::path::Path;
+use std::sync::Arc;
+
+use fuser::*;
+use logmerge_fs::{Bytes, Error, FileLock, InodeNumber, RenameMode, XattrMode};
+use tokio_util::sync::CancellationToken;
+
+use crate::convert::{from_fuse_file_type, to_attribute_changes, to_create_options, to_owner, to_posix_lock};
+use crate::dispatch::{Adapter, SignalPolicy};
+use crate::replies::*;
+
+fn to_inode(inode: INodeNo) -> InodeNumber {
+    InodeNumber(inode.0)
+}
+
+impl Adapter {
+    fn remove_entry(
+        &self,
+        request: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        is_directory: bool,
+        reply: ReplyEmpty,
+    ) {
+        let name = name.to_owned();
+        self.respond(request, reply, send_empty, |context| async move {
+            let name = &name;
+            let remove = |file_system: logmerge_fs::FileSystem| async move {
+                file_system.remove_entry(to_inode(parent), name, is_directory).await
+            };
+            Ok(context.retain_attributes(context.run_removal(remove).await?))
+        });
+    }
+
+    fn change_lock(
+        &self,
+        request: &Request,
+        handle: FileHandle,
+        lock: FileLock,
+        lock_type: LockType,
+        waits: bool,
+        reply: ReplyEmpty,
+    ) {
+        let signal = CancellationToken::new();
+        let policy = SignalPolicy::Notify(signal.clone());
+        self.respond_with_policy(policy, request, reply, send_empty, |context| async move {
+            let file = context.get_file(handle)?;
+            match lock_type {
+                LockType::Unlock => file.unlock(lock).await,
+                _ if waits => file.lock(lock, signal.cancelled()).await,
+                _ => file.try_lock(lock).await?.then_some(()).ok_or(Error::from_errno(libc::EAGAIN)),
+            }
+        });
+    }
+}
+
+impl Filesystem for Adapter {
+    fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
+        self.0.negotiate_features(config)
+    }
+
+    fn interrupt(&self, _: &Request, request_id: RequestId) -> Result<(), Errno> {
+        self.0.interrupt_request(request_id)
+    }
+
+    fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        let name = name.to_owned();
+        self.respond(request, reply, send_entry, |context| async move {
+            context.lookup_entry(to_inode(parent), &name).await
+        });
+    }
+
+    fn forget(&self, _: &Request, inode: INodeNo, _lookup_count: u64) {
+        self.0.retained_attributes.forget_inode(to_inode(inode));
+    }
+
+    fn getattr(&self, request: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        self.respond(request, reply, send_attributes, |context| async move {
+            context.get_attributes(to_inode(inode)).await
+        });
+    }
+
+    fn setattr(
+        &self,
+        request: &Request,
+        inode: INodeNo,
+        changes: SetAttr,
+        handle: Option<FileHandle>,
+        clear_setid: bool,
+        reply: ReplyAttr,
+    ) {
+        let changes = to_attribute_changes(changes, clear_setid);
+        self.respond(request, reply, send_attributes, |context| async move {
+            let attributes = match handle {
+                Some(handle) => context.get_file(handle)?.set_attributes(changes).await?,
+                None => context.file_system.set_attributes(to_inode(inode), changes).await?,
+            };
+            Ok(context.retain_attributes(attributes))
+        });
+    }
+
+    fn readlink(&self, request: &Request, inode: INodeNo, reply: ReplyData) {
+        self.respond(request, reply, send_slices, |context| async move {
+            Ok(vec![context.file_system.read_link(to_inode(inode)).await?.into_os_string().into_vec().into()])
+        });
+    }
+
+    fn mknod(
+        &self,
+        request: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        file_type: FileType,
+        mode: Mode,
+        _umask: Mode,
+        device: u32,
+        owner: Owner,
+        _: &[SecurityContext<'_>],
+        reply: ReplyEntry,
+    ) {
+        let (parent, name, file_type) = (to_inode(parent), name.to_owned(), from_fuse_file_type(file_type));
+        self.respond(request, reply, send_entry, |context| async move {
+            let options = context.build_file_options(parent, mode, owner).await?;
+            let attributes =
+                context.file_system.mknod(parent, name, file_type, device.into(), options).await?;
+            Ok(context.retain_attributes(attributes))
+        });
+    }
+
+    fn mkdir(
+        &self,
+        request: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        mode: Mode,
+        _umask: Mode,
+        owner: Owner,
+        _: &[SecurityContext<'_>],
+        reply: ReplyEntry,
+    ) {
+        let name = name.to_owned();
+        self.respond(request, reply, send_entry, |context| async move {
+            context.file_system.mkdir(to_inode(parent), name, to_create_options(mode, owner)).await
+        });
+    }
+
+    fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        self.remove_entry(request, parent, name, false, reply);
+    }
+
+    fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        self.remove_entry(request, parent, name, true, reply);
+    }
+
+    fn symlink(
+        &self,
+        request: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        target: &Path,
+        owner: Owner,
+        _: &[SecurityContext<'_>],
+        reply: ReplyEntry,
+    ) {
+        let (name, target) = (name.to_owned(), target.to_owned());
+        self.respond(request, reply, send_entry, |context| async move {
+            context.file_system.symlink(to_inode(parent), name, target, Some(to_owner(owner))).await
+        });
+    }
+
+    fn rename(
+        &self,
+        request: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        new_parent: INodeNo,
+        new_name: &OsStr,
+        flags: RenameFlags,
+        _: Option<Owner>,
+        reply: ReplyEmpty,
+    ) {
+        let mode = match flags {
+            RenameFlags::RENAME_NOREPLACE => RenameMode::NoReplace,
+            RenameFlags::RENAME_EXCHANGE => RenameMode::Exchange,
+            _ if flags.is_empty() => RenameMode::Replace,
+            _ => return reply.error(Errno::EINVAL),
+        };
+        let (name, new_name) = (name.to_owned(), new_name.to_owned());
+        self.respond(request, reply, send_empty, |context| async move {
+            let (name, new_name) = (&name, &new_name);
+            let rename = |file_system: logmerge_fs::FileSystem| async move {
+                file_system.rename(to_inode(parent), name, to_inode(new_parent), new_name, mode).await
+            };
+            context.run_removal(rename).await
+        });
+    }
+
+    fn link(&self, request: &Request, inode: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        let name = name.to_owned();
+        self.respond(request, reply, send_entry, |context| async move {
+            context.file_system.link(to_inode(inode), to_inode(parent), name).await
+        });
+    }
+
+    fn open(&self, request: &Request, inode: INodeNo, flags: OpenFlags, clear_setid: bool, reply: ReplyOpen) {
+        self.respond(request, reply, send_opened, |context| async move {
+            context.open_file(to_inode(inode), flags, clear_setid).await
+        });
+    }
+
+    fn create(
+        &self,
+        request: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        mode: Mode,
+        _umask: Mode,
+        flags: OpenFlags,
+        clear_setid: bool,
+        owner: Owner,
+        _: &[SecurityContext<'_>],
+        reply: ReplyCreate,
+    ) {
+        let name = name.to_owned();
+        self.respond(request, reply, send_created, |context| async move {
+            let options = context.build_file_options(to_inode(parent), mode, owner).await?;
+            context.create_file(to_inode(parent), &name, options, flags, clear_setid).await
+        });
+    }
+
+    fn tmpfile(
+        &self,
+        request: &Request,
+        parent: INodeNo,
+        mode: Mode,
+        _umask: Mode,
+        flags: OpenFlags,
+        _clear_setid: bool,
+        owner: Owner,
+        _: &[SecurityContext<'_>],
+        reply: ReplyCreate,
+    ) {
+        self.respond(request, reply, send_created, |context| async move {
+            let options = context.build_file_options(to_inode(parent), mode, owner).await?;
+            let (file, attributes) = context.file_system.create_unnamed(to_inode(parent), options).await?;
+            Ok((attributes, context.register_file(file, flags)))
+        });
+    }
+
+    fn read(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        length: u32,
+        _: OpenFlags,
+        lock_owner: Option<LockOwner>,
+        reply: ReplyData,
+    ) {
+        // Only a direct read names a lock owner.
+        let fills_pages = lock_owner.is_none();
+        self.respond(request, reply, send_slices, |context| async move {
+            context.read_file(handle, offset, length as usize, fills_pages).await
+        });
+    }
+
+    fn write(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        data: &[u8],
+        write_flags: WriteFlags,
+        flags: OpenFlags,
+        _: Option<LockOwner>,
+        reply: ReplyWrite,
+    ) {
+        let (length, data) = (data.len() as u32, Bytes::copy_from_slice(data));
+        self.respond(request, reply, ReplyWrite::written, |context| async move {
+            context.write_file(handle, offset, data, write_flags, flags).await.map(|()| length)
+        });
+    }
+
+    fn flush(&self, request: &Request, _: INodeNo, handle: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
+        // The locks of a killed process must be released too.
+        self.respond_with_policy(SignalPolicy::Ignore, request, reply, send_empty, |context| async move {
+            let file = context.get_file(handle)?;
+            file.unlock_owner(logmerge_fs::LockOwner::Posix(owner.0)).await?;
+            file.check_usable()
+        });
+    }
+
+    fn release(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+        _flush: bool,
+        reply: ReplyEmpty,
+    ) {
+        self.respond_with_policy(SignalPolicy::Ignore, request, reply, send_empty, |context| async move {
+            context.close_file(handle).await
+        });
+    }
+
+    fn fsync(&self, request: &Request, _: INodeNo, handle: FileHandle, _data_only: bool, reply: ReplyEmpty) {
+        self.respond(request, reply, send_empty, |context| async move {
+            context.report_process_loss(context.get_file(handle)?.sync().await)
+        });
+    }
+
+    fn fsyncdir(
+        &self,
+        request: &Request,
+        inode: INodeNo,
+        _: FileHandle,
+        _data_only: bool,
+        reply: ReplyEmpty,
+    ) {
+        self.syncfs(request, inode, reply);
+    }
+
+    fn syncfs(&self, request: &Request, inode: INodeNo, reply: ReplyEmpty) {
+        self.respond(request, reply, send_empty, |context| async move {
+            context.report_process_loss(context.file_system.sync_inode(to_inode(inode)).await)
+        });
+    }
+
+    fn fallocate(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        length: u64,
+        mode: FallocateFlags,
+        reply: ReplyEmpty,
+    ) {
+        self.respond(request, reply, send_empty, |context| async move {
+            context.allocate_range(handle, offset, length, mode).await
+        });
+    }
+
+    fn lseek(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        whence: Whence,
+        reply: ReplyLseek,
+    ) {
+        self.respond(request, reply, ReplyLseek::offset, |context| async move {
+            match whence {
+                Whence::Data => context.get_file(handle)?.seek_data(offset).await,
+                Whence::Hole => context.get_file(handle)?.seek_hole(offset).await,
+            }
+        });
+    }
+
+    fn opendir(&self, request: &Request, inode: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+        self.respond(request, reply, send_opened, |context| async move {
+            let directory = context.file_system.open_directory(to_inode(inode)).await?;
+            Ok((context.state.directories.insert(Arc::new(directory)), FopenFlags::empty()))
+        });
+    }
+
+    fn readdir(&self, request: &Request, _: INodeNo, handle: FileHandle, offset: u64, reply: ReplyDirectory) {
+        let limit = reply.remaining_capacity() / MIN_ENTRY_BYTES;
+        self.respond(request, reply, send_listing, |context| async move {
+            Ok((offset, context.read_directory(handle, offset, limit).await?))
+        });
+    }
+
+    /// The kernel sends this for the first entries of a listing, and for later ones if names are being looked up.
+    fn readdirplus(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        reply: ReplyDirectoryPlus,
+    ) {
+        let limit = reply.remaining_capacity() / MIN_PLUS_ENTRY_BYTES;
+        self.respond(request, reply, send_plus_listing, |context| async move {
+            let entries = context.read_directory(handle, offset, limit).await?;
+            let inodes: Vec<_> = entries.iter().map(|entry| entry.inode).collect();
+            // An unreadable inode fails its own lookup, not the listing.
+            let _ = context.file_system.prefetch_attributes(&inodes).await;
+            Ok((offset, entries))
+        });
+    }
+
+    fn releasedir(&self, request: &Request, _: INodeNo, handle: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
+        self.respond(request, reply, send_empty, |context| async move {
+            Ok(context.state.directories.remove(handle))
+        });
+    }
+
+    fn statfs(&self, request: &Request, _: INodeNo, reply: ReplyStatfs) {
+        self.respond(
+            request,
+            reply,
+            send_space,
+            |context| async move { context.file_system.get_space().await },
+        );
+    }
+
+    fn setxattr(
+        &self,
+        request: &Request,
+        inode: INodeNo,
+        name: &OsStr,
+        value: &[u8],
+        flags: XattrFlags,
+        _position: u32,
+        _clear_setgid: bool,
+        reply: ReplyEmpty,
+    ) {
+        let mode = match flags {
+            XattrFlags::XATTR_CREATE => XattrMode::Create,
+            XattrFlags::XATTR_REPLACE => XattrMode::Replace,
+            _ if flags.is_empty() => XattrMode::CreateOrReplace,
+            _ => return reply.error(Errno::EINVAL),
+        };
+        let (name, value) = (name.to_owned(), value.to_owned());
+        self.respond(request, reply, send_empty, |context| async move {
+            context.file_system.set_xattr(to_inode(inode), name, &value, mode).await
+        });
+    }
+
+    fn getxattr(&self, request: &Request, inode: INodeNo, name: &OsStr, capacity: u32, reply: ReplyXattr) {
+        let name = name.to_owned();
+        self.respond(request, reply, send_xattr, |context| async move {
+            Ok((capacity, context.file_system.get_xattr(to_inode(inode), name).await?))
+        });
+    }
+
+    fn listxattr(&self, request: &Request, inode: INodeNo, capacity: u32, reply: ReplyXattr) {
+        self.respond(request, reply, send_xattr, |context| async move {
+            let names = context.file_system.list_xattrs(to_inode(inode)).await?;
+            Ok((capacity, names.iter().flat_map(|name| name.as_bytes().iter().copied().chain([0])).collect()))
+        });
+    }
+
+    fn removexattr(&self, request: &Request, inode: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let name = name.to_owned();
+        self.respond(request, reply, send_empty, |context| async move {
+            context.file_system.remove_xattr(to_inode(inode), name).await
+        });
+    }
+
+    fn getlk(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        first_byte: u64,
+        last_byte: u64,
+        lock_type: LockType,
+        reply: ReplyLock,
+    ) {
+        let lock = to_posix_lock(owner, first_byte, last_byte, lock_type);
+        self.respond(request, reply, send_conflict, |context| async move {
+            context.get_file(handle)?.test_lock(lock).await
+        });
+    }
+
+    fn setlk(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        first_byte: u64,
+        last_byte: u64,
+        lock_type: LockType,
+        process_id: u32,
+        waits: bool,
+        reply: ReplyEmpty,
+    ) {
+        let lock = FileLock { process_id, ..to_posix_lock(owner, first_byte, last_byte, lock_type) };
+        self.change_lock(request, handle, lock, lock_type, waits, reply);
+    }
+
+    fn flock(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        _: LockOwner,
+        lock_type: LockType,
+        process_id: u32,
+        waits: bool,
+        reply: ReplyEmpty,
+    ) {
+        // The kernel's owner derives from an address, which a new file can reuse before RELEASE arrives.
+        let lock =
+            FileLock::for_whole_file(logmerge_fs::LockOwner::Flock(handle.0), lock_type == LockType::Write);
+        self.change_lock(request, handle, FileLock { process_id, ..lock }, lock_type, waits, reply);
+    }
+}
