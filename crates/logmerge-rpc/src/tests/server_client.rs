@@ -54,7 +54,7 @@ async fn call_waits_for_a_leader_and_returns_its_rejection() {
     );
     let start_late_server = async {
         tokio::time::sleep(10 * LEASE).await;
-        start_constant_server(&fixture, 1, Err(ServerError::Rejected("reason".into()))).await
+        Some(start_constant_server(&fixture, 1, Err(ServerError::Rejected("reason".into()))).await)
     };
     let (result, _server) = tokio::join!(client.call(REQUEST), start_late_server);
     assert_eq!(result.err(), Some(RpcError::Rejected("reason".into())));
