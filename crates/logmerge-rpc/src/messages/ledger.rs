@@ -24,6 +24,13 @@ pub struct PlacementGroup {
     pub leaving_stores: Vec<StoreId>,
 }
 
+impl PlacementGroup {
+    /// Leaving stores included.
+    pub fn contains_store(&self, store_id: StoreId) -> bool {
+        self.stores.contains(&store_id) || self.leaving_stores.contains(&store_id)
+    }
+}
+
 impl ClusterMap {
     pub fn get_group(&self, segment_id: SegmentId) -> &PlacementGroup {
         // The multiplication spreads the first ids of equal-sized batches over all groups.

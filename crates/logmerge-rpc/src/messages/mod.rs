@@ -5,6 +5,7 @@ mod ledger;
 mod merge;
 mod server;
 mod session;
+mod snapshot;
 mod status;
 mod view;
 
@@ -13,5 +14,6 @@ pub use ledger::*;
 pub use merge::*;
 pub use server::*;
 pub use session::*;
+pub use snapshot::*;
 pub use status::*;
 pub use view::*;

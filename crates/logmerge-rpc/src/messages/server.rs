@@ -4,7 +4,10 @@
 use logmerge_format::{ClientId, StoreId};
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterMap, ClusterStatus, LedgerChanges, LedgerPage, WorkerRequest, WorkerResponse};
+use super::{
+    ClusterMap, ClusterStatus, LedgerChanges, LedgerPage, SnapshotRequest, SnapshotResponse, WorkerRequest,
+    WorkerResponse,
+};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ServerRequest {
@@ -35,6 +38,8 @@ pub enum ServerRequest {
     Finalize,
     /// Administrators. Stops the client's renewals and fences it when its lease has expired. Answered by `Done`.
     EvictClient(ClientId),
+    /// Administrators. The caller chooses `snapshot_id` at random. Answered by `Snapshot`.
+    Snapshot { snapshot_id: u64, request: SnapshotRequest },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,6 +53,7 @@ pub enum ServerResponse {
     Worker(WorkerResponse),
     ReachableStores(Vec<StoreId>),
     Status(Box<ClusterStatus>),
+    Snapshot(SnapshotResponse),
     /// Every earlier commit is in a cut with at most this number.
     Cut {
         cut_number: u64,

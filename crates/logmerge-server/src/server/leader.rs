@@ -14,6 +14,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::Node;
+use super::snapshots::HeldSnapshots;
 use crate::merge::MergeScheduler;
 use crate::session::SessionService;
 use crate::state::{ClusterState, Command, StoreSpec};
@@ -27,6 +28,7 @@ pub(super) struct Leader {
     pub merge_request: Arc<Notify>,
     /// The last report of each store in the cluster map, and its arrival time.
     pub store_reports: Mutex<BTreeMap<StoreId, (StoreReport, Instant)>>,
+    pub held_snapshots: Mutex<HeldSnapshots>,
 }
 
 impl Leader {
@@ -63,6 +65,7 @@ impl Leader {
             leadership,
             merge_request,
             store_reports: Mutex::default(),
+            held_snapshots: Mutex::default(),
         })
     }
 

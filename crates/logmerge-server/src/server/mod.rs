@@ -2,6 +2,7 @@
 
 mod leader;
 mod requests;
+mod snapshots;
 mod status;
 mod store_probe;
 

@@ -21,7 +21,7 @@ fn authorize_request(role: Role, request: &ServerRequest) -> Result<(), ServerEr
         ReadLedger { .. } | ReadLedgerChanges { .. } => &[Role::Store, Role::Admin],
         Worker(_) => &[Role::Worker, Role::Client, Role::Admin],
         ProbeStores => &[Role::Server],
-        SetMergePaused(_) | Finalize | EvictClient(_) => &[Role::Admin],
+        SetMergePaused(_) | Finalize | EvictClient(_) | Snapshot { .. } => &[Role::Admin],
     };
     if allowed_roles.contains(&role) {
         return Ok(());
@@ -80,27 +80,37 @@ impl Leader {
                 ServerResponse::ClusterMap(map)
             }
             ServerRequest::ReportStore(report) => {
-                self.leadership.read(|state| check_store(state, report.store_id))?;
+                let state = self.leadership.read(ClusterState::clone);
+                check_store(&state, report.store_id)?;
+                self.held_snapshots.lock().handle_store_report(&report, &state);
                 self.store_reports.lock().insert(report.store_id, (report, Instant::now()));
                 ServerResponse::MapEpoch(self.leadership.read(|state| state.cluster_map().epoch))
             }
             ServerRequest::ReadLedger { store_id, first_segment_id } => {
                 let state = self.read_confirmed_state().await?;
                 check_store(&state, store_id)?;
-                ServerResponse::LedgerPage(state.ledger.read_page(
-                    state.cluster_map(),
-                    store_id,
-                    first_segment_id,
-                ))
+                let map = state.cluster_map();
+                let page = state.ledger.read_page(map, store_id, first_segment_id);
+                ServerResponse::LedgerPage(self.held_snapshots.lock().extend_page(page, map, store_id))
             }
             ServerRequest::ReadLedgerChanges { store_id, after_version } => {
                 let state = self.read_confirmed_state().await?;
                 check_store(&state, store_id)?;
-                ServerResponse::LedgerChanges(state.ledger.read_changes(
-                    state.cluster_map(),
-                    store_id,
-                    after_version,
-                ))
+                let changes = state.ledger.read_changes(state.cluster_map(), store_id, after_version);
+                ServerResponse::LedgerChanges(
+                    changes.and_then(|changes| self.held_snapshots.lock().extend_changes(changes, store_id)),
+                )
+            }
+            ServerRequest::Snapshot { snapshot_id, request } => {
+                self.leadership.confirm_leadership().await.map_err(convert_not_leader)?;
+                let mut snapshots = self.held_snapshots.lock();
+                let state = self.leadership.read(ClusterState::clone);
+                ServerResponse::Snapshot(snapshots.handle_request(
+                    snapshot_id,
+                    request,
+                    state,
+                    self.lease(),
+                )?)
             }
             ServerRequest::Worker(request) => {
                 ServerResponse::Worker(self.merge_scheduler.handle_request(request).await?)

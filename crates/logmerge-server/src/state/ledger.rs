@@ -7,11 +7,13 @@
 //! 4. Callers check a whole command with `check_writes` and `check_frees` before they change anything.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use imbl::{OrdMap, OrdSet, Vector};
 use logmerge_format::{
-    AttemptId, BlockId, BlockRef, ClientId, MAX_BLOCK_BYTES, MAX_SEGMENT_BLOCKS, SegmentId, StoreId, TreeId,
+    AttemptId, BlockId, BlockRef, ClientId, MAX_BLOCK_BYTES, MAX_SEGMENT_BLOCKS, SegmentId, StoreId,
 };
+pub use logmerge_rpc::messages::SegmentKind;
 use logmerge_rpc::messages::{
     ClusterMap, LedgerChanges, LedgerPage, SegmentBatch, SegmentState, SegmentWrite,
 };
@@ -32,16 +34,6 @@ const MAX_READ_BYTES: usize = 1 << 20;
 pub enum Writer {
     Client(ClientId),
     Attempt(AttemptId),
-}
-
-/// What a segment holds. Its first published block decides.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum SegmentKind {
-    /// Freed whole, by the retirement of the tree (I8).
-    Log(TreeId),
-    Data,
-    /// Output of a merge task or a splice.
-    Merge,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -290,6 +282,23 @@ impl Ledger {
         }
     }
 
+    /// Yields the segments in `ids` that have a record, whatever their placement.
+    pub fn iterate_published_segments(
+        &self,
+        ids: Range<u64>,
+    ) -> impl Iterator<Item = (SegmentKind, SegmentState)> {
+        let segments = self.segments.range(SegmentId(ids.start)..SegmentId(ids.end));
+        segments.map(|(&segment_id, segment)| (segment.kind, self.get_segment_state(segment_id)))
+    }
+
+    fn get_segment_state(&self, segment_id: SegmentId) -> SegmentState {
+        let (published_count, live_blocks, live_bytes) = (self.segments.get(&segment_id))
+            .map(|segment| (segment.published_count, segment.live_blocks.clone(), segment.live_bytes))
+            .unwrap_or_default();
+        let sealed = self.get_writer(segment_id).is_none();
+        SegmentState { segment_id, sealed, published_count, live_blocks, live_bytes }
+    }
+
     /// Returns the segments of `store_id` that are open or have live blocks, from `first_segment_id` on.
     pub fn read_page(&self, map: &ClusterMap, store_id: StoreId, first_segment_id: u64) -> LedgerPage {
         let allocated_count = self.batch_count * BATCH_SEGMENTS;
@@ -383,17 +392,12 @@ impl<'a> SegmentReader<'a> {
 
     fn add_segment(&mut self, segment_id: SegmentId) {
         self.states.entry(segment_id).or_insert_with(|| {
-            let group = self.map.get_group(segment_id);
-            if !group.stores.contains(&self.store_id) && !group.leaving_stores.contains(&self.store_id) {
+            if !self.map.get_group(segment_id).contains_store(self.store_id) {
                 return None;
             }
-            let segment = self.ledger.segments.get(&segment_id);
-            let (published_count, live_blocks, live_bytes) = segment
-                .map(|segment| (segment.published_count, segment.live_blocks.clone(), segment.live_bytes))
-                .unwrap_or_default();
-            self.bitmap_bytes += live_blocks.serialized_size();
-            let sealed = self.ledger.get_writer(segment_id).is_none();
-            Some(SegmentState { segment_id, sealed, published_count, live_blocks, live_bytes })
+            let state = self.ledger.get_segment_state(segment_id);
+            self.bitmap_bytes += state.live_blocks.serialized_size();
+            Some(state)
         });
     }
 

@@ -61,8 +61,7 @@ impl LeaderState {
     }
 
     fn list_segments(&self, store_id: StoreId, filter: impl Fn(&SegmentState) -> bool) -> Vec<SegmentState> {
-        let group = &self.map.groups[0];
-        let is_placed = group.stores.contains(&store_id) || group.leaving_stores.contains(&store_id);
+        let is_placed = self.map.groups[0].contains_store(store_id);
         self.segments.iter().filter(|segment| is_placed && filter(segment)).cloned().collect()
     }
 

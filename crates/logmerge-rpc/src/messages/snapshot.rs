@@ -1,0 +1,43 @@
+//! Held snapshots: the tree roots and the ledger of one moment, whose blocks the stores keep while `fsck` reads them.
+
+use logmerge_format::{NodeRef, TreeId};
+use serde::{Deserialize, Serialize};
+
+use super::SegmentState;
+
+/// What a segment holds. Its first published block decides.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SegmentKind {
+    /// Freed whole, by the retirement of the tree (I8).
+    Log(TreeId),
+    Data,
+    /// Output of a merge task or a splice.
+    Merge,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum SnapshotRequest {
+    /// Holds the current state for one lease, unless the id is already held. Answered by `Roots`.
+    Create,
+    /// Holds the snapshot for one more lease. Answered by `Done`.
+    Renew,
+    /// Answered by `Segments`, which is empty past the last published segment.
+    ReadSegments { first_segment_id: u64 },
+    /// Answered by `Done`.
+    Release,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum SnapshotResponse {
+    Done,
+    Roots(SnapshotRoots),
+    Segments(Vec<(SegmentKind, SegmentState)>),
+    /// The leader changed, the lease expired, or a store needed the space.
+    Lost,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SnapshotRoots {
+    pub main_root: Option<NodeRef>,
+    pub log_roots: Vec<(TreeId, NodeRef)>,
+}

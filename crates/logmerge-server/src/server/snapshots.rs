@@ -1,0 +1,134 @@
+//! The snapshots that the leader holds for `fsck`. They are soft state and end with the term.
+//!
+//! Stores are told that a block is live if it is live now or in a held snapshot. A snapshot is taken under this
+//! table's lock, and a store's answer is read from the state before it passes through the table. So an answer
+//! that misses a snapshot is older than it, and shows no block dead that the snapshot has live (I7).
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use logmerge_format::{SegmentId, StoreId};
+use logmerge_rpc::messages::{
+    ClusterMap, LedgerChanges, LedgerPage, SegmentState, ServerError, SnapshotRequest, SnapshotResponse,
+    SnapshotRoots, StoreReport,
+};
+use tokio::time::Instant;
+
+use crate::ClusterState;
+
+const MAX_SNAPSHOT_COUNT: usize = 8;
+/// At most 8 KiB each.
+const MAX_RESPONSE_SEGMENTS: usize = 4096;
+/// Admission does not count the blocks that only a snapshot keeps, so they must not fill a store.
+const MAX_STORE_USAGE_PERCENT: u64 = 90;
+
+struct HeldSnapshot {
+    state: ClusterState,
+    expiry_time: Instant,
+}
+
+#[derive(Default)]
+pub(super) struct HeldSnapshots {
+    snapshots: BTreeMap<u64, HeldSnapshot>,
+    /// Stores that must read the whole ledger, because a snapshot has ended since they last began to.
+    outdated_stores: BTreeSet<StoreId>,
+}
+
+impl HeldSnapshots {
+    /// `state` must have been read while this table was locked.
+    pub fn handle_request(
+        &mut self,
+        snapshot_id: u64,
+        request: SnapshotRequest,
+        state: ClusterState,
+        lease: Duration,
+    ) -> Result<SnapshotResponse, ServerError> {
+        self.release_expired_snapshots();
+        let expiry_time = Instant::now() + lease;
+        if matches!(request, SnapshotRequest::Create) && !self.snapshots.contains_key(&snapshot_id) {
+            if self.snapshots.len() == MAX_SNAPSHOT_COUNT {
+                return Err(ServerError::Rejected(format!(
+                    "too many checks are running (max_count={MAX_SNAPSHOT_COUNT})"
+                )));
+            }
+            self.snapshots.insert(snapshot_id, HeldSnapshot { state, expiry_time });
+        }
+        let Some(snapshot) = self.snapshots.get_mut(&snapshot_id) else { return Ok(SnapshotResponse::Lost) };
+        snapshot.expiry_time = expiry_time;
+        Ok(match request {
+            SnapshotRequest::Create => SnapshotResponse::Roots(SnapshotRoots {
+                main_root: snapshot.state.main_root,
+                log_roots: snapshot
+                    .state
+                    .get_log_trees()
+                    .map(|(tree_id, tree)| (tree_id, tree.root))
+                    .collect(),
+            }),
+            SnapshotRequest::Renew => SnapshotResponse::Done,
+            SnapshotRequest::ReadSegments { first_segment_id } => {
+                let segments = snapshot.state.ledger.iterate_published_segments(first_segment_id..u64::MAX);
+                SnapshotResponse::Segments(segments.take(MAX_RESPONSE_SEGMENTS).collect())
+            }
+            SnapshotRequest::Release => {
+                self.release_snapshots(|id, _| id == snapshot_id);
+                SnapshotResponse::Done
+            }
+        })
+    }
+
+    /// Releases the snapshots that may keep dead blocks on a store that is nearly full.
+    pub fn handle_store_report(&mut self, report: &StoreReport, state: &ClusterState) {
+        let capacity_bytes = state.get_store_capacity_bytes(report.store_id).unwrap_or_default();
+        if report.used_bytes > capacity_bytes / 100 * MAX_STORE_USAGE_PERCENT {
+            self.release_snapshots(|_, snapshot| snapshot.state.ledger.version() < state.ledger.version());
+        }
+    }
+
+    pub fn extend_page(&mut self, mut page: LedgerPage, map: &ClusterMap, store_id: StoreId) -> LedgerPage {
+        self.release_expired_snapshots();
+        if page.covered_ids.start == 0 {
+            self.outdated_stores.remove(&store_id);
+        }
+        if self.snapshots.is_empty() {
+            return page;
+        }
+        let mut segments: BTreeMap<SegmentId, SegmentState> =
+            page.segments.drain(..).map(|segment| (segment.segment_id, segment)).collect();
+        for held in self.iterate_held_segments(page.covered_ids.clone()) {
+            if let Some(segment) = segments.get_mut(&held.segment_id) {
+                segment.live_blocks |= held.live_blocks;
+            } else if map.get_group(held.segment_id).contains_store(store_id) {
+                segments.insert(held.segment_id, SegmentState { sealed: true, ..held });
+            }
+        }
+        LedgerPage { segments: segments.into_values().collect(), ..page }
+    }
+
+    /// Returns `None` if the store must read the whole ledger.
+    pub fn extend_changes(&mut self, mut changes: LedgerChanges, store_id: StoreId) -> Option<LedgerChanges> {
+        self.release_expired_snapshots();
+        for segment in &mut changes.segments {
+            for held in self.iterate_held_segments(segment.segment_id.0..segment.segment_id.0 + 1) {
+                segment.live_blocks |= held.live_blocks;
+            }
+        }
+        (!self.outdated_stores.contains(&store_id)).then_some(changes)
+    }
+
+    fn iterate_held_segments(&self, ids: std::ops::Range<u64>) -> impl Iterator<Item = SegmentState> {
+        let ledgers = self.snapshots.values().map(|snapshot| &snapshot.state.ledger);
+        ledgers
+            .flat_map(move |ledger| ledger.iterate_published_segments(ids.clone()))
+            .map(|(_, segment)| segment)
+    }
+
+    fn release_expired_snapshots(&mut self) {
+        self.release_snapshots(|_, snapshot| snapshot.expiry_time <= Instant::now());
+    }
+
+    fn release_snapshots(&mut self, is_released: impl Fn(u64, &HeldSnapshot) -> bool) {
+        for (_, snapshot) in self.snapshots.extract_if(.., |&id, snapshot| is_released(id, snapshot)) {
+            self.outdated_stores.extend(snapshot.state.cluster_map().store_addresses.keys());
+        }
+    }
+}
