@@ -1,1 +1,3 @@
 //! File system checker, history checker and fault harness.
+
+pub mod fsck;

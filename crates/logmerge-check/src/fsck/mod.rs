@@ -1,0 +1,117 @@
+//! Checks one snapshot of a running cluster, and changes nothing.
+//!
+//! 1. The leader holds a snapshot of the roots and the ledger, and the stores keep its blocks (`snapshot`).
+//! 2. Tasks walk all trees in disjoint key ranges (`scan`, `tree_walker`) and merge their items. They check what is
+//!    local to an inode group (`namespace`), mark the referenced blocks (`ownership`), and add the references
+//!    between groups to hash sums (`references`).
+//! 3. If sums differ, a second scan names the inodes behind them.
+//! 4. Parent pointers are followed to find directory cycles (`cycles`).
+//! 5. Each store lists the blocks that it holds (`replicas`).
+//!
+//! Memory grows with the ledger and the unmerged trees, as a server's does, and not with the main tree's items.
+
+mod cycles;
+mod namespace;
+mod ownership;
+mod references;
+mod replicas;
+mod report;
+mod scan;
+mod snapshot;
+#[cfg(test)]
+mod tests;
+mod tree_walker;
+
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+
+use logmerge_format::BlockError;
+use logmerge_rpc::{RpcError, ServerClient, Transport};
+use logmerge_store::BlockClient;
+
+pub use self::report::{FsckReport, FsckTotals, Problem, ProblemKind};
+use self::scan::Checker;
+use self::snapshot::{RetryingReader, SnapshotHandle};
+
+const MAX_ATTEMPT_COUNT: u32 = 5;
+
+#[derive(Clone, Copy, Debug)]
+pub struct FsckOptions {
+    /// The number of key ranges that are scanned at once.
+    pub concurrency: NonZeroUsize,
+    /// Also read every data block and compare it with the checksum in its extent.
+    pub read_data: bool,
+}
+
+impl Default for FsckOptions {
+    fn default() -> Self {
+        Self { concurrency: const { NonZeroUsize::new(8).unwrap() }, read_data: false }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FsckProgress {
+    /// 1, or 2 during the scan that names the inodes with wrong references.
+    pub pass_number: u32,
+    /// Counts the items of all trees, superseded versions and delete markers included.
+    pub checked_items: u64,
+    pub total_items: u64,
+}
+
+pub type ProgressCallback<'a> = &'a (dyn Fn(FsckProgress) + Sync);
+
+/// An error that left the check without a result.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum FsckError {
+    #[error(transparent)]
+    Rpc(#[from] RpcError),
+    #[error(transparent)]
+    Block(#[from] BlockError),
+    #[error("unexpected response from the leader")]
+    UnexpectedResponse,
+    #[error(
+        "snapshot was lost in every attempt: the leader changed, or a store is nearly full and clients are writing \
+         (attempt_count={MAX_ATTEMPT_COUNT})"
+    )]
+    SnapshotLost,
+}
+
+/// Checks the cluster. `transport` needs an administrator's credentials. Restarts if the snapshot is lost.
+pub async fn check_cluster(
+    transport: Transport,
+    options: &FsckOptions,
+    report_progress: ProgressCallback<'_>,
+) -> Result<FsckReport, FsckError> {
+    let server_client = ServerClient::new(transport.clone());
+    let block_client = BlockClient::new(transport.clone(), server_client.clone());
+    for attempt_number in 1..=MAX_ATTEMPT_COUNT {
+        let snapshot = SnapshotHandle::new(transport.environment(), server_client.clone());
+        let roots = snapshot.create_snapshot().await?;
+        let check = async {
+            let segments = snapshot.read_segments().await?;
+            let blocks =
+                Arc::new(RetryingReader { block_client: block_client.clone(), lease: snapshot.lease });
+            let checker = Checker::new(roots, segments, blocks, *options);
+            let totals = checker.check_trees(report_progress).await;
+            replicas::check_replicas(&checker, &block_client, snapshot.lease).await?;
+            let report = checker.problems.create_report(totals);
+            if !report.is_clean() {
+                // The stores may have dropped the blocks of a snapshot that was lost since the last renewal.
+                snapshot.renew_snapshot().await?;
+            }
+            Ok(report)
+        };
+        let result = tokio::select! {
+            biased;
+            Err(error) = snapshot.renew_periodically() => Err(error),
+            result = check => result,
+        };
+        snapshot.release_snapshot().await;
+        match result {
+            Err(FsckError::SnapshotLost) => tracing::warn!(attempt_number, "snapshot was lost"),
+            result => return result,
+        }
+    }
+    Err(FsckError::SnapshotLost)
+}

@@ -1,0 +1,134 @@
+//! The result of a check.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use parking_lot::Mutex;
+use serde::Serialize;
+
+const MAX_LISTED_PROBLEMS_PER_KIND: u64 = 100;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[non_exhaustive]
+pub enum ProblemKind {
+    /// No replica returned a node intact, or it does not decode, or it differs from the totals in its reference.
+    UnreadableNode,
+    /// No replica returned a data block intact.
+    UnreadableData,
+    /// A node's keys are not in the range that its parent gives it.
+    KeyOrder,
+    DeleteMarkerInMainTree,
+    /// Two log trees hold a key at the same sequence (I2).
+    SequenceConflict,
+    /// A referenced block is not live (I9).
+    DeadBlock,
+    /// A block is referenced twice.
+    SharedBlock,
+    /// A block is in a segment of another tree or kind (I8).
+    WrongSegmentOwner,
+    /// Live blocks are not referenced (I9).
+    LeakedBlocks,
+    /// A segment's `live_bytes` is not the sum of its blocks' lengths.
+    SegmentBytes,
+    /// A store lacks live blocks of its placement groups.
+    MissingReplica,
+    UnreachableStore,
+    /// A key or a value does not decode, or is not valid for its inode's type and flags.
+    InvalidItem,
+    MissingRoot,
+    /// An item belongs to an inode that does not exist.
+    MissingInode,
+    /// An inode's link count, type or parent does not match the entries that name it.
+    LinkMismatch,
+    /// An orphan item is missing, or lists an inode that needs none.
+    OrphanMismatch,
+    /// A directory is its own ancestor, and so is unreachable.
+    DirectoryCycle,
+    /// `allocated_bytes` is not the sum of a file's chunks, or `size_bytes` is not the length of a symlink's target.
+    ContentLength,
+    ChunkPastSize,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub struct Problem {
+    pub kind: ProblemKind,
+    pub detail: String,
+}
+
+/// Of the merged view of all trees.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct FsckTotals {
+    pub item_count: u64,
+    /// Directories and orphans included.
+    pub inode_count: u64,
+    pub directory_count: u64,
+    pub orphan_count: u64,
+    /// Sum of the lengths of all chunks.
+    pub data_bytes: u64,
+}
+
+impl std::ops::AddAssign for FsckTotals {
+    fn add_assign(&mut self, other: Self) {
+        self.item_count += other.item_count;
+        self.inode_count += other.inode_count;
+        self.directory_count += other.directory_count;
+        self.orphan_count += other.orphan_count;
+        self.data_bytes += other.data_bytes;
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct FsckReport {
+    pub totals: FsckTotals,
+    /// A lower bound for `LinkMismatch` and `OrphanMismatch`.
+    pub problem_counts: BTreeMap<ProblemKind, u64>,
+    /// At most 100 of each kind.
+    pub problems: Vec<Problem>,
+}
+
+impl FsckReport {
+    pub fn is_clean(&self) -> bool {
+        self.problems.is_empty()
+    }
+}
+
+impl fmt::Display for FsckReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for Problem { kind, detail } in &self.problems {
+            writeln!(formatter, "{kind:?}: {detail}")?;
+        }
+        let FsckTotals { item_count, inode_count, directory_count, orphan_count, data_bytes } = self.totals;
+        let problem_count: u64 = self.problem_counts.values().sum();
+        write!(
+            formatter,
+            "{} (problems={problem_count}, items={item_count}, inodes={inode_count}, directories={directory_count}, \
+             orphans={orphan_count}, data_bytes={data_bytes})",
+            if self.is_clean() { "clean" } else { "not clean" }
+        )
+    }
+}
+
+/// Collects the problems that concurrent tasks find.
+#[derive(Default)]
+pub(super) struct ProblemLog(Mutex<FsckReport>);
+
+impl ProblemLog {
+    pub fn add_problem(&self, kind: ProblemKind, detail: impl fmt::Display) {
+        let report = &mut *self.0.lock();
+        let problem_count = report.problem_counts.entry(kind).or_default();
+        *problem_count += 1;
+        if *problem_count <= MAX_LISTED_PROBLEMS_PER_KIND {
+            report.problems.push(Problem { kind, detail: detail.to_string() });
+        }
+    }
+
+    pub fn contains_kind(&self, kind: ProblemKind) -> bool {
+        self.0.lock().problem_counts.contains_key(&kind)
+    }
+
+    pub fn create_report(&self, totals: FsckTotals) -> FsckReport {
+        let mut report = FsckReport { totals, ..self.0.lock().clone() };
+        report.problems.sort();
+        report
+    }
+}

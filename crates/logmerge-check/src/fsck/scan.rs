@@ -1,0 +1,267 @@
+//! Scans the merged view of all trees, in parallel by key range.
+
+use std::cmp::Ordering;
+use std::collections::BinaryHeap;
+use std::collections::binary_heap::PeekMut;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::future::join_all;
+use logmerge_btree::NodeReader;
+use logmerge_format::{BlockReader, BlockRef, Child, Key, KeyKind, KeyRange, NodeRef};
+use logmerge_rpc::messages::{SegmentKind, SegmentState, SnapshotRoots};
+use tokio::task::JoinSet;
+
+use super::cycles::CycleFinder;
+use super::namespace::NamespaceChecker;
+use super::ownership::BlockOwnership;
+use super::references::{ReferenceCounter, ReferenceSums};
+use super::report::{FsckTotals, ProblemKind, ProblemLog};
+use super::tree_walker::TreeWalker;
+use super::{FsckOptions, FsckProgress, ProgressCallback};
+
+const NODE_CACHE_BYTES: usize = 64 << 20;
+/// More ranges balance the tasks better, but each range descends every log tree.
+const RANGES_PER_TASK: usize = 4;
+/// The reads that one task has in flight.
+const MAX_CONCURRENT_READS: usize = 32;
+/// The log tree leaves that one task reads ahead, divided among the trees.
+const LOG_READAHEAD_LEAF_COUNT: usize = 1024;
+/// The length of the inode group at the start of a key.
+const GROUP_PREFIX_BYTES: usize = 6;
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The state that all tasks of one check share.
+pub struct Checker {
+    pub roots: SnapshotRoots,
+    pub ownership: BlockOwnership,
+    pub problems: ProblemLog,
+    pub options: FsckOptions,
+    /// For nodes that are read repeatedly.
+    pub cached_reader: NodeReader,
+    pub uncached_reader: NodeReader,
+    blocks: Arc<dyn BlockReader>,
+    checked_item_count: AtomicU64,
+}
+
+/// What a scan collects, other than problems and references.
+#[derive(Default)]
+pub struct ScanResult {
+    pub totals: FsckTotals,
+    pub has_root: bool,
+    pub cycle_finder: CycleFinder,
+}
+
+impl Checker {
+    pub fn new(
+        roots: SnapshotRoots,
+        segments: Vec<(SegmentKind, SegmentState)>,
+        blocks: Arc<dyn BlockReader>,
+        options: FsckOptions,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            roots,
+            ownership: BlockOwnership::new(segments),
+            problems: ProblemLog::default(),
+            options,
+            cached_reader: NodeReader::with_cache(blocks.clone(), NODE_CACHE_BYTES),
+            uncached_reader: NodeReader::new(blocks.clone()),
+            blocks,
+            checked_item_count: AtomicU64::new(0),
+        })
+    }
+
+    pub fn add_checked_items(&self, item_count: usize) {
+        self.checked_item_count.fetch_add(item_count as u64, Relaxed);
+    }
+
+    fn iterate_trees(&self) -> impl Iterator<Item = (SegmentKind, NodeRef)> {
+        let log_trees = self.roots.log_roots.iter().map(|&(tree_id, root)| (SegmentKind::Log(tree_id), root));
+        log_trees.chain(self.roots.main_root.map(|root| (SegmentKind::Merge, root)))
+    }
+
+    pub async fn check_trees(self: &Arc<Self>, report_progress: ProgressCallback<'_>) -> FsckTotals {
+        let sums = Arc::new(ReferenceSums::default());
+        let ScanResult { totals, has_root, cycle_finder } =
+            self.run_pass(1, sums.clone(), report_progress).await;
+        // The remaining checks would only report the references that an unreadable node holds.
+        if self.problems.contains_kind(ProblemKind::UnreadableNode) {
+            return totals;
+        }
+        if !has_root && totals.item_count > 0 {
+            self.problems
+                .add_problem(ProblemKind::MissingRoot, "items exist, but the root directory does not");
+        }
+        let tree_ids = self.roots.log_roots.iter().map(|(tree_id, _)| *tree_id).collect();
+        self.ownership.check_leaks(&tree_ids, &self.problems);
+        cycle_finder.report_cycles(self).await;
+        if let Some(counts) = sums.select_mismatched_buckets().map(Arc::new) {
+            self.run_pass(2, counts.clone(), report_progress).await;
+            counts.report_mismatches(&self.problems);
+        }
+        totals
+    }
+
+    async fn run_pass(
+        self: &Arc<Self>,
+        pass_number: u32,
+        references: Arc<dyn ReferenceCounter>,
+        report_progress: ProgressCallback<'_>,
+    ) -> ScanResult {
+        self.checked_item_count.store(0, Relaxed);
+        let total_items = self.iterate_trees().map(|(_, root)| root.item_count).fold(0, u64::saturating_add);
+        let concurrency = self.options.concurrency.get();
+        let mut ranges = self.split_key_space(concurrency * RANGES_PER_TASK).await.into_iter();
+        let mut tasks = JoinSet::new();
+        let mut total = ScanResult::default();
+        while ranges.len() > 0 || !tasks.is_empty() {
+            for range in ranges.by_ref().take(concurrency - tasks.len()) {
+                let scan = RangeScan {
+                    checker: self.clone(),
+                    range,
+                    is_first_pass: pass_number == 1,
+                    references: references.clone(),
+                };
+                tasks.spawn(async move { scan.scan_range().await });
+            }
+            if let Ok(Some(result)) = tokio::time::timeout(PROGRESS_INTERVAL, tasks.join_next()).await {
+                let result = result.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()));
+                total.totals += result.totals;
+                total.has_root |= result.has_root;
+                total.cycle_finder.merge_from(result.cycle_finder);
+            }
+            report_progress(FsckProgress {
+                pass_number,
+                checked_items: self.checked_item_count.load(Relaxed),
+                total_items,
+            });
+        }
+        total
+    }
+
+    /// Splits all keys, between inode groups, into about `range_count` ranges with similar numbers of main tree nodes.
+    async fn split_key_space(&self, range_count: usize) -> Vec<KeyRange> {
+        let mut nodes =
+            Vec::from_iter(self.roots.main_root.map(|node| Child { first_key: Key::minimum(), node }));
+        while nodes.len() < range_count && nodes.first().is_some_and(|child| child.node.level > 0) {
+            let parents =
+                join_all(nodes.iter().map(|child| self.cached_reader.read_parent(child.node))).await;
+            // The scan reports a parent that cannot be read.
+            nodes = parents.into_iter().flatten().flat_map(|parent| parent.children.clone()).collect();
+        }
+        let first_keys = nodes.iter().step_by(nodes.len().div_ceil(range_count).max(1)).skip(1);
+        let mut bounds: Vec<Key> = first_keys
+            .filter_map(|child| child.first_key.as_bytes().get(..GROUP_PREFIX_BYTES).map(Key::from_bytes))
+            .chain([Key::minimum(), Key::maximum()])
+            .collect();
+        bounds.sort();
+        bounds.dedup();
+        bounds.windows(2).map(|pair| KeyRange::new(pair[0].clone(), pair[1].clone())).collect()
+    }
+}
+
+/// Orders walkers so that the greatest has the lowest key and, of that key, the winning version.
+struct HeapEntry<'a>(Box<TreeWalker<'a>>);
+
+impl Ord for HeapEntry<'_> {
+    fn cmp(&self, other: &Self) -> Ordering {
+        let (left, right) = (self.0.get_item(), other.0.get_item());
+        right.key.cmp(left.key).then_with(|| left.supersedes(right).cmp(&right.supersedes(left)))
+    }
+}
+
+impl PartialOrd for HeapEntry<'_> {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for HeapEntry<'_> {
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for HeapEntry<'_> {}
+
+/// One pass over one key range.
+pub struct RangeScan {
+    pub checker: Arc<Checker>,
+    pub range: KeyRange,
+    /// The second pass only counts references.
+    pub is_first_pass: bool,
+    pub references: Arc<dyn ReferenceCounter>,
+}
+
+impl RangeScan {
+    async fn open_walkers(&self) -> BinaryHeap<HeapEntry<'_>> {
+        let trees: Vec<_> = self.checker.iterate_trees().collect();
+        let mut walkers = BinaryHeap::new();
+        for chunk in trees.chunks(MAX_CONCURRENT_READS) {
+            let opened = join_all(chunk.iter().map(|&(owner, root)| {
+                let readahead_leaf_count = match owner {
+                    SegmentKind::Log(_) => {
+                        (LOG_READAHEAD_LEAF_COUNT / trees.len()).clamp(1, MAX_CONCURRENT_READS)
+                    }
+                    _ => MAX_CONCURRENT_READS,
+                };
+                TreeWalker::open(self, owner, root, readahead_leaf_count)
+            }));
+            walkers.extend(opened.await.into_iter().flatten().map(HeapEntry));
+        }
+        walkers
+    }
+
+    async fn scan_range(&self) -> ScanResult {
+        let mut walkers = self.open_walkers().await;
+        let mut namespace = NamespaceChecker::new(self);
+        let (mut previous_key, mut previous_sequence) = (Vec::new(), None);
+        let mut unread_extents = Vec::new();
+        while let Some(mut top) = walkers.peek_mut() {
+            let walker = &mut top.0;
+            let item = walker.get_item();
+            if item.key != previous_key || previous_key.is_empty() {
+                item.key.clone_into(&mut previous_key);
+                previous_sequence = None;
+                if let Some(value) = item.value
+                    && let Some(extent) = namespace.check_item(item.key, value, walker.is_log_tree())
+                    && self.is_first_pass
+                {
+                    self.checker.ownership.add_reference(extent, SegmentKind::Data, &self.checker.problems);
+                    unread_extents
+                        .extend(self.checker.options.read_data.then(|| (Key::from_bytes(item.key), extent)));
+                }
+            }
+            if walker.is_log_tree() && previous_sequence.replace(item.sequence) == Some(item.sequence) {
+                let key = Key::from_bytes(item.key);
+                if self.is_first_pass && key.kind() != Some(KeyKind::DirectoryTime) {
+                    let detail = format!(
+                        "two log trees hold a key at one sequence (key={key}, sequence={})",
+                        item.sequence
+                    );
+                    self.checker.problems.add_problem(ProblemKind::SequenceConflict, detail);
+                }
+            }
+            if !walker.advance_item() && !walker.read_leaves().await {
+                PeekMut::pop(top);
+            }
+            if unread_extents.len() == MAX_CONCURRENT_READS {
+                self.read_extents(&mut unread_extents).await;
+            }
+        }
+        self.read_extents(&mut unread_extents).await;
+        namespace.finish_range()
+    }
+
+    async fn read_extents(&self, extents: &mut Vec<(Key, BlockRef)>) {
+        let Checker { blocks, problems, .. } = &*self.checker;
+        let reads = extents.drain(..).map(|(key, extent)| async move {
+            if let Err(error) = blocks.read_block(extent).await {
+                problems.add_problem(ProblemKind::UnreadableData, format_args!("{error} (key={key})"));
+            }
+        });
+        join_all(reads).await;
+    }
+}

@@ -1,0 +1,155 @@
+//! Checks of a running cluster.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use logmerge_fs::{FileSystem, Options};
+use logmerge_rpc::Role;
+use logmerge_rpc::messages::{ServerRequest, ServerResponse, SnapshotRequest, SnapshotResponse};
+use logmerge_runtime::simulated::DiskSnapshot;
+use logmerge_runtime::{ByteSize, Settings};
+use logmerge_testkit::{ClusterOptions, NodeId, TestCluster};
+use tokio::time::sleep;
+
+use super::corruption::assert_problem_kinds;
+use crate::fsck::{FsckOptions, FsckReport, ProblemKind, check_cluster};
+
+async fn start_cluster() -> (TestCluster, FileSystem) {
+    let settings = Settings {
+        main_leaf_size: ByteSize::kib(1),
+        main_parent_size: ByteSize::b(256),
+        merge_interval: Duration::from_millis(500),
+        ..Settings::default()
+    };
+    let cluster = TestCluster::start_with_options(ClusterOptions {
+        settings,
+        store_capacity: ByteSize::mib(128),
+        ..ClusterOptions::default()
+    })
+    .await;
+    let file_system =
+        FileSystem::connect(cluster.create_client_transport(), Options::for_mount("test")).await.unwrap();
+    (cluster, file_system)
+}
+
+/// Replaces `file_count` files, in ten directories. One in ten has an extent.
+async fn write_files(file_system: &FileSystem, file_count: usize) {
+    for index in 0..file_count {
+        let directory = format!("work/{}", index % 10);
+        file_system.create_dir_all(&directory).await.unwrap();
+        file_system.write("temporary", vec![1; if index % 10 == 0 { 10_000 } else { 500 }]).await.unwrap();
+        file_system.rename_path("temporary", format!("{directory}/{index}")).await.unwrap();
+    }
+    file_system.commit().await.unwrap();
+}
+
+async fn run_check(cluster: &TestCluster) -> FsckReport {
+    let options = FsckOptions { read_data: true, ..FsckOptions::default() };
+    check_cluster(cluster.create_transport("fsck", Role::Admin), &options, &|_| {}).await.unwrap()
+}
+
+async fn send_snapshot_request(cluster: &TestCluster, request: SnapshotRequest) -> SnapshotResponse {
+    match cluster.call_leader(ServerRequest::Snapshot { snapshot_id: 1, request }).await {
+        ServerResponse::Snapshot(response) => response,
+        response => panic!("unexpected response {response:?}"),
+    }
+}
+
+async fn assert_stores_hold_only_live_blocks(cluster: &TestCluster) {
+    let status = cluster.merge_and_wait().await;
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(cluster.get_store_used_bytes(NodeId::Store(0)), status.space.used_bytes);
+}
+
+#[tokio::test(start_paused = true)]
+async fn check_is_clean_while_every_block_of_its_snapshot_is_freed() {
+    let (cluster, file_system) = start_cluster().await;
+    write_files(&file_system, 1000).await;
+    cluster.merge_and_wait().await;
+    write_files(&file_system, 100).await;
+    cluster.network().set_latency(Duration::from_millis(10)..=Duration::from_millis(20));
+
+    let initial_cut_number = cluster.get_status().await.merge.retired_cut_number;
+    let is_checking = AtomicBool::new(true);
+    let check = async {
+        let report = run_check(&cluster).await;
+        is_checking.store(false, Ordering::SeqCst);
+        (report, cluster.get_status().await.merge.retired_cut_number - initial_cut_number)
+    };
+    let churn = async {
+        while is_checking.load(Ordering::SeqCst) {
+            sleep(Duration::from_millis(500)).await;
+            write_files(&file_system, 1000).await;
+        }
+    };
+    let ((report, retired_cut_count), ()) = tokio::join!(check, churn);
+    assert!(report.is_clean(), "{report}");
+    assert_eq!((report.totals.inode_count, report.totals.data_bytes), (1012, 1_450_000));
+    assert!(retired_cut_count >= 2, "retired_cut_count={retired_cut_count}");
+    assert_stores_hold_only_live_blocks(&cluster).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn check_restarts_with_a_new_snapshot_after_a_failover() {
+    let (cluster, file_system) = start_cluster().await;
+    write_files(&file_system, 1000).await;
+    cluster.merge_and_wait().await;
+    cluster.network().set_latency(Duration::from_millis(10)..=Duration::from_millis(20));
+    let fail_over = async {
+        sleep(Duration::from_secs(1)).await;
+        file_system.write("after-first-snapshot", "").await.unwrap();
+        file_system.commit().await.unwrap();
+        cluster.stop_node(cluster.wait_for_leader().await).await;
+    };
+    let (report, ()) = tokio::join!(run_check(&cluster), fail_over);
+    assert!(report.is_clean(), "{report}");
+    assert_eq!(report.totals.inode_count, 1013);
+}
+
+#[tokio::test(start_paused = true)]
+async fn snapshot_ends_when_it_expires_or_a_store_needs_the_space() {
+    let (cluster, file_system) = start_cluster().await;
+    let contents = vec![1; 54 << 20];
+    let hold_deleted_file = async || {
+        file_system.commit().await.unwrap();
+        send_snapshot_request(&cluster, SnapshotRequest::Create).await;
+        file_system.remove_file("large").await.unwrap();
+        file_system.commit().await.unwrap();
+        cluster.merge_and_wait().await;
+        assert!(cluster.get_store_used_bytes(NodeId::Store(0)) > contents.len() as u64);
+    };
+    file_system.write("large", &contents).await.unwrap();
+    hold_deleted_file().await;
+    file_system.write("large", &contents[..48 << 20]).await.unwrap();
+    file_system.commit().await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    assert!(matches!(send_snapshot_request(&cluster, SnapshotRequest::Renew).await, SnapshotResponse::Lost));
+
+    file_system.write("large", &contents).await.unwrap();
+    hold_deleted_file().await;
+    sleep(cluster.config().settings.lease).await;
+    assert_stores_hold_only_live_blocks(&cluster).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn unreachable_store_and_missing_replicas_are_found() {
+    let (cluster, file_system) = start_cluster().await;
+    write_files(&file_system, 100).await;
+    cluster.merge_and_wait().await;
+    let store = NodeId::Store(0);
+    cluster.stop_node(store).await;
+    assert_problem_kinds("stopped", &run_check(&cluster).await, &[ProblemKind::UnreachableStore]);
+
+    cluster.get_disk(store).restore_snapshot(&DiskSnapshot::default());
+    for peer in [NodeId::Store(1), NodeId::Store(2)] {
+        cluster.network().partition_hosts(&store.to_host(), &peer.to_host());
+    }
+    cluster.start_node(store).await;
+    assert_problem_kinds("empty", &run_check(&cluster).await, &[ProblemKind::MissingReplica]);
+    assert!(!cluster.get_status().await.healthy);
+
+    cluster.network().heal_partitions();
+    cluster.wait_until_healthy().await;
+    assert_problem_kinds("reconciled", &run_check(&cluster).await, &[]);
+    assert_stores_hold_only_live_blocks(&cluster).await;
+}
