@@ -1,1 +1,26 @@
-//! Benchmark workloads for POSIX mounts and library clients.
+//! Benchmark workloads for POSIX mounts and library clients. `docs/benchmarks.md` defines every reported figure.
+//!
+//! - A **host** is one `logmerge bench` process. Host 0 coordinates the phases and prints the report.
+//! - A **client** is one mount or one library client.
+//! - A **generator** is one thread of a client, which runs one operation at a time. Generators are numbered
+//!   consecutively across all hosts.
+//! - A **unit** is one file, or one task of `pipeline`. Its names, contents and lifetime are a function of the seed
+//!   and its id, so generators exchange only ids and any of them can check it.
+//! - A **handoff** asks a generator of another client to act on a unit.
+
+mod args;
+mod backend;
+mod checker;
+mod command;
+mod generator;
+mod monitor;
+mod network;
+mod report;
+mod runner;
+mod statistics;
+#[cfg(test)]
+mod tests;
+mod workloads;
+
+pub use args::BenchArgs;
+pub use command::run_benchmark;

@@ -1,0 +1,132 @@
+//! The command line of `logmerge bench`.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clap::{Args, ValueEnum, value_parser};
+use logmerge_runtime::ByteSize;
+use serde::{Serialize, Serializer};
+
+const EXAMPLES: &str = "\
+Examples:
+  # The mounts of a local cluster
+  logmerge bench churn --config cluster/cluster.toml
+  # Any other file system
+  logmerge bench private --mounts /mnt/a /mnt/b --json
+  # Tail latency of 600 library clients at a fixed rate, in steady state
+  logmerge bench churn --config cluster/cluster.toml --clients 600 --rate 40000 --warmup 180s --duration 300s";
+
+#[derive(Clone, Debug, Args)]
+#[command(after_help = EXAMPLES)]
+pub struct BenchArgs {
+    #[command(flatten)]
+    pub(crate) parameters: Parameters,
+
+    /// Print the report as JSON
+    #[arg(long)]
+    pub(crate) json: bool,
+
+    /// The cluster's configuration file. Optional with --mounts, where it adds the backlog to the report
+    #[arg(long, env = "LOGMERGE_CONFIG", value_name = "FILE", help_heading = "Clients")]
+    pub(crate) config: Option<PathBuf>,
+    /// One path per client, all to the same directory of one file system [default: the local cluster's mounts]
+    #[arg(long, num_args = 1.., value_name = "PATH", help_heading = "Clients")]
+    pub(crate) mounts: Vec<PathBuf>,
+    /// Run this many library clients on this host instead of using mounts
+    #[arg(
+        long,
+        value_name = "COUNT",
+        conflicts_with = "mounts",
+        requires = "config",
+        help_heading = "Clients"
+    )]
+    #[arg(value_parser = value_parser!(u32).range(1..=10_000))]
+    pub(crate) clients: Option<u32>,
+    /// Limit on the caches of this host's library clients together
+    #[arg(long, value_name = "SIZE", default_value = "8GiB", help_heading = "Clients")]
+    pub(crate) total_cache_size: ByteSize,
+
+    #[command(flatten)]
+    pub(crate) hosts: HostArgs,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub(crate) enum WorkloadKind {
+    /// Write, rename and later delete 1 KiB files; one in ten each is shared, read remotely, deleted remotely
+    Churn,
+    /// Like churn, with no sharing
+    Private,
+    /// Like private, with an fsync per file
+    Fsync,
+    /// Create 3,901-byte files in one directory; another client stats, reads and removes each
+    SharedDirectory,
+    /// Task directories that four clients in turn create, fill, read and remove
+    Pipeline,
+}
+
+/// The arguments that must be equal on all hosts.
+#[derive(Clone, Debug, Args, Serialize)]
+pub(crate) struct Parameters {
+    /// The workload to run
+    pub workload: WorkloadKind,
+    /// Length of the timed phase, such as 30 (seconds), 90s or 5m
+    #[arg(long, default_value = "30s", value_parser = parse_duration)]
+    #[serde(rename = "duration_seconds", serialize_with = "serialize_seconds")]
+    pub duration: Duration,
+    /// Untimed load before the timed phase. Deletes match creates after 180s
+    #[arg(long, value_name = "DURATION", default_value = "0s", value_parser = parse_duration)]
+    #[serde(rename = "warmup_seconds", serialize_with = "serialize_seconds")]
+    pub warmup: Duration,
+    /// Open loop: files (for pipeline, tasks) to start per second on all hosts together [default: unlimited]
+    #[arg(long, value_parser = |text: &str| parse_number(text, 1e9))]
+    pub rate: Option<f64>,
+    /// Threads per client, each with one operation at a time
+    #[arg(long, value_name = "COUNT", default_value_t = 1, value_parser = value_parser!(u32).range(1..=256))]
+    pub threads: u32,
+    /// Determines all names, contents, lifetimes and arrival times
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// Multiplies file lifetimes and the poll and listing intervals. Compare only runs with equal values
+    #[arg(long, value_name = "FACTOR", default_value_t = 1.0, value_parser = |text: &str| parse_number(text, 1e3))]
+    pub time_scale: f64,
+    /// Do not verify and remove the files that remain after the timed phase
+    #[arg(long)]
+    pub keep: bool,
+}
+
+#[derive(Clone, Debug, Args)]
+#[command(next_help_heading = "Several hosts")]
+pub(crate) struct HostArgs {
+    /// Number of hosts that run this command together, each with the same number of clients
+    #[arg(long, value_name = "COUNT", default_value_t = 1, value_parser = value_parser!(u32).range(1..=10_000))]
+    pub host_count: u32,
+    /// This host's index. Host 0 prints the report
+    #[arg(long, value_name = "INDEX", default_value_t = 0)]
+    pub host_index: u32,
+    /// The address at which host 0 listens, and from which the others learn their peers' addresses
+    #[arg(long, value_name = "HOST:PORT")]
+    pub coordinator: Option<String>,
+    /// Fail if a host has not joined, or has been silent, for this long
+    #[arg(long, value_name = "DURATION", default_value = "120s", value_parser = parse_duration)]
+    pub host_timeout: Duration,
+}
+
+fn parse_duration(text: &str) -> Result<Duration, String> {
+    const MAX_DURATION: Duration = Duration::from_secs(365 * 86_400);
+    match text.parse().map(Duration::from_secs).or_else(|_| humantime::parse_duration(text)) {
+        Ok(duration) if duration <= MAX_DURATION => Ok(duration),
+        Ok(_) => Err("expected at most 365 days".into()),
+        Err(error) => Err(error.to_string()),
+    }
+}
+
+fn parse_number(text: &str, maximum: f64) -> Result<f64, String> {
+    const MINIMUM: f64 = 0.001;
+    let number = text.parse().ok().filter(|number| (MINIMUM..=maximum).contains(number));
+    number.ok_or_else(|| format!("expected a number from {MINIMUM} to {maximum}"))
+}
+
+fn serialize_seconds<S: Serializer>(duration: &Duration, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_f64(duration.as_secs_f64())
+}

@@ -1,0 +1,81 @@
+//! A library client. Every operation resolves its whole path, as it does through a mount.
+
+use std::io;
+
+use logmerge_fs::{File, FileSystem};
+
+use super::Backend;
+
+pub(crate) struct LibraryBackend(pub FileSystem);
+
+impl Backend for LibraryBackend {
+    const IS_BLOCKING: bool = false;
+    type File = File;
+
+    async fn create_file(&mut self, path: &str) -> io::Result<File> {
+        let (parent, name) = self.0.resolve_parent(path.as_ref()).await?;
+        Ok(self.0.create(parent, name, 0o644).await?.0)
+    }
+
+    async fn write_file(&mut self, file: &mut File, contents: &[u8]) -> io::Result<()> {
+        Ok(file.write_at(0, contents).await?)
+    }
+
+    async fn sync_file(&mut self, file: &mut File) -> io::Result<()> {
+        Ok(file.sync().await.map(drop)?)
+    }
+
+    async fn close_file(&mut self, file: File) -> io::Result<()> {
+        drop(file);
+        Ok(())
+    }
+
+    async fn read_file(&mut self, path: &str, expected_bytes: usize) -> io::Result<Vec<u8>> {
+        Ok(self.0.open_path(path).await?.read_at(0, expected_bytes + 1).await?.into())
+    }
+
+    async fn get_file_size(&mut self, path: &str) -> io::Result<u64> {
+        Ok(self.0.metadata(path).await?.size_bytes)
+    }
+
+    async fn rename_file(&mut self, path: &str, new_path: &str) -> io::Result<()> {
+        Ok(self.0.rename_path(path, new_path).await?)
+    }
+
+    async fn remove_file(&mut self, path: &str) -> io::Result<()> {
+        Ok(self.0.remove_file(path).await?)
+    }
+
+    async fn create_symlink(&mut self, path: &str, target: &str) -> io::Result<()> {
+        let (parent, name) = self.0.resolve_parent(path.as_ref()).await?;
+        Ok(self.0.symlink(parent, name, target, None).await.map(drop)?)
+    }
+
+    async fn read_symlink(&mut self, path: &str) -> io::Result<String> {
+        let (parent, name) = self.0.resolve_parent(path.as_ref()).await?;
+        let inode = self.0.lookup_inode(parent, name).await?;
+        Ok(self.0.read_link(inode).await?.to_string_lossy().into_owned())
+    }
+
+    async fn create_directory(&mut self, path: &str) -> io::Result<()> {
+        Ok(self.0.create_dir(path).await.map(drop)?)
+    }
+
+    async fn list_directory(&mut self, path: &str) -> io::Result<Vec<String>> {
+        Ok(self
+            .0
+            .read_dir(path)
+            .await?
+            .iter()
+            .map(|entry| entry.name.to_string_lossy().into_owned())
+            .collect())
+    }
+
+    async fn remove_directory(&mut self, path: &str) -> io::Result<()> {
+        Ok(self.0.remove_dir(path).await?)
+    }
+
+    async fn sync_directory(&mut self, _path: &str) -> io::Result<()> {
+        Ok(self.0.commit().await.map(drop)?)
+    }
+}

@@ -1,0 +1,38 @@
+//! The file system operations that workloads use. Paths are relative to the root that all clients share.
+
+mod library;
+mod posix;
+
+use std::io;
+
+pub(crate) use library::LibraryBackend;
+pub(crate) use posix::PosixBackend;
+
+pub(crate) trait IoFuture<T = ()>: Future<Output = io::Result<T>> + Send {}
+impl<T, F: Future<Output = io::Result<T>> + Send> IoFuture<T> for F {}
+
+/// One generator's access to its client.
+pub(crate) trait Backend: Send + 'static {
+    /// Whether operations block the thread. If so the generator gets its own thread, otherwise a task.
+    const IS_BLOCKING: bool;
+    type File: Send;
+
+    /// Fails if `path` exists.
+    fn create_file(&mut self, path: &str) -> impl IoFuture<Self::File>;
+    /// Writes the whole contents of a new file.
+    fn write_file(&mut self, file: &mut Self::File, contents: &[u8]) -> impl IoFuture;
+    fn sync_file(&mut self, file: &mut Self::File) -> impl IoFuture;
+    fn close_file(&mut self, file: Self::File) -> impl IoFuture;
+    /// Opens, reads and closes a file. Requests one byte more than `expected_bytes`, to detect a longer file.
+    fn read_file(&mut self, path: &str, expected_bytes: usize) -> impl IoFuture<Vec<u8>>;
+    fn get_file_size(&mut self, path: &str) -> impl IoFuture<u64>;
+    fn rename_file(&mut self, path: &str, new_path: &str) -> impl IoFuture;
+    fn remove_file(&mut self, path: &str) -> impl IoFuture;
+    fn create_symlink(&mut self, path: &str, target: &str) -> impl IoFuture;
+    fn read_symlink(&mut self, path: &str) -> impl IoFuture<String>;
+    fn create_directory(&mut self, path: &str) -> impl IoFuture;
+    fn list_directory(&mut self, path: &str) -> impl IoFuture<Vec<String>>;
+    fn remove_directory(&mut self, path: &str) -> impl IoFuture;
+    /// On logmerge this commits every change of the client.
+    fn sync_directory(&mut self, path: &str) -> impl IoFuture;
+}

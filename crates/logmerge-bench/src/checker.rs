@@ -1,0 +1,180 @@
+//! Runs operations on a backend, times them, and compares each result with the expected one.
+
+use std::fmt::{Debug, Display};
+use std::io::{self, ErrorKind};
+use std::time::Instant;
+
+use rand::prelude::*;
+use rand::rngs::Xoshiro256PlusPlus;
+
+use crate::backend::Backend;
+use crate::statistics::{Operation, Statistics};
+
+/// A failure that is already counted. The state of its unit is unknown, so the workload abandons the unit.
+pub(crate) struct Failed;
+pub(crate) type Checked<T = ()> = Result<T, Failed>;
+
+/// A file with pseudorandom contents.
+pub(crate) struct ExpectedFile {
+    pub path: String,
+    pub size_bytes: usize,
+    pub content_seed: u64,
+}
+
+impl ExpectedFile {
+    fn generate_contents(&self) -> Vec<u8> {
+        let mut contents = vec![0; self.size_bytes];
+        Xoshiro256PlusPlus::seed_from_u64(self.content_seed).fill_bytes(&mut contents);
+        contents
+    }
+}
+
+impl Statistics {
+    /// Workloads run only operations that must succeed, so an error about the namespace is a wrong answer.
+    async fn run_operation<T>(
+        &mut self,
+        operation: Operation,
+        path: &str,
+        future: impl Future<Output = io::Result<T>>,
+    ) -> Checked<T> {
+        use ErrorKind::*;
+        let start = Instant::now();
+        let result = future.await;
+        self.record_latency(operation, start);
+        result.map_err(|error| {
+            let failures = match error.kind() {
+                NotFound | AlreadyExists | DirectoryNotEmpty | NotADirectory | IsADirectory => {
+                    &mut self.checks.wrong_answers
+                }
+                _ => &mut self.checks.errors,
+            };
+            failures.record_failure(format!("{operation:?} failed: {error} (path={path})"));
+            Failed
+        })
+    }
+}
+
+pub(crate) struct Checker<B> {
+    backend: B,
+    pub statistics: Statistics,
+}
+
+impl<B: Backend> Checker<B> {
+    pub fn new(backend: B) -> Self {
+        Self { backend, statistics: Statistics::default() }
+    }
+
+    /// Counts a wrong answer unless `actual` equals `expected`.
+    pub fn check_equal<T: PartialEq + Debug>(
+        &mut self,
+        subject: impl Display,
+        path: &str,
+        expected: T,
+        actual: T,
+    ) -> Checked {
+        if expected == actual {
+            return Ok(());
+        }
+        let description = format!("wrong {subject} (path={path}, expected={expected:?}, actual={actual:?})");
+        self.statistics.checks.wrong_answers.record_failure(description);
+        Err(Failed)
+    }
+
+    /// Creates `path` with the contents of `expected`.
+    pub async fn write_file(&mut self, path: &str, expected: &ExpectedFile, should_sync: bool) -> Checked {
+        let (Self { backend, statistics }, contents) = (self, expected.generate_contents());
+        let mut file = statistics.run_operation(Operation::Create, path, backend.create_file(path)).await?;
+        if !contents.is_empty() {
+            statistics
+                .run_operation(Operation::Write, path, backend.write_file(&mut file, &contents))
+                .await?;
+        }
+        if should_sync {
+            statistics.run_operation(Operation::Fsync, path, backend.sync_file(&mut file)).await?;
+        }
+        statistics.run_operation(Operation::Close, path, backend.close_file(file)).await
+    }
+
+    pub async fn check_contents(&mut self, file: &ExpectedFile) -> Checked {
+        let read = self.backend.read_file(&file.path, file.size_bytes);
+        let actual = self.statistics.run_operation(Operation::Read, &file.path, read).await?;
+        let expected = file.generate_contents();
+        if actual == expected {
+            return Ok(());
+        }
+        let offset = expected.iter().zip(&actual).take_while(|(left, right)| left == right).count();
+        self.check_equal(
+            format!("byte at offset {offset}"),
+            &file.path,
+            expected.get(offset),
+            actual.get(offset),
+        )
+    }
+
+    /// Looks up and reads a file that another client has just written, for a handoff that arrived at `arrival`.
+    pub async fn check_remote_file(&mut self, file: &ExpectedFile, arrival: Instant) -> Checked {
+        let lookup = self.backend.get_file_size(&file.path);
+        let size_bytes = self.statistics.run_operation(Operation::FirstLookup, &file.path, lookup).await?;
+        self.statistics.record_latency(Operation::FirstLookupQueued, arrival);
+        self.check_equal("size", &file.path, file.size_bytes as u64, size_bytes)?;
+        self.check_contents(file).await
+    }
+
+    pub async fn is_present(&mut self, path: &str) -> Checked<bool> {
+        let lookup = async {
+            match self.backend.get_file_size(path).await {
+                Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
+                result => result.map(|_| true),
+            }
+        };
+        self.statistics.run_operation(Operation::Stat, path, lookup).await
+    }
+
+    pub async fn check_absent(&mut self, path: &str) -> Checked {
+        let is_present = self.is_present(path).await?;
+        self.check_equal("existence after delete", path, false, is_present)
+    }
+
+    pub async fn rename_file(&mut self, operation: Operation, path: &str, new_path: &str) -> Checked {
+        self.statistics.run_operation(operation, path, self.backend.rename_file(path, new_path)).await
+    }
+
+    pub async fn remove_file(&mut self, operation: Operation, path: &str) -> Checked {
+        self.statistics.run_operation(operation, path, self.backend.remove_file(path)).await
+    }
+
+    pub async fn create_symlink(&mut self, path: &str, target: &str) -> Checked {
+        self.statistics
+            .run_operation(Operation::Symlink, path, self.backend.create_symlink(path, target))
+            .await
+    }
+
+    pub async fn check_symlink(&mut self, path: &str, target: &str) -> Checked {
+        let actual =
+            self.statistics.run_operation(Operation::Readlink, path, self.backend.read_symlink(path)).await?;
+        self.check_equal("symlink target", path, target, &actual)
+    }
+
+    pub async fn create_directory(&mut self, path: &str) -> Checked {
+        self.statistics.run_operation(Operation::Mkdir, path, self.backend.create_directory(path)).await
+    }
+
+    /// Returns the names, sorted.
+    pub async fn list_directory(&mut self, path: &str) -> Checked<Vec<String>> {
+        let mut names = self
+            .statistics
+            .run_operation(Operation::Readdir, path, self.backend.list_directory(path))
+            .await?;
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    /// Success also shows that every deleted file of the directory is absent.
+    pub async fn remove_directory(&mut self, path: &str) -> Checked {
+        self.statistics.run_operation(Operation::Rmdir, path, self.backend.remove_directory(path)).await
+    }
+
+    pub async fn sync_directory(&mut self, path: &str) -> Checked {
+        self.statistics.run_operation(Operation::Commit, path, self.backend.sync_directory(path)).await
+    }
+}

@@ -1,0 +1,163 @@
+//! Counts and latency histograms, which generators record and hosts merge.
+
+use std::collections::BTreeMap;
+use std::time::Instant;
+
+use hdrhistogram::Histogram;
+use serde::{Deserialize, Serialize};
+
+const MAX_FAILURE_EXAMPLES: usize = 10;
+
+/// A row of the latency table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Operation {
+    /// From a unit's intended start until its creator has written it.
+    Submit,
+    /// The first `stat` of a file that another client has just written.
+    FirstLookup,
+    /// The same `stat`, from the time that the handoff reached this host.
+    FirstLookupQueued,
+    Create,
+    Write,
+    Fsync,
+    Close,
+    Rename,
+    /// A rename into a shared directory.
+    RenameShared,
+    Stat,
+    /// Open, read and close.
+    Read,
+    Unlink,
+    /// An unlink of a file that another client created.
+    UnlinkRemote,
+    Symlink,
+    Readlink,
+    Mkdir,
+    Readdir,
+    Rmdir,
+    Commit,
+}
+
+/// Nanoseconds, to within 1%. Serialized as pairs of value and count.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(from = "Vec<(u64, u32)>", into = "Vec<(u64, u32)>")]
+pub(crate) struct Latencies(pub Histogram<u32>);
+
+impl Default for Latencies {
+    fn default() -> Self {
+        Self(Histogram::new(2).expect("2 significant digits are supported"))
+    }
+}
+
+impl Latencies {
+    fn record_samples(&mut self, nanoseconds: u64, count: u32) {
+        self.0.record_n(nanoseconds.min(1 << 60), count).expect("the histogram grows to 2^60");
+    }
+}
+
+impl From<Vec<(u64, u32)>> for Latencies {
+    fn from(buckets: Vec<(u64, u32)>) -> Self {
+        let mut latencies = Self::default();
+        buckets.into_iter().for_each(|(nanoseconds, count)| latencies.record_samples(nanoseconds, count));
+        latencies
+    }
+}
+
+impl From<Latencies> for Vec<(u64, u32)> {
+    fn from(latencies: Latencies) -> Self {
+        latencies
+            .0
+            .iter_recorded()
+            .map(|bucket| (bucket.value_iterated_to(), bucket.count_at_value()))
+            .collect()
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Failures {
+    pub count: u64,
+    pub examples: Vec<String>,
+}
+
+impl Failures {
+    pub fn record_failure(&mut self, description: String) {
+        self.merge(Self { count: 1, examples: vec![description] });
+    }
+
+    fn merge(&mut self, other: Self) {
+        self.count += other.count;
+        self.examples.extend(other.examples);
+        self.examples.truncate(MAX_FAILURE_EXAMPLES);
+    }
+}
+
+/// The results of the checks. Those of every phase count.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct CheckResults {
+    /// Results that contradict earlier, completed operations.
+    pub wrong_answers: Failures,
+    /// Other failed operations, such as `EIO` and `ENOSPC`.
+    pub errors: Failures,
+}
+
+impl CheckResults {
+    pub fn count_failures(&self) -> u64 {
+        self.wrong_answers.count + self.errors.count
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        self.wrong_answers.merge(other.wrong_answers);
+        self.errors.merge(other.errors);
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Statistics {
+    pub checks: CheckResults,
+    pub warmup_units: u64,
+    /// Units created in each second of the timed phase.
+    pub created_units_by_second: Vec<u64>,
+    pub deleted_units: u64,
+    /// Units of an open-loop run that were due but not started when it ended.
+    pub unstarted_units: u64,
+    pub latencies: BTreeMap<Operation, Latencies>,
+}
+
+impl Statistics {
+    pub fn record_latency(&mut self, operation: Operation, start: Instant) {
+        let nanoseconds = start.elapsed().as_nanos() as u64;
+        self.latencies.entry(operation).or_default().record_samples(nanoseconds, 1);
+    }
+
+    pub fn record_created_units(&mut self, second: usize, unit_count: u64) {
+        if self.created_units_by_second.len() <= second {
+            self.created_units_by_second.resize(second + 1, 0);
+        }
+        self.created_units_by_second[second] += unit_count;
+    }
+
+    pub fn count_created_units(&self) -> u64 {
+        self.created_units_by_second.iter().sum()
+    }
+
+    /// Discards the measurements so far, but not the failures.
+    pub fn end_warmup(&mut self) {
+        let warmup = std::mem::take(self);
+        self.warmup_units = warmup.count_created_units();
+        self.checks = warmup.checks;
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        self.checks.merge(other.checks);
+        self.warmup_units += other.warmup_units;
+        self.deleted_units += other.deleted_units;
+        self.unstarted_units += other.unstarted_units;
+        for (second, unit_count) in other.created_units_by_second.into_iter().enumerate() {
+            self.record_created_units(second, unit_count);
+        }
+        for (operation, latencies) in other.latencies {
+            self.latencies.entry(operation).or_default().0 += latencies.0;
+        }
+    }
+}
