@@ -1,0 +1,109 @@
+# Leaf encoding
+
+## Problem
+
+An empty file is an inode item and an entry item, about 150 bytes uncompressed. Two billion items would take 150 GB per
+replica, and merging rewrites whole leaves. The target is 25 to 40 bytes per file. Every commit encodes leaves and every cold
+lookup decodes one, so the encoding must also be cheap.
+
+## Design
+
+- Fields go to columns, each predicted from the previous item (`docs/format.md`). This alone gives 27.5 bytes per file.
+- Time deltas are close to random, so they bypass zstd. So does a value in which 64 sampled bytes have at least 49 distinct values.
+- A decoded leaf is two allocations: the bytes, and 16 bytes per item of offsets and sequence. A lookup copies its one value, so an
+  item cache never pins a leaf.
+
+## Measurements
+
+`cargo run --release -p logmerge-btree --example leaf_encoding`, with `node/compression.rs` edited for each variant.
+The data is synthetic, 60,000 files per set. Every file has three distinct nanosecond timestamps.
+
+| Data set | Contents |
+|---|---|
+| Pipeline | Task directories of 20 empty files with Nextflow's names |
+| SharedSamples | Sample names from 600 writers in one directory |
+| SharedHex | 32 random hex digits from 600 writers in one directory |
+| PipelineWithData | Pipeline, with 1 KiB of random data per file |
+
+### Stored bytes per file
+
+Parents and directories are included.
+
+| Data set | Leaf KiB | Uncompressed | lz4 | zstd -1 | **zstd 1** | zstd 3 |
+|---|---|---|---|---|---|---|
+| Pipeline | 4 | 29.1 | 24.7 | 23.7 | 22.7 | 22.5 |
+| Pipeline | 16 | 27.5 | 16.6 | 16.5 | 15.8 | 15.5 |
+| Pipeline | 64 | 27.0 | 14.4 | 14.2 | 13.5 | 13.4 |
+| SharedSamples | 4 | 38.6 | 29.5 | 27.7 | 26.5 | 26.0 |
+| SharedSamples | 16 | 36.9 | 24.9 | 23.0 | 21.5 | 21.0 |
+| SharedSamples | 64 | 36.5 | 23.7 | 21.9 | 20.3 | 19.8 |
+| SharedHex | 4 | 50.2 | 49.4 | 49.4 | 37.4 | 37.6 |
+| SharedHex | 16 | 48.3 | 45.7 | 45.6 | 33.0 | 33.1 |
+| SharedHex | 64 | 47.8 | 45.0 | 44.9 | 32.2 | 32.2 |
+| PipelineWithData | 4 | 1078.8 | 1074.4 | 1073.4 | 1072.5 | 1072.4 |
+| PipelineWithData | 16 | 1060.4 | 1049.3 | 1049.1 | 1048.5 | 1048.2 |
+| PipelineWithData | 64 | 1056.9 | 1041.2 | 1041.0 | 1040.3 | 1040.1 |
+
+### Build, ns per file
+
+`insert_items` into an empty in-memory tree: copying, encoding, compression and checksum, on one core. Each range covers three
+alternating runs, each the best of seven. The 32-core host was shared (load average up to 28), and runs of one binary differ by up to
+1.8x, so smaller differences mean nothing. That is also why "uncompressed" sometimes appears slower than lz4.
+
+| Data set | Leaf KiB | Uncompressed | lz4 | zstd -1 | **zstd 1** | zstd 3 |
+|---|---|---|---|---|---|---|
+| Pipeline | 4 | 712-806 | 544-681 | 528-829 | 659-1121 | 782-1217 |
+| Pipeline | 16 | 624-737 | 445-567 | 464-549 | 492-846 | 766-1144 |
+| Pipeline | 64 | 633-669 | 408-426 | 376-668 | 431-741 | 628-1112 |
+| SharedSamples | 4 | 732-1134 | 762-985 | 822-926 | 928-1401 | 1140-1371 |
+| SharedSamples | 16 | 807-1111 | 728-926 | 765-1033 | 802-1287 | 949-1231 |
+| SharedSamples | 64 | 802-1100 | 784-918 | 748-1011 | 779-1196 | 849-1308 |
+| SharedHex | 4 | 745-1150 | 770-986 | 805-1040 | 884-1385 | 1014-1246 |
+| SharedHex | 16 | 692-961 | 718-921 | 732-1043 | 984-1245 | 956-1443 |
+| SharedHex | 64 | 690-1131 | 724-882 | 709-948 | 748-883 | 774-1242 |
+| PipelineWithData | 4 | 1613-2079 | 1669-1830 | 1669-2118 | 1882-2439 | 2038-2854 |
+| PipelineWithData | 16 | 1462-1876 | 1332-1478 | 1314-1574 | 1384-1954 | 1662-3466 |
+| PipelineWithData | 64 | 1319-1650 | 1319-1826 | 1221-1550 | 1300-1892 | 1462-1932 |
+
+### Decode, ns per file
+
+A cursor over the whole tree, checksum included.
+
+| Data set | Leaf KiB | Uncompressed | lz4 | zstd -1 | **zstd 1** | zstd 3 |
+|---|---|---|---|---|---|---|
+| Pipeline | 4 | 137-143 | 91-146 | 94-154 | 202-288 | 198-318 |
+| Pipeline | 16 | 89-112 | 68-113 | 71-96 | 96-144 | 131-267 |
+| Pipeline | 64 | 94-104 | 59-68 | 65-120 | 74-113 | 101-176 |
+| SharedSamples | 4 | 83-137 | 94-132 | 117-136 | 152-230 | 157-236 |
+| SharedSamples | 16 | 93-105 | 69-101 | 89-140 | 102-155 | 106-160 |
+| SharedSamples | 64 | 85-97 | 63-96 | 80-125 | 87-131 | 89-138 |
+| SharedHex | 4 | 85-153 | 90-135 | 94-149 | 160-230 | 159-237 |
+| SharedHex | 16 | 64-96 | 69-102 | 69-109 | 126-153 | 118-183 |
+| SharedHex | 64 | 58-94 | 59-90 | 61-95 | 81-108 | 86-133 |
+| PipelineWithData | 4 | 389-675 | 420-454 | 405-594 | 530-779 | 449-820 |
+| PipelineWithData | 16 | 304-409 | 241-264 | 232-346 | 275-452 | 295-420 |
+| PipelineWithData | 64 | 213-303 | 196-329 | 184-276 | 210-326 | 204-324 |
+
+### The incompressibility test by itself
+
+PipelineWithData at zstd 1:
+
+| Leaf KiB | Build ns/file with the test | Without it | Bytes/file with | Without |
+|---|---|---|---|---|
+| 4 | 1882-2439 | 3527-4899 | 1072.5 | 1072.5 |
+| 16 | 1384-1954 | 2093-3025 | 1048.5 | 1048.5 |
+| 64 | 1300-1892 | 1565-2084 | 1040.3 | 1043.2 |
+
+The gain is clear only at 4 KiB, which is the size of log leaves.
+
+## Decision
+
+zstd level 1. On pipeline names lz4 is only 5% larger and decodes about a quarter faster, but it has no entropy coder: hex names
+take 45.7 bytes against 33.0, which misses the target. Level 3 saves at most 0.5 bytes. Decoding a 16 KiB leaf (about 105 files)
+takes 10 to 15 µs, well below a network round trip. 64 KiB leaves would save 1 to 2 bytes per file, and make each cold lookup and
+each scattered delete handle four times the items.
+
+## Not tried
+
+- Bit-packed time deltas. The three varints are about 10 of the 15.8 bytes, so any further gain is there.
+- zstd -1 for log leaves only. At 4 KiB it halves the decode time of Pipeline, and the format already allows it.
