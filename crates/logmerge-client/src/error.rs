@@ -1,6 +1,7 @@
 //! Errors, classified by what the caller does next.
 
-use logmerge_format::BlockError;
+use logmerge_format::{BlockError, FormatError, Key};
+use logmerge_rpc::RpcError;
 
 /// The operation needs something that is not cached. Propagate it: [`Client::run`](crate::Client::run) ignores
 /// the closure's result, obtains what is missing and calls the closure again.
@@ -20,9 +21,14 @@ pub enum ClientError {
     Fenced,
     #[error("the client is closed")]
     Closed,
+    /// Every server refused the credentials, the cluster id or the protocol version.
+    #[error("connect failed: {0}")]
+    Refused(RpcError),
     /// A live block is corrupt or missing on every replica.
     #[error("read failed: {0}")]
     Read(#[from] BlockError),
+    #[error("read item failed: {source} (key={key})")]
+    InvalidItem { key: Key, source: FormatError },
     /// Lets a closure use `ClientError` as its error type. Never returned by `Client::run`.
     #[error(transparent)]
     Blocked(#[from] Blocked),

@@ -1,14 +1,22 @@
 //! Callbacks from the client to the file system layer.
 
+use std::sync::Arc;
+
 use async_trait::async_trait;
+use futures::{StreamExt, stream};
 use logmerge_format::InodeNumber;
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
+
+use crate::client::Shared;
 
 /// The client holds none of its mutexes during a call.
 #[async_trait]
 pub trait ClientListener: Send + Sync {
-    /// Called before the locks on `inodes`, which are open here, are released or downgraded. Until it returns,
-    /// operations on them still run, and what they write is committed before the release. Also called, with
-    /// every open inode, when the lease expires and after a fence; operations then wait for the session.
+    /// Called before the locks on `inodes` are released or downgraded, for the inodes that have been passed to
+    /// [`mark_pages_cached`](crate::Operation::mark_pages_cached) since their last invalidation started. Until it
+    /// returns, operations on them still run, and what they write is committed before the release. Also called
+    /// when the lease expires and after a fence; operations then wait for the session.
     async fn invalidate_inodes(&self, inodes: Vec<InodeNumber>);
 
     /// Called before any operation runs under the new client id. Every pending
@@ -17,4 +25,60 @@ pub trait ClientListener: Send + Sync {
 
     /// The leader asks this client to delete the orphans that nobody has open. Calls do not overlap.
     async fn sweep_orphans(&self);
+}
+
+pub(crate) struct Invalidation {
+    pub inodes: Vec<InodeNumber>,
+    /// Identifies the pending revocation that waits for this invalidation.
+    pub revocation_tick: Option<u64>,
+}
+
+impl Shared {
+    pub fn get_listener(&self) -> Option<Arc<dyn ClientListener>> {
+        self.state.lock().listener.as_ref()?.upgrade()
+    }
+
+    async fn invalidate_inodes(&self, Invalidation { inodes, revocation_tick }: Invalidation) {
+        let first_inode = inodes[0];
+        let mut invalidation = std::pin::pin!(async {
+            if let Some(listener) = self.get_listener() {
+                listener.invalidate_inodes(inodes).await;
+            }
+        });
+        // The writeback of a mapped page may need a stronger lock, whose request waits for this very release.
+        let is_finished = timeout(self.settings().lease / 4, &mut invalidation).await.is_ok();
+        if let Some(revocation_tick) = revocation_tick {
+            self.state.lock().finish_invalidation(revocation_tick, is_finished);
+        }
+        if !is_finished {
+            tracing::warn!(%first_inode, "kernel cache invalidation is overdue");
+            invalidation.await;
+        }
+    }
+}
+
+pub(crate) async fn run_invalidations(shared: Arc<Shared>, mut queue: mpsc::UnboundedReceiver<Invalidation>) {
+    stream::poll_fn(|context| queue.poll_recv(context))
+        .for_each_concurrent(None, |invalidation| shared.invalidate_inodes(invalidation))
+        .await;
+}
+
+pub(crate) async fn run_orphan_sweeps(shared: Arc<Shared>) {
+    loop {
+        shared.signals.sweep_requested.notified().await;
+        if let Some(listener) = shared.get_listener() {
+            listener.sweep_orphans().await;
+        }
+    }
+}
+
+/// Invalidates the kernel's caches whenever the lease expires (I10).
+pub(crate) async fn watch_lease(shared: Arc<Shared>) {
+    while shared.wait_until(|state| state.get_remaining_lease()).await.is_ok() {
+        let get_remaining_lease = || shared.state.lock().get_remaining_lease();
+        while let Some(remaining) = get_remaining_lease() {
+            sleep(remaining).await;
+        }
+        shared.state.lock().invalidate_open_inodes();
+    }
 }

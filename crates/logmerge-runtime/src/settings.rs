@@ -21,6 +21,8 @@ pub struct Settings {
     pub dirty_limit: ByteSize,
     pub item_cache_size: ByteSize,
     pub block_cache_size: ByteSize,
+    /// Lock ranges above which a client releases idle ones.
+    pub lock_cache_ranges: usize,
     /// Largest chunk of file data that is stored in its item.
     pub inline_data_limit: ByteSize,
     /// Bytes written to a log tree at which its client starts a new one.
@@ -68,6 +70,7 @@ impl Default for Settings {
             dirty_limit: ByteSize::mib(32),
             item_cache_size: ByteSize::mib(96),
             block_cache_size: ByteSize::mib(64),
+            lock_cache_ranges: 16_384,
             inline_data_limit: ByteSize::kib(4),
             log_tree_limit: ByteSize::mib(64),
 

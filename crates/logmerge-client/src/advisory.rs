@@ -1,0 +1,71 @@
+//! `flock` and `fcntl` locks. The leader decides; the client keeps a copy of its locks for its next report.
+
+use logmerge_rpc::messages::{AdvisoryAction, AdvisoryLock, ClientMessage};
+
+use crate::stream::PendingRequest;
+use crate::{Client, ClientError};
+
+impl Client {
+    /// Returns a lock that conflicts with `lock`.
+    pub async fn test_advisory_lock(&self, lock: AdvisoryLock) -> Result<Option<AdvisoryLock>, ClientError> {
+        self.apply_advisory_action(AdvisoryAction::Test, lock).await
+    }
+
+    /// Returns a conflicting lock, or `None` on success. The lock may be acquired even if the future is dropped.
+    pub async fn try_acquire_advisory_lock(
+        &self,
+        lock: AdvisoryLock,
+    ) -> Result<Option<AdvisoryLock>, ClientError> {
+        self.apply_advisory_action(AdvisoryAction::Lock, lock).await
+    }
+
+    /// Waits until the lock is acquired (`true`) or `interrupt` completes (`false`).
+    pub async fn acquire_advisory_lock(
+        &self,
+        lock: AdvisoryLock,
+        interrupt: impl Future<Output = ()>,
+    ) -> Result<bool, ClientError> {
+        let action = AdvisoryAction::Lock;
+        let mut interrupt = std::pin::pin!(interrupt);
+        loop {
+            let changed = self.shared.signals.advisory_locks_changed.notified();
+            let sent = self.shared.send_request(
+                |reply| PendingRequest::Advisory(action, lock, reply),
+                |request_id| ClientMessage::Advisory { request_id, action, lock },
+            );
+            let reply = tokio::select! {
+                biased;
+                reply = sent => reply?,
+                () = &mut interrupt => return Ok(false),
+            };
+            // A request in flight is not interrupted, because the leader may grant it.
+            if reply.await == Ok(None) {
+                return Ok(true);
+            }
+            tokio::select! {
+                biased;
+                () = &mut interrupt => return Ok(false),
+                () = changed => {}
+            }
+        }
+    }
+
+    /// Sends nothing if the owner holds no lock in the range.
+    pub async fn release_advisory_lock(&self, lock: AdvisoryLock) -> Result<(), ClientError> {
+        let is_affected = |held: &AdvisoryLock| held.owner == lock.owner && held.overlaps(&lock);
+        let is_held = self.shared.state.lock().advisory_locks.iter().any(is_affected);
+        if is_held {
+            self.apply_advisory_action(AdvisoryAction::Unlock, lock).await?;
+        }
+        Ok(())
+    }
+
+    async fn apply_advisory_action(
+        &self,
+        action: AdvisoryAction,
+        lock: AdvisoryLock,
+    ) -> Result<Option<AdvisoryLock>, ClientError> {
+        let create_message = |request_id| ClientMessage::Advisory { request_id, action, lock };
+        self.shared.call_leader(|reply| PendingRequest::Advisory(action, lock, reply), create_message).await
+    }
+}

@@ -1,0 +1,226 @@
+//! The client's public handle, and what its tasks share.
+
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+use logmerge_btree::NodeReader;
+use logmerge_format::{InodeNumber, Key, KeyRange, Sequence};
+use logmerge_rpc::messages::ClientMessage;
+use logmerge_rpc::{ServerClient, Transport};
+use logmerge_runtime::Settings;
+use logmerge_store::BlockClient;
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+
+use crate::data_cache::DataCache;
+use crate::loader::ReadRetries;
+use crate::metrics::ClientMetrics;
+use crate::runner::Runner;
+use crate::state::{Lifecycle, Signals, State};
+use crate::stream::PendingRequest;
+use crate::{ClientError, ClientListener, Operation, listener, session};
+
+/// What an operation that writes does while the merge backlog is at its hard limit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum BacklogPolicy {
+    /// Wait for the merge.
+    Block,
+    /// Return [`ClientError::BacklogFull`].
+    #[default]
+    Fail,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct ClientOptions {
+    /// Identifies the node to the operator.
+    pub name: String,
+    pub backlog_policy: BacklogPolicy,
+}
+
+pub(crate) struct Shared {
+    pub transport: Transport,
+    pub options: ClientOptions,
+    pub metrics: ClientMetrics,
+    pub signals: Arc<Signals>,
+    pub blocks: BlockClient,
+    pub nodes: NodeReader,
+    pub data: Arc<DataCache>,
+    pub state: Mutex<State>,
+}
+
+impl Shared {
+    pub fn settings(&self) -> &Settings {
+        &self.transport.environment().settings
+    }
+
+    /// Calls `condition` after each [`Signals::state_changed`] until it returns a value.
+    pub async fn wait_until<T>(
+        &self,
+        mut condition: impl FnMut(&mut State) -> Option<T>,
+    ) -> Result<T, ClientError> {
+        loop {
+            let changed = {
+                let mut state = self.state.lock();
+                if let Some(value) = condition(&mut state) {
+                    return Ok(value);
+                }
+                if state.lifecycle == Lifecycle::Closed {
+                    return Err(ClientError::Closed);
+                }
+                self.signals.state_changed.notified()
+            };
+            changed.await;
+        }
+    }
+
+    /// Exponential backoff with jitter, from about `lease / 1000` to about `lease / 16`.
+    pub async fn sleep_before_retry(&self, failure_count: u32) {
+        let delay = self.settings().lease / (1024 >> failure_count.min(6));
+        let jitter_percent = 50 + self.transport.environment().random.generate_u64() % 75;
+        tokio::time::sleep(delay * jitter_percent as u32 / 100).await;
+    }
+}
+
+/// Cheap to clone. Dropping the last clone stops the background tasks without a commit, as a crash would.
+#[derive(Clone)]
+pub struct Client {
+    pub(crate) shared: Arc<Shared>,
+    _tasks: Arc<JoinSet<()>>,
+}
+
+impl Client {
+    /// Waits until a leader has registered the client.
+    pub async fn connect(transport: Transport, options: ClientOptions) -> Result<Self, ClientError> {
+        let environment = transport.environment().clone();
+        let metrics = ClientMetrics::register(&environment.metrics);
+        let (invalidation_sender, invalidations) = mpsc::unbounded_channel();
+        let signals = Arc::new(Signals::new(invalidation_sender));
+        let blocks = BlockClient::new(transport.clone(), ServerClient::new(transport.clone()));
+        // Tree nodes and file data each get half, so that streaming a file evicts no nodes.
+        let cache_bytes = environment.settings.block_cache_size.as_u64() as usize / 2;
+        let mut tasks = JoinSet::new();
+        let shared = Arc::new(Shared {
+            nodes: NodeReader::with_cache(Arc::new(blocks.clone()), cache_bytes),
+            data: DataCache::start(blocks.clone(), cache_bytes, &mut tasks),
+            state: Mutex::new(State::new(environment, metrics.clone(), signals.clone())),
+            transport,
+            options,
+            metrics,
+            signals,
+            blocks,
+        });
+
+        let connection = session::find_first_leader(&shared).await.map_err(ClientError::Refused)?;
+        tasks.spawn(session::run_session(shared.clone(), connection));
+        tasks.spawn(listener::run_invalidations(shared.clone(), invalidations));
+        tasks.spawn(listener::run_orphan_sweeps(shared.clone()));
+        tasks.spawn(listener::watch_lease(shared.clone()));
+        shared.wait_until(|state| state.client_id).await?;
+        Ok(Self { shared, _tasks: Arc::new(tasks) })
+    }
+
+    pub fn set_listener(&self, listener: Weak<dyn ClientListener>) {
+        self.shared.state.lock().listener = Some(listener);
+    }
+
+    pub fn transport(&self) -> &Transport {
+        &self.shared.transport
+    }
+
+    /// Returns `None` while the client rejoins after a fence.
+    pub fn get_client_id(&self) -> Option<logmerge_format::ClientId> {
+        self.shared.state.lock().client_id
+    }
+
+    /// Runs one atomic operation. If everything that it needs is cached, the first poll completes it.
+    ///
+    /// `body` is called, under the state mutex, until no call in it is [`Blocked`](crate::Blocked). Its writes
+    /// are applied only if it then returns `Ok`. That may still need credit and a restart, so `body` must have no
+    /// side effects. It must not call `Client` methods. Dropping the future cancels the operation.
+    pub async fn run<T, E: From<ClientError>>(
+        &self,
+        mut body: impl FnMut(&mut Operation<'_>) -> Result<T, E>,
+    ) -> Result<T, E> {
+        let mut runner = Runner::new(&self.shared);
+        loop {
+            let wait = {
+                let mut result = None;
+                match runner.attempt_operation(&mut |operation| result.insert(body(operation)).is_ok())? {
+                    Some(wait) => wait,
+                    None => return result.expect("a finished operation has called its body"),
+                }
+            };
+            // Boxing keeps the future of the cached path small.
+            Box::pin(runner.wait_for(wait)).await?;
+        }
+    }
+
+    /// Commits every operation completed since the last fence, and returns the sequence of the last commit.
+    /// Concurrent callers share one commit. A [`TransactionHandle`](crate::TransactionHandle) tells whether an
+    /// earlier fence lost an operation.
+    pub async fn commit(&self) -> Result<Sequence, ClientError> {
+        let handle = self.shared.state.lock().start_commit();
+        handle.wait_for_commit().await
+    }
+
+    /// Commits, then unregisters the client, which releases its locks. Later operations fail.
+    pub async fn close(&self) -> Result<(), ClientError> {
+        let handle = {
+            let mut state = self.shared.state.lock();
+            state.advance_lifecycle(Lifecycle::Draining);
+            state.start_commit()
+        };
+        handle.wait_for_commit().await?;
+        self.shared
+            .wait_until(|state| {
+                if state.lifecycle == Lifecycle::Draining {
+                    state.advance_lifecycle(Lifecycle::Unregistering);
+                    state.send(&ClientMessage::Close);
+                }
+                (state.lifecycle == Lifecycle::Closed).then_some(())
+            })
+            .await
+    }
+
+    /// Reverses one [`Operation::open_inode`].
+    pub fn close_inode(&self, inode: InodeNumber) {
+        let mut state = self.shared.state.lock();
+        if state.open_inodes.close_inode(inode) {
+            state.send(&ClientMessage::CloseInodes(vec![inode]));
+        }
+    }
+
+    /// Whether another client has reported `inode` open. A client that holds the inode's lock reports nothing,
+    /// so only [`Operation::is_open_elsewhere`] can prove that the inode is closed.
+    pub async fn check_open_elsewhere(&self, inode: InodeNumber) -> Result<bool, ClientError> {
+        self.shared.check_open_elsewhere(inode).await
+    }
+
+    /// The first `limit` committed items of a lock range, read from one snapshot without a lock.
+    pub async fn scan_committed(
+        &self,
+        range: KeyRange,
+        limit: usize,
+    ) -> Result<Vec<(Key, Bytes)>, ClientError> {
+        if range.is_empty() {
+            return Ok(Vec::new());
+        }
+        assert!(range.is_lock_range(), "scan_committed needs a lock range (range={range:?})");
+        let mut retries = ReadRetries::default();
+        loop {
+            let view = self.shared.fetch_view(&range).await?;
+            match self.shared.read_range(&view, &range, limit).await {
+                Ok(items) => return Ok(items),
+                Err(error) => retries.wait_for_retry(&self.shared, error).await?,
+            }
+        }
+    }
+}
+
+impl Shared {
+    pub async fn check_open_elsewhere(&self, inode: InodeNumber) -> Result<bool, ClientError> {
+        let create_message = |request_id| ClientMessage::CheckOpenElsewhere { request_id, inode };
+        self.call_leader(PendingRequest::OpenElsewhere, create_message).await
+    }
+}

@@ -1,0 +1,132 @@
+//! Admission credit. Every uncommitted byte is covered by credit, which is returned after its commit.
+
+use logmerge_rpc::messages::{ClientMessage, Credit, CreditKind, CreditRefusal};
+use tokio::sync::oneshot;
+
+use crate::state::State;
+
+const KINDS: [CreditKind; 3] = [CreditKind::Items, CreditKind::Data, CreditKind::Deletes];
+const MIN_REQUEST_BYTES: u64 = 256 << 10;
+/// The smallest grant that a prefetch accepts.
+const PREFETCH_REQUIRED_BYTES: u64 = 4 << 10;
+
+pub(crate) fn add_credit(total: &mut Credit, amount: Credit) {
+    total.iter_mut().zip(amount).for_each(|(total, amount)| *total += amount);
+}
+
+pub(crate) fn subtract_credit(total: &mut Credit, amount: Credit) {
+    total.iter_mut().zip(amount).for_each(|(total, amount)| *total -= amount);
+}
+
+#[derive(Default)]
+struct KindState {
+    /// The required bytes of the outstanding request.
+    requested_bytes: Option<u64>,
+    /// Operations that wait for that request, each with the bytes that it needs.
+    waiters: Vec<(u64, oneshot::Sender<CreditRefusal>)>,
+    /// Doubles with each request and halves with each lease renewal, so it follows the rate of use.
+    desired_bytes: u64,
+    /// The last request was refused, so credit is requested only on demand.
+    is_refused: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct CreditAccount {
+    /// Received and not spent.
+    pub available: Credit,
+    kinds: [KindState; 3],
+}
+
+impl CreditAccount {
+    pub fn find_shortage(&self, cost: Credit) -> Option<CreditKind> {
+        KINDS.into_iter().find(|kind| self.available[*kind as usize] < cost[*kind as usize])
+    }
+
+    pub fn apply_reply(&mut self, kind: CreditKind, result: Result<u64, CreditRefusal>) {
+        let state = &mut self.kinds[kind as usize];
+        let requested_bytes = state.requested_bytes.take().unwrap_or(0);
+        state.is_refused = result.is_err();
+        if let Ok(granted_bytes) = result {
+            self.available[kind as usize] += granted_bytes;
+            // A reduced grant lowers the level at which the next one is prefetched.
+            state.desired_bytes = state.desired_bytes.min(granted_bytes);
+        }
+        // The other waiters see their channel close, and run again.
+        for (needed_bytes, waiter) in state.waiters.drain(..) {
+            if let Some(refusal) = result.err().filter(|_| needed_bytes >= requested_bytes) {
+                waiter.send(refusal).ok();
+            }
+        }
+    }
+
+    pub fn cancel_requests(&mut self) {
+        self.kinds = Default::default();
+    }
+
+    pub fn decay_request_sizes(&mut self) {
+        for state in self.kinds.iter_mut().filter(|state| state.desired_bytes > MIN_REQUEST_BYTES) {
+            state.desired_bytes /= 2;
+        }
+    }
+}
+
+impl State {
+    /// The receiver yields a refusal, or closes when the operation should run again. Returns `None` if there is
+    /// no stream.
+    pub fn wait_for_credit(
+        &mut self,
+        kind: CreditKind,
+        needed_bytes: u64,
+    ) -> Option<oneshot::Receiver<CreditRefusal>> {
+        self.stream.as_ref()?;
+        self.request_credit(kind, needed_bytes);
+        let (sender, receiver) = oneshot::channel();
+        self.credit.kinds[kind as usize].waiters.push((needed_bytes, sender));
+        Some(receiver)
+    }
+
+    /// Requests more of each kind that an operation has just spent and that runs low.
+    pub fn prefetch_credit(&mut self, spent: Credit) {
+        for kind in KINDS {
+            let (state, available_bytes) =
+                (&self.credit.kinds[kind as usize], self.credit.available[kind as usize]);
+            if spent[kind as usize] > 0 && available_bytes < state.desired_bytes / 2 && !state.is_refused {
+                self.request_credit(kind, PREFETCH_REQUIRED_BYTES);
+            }
+        }
+    }
+
+    fn request_credit(&mut self, kind: CreditKind, required_bytes: u64) {
+        let state = &mut self.credit.kinds[kind as usize];
+        if state.requested_bytes.is_none() && self.stream.is_some() {
+            let max_bytes = self.environment.settings.dirty_limit.as_u64();
+            let desired_bytes =
+                (state.desired_bytes * 2).min(max_bytes).max(MIN_REQUEST_BYTES).max(required_bytes);
+            (state.requested_bytes, state.desired_bytes) = (Some(required_bytes), desired_bytes);
+            self.send(&ClientMessage::RequestCredit { kind, required_bytes, desired_bytes });
+        }
+    }
+
+    pub fn return_credit(&self, credit: Credit) {
+        if credit != Credit::default() {
+            self.send(&ClientMessage::ReturnCredit(credit));
+        }
+    }
+
+    /// Returns the unspent credit now, and starts the commit that returns the rest.
+    pub fn return_all_credit(&mut self) {
+        let available = std::mem::take(&mut self.credit.available);
+        self.return_credit(available);
+        self.request_commit();
+    }
+
+    /// The credit that the client has received and not returned.
+    pub fn compute_held_credit(&self) -> Credit {
+        let mut held = self.credit.available;
+        add_credit(&mut held, self.items.open.credit);
+        if let Some(frozen) = &self.items.frozen {
+            add_credit(&mut held, frozen.contents.credit);
+        }
+        held
+    }
+}

@@ -1,0 +1,262 @@
+//! Reads what a blocked operation lacks, outside the state mutex and under the operation's pins.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use logmerge_format::{
+    BlockError, BlockId, BlockRef, DataValue, DirectoryTimeValue, FixedValue, InodeNumber, Key, KeyKind,
+    KeyRange,
+};
+use logmerge_rpc::messages::{ClientMessage, View};
+use logmerge_runtime::HashSet;
+use tokio::sync::OnceCell;
+use tokio::time::Instant;
+
+use crate::client::Shared;
+use crate::items::{Change, ViewSlot, choose_newer_time};
+use crate::locks::{get_required_range, get_required_scan_range, get_view_bounds};
+use crate::runner::{OperationId, UnlockedTime};
+use crate::state::State;
+use crate::stream::PendingRequest;
+use crate::{ClientError, ViewReader};
+
+/// Loads of one operation that run concurrently.
+const LOAD_CONCURRENCY: usize = 64;
+/// A scan reads ahead by this much for each item that it is to return.
+const READAHEAD_BYTES_PER_ITEM: usize = 48;
+const MAX_SCAN_READAHEAD_BYTES: usize = 1 << 20;
+/// Missing blocks that one operation remembers.
+const MAX_MISSING_BLOCKS: usize = 256;
+const MIN_MISSING_BLOCK_RETRIES: u32 = 8;
+
+pub(crate) enum Load {
+    Item(Key, Arc<ViewSlot>),
+    /// At most the given number of items, from the start of the range.
+    Range(KeyRange, usize, Arc<ViewSlot>),
+    Block(BlockRef),
+    UnlockedTime {
+        directory: InodeNumber,
+        view: Arc<View>,
+        written: Option<Change>,
+    },
+    OpenElsewhere(InodeNumber),
+}
+
+impl State {
+    /// Returns the view slot of the lock range `required`, which must be readable.
+    pub fn get_view_slot(&mut self, required: &KeyRange) -> Arc<ViewSlot> {
+        if let Some(slot) = self.items.views.get(required) {
+            return slot.clone();
+        }
+        let range = self.locks.extend_readable_range(required, &get_view_bounds(required));
+        let slot = Arc::new(ViewSlot { range, view: OnceCell::new(), created_tick: self.advance_tick() });
+        self.items.views.insert(&slot.range, slot.clone());
+        slot
+    }
+}
+
+/// Checks the values that the client itself decodes.
+fn validate_value(key: &Key, value: &Bytes) -> Result<(), ClientError> {
+    let result = match key.kind() {
+        Some(KeyKind::Data) => DataValue::decode(value).map(drop),
+        Some(KeyKind::DirectoryTime) => DirectoryTimeValue::decode(value).map(drop),
+        _ => Ok(()),
+    };
+    result.map_err(|source| ClientError::InvalidItem { key: key.clone(), source })
+}
+
+impl Shared {
+    pub async fn fetch_view(&self, range: &KeyRange) -> Result<Arc<View>, ClientError> {
+        self.metrics.view_requests.inc();
+        let create_message = |request_id| ClientMessage::GetView { request_id, range: range.clone() };
+        Ok(self.call_leader(PendingRequest::View, create_message).await?.into())
+    }
+
+    pub async fn read_range(
+        &self,
+        view: &View,
+        range: &KeyRange,
+        limit: usize,
+    ) -> Result<Vec<(Key, Bytes)>, BlockError> {
+        let readahead_bytes = limit.saturating_mul(READAHEAD_BYTES_PER_ITEM).min(MAX_SCAN_READAHEAD_BYTES);
+        let mut cursor = ViewReader::new(&self.nodes, view).open_cursor(range, readahead_bytes).await?;
+        let mut items = Vec::new();
+        while items.len() < limit
+            && let Some(item) = cursor.next_item().await?
+        {
+            items.extend(item.value.map(|value| (item.key, value)));
+        }
+        Ok(items)
+    }
+
+    async fn read_value(&self, view: &View, key: &Key) -> Result<Option<Bytes>, ClientError> {
+        let mut reader = ViewReader::new(&self.nodes, view);
+        let value = reader.get_value(key).await?;
+        self.metrics.lookups.inc();
+        self.metrics.lookup_log_trees.inc_by(reader.log_tree_read_count);
+        value.iter().try_for_each(|value| validate_value(key, value))?;
+        Ok(value)
+    }
+
+    /// Runs every load to its end, so that one restart replaces all stale views. Returns the first error.
+    pub async fn run_loads(
+        &self,
+        operation_id: OperationId,
+        mut loads: Vec<Load>,
+    ) -> Result<(), ClientError> {
+        // A declared read is missed a second time when the operation makes it.
+        let (mut keys, mut block_ids) = (HashSet::default(), HashSet::default());
+        loads.retain(|load| match load {
+            Load::Item(key, _) => keys.insert(key.clone()),
+            Load::UnlockedTime { directory, .. } => keys.insert(Key::for_directory_time(*directory)),
+            Load::Block(block) => block_ids.insert(block.id),
+            Load::Range(..) | Load::OpenElsewhere(_) => true,
+        });
+        let results = stream::iter(loads).map(|load| self.run_load(operation_id, load));
+        results
+            .buffer_unordered(LOAD_CONCURRENCY)
+            .fold(Ok(()), |first, next| std::future::ready(first.and(next)))
+            .await
+    }
+
+    async fn run_load(&self, operation_id: OperationId, load: Load) -> Result<(), ClientError> {
+        match load {
+            Load::Item(key, slot) => {
+                let result = self.load_item(&key, &slot).await;
+                self.cache_result(&get_required_range(&key), &slot, result, |state, value| {
+                    state.items.insert_loaded_item(key, value, state.tick);
+                })?;
+            }
+            Load::Range(mut range, limit, slot) => {
+                let result = self.load_range(&range, limit, &slot).await;
+                self.cache_result(&get_required_scan_range(&range), &slot, result, |state, items| {
+                    if let Some((last_key, _)) = items.get(limit - 1) {
+                        range.end = last_key.to_successor();
+                    }
+                    state.items.insert_loaded_range(&range, items, state.tick);
+                })?;
+            }
+            Load::Block(block) => {
+                let contents = self.data.read_block(block).await?;
+                if let Some(context) = self.state.lock().operations.get_mut(&operation_id) {
+                    context.blocks.insert(block.id, contents);
+                }
+            }
+            Load::UnlockedTime { directory, view, written } => {
+                let result = self.read_value(&view, &Key::for_directory_time(directory)).await;
+                if let Some(context) = self.state.lock().operations.get_mut(&operation_id) {
+                    // After an error the operation requests the time again, and gets a new view.
+                    context.unlocked_times.remove(&directory);
+                    let value =
+                        written.into_iter().map(|change| change.value).fold(result?, choose_newer_time);
+                    context.unlocked_times.insert(directory, UnlockedTime::Read(value));
+                }
+            }
+            Load::OpenElsewhere(inode) => {
+                let is_open = self.check_open_elsewhere(inode).await?;
+                let state = &mut *self.state.lock();
+                // While the context exists its exclusive lock is pinned, so nobody has opened the inode since.
+                match state.operations.get_mut(&operation_id) {
+                    Some(context) if is_open => context.confirmed_open_inodes.push(inode),
+                    Some(_) => drop(state.open_elsewhere.remove(&inode)),
+                    None => {}
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn get_slot_view<'a>(&self, slot: &'a ViewSlot) -> Result<&'a Arc<View>, ClientError> {
+        let fetch_view = || async {
+            let view = self.fetch_view(&slot.range).await?;
+            self.state.lock().items.views.add_view_size(&view);
+            Ok(view)
+        };
+        slot.view.get_or_try_init(fetch_view).await
+    }
+
+    async fn load_item(&self, key: &Key, slot: &ViewSlot) -> Result<Option<Bytes>, ClientError> {
+        let mut view = self.get_slot_view(slot).await?.clone();
+        if ViewReader::new(&self.nodes, &view).needs_name_view(key) {
+            view = self.fetch_view(&get_required_range(key)).await?;
+        }
+        self.read_value(&view, key).await
+    }
+
+    async fn load_range(
+        &self,
+        range: &KeyRange,
+        limit: usize,
+        slot: &ViewSlot,
+    ) -> Result<Vec<(Key, Bytes)>, ClientError> {
+        self.metrics.scans.inc();
+        let items = self.read_range(self.get_slot_view(slot).await?, range, limit).await?;
+        items.iter().try_for_each(|(key, value)| validate_value(key, value))?;
+        Ok(items)
+    }
+
+    /// Caches what was read through `slot`, unless the slot has left the lock range `required` meanwhile.
+    fn cache_result<T>(
+        &self,
+        required: &KeyRange,
+        slot: &Arc<ViewSlot>,
+        result: Result<T, ClientError>,
+        insert: impl FnOnce(&mut State, T),
+    ) -> Result<(), ClientError> {
+        let state = &mut *self.state.lock();
+        let loaded =
+            result.inspect_err(|_| state.items.views.remove_older_slots(required, slot.created_tick + 1))?;
+        if state.items.views.get(required) == Some(slot) {
+            insert(state, loaded);
+            state.evict_cache_entries();
+        }
+        Ok(())
+    }
+}
+
+/// Decides whether a failed read is repeated.
+#[derive(Default)]
+pub(crate) struct ReadRetries {
+    /// The blocks that were not found, each with the time of its first failure.
+    missing_blocks: Vec<(BlockId, Instant)>,
+    failure_count: u32,
+}
+
+impl ReadRetries {
+    fn find_first_failure(&self, id: BlockId) -> Option<Instant> {
+        self.missing_blocks.iter().find(|missing| missing.0 == id).map(|missing| missing.1)
+    }
+
+    /// A block that is missing for the first time was probably freed by a merge.
+    pub fn is_stale_view(&self, error: &BlockError) -> bool {
+        matches!(error, BlockError::NotFound(id) if self.find_first_failure(*id).is_none())
+    }
+
+    /// Waits for unavailable stores without a limit, and for one lease for a live block that is missing.
+    pub async fn wait_for_retry(&mut self, shared: &Shared, error: BlockError) -> Result<(), ClientError> {
+        let is_retryable = match error {
+            BlockError::NotFound(id) => {
+                let Some(first_failure) = self.find_first_failure(id) else {
+                    self.missing_blocks.truncate(MAX_MISSING_BLOCKS - 1);
+                    self.missing_blocks.insert(0, (id, Instant::now()));
+                    return Ok(());
+                };
+                // The count ensures that a pause of this process does not use up the retries.
+                self.failure_count < MIN_MISSING_BLOCK_RETRIES
+                    || first_failure.elapsed() < shared.settings().lease
+            }
+            BlockError::Unavailable(_) => true,
+            BlockError::Corrupt { .. } => false,
+        };
+        if !is_retryable {
+            return Err(error.into());
+        }
+        self.failure_count += 1;
+        if self.failure_count.is_power_of_two() && self.failure_count >= MIN_MISSING_BLOCK_RETRIES {
+            tracing::warn!(%error, failure_count = self.failure_count, "read failed; retrying");
+        }
+        shared.sleep_before_retry(self.failure_count - 1).await;
+        Ok(())
+    }
+}

@@ -1,0 +1,74 @@
+//! Lock requests and grants.
+
+use std::sync::Arc;
+
+use logmerge_format::{Key, KeyKind, KeyRange};
+use logmerge_rpc::messages::{ClientMessage, Grant, LockMode, LockSpec, Ticket};
+use tokio::sync::oneshot;
+
+use crate::items::ViewSlot;
+use crate::runner::{OperationId, UnlockedTime};
+use crate::state::State;
+use crate::stream::PendingRequest;
+
+impl State {
+    /// Sends one request for `locks`. The grant pins them for the operation and then completes the receiver,
+    /// which also completes if the stream ends. Returns `None` if no request can be sent now.
+    pub fn request_locks(
+        &mut self,
+        operation_id: Option<OperationId>,
+        ticket: Option<Ticket>,
+        mut locks: Vec<(KeyRange, LockMode)>,
+    ) -> Option<oneshot::Receiver<()>> {
+        locks.sort_by(|first, second| first.0.cmp(&second.0));
+        let to_spec = |(required, mode)| LockSpec {
+            desired: self.choose_desired_range(&required, mode),
+            required,
+            mode,
+        };
+        let locks = locks.into_iter().map(to_spec).collect();
+        let (sender, receiver) = oneshot::channel();
+        let pending = PendingRequest::Locks(operation_id.map(|id| (id, sender)));
+        self.send_request(pending, |request_id| ClientMessage::RequestLocks { request_id, ticket, locks })?;
+        self.metrics.lock_requests.inc();
+        Some(receiver)
+    }
+
+    /// The grant's view includes every commit that this stream has acknowledged, so it satisfies I4.
+    pub fn apply_grant(&mut self, grant: Grant, operation_id: Option<OperationId>) {
+        self.max_sequence = self.max_sequence.max(grant.max_sequence);
+        self.observe_time(grant.time);
+        let tick = self.advance_tick();
+        let view = Arc::new(grant.view);
+        let mut slot = None;
+        for (range, mode) in &grant.locks {
+            // Replacing the view of a range that is already readable would discard the loads in progress.
+            if mode.includes(LockMode::Shared) && !self.locks.is_held(range, LockMode::Shared) {
+                let slot = slot.get_or_insert_with(|| {
+                    self.items.views.add_view_size(&view);
+                    Arc::new(ViewSlot { range: range.clone(), view: view.clone().into(), created_tick: tick })
+                });
+                self.items.views.insert(range, slot.clone());
+            }
+            self.locks.add_lock(range, *mode);
+            self.lock_usage.record_grant(range, *mode);
+        }
+        self.open_elsewhere.extend(grant.open_elsewhere);
+
+        if let Some(context) = operation_id.and_then(|id| self.operations.get_mut(&id)) {
+            context.ticket = Some(grant.ticket);
+            context.pinned_tick = Some(tick);
+            for directory in grant.unlocked_times {
+                context
+                    .locks
+                    .remove(&(KeyRange::for_kind(directory, KeyKind::DirectoryTime), LockMode::Shared));
+                let written = self.items.get_uncommitted(&Key::for_directory_time(directory)).cloned();
+                context
+                    .unlocked_times
+                    .insert(directory, UnlockedTime::Unread { view: view.clone(), written });
+            }
+        }
+        self.release_excess_locks(grant.locks.len());
+        self.evict_cache_entries();
+    }
+}

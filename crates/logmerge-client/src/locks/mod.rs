@@ -1,0 +1,12 @@
+//! The locks that the client holds: how they are requested, granted, revoked and released.
+
+mod cache;
+mod grant;
+mod policy;
+mod ranges;
+mod release;
+
+pub(crate) use cache::LockCache;
+pub(crate) use policy::{LockUsage, get_view_bounds};
+pub(crate) use ranges::*;
+pub(crate) use release::PendingRevocation;

@@ -1,0 +1,239 @@
+//! How much the client requests beyond what it needs, and releases beyond what it must. No choice made here
+//! affects correctness: `State::is_releasable` guards every voluntary release.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use logmerge_format::{EntryValue, FixedValue, InodeNumber, Key, KeyFields, KeyKind, KeyRange};
+use logmerge_rpc::messages::{LockMode, Revocation};
+use logmerge_runtime::HashMap;
+
+use super::release::Restriction;
+use super::{get_spanned_inodes, is_single_name, parse_item_key};
+use crate::items::Changes;
+use crate::state::State;
+
+/// Neighbouring inodes are locked, and their views requested, in aligned blocks of this many.
+const BLOCK_INODE_COUNT: u64 = u64::BITS as u64;
+/// Lock misses on distinct inodes of one block, within one period, at which the whole block is requested.
+const BLOCK_MISS_THRESHOLD: u32 = 8;
+const MAX_TRACKED_INODES: usize = 1 << 16;
+/// The most inodes that are released together with their names.
+const MAX_RELEASED_CHILDREN: usize = 256;
+/// Held ranges examined for each range that a grant adds while the lock cache is over its limit.
+const RELEASE_STEPS_PER_RANGE: usize = 32;
+/// `EntryValue::file_type` of a directory.
+const DIRECTORY_FILE_TYPE: u8 = 4;
+
+/// Recent use of locks. A period is the interval between lease renewals.
+#[derive(Default)]
+pub(crate) struct LockUsage {
+    /// For this period and the previous one: the inodes that were used, and whether they were written.
+    used_inodes: [BTreeMap<InodeNumber, bool>; 2],
+    /// For this period and the previous one: the names that were granted alone and exclusively.
+    single_names: [Vec<Key>; 2],
+    /// For each block, a bit for each inode whose lock was missing in this period.
+    missed_inodes: HashMap<u64, u64>,
+    /// Where the search for excess locks resumes.
+    release_position: Key,
+}
+
+impl LockUsage {
+    pub fn record_use(&mut self, inode: InodeNumber, mode: LockMode) {
+        if self.used_inodes[0].len() >= MAX_TRACKED_INODES {
+            self.start_period();
+        }
+        *self.used_inodes[0].entry(inode).or_default() |= mode != LockMode::Shared;
+    }
+
+    pub fn record_grant(&mut self, range: &KeyRange, mode: LockMode) {
+        if mode == LockMode::Exclusive && is_single_name(range) {
+            self.single_names[0].push(range.start.clone());
+        }
+    }
+
+    fn start_period(&mut self) {
+        self.used_inodes[1] = std::mem::take(&mut self.used_inodes[0]);
+        self.missed_inodes = HashMap::default();
+    }
+
+    fn is_recently_used(&self, inodes: RangeInclusive<InodeNumber>) -> bool {
+        self.used_inodes.iter().any(|used| used.range(inodes.clone()).next().is_some())
+    }
+
+    fn is_recently_written(&self, inode: InodeNumber) -> bool {
+        self.used_inodes.iter().any(|used| used.get(&inode) == Some(&true))
+    }
+}
+
+fn get_block_range(inode: InodeNumber) -> KeyRange {
+    let first = inode.0 - inode.0 % BLOCK_INODE_COUNT;
+    KeyRange::for_inodes(InodeNumber(first), InodeNumber(first + BLOCK_INODE_COUNT - 1))
+}
+
+/// The time item and all entries of `directory`.
+fn get_directory_range(directory: InodeNumber) -> KeyRange {
+    KeyRange::new(
+        Key::for_directory_time(directory),
+        KeyRange::for_kind(directory, KeyKind::DirectoryEntry).end,
+    )
+}
+
+/// The largest range for which a view is requested in order to read the lock range `required`.
+pub(crate) fn get_view_bounds(required: &KeyRange) -> KeyRange {
+    match parse_item_key(&required.start) {
+        KeyFields { inode, kind: KeyKind::Inode, .. } => get_block_range(inode),
+        KeyFields { inode, kind, .. } => KeyRange::for_kind(inode, kind),
+    }
+}
+
+impl State {
+    pub(super) fn choose_desired_range(&mut self, required: &KeyRange, mode: LockMode) -> KeyRange {
+        if let Some(unallocated) = self.free_inodes.iter_ranges().find(|range| range.contains_range(required))
+        {
+            return unallocated;
+        }
+        let KeyFields { inode, kind, .. } = parse_item_key(&required.start);
+        match kind {
+            KeyKind::DirectoryEntry => get_directory_range(inode),
+            KeyKind::DirectoryTime if mode != LockMode::Shared => get_directory_range(inode),
+            KeyKind::Inode if self.locks.is_held(required, mode) => KeyRange::for_inodes(inode, inode),
+            KeyKind::Inode => {
+                let missed = self.lock_usage.missed_inodes.entry(inode.0 / BLOCK_INODE_COUNT).or_default();
+                *missed |= 1 << (inode.0 % BLOCK_INODE_COUNT);
+                let is_repeated = missed.count_ones() >= BLOCK_MISS_THRESHOLD;
+                if is_repeated { get_block_range(inode) } else { KeyRange::for_inodes(inode, inode) }
+            }
+            _ => required.clone(),
+        }
+    }
+
+    /// Chooses what to release together with the required range of `revocation`.
+    pub(super) fn choose_extra_releases(&self, revocation: &Revocation) -> Vec<Restriction> {
+        let Revocation { required, desired, .. } = revocation;
+        let retained = revocation.retained.filter(|mode| *mode == LockMode::Shared);
+        let mut ranges = match required.start.parse_fields() {
+            Some(KeyFields { inode, kind: KeyKind::DirectoryEntry | KeyKind::DirectoryTime, .. }) => {
+                let is_idle = !self.lock_usage.is_recently_written(inode);
+                let mut ranges = Vec::new();
+                if is_idle || is_single_name(required) {
+                    ranges = self.find_child_ranges(required);
+                }
+                // A reader that kept the rest of a directory would get a revocation for every name created in it.
+                // Names that it holds one by one conflict with nobody, and stay.
+                if is_idle && self.locks.get_mode(&required.end).is_some() {
+                    ranges.push(desired.clone());
+                }
+                ranges
+            }
+            Some(KeyFields { kind: KeyKind::Inode, .. }) => {
+                let (first, last) = get_spanned_inodes(desired).into_inner();
+                let inodes = (first.0..=last.0).take(BLOCK_INODE_COUNT as usize).map(InodeNumber);
+                let is_idle = |&inode: &InodeNumber| match retained {
+                    Some(_) => !self.lock_usage.is_recently_written(inode),
+                    None => !self.lock_usage.is_recently_used(inode..=inode),
+                };
+                inodes
+                    .filter(|inode| {
+                        is_idle(inode)
+                            || required.start == Key::for_inode(*inode) && self.is_childless(*inode)
+                    })
+                    .filter_map(|inode| KeyRange::for_inodes(inode, inode).intersect(desired))
+                    .collect()
+            }
+            _ => Vec::new(),
+        };
+        ranges
+            .retain(|range| self.locks.exceeds_mode(range, retained) && self.is_releasable(range, retained));
+        ranges.sort();
+        ranges.dedup_by(|next, previous| {
+            let is_adjacent = previous.end == next.start;
+            if is_adjacent {
+                previous.end = next.end.clone();
+            }
+            is_adjacent
+        });
+        ranges.into_iter().map(|range| (range, retained)).collect()
+    }
+
+    /// Whether `inode` is known to be deleted or not to be a directory, so that nobody needs its name range.
+    fn is_childless(&self, inode: InodeNumber) -> bool {
+        self.items.get(&Changes::new(), &Key::for_inode(inode), self.tick).is_some_and(|value| {
+            let value = value.and_then(|value| logmerge_format::InodeValue::decode(&value.bytes).ok());
+            value.is_none_or(|value| value.mode >> 12 != u32::from(DIRECTORY_FILE_TYPE))
+        })
+    }
+
+    /// The lock ranges of the files that the cached entries of `names` refer to. Whoever asks for a name asks
+    /// for its inode next.
+    fn find_child_ranges(&self, names: &KeyRange) -> Vec<KeyRange> {
+        let values = if is_single_name(names) {
+            Vec::from_iter(self.items.get(&Changes::new(), &names.start, self.tick).flatten())
+        } else {
+            let entries = self.items.scan(&Changes::new(), names, MAX_RELEASED_CHILDREN, self.tick);
+            entries.into_iter().flatten().map(|(_, value)| value).collect()
+        };
+        let entries = values.iter().filter_map(|value| EntryValue::decode(&value.bytes).ok());
+        entries
+            .filter(|entry| entry.file_type != DIRECTORY_FILE_TYPE)
+            .map(|entry| KeyRange::for_inodes(InodeNumber(entry.inode), InodeNumber(entry.inode)))
+            .collect()
+    }
+
+    /// Releases the single names that a commit wrote, so that their first reader needs no revocation.
+    pub fn release_committed_names(&mut self, changes: &Changes) {
+        let periods = self.lock_usage.single_names.iter_mut();
+        let names =
+            periods.flat_map(|names| names.extract_if(.., |name| changes.contains_key(name))).collect();
+        self.release_single_names(names);
+    }
+
+    /// Ends a period of lock usage.
+    pub fn release_idle_locks(&mut self) {
+        self.lock_usage.start_period();
+        self.lock_usage.single_names.swap(0, 1);
+        let names = std::mem::take(&mut self.lock_usage.single_names[0]);
+        self.release_single_names(names);
+        self.release_excess_locks(RELEASE_STEPS_PER_RANGE);
+    }
+
+    fn release_single_names(&mut self, names: Vec<Key>) {
+        let mut restrictions = Vec::new();
+        for range in names.into_iter().map(KeyRange::for_key) {
+            // Releasing a name inside a larger held range would split that range.
+            if self.locks.get_mode(&range.start) != Some(LockMode::Exclusive)
+                || self.locks.get_mode(&range.end).is_some()
+            {
+                continue;
+            }
+            if self.is_releasable(&range, None) {
+                restrictions.push((range, None));
+            } else {
+                self.lock_usage.single_names[0].push(range.start);
+            }
+        }
+        self.release_locks(None, restrictions);
+    }
+
+    /// Releases a few idle ranges if the lock cache is over its limit.
+    pub(super) fn release_excess_locks(&mut self, added_range_count: usize) {
+        if self.locks.count_ranges() <= self.environment.settings.lock_cache_ranges {
+            return;
+        }
+        let step_count = added_range_count.max(1) * RELEASE_STEPS_PER_RANGE;
+        let remainder = KeyRange::new(std::mem::take(&mut self.lock_usage.release_position), Key::maximum());
+        let mut ranges: Vec<_> =
+            self.locks.iter_held(&remainder).take(step_count).map(|held| held.0).collect();
+        if let Some(last) = ranges.get(step_count - 1) {
+            self.lock_usage.release_position = last.end.clone();
+        }
+        // Use is tracked by directory, so it says nothing about one of its names.
+        ranges.retain(|range| {
+            let inodes = get_spanned_inodes(range);
+            let is_names =
+                range.start.kind() == Some(KeyKind::DirectoryEntry) && inodes.start() == inodes.end();
+            (is_names || !self.lock_usage.is_recently_used(inodes)) && self.is_releasable(range, None)
+        });
+        self.release_locks(None, ranges.into_iter().map(|range| (range, None)).collect());
+    }
+}

@@ -1,0 +1,185 @@
+//! Revocations and releases.
+//!
+//! A pending revocation stops new operations from using its range, and is answered after three steps:
+//!
+//! 1. The operations that have pinned the range finish. They wait for no lock while they hold a pin.
+//! 2. The listener invalidates the pages that the kernel has cached. The kernel waits for its own reads and
+//!    writes meanwhile, so operations may use the range again.
+//! 3. The changes in the range are committed (I2).
+//!
+//! No step acquires a lock or credit, so a release never waits for another client or for a merge.
+
+use std::time::Duration;
+
+use logmerge_format::{KeyKind, KeyRange};
+use logmerge_rpc::messages::{ClientMessage, LockMode, Release, Revocation};
+
+use crate::state::State;
+use crate::stream::PendingRequest;
+
+/// A read during an invalidation may cache a page again. After this many invalidations the release is sent
+/// regardless, and one more invalidation follows it.
+const MAX_INVALIDATIONS: u32 = 3;
+
+/// A lock range and the strongest mode that the client keeps on it.
+pub(super) type Restriction = (KeyRange, Option<LockMode>);
+
+pub(crate) struct PendingRevocation {
+    revocation: Revocation,
+    /// Unique within the client, unlike the revocation id.
+    received_tick: u64,
+    pub received_time: Duration,
+    is_invalidating: bool,
+    invalidation_count: u32,
+}
+
+fn is_permitted(mode: LockMode, retained: Option<LockMode>) -> bool {
+    retained.is_some_and(|retained| retained.includes(mode))
+}
+
+impl State {
+    pub fn add_revocation(&mut self, revocation: Revocation) {
+        self.metrics.revocations.inc();
+        let mut pending = PendingRevocation {
+            revocation,
+            received_tick: self.advance_tick(),
+            received_time: self.get_monotonic_time(),
+            is_invalidating: false,
+            invalidation_count: 0,
+        };
+        if !self.try_answer_revocation(&mut pending) {
+            self.revocations.push(pending);
+        }
+        self.release_excess_locks(1);
+    }
+
+    /// The oldest pending revocation that forbids new use of `range` in `mode`.
+    pub fn find_blocking_revocation(&self, range: &KeyRange, mode: LockMode) -> Option<&PendingRevocation> {
+        self.revocations.iter().find(|PendingRevocation { revocation, is_invalidating, .. }| {
+            !is_invalidating
+                && !is_permitted(mode, revocation.retained)
+                && revocation.required.overlaps(range)
+        })
+    }
+
+    /// Resumes a revocation whose invalidation has finished or timed out.
+    pub fn finish_invalidation(&mut self, revocation_tick: u64, is_finished: bool) {
+        if let Some(pending) =
+            self.revocations.iter_mut().find(|pending| pending.received_tick == revocation_tick)
+        {
+            pending.is_invalidating = false;
+            if !is_finished {
+                pending.invalidation_count = MAX_INVALIDATIONS;
+            }
+            self.answer_revocations();
+        }
+    }
+
+    /// Advances every pending revocation. Call it whenever a pin ends or a commit finishes.
+    pub fn answer_revocations(&mut self) {
+        if !self.revocations.is_empty() {
+            let mut revocations = std::mem::take(&mut self.revocations);
+            let pending_count = revocations.len();
+            revocations.retain_mut(|pending| !self.try_answer_revocation(pending));
+            if revocations.len() < pending_count {
+                self.signals.state_changed.notify_waiters();
+            }
+            self.revocations = revocations;
+        }
+    }
+
+    fn try_answer_revocation(&mut self, pending: &mut PendingRevocation) -> bool {
+        let Revocation { revocation_id, ref required, retained, .. } = pending.revocation;
+        if pending.is_invalidating || self.is_pinned(required, retained) {
+            return false;
+        }
+        if pending.invalidation_count < MAX_INVALIDATIONS {
+            let inodes = self.open_inodes.take_cached_inodes(required);
+            if self.start_invalidation(inodes, Some(pending.received_tick)) {
+                pending.is_invalidating = true;
+                pending.invalidation_count += 1;
+                self.resume_satisfied_requests(required);
+                self.signals.state_changed.notify_waiters();
+                return false;
+            }
+        }
+        let remains_writable = retained == Some(LockMode::ConcurrentWrite)
+            && required.start.kind() == Some(KeyKind::DirectoryTime);
+        if !remains_writable && self.items.has_uncommitted_changes(required) {
+            if self.items.has_open_changes(required) {
+                self.request_commit();
+            }
+            return false;
+        }
+        let mut restrictions = self.choose_extra_releases(&pending.revocation);
+        if !restrictions.iter().any(|(range, _)| range.contains_range(required)) {
+            restrictions.push((required.clone(), retained));
+        }
+        self.release_locks(Some(revocation_id), restrictions);
+        let inodes = self.open_inodes.take_cached_inodes(required);
+        self.start_invalidation(inodes, None);
+        true
+    }
+
+    /// Resumes the operations on `range` that wait for locks which another grant has since provided. Their
+    /// requests may be queued behind the revocation, while the invalidation waits for them.
+    fn resume_satisfied_requests(&mut self, range: &KeyRange) {
+        for request in self.stream.iter_mut().flat_map(|stream| stream.requests.values_mut()) {
+            if let PendingRequest::Locks(waiter) = request {
+                waiter.take_if(|(operation_id, _)| {
+                    self.operations.get(operation_id).is_some_and(|context| {
+                        context.locks.iter().any(|(required, _)| required.overlaps(range))
+                            && context
+                                .locks
+                                .iter()
+                                .all(|(required, mode)| self.locks.is_held(required, *mode))
+                    })
+                });
+            }
+        }
+    }
+
+    fn is_pinned(&self, range: &KeyRange, retained: Option<LockMode>) -> bool {
+        let pinning = self.operations.values().filter(|context| context.pinned_tick.is_some());
+        pinning
+            .flat_map(|context| &context.locks)
+            .any(|(pinned, mode)| !is_permitted(*mode, retained) && pinned.overlaps(range))
+    }
+
+    /// Whether `range` can be restricted to `retained` at once, and contains no unallocated inode.
+    pub(super) fn is_releasable(&self, range: &KeyRange, retained: Option<LockMode>) -> bool {
+        self.open_inodes.iter_locked(range).next().is_none()
+            && !self.items.has_uncommitted_changes(range)
+            && !self.is_pinned(range, retained)
+            && !self.free_inodes.iter_ranges().any(|unallocated| unallocated.overlaps(range))
+    }
+
+    pub(super) fn release_locks(&mut self, revocation_id: Option<u64>, ranges: Vec<Restriction>) {
+        if ranges.is_empty() {
+            return;
+        }
+        let open_inodes =
+            ranges.iter().flat_map(|(range, _)| self.open_inodes.iter_locked(range)).collect::<Vec<_>>();
+        self.open_inodes.mark_reported(&open_inodes);
+        if let Some(stream) = &self.stream {
+            let (grant_count, ranges) = (stream.grant_count, ranges.clone());
+            self.send(&ClientMessage::Release(Release {
+                revocation_id,
+                grant_count,
+                ranges,
+                open_inodes,
+                time: self.time,
+            }));
+        }
+        for (range, retained) in ranges {
+            self.locks.restrict_locks(&range, retained);
+            if !is_permitted(LockMode::Shared, retained) {
+                self.items.discard_range(&range);
+            }
+            if let Some((first, last)) = range.get_locked_inodes() {
+                self.open_elsewhere.extract_if(first..=last, |_| true).for_each(drop);
+            }
+        }
+        self.evict_cache_entries();
+    }
+}

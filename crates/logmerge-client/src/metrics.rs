@@ -1,0 +1,37 @@
+//! The client's counters.
+
+use logmerge_runtime::{Counter, Metrics};
+
+#[derive(Clone)]
+pub(crate) struct ClientMetrics {
+    pub lock_requests: Counter,
+    pub revocations: Counter,
+    pub view_requests: Counter,
+    pub lookups: Counter,
+    pub lookup_log_trees: Counter,
+    pub scans: Counter,
+    pub commits: Counter,
+    pub committed_items: Counter,
+    pub commit_retries: Counter,
+    pub streams: Counter,
+    pub fences: Counter,
+}
+
+impl ClientMetrics {
+    pub fn register(metrics: &Metrics) -> Self {
+        let register = |name, help| metrics.register_metric::<Counter>(name, help);
+        Self {
+            lock_requests: register("client_lock_requests", "Lock requests sent"),
+            revocations: register("client_revocations", "Lock revocations received"),
+            view_requests: register("client_view_requests", "Views requested apart from grants"),
+            lookups: register("client_lookups", "Item lookups that missed the item cache"),
+            lookup_log_trees: register("client_lookup_log_trees", "Log trees read by item lookups"),
+            scans: register("client_scans", "Range scans that missed the item cache"),
+            commits: register("client_commits", "Transactions committed"),
+            committed_items: register("client_committed_items", "Items committed, delete markers included"),
+            commit_retries: register("client_commit_retries", "Commit attempts that failed or were refused"),
+            streams: register("client_streams", "Session streams opened"),
+            fences: register("client_fences", "Times that the client was fenced"),
+        }
+    }
+}

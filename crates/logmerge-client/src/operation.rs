@@ -1,0 +1,400 @@
+//! One call of an operation's closure. It changes no item until [`Operation::apply_effects`].
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use logmerge_format::{
+    DirectoryTimeValue, FixedValue, HybridTime, InodeNumber, Key, KeyKind, KeyRange, MAX_KEY_BYTES,
+    MAX_VALUE_BYTES, Timestamp,
+};
+use logmerge_rpc::messages::{Credit, LockMode};
+use smallvec::SmallVec;
+
+use crate::client::Shared;
+use crate::credit::add_credit;
+use crate::inodes::get_group_tail;
+use crate::items::{Change, Changes, Value, choose_newer_time, decode_directory_time};
+use crate::loader::Load;
+use crate::locks::{get_required_range, get_required_scan_range, iter_protected_ranges, parse_item_key};
+use crate::runner::{MAX_REQUEST_LOCKS, OperationContext, UnlockedTime};
+use crate::state::State;
+use crate::{Blocked, TransactionHandle};
+
+/// A miss on any chunk but a file's first loads the extents of this many chunks.
+const CHUNK_LOAD_COUNT: usize = 1024;
+/// The fewest items that a miss in a scan loads.
+const MIN_SCAN_LOAD_COUNT: usize = 256;
+
+/// What a call of the closure lacked.
+#[derive(Default)]
+pub(crate) struct Misses {
+    /// Whether anything was missing. The other fields are complete only if the operation has a context.
+    pub is_blocked: bool,
+    pub needs_locks: bool,
+    /// When the client received the oldest revocation that blocks the operation.
+    pub revocation_time: Option<Duration>,
+    /// The number of inodes that the operation had allocated when there were no more.
+    pub exhausted_inode_count: Option<usize>,
+    pub loads: Vec<Load>,
+}
+
+/// Reads see the operation's own writes. Each call takes the lock that it needs.
+pub struct Operation<'a> {
+    pub(crate) shared: &'a Shared,
+    pub(crate) state: &'a mut State,
+    /// Absent in the first call, which records no locks and no loads because it usually misses nothing.
+    pub(crate) context: Option<&'a mut OperationContext>,
+    pub(crate) misses: Misses,
+    pub(crate) writes: Changes,
+    opened_inodes: SmallVec<[InodeNumber; 1]>,
+    cached_inodes: SmallVec<[InodeNumber; 1]>,
+    allocated_inode_count: usize,
+    time: Option<HybridTime>,
+    uses_delete_credit: bool,
+}
+
+fn assert_plain_key(key: &Key) {
+    let is_plain = !matches!(key.kind(), Some(KeyKind::DirectoryTime | KeyKind::Data));
+    assert!(is_plain, "directory times and chunks have their own methods (key={key})");
+}
+
+impl Operation<'_> {
+    /// Declares that the lock of `key` will be needed, so that a blocked operation requests it together with
+    /// the others. It is a hint: only a read or a write is certain to take the lock.
+    pub fn declare_lock(&mut self, key: &Key, mode: LockMode) {
+        if self.accepts_declarations() {
+            self.lock_key(key, mode).ok();
+        }
+    }
+
+    /// Like `declare_lock`, and the item is read in parallel with the others.
+    pub fn declare_read(&mut self, key: &Key, mode: LockMode) {
+        if self.accepts_declarations() {
+            match key.kind() {
+                Some(KeyKind::DirectoryTime) => drop(self.read_directory_time(key, mode)),
+                _ => drop(self.get_value(key, mode)),
+            }
+        }
+    }
+
+    /// Not for directory times or chunks.
+    pub fn get(&mut self, key: &Key, mode: LockMode) -> Result<Option<Bytes>, Blocked> {
+        assert_plain_key(key);
+        Ok(self.get_value(key, mode)?.map(|value| value.bytes))
+    }
+
+    /// The first `limit` items of `range`, which lies within one [`KeyRange::for_kind`]. Not for chunks.
+    pub fn scan(
+        &mut self,
+        range: &KeyRange,
+        mode: LockMode,
+        limit: usize,
+    ) -> Result<Vec<(Key, Bytes)>, Blocked> {
+        assert_plain_key(&range.start);
+        Ok(self.scan_values(range, mode, limit)?.into_iter().map(|(key, value)| (key, value.bytes)).collect())
+    }
+
+    /// Not for directory times or chunks.
+    pub fn put(&mut self, key: Key, value: Bytes) -> Result<(), Blocked> {
+        assert_plain_key(&key);
+        assert!(value.len() <= MAX_VALUE_BYTES, "value is too long (key={key}, length={})", value.len());
+        self.lock_key(&key, LockMode::Exclusive)?;
+        self.buffer_write(key, Some(value), None);
+        Ok(())
+    }
+
+    /// Also for a directory time, which it locks exclusively, and for a chunk.
+    pub fn delete(&mut self, key: Key) -> Result<(), Blocked> {
+        let mut ctime = None;
+        match key.kind() {
+            Some(KeyKind::DirectoryTime) => ctime = Some(self.choose_superseding_ctime(&key)?),
+            Some(KeyKind::Data) => drop(self.get_value(&key, LockMode::Exclusive)?),
+            _ => self.lock_key(&key, LockMode::Exclusive)?,
+        }
+        self.buffer_write(key, None, ctime);
+        Ok(())
+    }
+
+    /// Sets mtime and ctime to `read_clock()`, under a `ConcurrentWrite` lock.
+    pub fn touch_directory(&mut self, directory: InodeNumber) -> Result<(), Blocked> {
+        let key = Key::for_directory_time(directory);
+        self.lock_key(&key, LockMode::ConcurrentWrite)?;
+        let ctime = self.read_clock();
+        self.buffer_write(key, Some(DirectoryTimeValue { ctime, mtime: ctime.into() }.encode()), Some(ctime));
+        Ok(())
+    }
+
+    /// Sets mtime, and ctime to `read_clock()`, under an exclusive lock.
+    pub fn set_directory_mtime(&mut self, directory: InodeNumber, mtime: Timestamp) -> Result<(), Blocked> {
+        let key = Key::for_directory_time(directory);
+        let ctime = self.choose_superseding_ctime(&key)?;
+        self.buffer_write(key, Some(DirectoryTimeValue { ctime, mtime }.encode()), Some(ctime));
+        Ok(())
+    }
+
+    /// Of a directory with several writers, returns the newest time that is committed or written by this client.
+    pub fn get_directory_time(
+        &mut self,
+        directory: InodeNumber,
+    ) -> Result<Option<DirectoryTimeValue>, Blocked> {
+        self.read_directory_time(&Key::for_directory_time(directory), LockMode::Shared)
+    }
+
+    /// The new inode is locked exclusively and has no items.
+    pub fn allocate_inode(&mut self) -> Result<InodeNumber, Blocked> {
+        let Some(inode) = self.state.free_inodes.get(self.allocated_inode_count) else {
+            self.misses.exhausted_inode_count = Some(self.allocated_inode_count);
+            return Err(self.mark_blocked());
+        };
+        self.lock_range(KeyRange::for_inodes(inode, inode), LockMode::Exclusive)?;
+        self.allocated_inode_count += 1;
+        let State { items, tick, .. } = &mut *self.state;
+        // Nobody writes an unallocated inode, so the whole tail is empty, whether or not it is locked.
+        if [Key::for_inode(inode), Key::for_data(inode, 0)]
+            .iter()
+            .any(|key| items.get_committed(key, *tick).is_none())
+        {
+            iter_protected_ranges(&get_group_tail(inode))
+                .for_each(|keys| items.insert_loaded_range(&keys, Vec::new(), *tick));
+        }
+        Ok(inode)
+    }
+
+    /// Constant within one call of the closure. Later than every time in the items that the client has locked.
+    pub fn read_clock(&mut self) -> HybridTime {
+        *self.time.get_or_insert_with(|| self.state.read_clock())
+    }
+
+    /// Increments the inode's open count if the operation succeeds.
+    pub fn open_inode(&mut self, inode: InodeNumber) -> Result<(), Blocked> {
+        self.lock_key(&Key::for_inode(inode), LockMode::Shared)?;
+        self.opened_inodes.push(inode);
+        Ok(())
+    }
+
+    /// Records that the kernel may cache pages of `inode`, which is open and which this operation locks. The
+    /// listener invalidates them before the lock is released.
+    pub fn mark_pages_cached(&mut self, inode: InodeNumber) {
+        self.cached_inodes.push(inode);
+    }
+
+    pub fn is_open_here(&self, inode: InodeNumber) -> bool {
+        self.state.open_inodes.contains(inode) || self.opened_inodes.contains(&inode)
+    }
+
+    /// Locks the inode exclusively. A report by another client is confirmed with the leader.
+    pub fn is_open_elsewhere(&mut self, inode: InodeNumber) -> Result<bool, Blocked> {
+        self.lock_key(&Key::for_inode(inode), LockMode::Exclusive)?;
+        let is_reported = self.state.open_elsewhere.contains(&inode);
+        if is_reported
+            && !self.context.as_ref().is_some_and(|context| context.confirmed_open_inodes.contains(&inode))
+        {
+            return Err(self.request_load(|_| Load::OpenElsewhere(inode)));
+        }
+        Ok(is_reported)
+    }
+
+    /// Charges the operation to the credit that is granted on a full file system.
+    pub fn use_delete_credit(&mut self) {
+        if !std::mem::replace(&mut self.uses_delete_credit, true) {
+            self.writes.values_mut().for_each(|change| change.uses_delete_credit = true);
+        }
+    }
+
+    /// The transaction that receives this operation's writes.
+    pub fn get_transaction(&self) -> TransactionHandle {
+        self.state.items.open.handle.clone()
+    }
+}
+
+impl<'a> Operation<'a> {
+    pub(crate) fn new(
+        shared: &'a Shared,
+        state: &'a mut State,
+        context: Option<&'a mut OperationContext>,
+    ) -> Self {
+        Self {
+            shared,
+            state,
+            context,
+            misses: Misses::default(),
+            writes: Changes::new(),
+            opened_inodes: SmallVec::new(),
+            cached_inodes: SmallVec::new(),
+            allocated_inode_count: 0,
+            time: None,
+            uses_delete_credit: false,
+        }
+    }
+
+    /// Declarations only batch the misses of an operation that is blocked anyway, so the first call skips them.
+    pub(crate) fn accepts_declarations(&self) -> bool {
+        self.context
+            .as_ref()
+            .is_some_and(|context| context.locks.len() + context.new_locks.len() < MAX_REQUEST_LOCKS * 3 / 4)
+    }
+
+    fn mark_blocked(&mut self) -> Blocked {
+        self.misses.is_blocked = true;
+        Blocked
+    }
+
+    pub(crate) fn request_load(&mut self, create_load: impl FnOnce(&mut State) -> Load) -> Blocked {
+        if self.context.is_some() && !self.misses.needs_locks {
+            self.misses.loads.push(create_load(self.state));
+        }
+        self.mark_blocked()
+    }
+
+    fn lock_key(&mut self, key: &Key, mode: LockMode) -> Result<(), Blocked> {
+        if self.context.is_some() || !self.state.revocations.is_empty() {
+            return self.lock_range(get_required_range(key), mode);
+        }
+        let fields = parse_item_key(key);
+        self.state.lock_usage.record_use(fields.inode, mode);
+        let lock_key = if fields.kind == KeyKind::Data { &Key::for_inode(fields.inode) } else { key };
+        match self.state.locks.get_mode(lock_key) {
+            Some(held) if held.includes(mode) => Ok(()),
+            _ => Err(self.mark_blocked()),
+        }
+    }
+
+    fn lock_range(&mut self, range: KeyRange, mode: LockMode) -> Result<(), Blocked> {
+        self.state.lock_usage.record_use(parse_item_key(&range.start).inode, mode);
+        let is_held = self.state.locks.is_held(&range, mode);
+        let mut revocation_time =
+            self.state.find_blocking_revocation(&range, mode).map(|pending| pending.received_time);
+        if let Some(context) = &mut self.context {
+            let lock = (range, mode);
+            if !context.locks.contains(&lock) {
+                context.new_locks.insert(lock);
+            } else if context.pinned_tick.is_some() {
+                revocation_time = None;
+            }
+        }
+        if is_held && revocation_time.is_none() {
+            return Ok(());
+        }
+        self.misses.needs_locks = true;
+        self.misses.revocation_time = self.misses.revocation_time.into_iter().chain(revocation_time).min();
+        Err(self.mark_blocked())
+    }
+
+    pub(crate) fn get_value(&mut self, key: &Key, mode: LockMode) -> Result<Option<Value>, Blocked> {
+        self.lock_key(key, mode.union(LockMode::Shared))?;
+        if let Some(value) = self.state.items.get(&self.writes, key, self.state.tick) {
+            return Ok(value);
+        }
+        let fields = parse_item_key(key);
+        if fields.kind == KeyKind::Data && fields.parse_numeric_suffix() != Some(0) {
+            let keys = KeyRange::new(key.clone(), KeyRange::for_kind(fields.inode, fields.kind).end);
+            return Err(self.request_range_load(keys, CHUNK_LOAD_COUNT));
+        }
+        Err(self.request_load(|state| Load::Item(key.clone(), state.get_view_slot(&get_required_range(key)))))
+    }
+
+    pub(crate) fn scan_values(
+        &mut self,
+        range: &KeyRange,
+        mode: LockMode,
+        limit: usize,
+    ) -> Result<Vec<(Key, Value)>, Blocked> {
+        if range.is_empty() {
+            return Ok(Vec::new());
+        }
+        self.lock_range(get_required_scan_range(range), mode.union(LockMode::Shared))?;
+        self.state.items.scan(&self.writes, range, limit, self.state.tick).map_err(|start| {
+            self.request_range_load(KeyRange::new(start, range.end.clone()), limit.max(MIN_SCAN_LOAD_COUNT))
+        })
+    }
+
+    fn request_range_load(&mut self, keys: KeyRange, limit: usize) -> Blocked {
+        // The load for one chunk of a read also finds the following chunks.
+        if self
+            .misses
+            .loads
+            .iter()
+            .any(|load| matches!(load, Load::Range(loaded, ..) if loaded.contains_range(&keys)))
+        {
+            return Blocked;
+        }
+        self.request_load(|state| {
+            let slot = state.get_view_slot(&get_required_scan_range(&keys));
+            Load::Range(keys, limit, slot)
+        })
+    }
+
+    fn read_directory_time(
+        &mut self,
+        key: &Key,
+        mode: LockMode,
+    ) -> Result<Option<DirectoryTimeValue>, Blocked> {
+        let directory = parse_item_key(key).inode;
+        let unlocked = self.context.as_ref().and_then(|context| context.unlocked_times.get(&directory));
+        let mut value = match unlocked.filter(|_| mode == LockMode::Shared).cloned() {
+            Some(UnlockedTime::Read(value)) => value,
+            Some(UnlockedTime::Unread { view, written }) => {
+                return Err(self.request_load(|_| Load::UnlockedTime { directory, view, written }));
+            }
+            None => {
+                self.lock_key(key, mode.union(LockMode::Shared))?;
+                self.state.items.get_committed(key, self.state.tick).ok_or_else(|| {
+                    self.request_load(|state| {
+                        Load::Item(key.clone(), state.get_view_slot(&get_required_range(key)))
+                    })
+                })?
+            }
+        };
+        if let Some(written) = self.writes.get(key).or_else(|| self.state.items.get_uncommitted(key)) {
+            value = choose_newer_time(value, written.value.clone());
+        }
+        Ok(value.as_ref().map(decode_directory_time).inspect(|time| self.state.observe_time(time.ctime)))
+    }
+
+    /// Locks a directory time exclusively, and returns a sequence above that of every version of it.
+    fn choose_superseding_ctime(&mut self, key: &Key) -> Result<HybridTime, Blocked> {
+        let previous = self.read_directory_time(key, LockMode::Exclusive)?;
+        let ctime = self.read_clock().max(previous.map_or(0, |time| time.ctime + 1));
+        self.state.observe_time(ctime);
+        Ok(ctime)
+    }
+
+    pub(crate) fn buffer_write(&mut self, key: Key, value: Option<Bytes>, ctime: Option<HybridTime>) {
+        assert!(key.as_bytes().len() < MAX_KEY_BYTES, "key is too long (key={key})");
+        self.writes.insert(key, Change { value, ctime, uses_delete_credit: self.uses_delete_credit });
+    }
+
+    /// The most credit that the writes can need.
+    pub(crate) fn compute_cost(&self) -> Credit {
+        let mut cost = Credit::default();
+        for (key, change) in &self.writes {
+            add_credit(&mut cost, change.compute_credit(key, self.shared.settings()));
+        }
+        cost
+    }
+
+    /// Makes the operation take effect. `cost` must be available.
+    pub(crate) fn apply_effects(self, cost: Credit) {
+        let Self { shared, state, writes, opened_inodes, cached_inodes, allocated_inode_count, .. } = self;
+        opened_inodes.into_iter().for_each(|inode| state.open_inodes.open_inode(inode));
+        cached_inodes.into_iter().for_each(|inode| state.open_inodes.mark_pages_cached(inode));
+        if allocated_inode_count > 0 {
+            (0..allocated_inode_count).for_each(|_| state.free_inodes.remove_first());
+            state.prefetch_inode_group(0);
+        }
+        if writes.is_empty() {
+            return;
+        }
+        for (key, change) in writes {
+            state.items.apply_change(key, change, &mut state.credit.available, shared.settings(), state.tick);
+        }
+        if state.items.open.first_write_time.is_none() {
+            state.items.open.first_write_time = Some(state.get_monotonic_time());
+            state.signals.commit_needed.notify_one();
+        }
+        if state.items.open.is_full(shared.settings()) {
+            state.request_commit();
+        }
+        state.prefetch_credit(cost);
+    }
+}

@@ -1,0 +1,222 @@
+//! Calls an operation's closure, and obtains what it lacks, until it finishes.
+//!
+//! An operation **pins** its locks from their grant, or from the start of a load, and revocations wait for pins.
+//!
+//! - No deadlock: an operation holds no pin while it waits for a lock, for credit or for a commit.
+//! - No starvation: each request lists every lock that the operation has needed so far, and is sent under its
+//!   first ticket before the pins end. So the oldest operation loses nothing that it has been granted.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use logmerge_format::{BlockId, InodeNumber, KeyRange};
+use logmerge_rpc::messages::{CreditKind, CreditRefusal, LockMode, Ticket, View};
+use logmerge_runtime::{HashMap, HashSet};
+use tokio::sync::futures::Notified;
+use tokio::sync::oneshot;
+
+use crate::client::Shared;
+use crate::items::Change;
+use crate::loader::{Load, ReadRetries};
+use crate::operation::Misses;
+use crate::state::{Lifecycle, State};
+use crate::{BacklogPolicy, ClientError, Operation};
+
+/// The leader ends a stream whose request lists more locks.
+pub(crate) const MAX_REQUEST_LOCKS: usize = 4096;
+
+pub(crate) type OperationId = u64;
+
+/// Calls the operation's closure, and returns whether it succeeded.
+type Body<'a> = dyn FnMut(&mut Operation<'_>) -> bool + 'a;
+
+/// The time of a directory with several writers, which one operation reads without a lock.
+#[derive(Clone)]
+pub(crate) enum UnlockedTime {
+    /// `written` is this client's uncommitted time at the moment of the view. It may commit before the read.
+    Unread {
+        view: Arc<View>,
+        written: Option<Change>,
+    },
+    Read(Option<Bytes>),
+}
+
+/// What a blocked operation keeps between calls of its closure. A fence discards it.
+#[derive(Default)]
+pub(crate) struct OperationContext {
+    /// The locks that earlier calls needed.
+    pub locks: HashSet<(KeyRange, LockMode)>,
+    /// The other locks that the current call needs.
+    pub new_locks: HashSet<(KeyRange, LockMode)>,
+    /// The tick since which `locks` are pinned.
+    pub pinned_tick: Option<u64>,
+    pub ticket: Option<Ticket>,
+    pub unlocked_times: HashMap<InodeNumber, UnlockedTime>,
+    pub confirmed_open_inodes: Vec<InodeNumber>,
+    /// Loaded data blocks, which the data cache may evict at any time.
+    pub blocks: HashMap<BlockId, Bytes>,
+}
+
+/// Why a call of the closure did not finish the operation.
+enum Blocker {
+    Lease,
+    Misses(Misses),
+    FullTransaction,
+    Credit(CreditKind, u64),
+}
+
+pub(crate) enum Wait<'a> {
+    StateChange(Notified<'a>),
+    Grant(oneshot::Receiver<()>),
+    Credit(oneshot::Receiver<CreditRefusal>),
+    Loads(OperationId, Vec<Load>),
+}
+
+pub(crate) struct Runner<'a> {
+    shared: &'a Shared,
+    /// Set while the state may hold a context for the operation.
+    operation_id: Option<OperationId>,
+    read_retries: ReadRetries,
+}
+
+impl<'a> Runner<'a> {
+    pub fn new(shared: &'a Shared) -> Self {
+        Self { shared, operation_id: None, read_retries: ReadRetries::default() }
+    }
+
+    /// Returns `None` if the operation has finished, with the result of the last call of `body`.
+    pub fn attempt_operation(&mut self, body: &mut Body<'_>) -> Result<Option<Wait<'a>>, ClientError> {
+        let state = &mut *self.shared.state.lock();
+        if state.lifecycle != Lifecycle::Running {
+            return Err(ClientError::Closed);
+        }
+        let start_tick = state.advance_tick();
+        if self.operation_id.is_none() && self.call_body(state, None, body).is_ok() {
+            return Ok(None);
+        }
+
+        let operation_id = *self.operation_id.get_or_insert(start_tick);
+        let mut context = state.operations.remove(&operation_id).unwrap_or_default();
+        let wait = match self.call_body(state, Some(&mut context), body) {
+            Ok(()) => {
+                self.operation_id = None;
+                None
+            }
+            Err(blocker) => {
+                let pinned_tick = context.pinned_tick.take().unwrap_or(start_tick);
+                let wait = self.start_wait(state, operation_id, &mut context, blocker);
+                context.pinned_tick = matches!(wait, Some(Wait::Loads(..))).then_some(pinned_tick);
+                state.operations.insert(operation_id, context);
+                Some(wait.unwrap_or_else(|| Wait::StateChange(self.shared.signals.state_changed.notified())))
+            }
+        };
+        state.answer_revocations();
+        Ok(wait)
+    }
+
+    fn call_body(
+        &self,
+        state: &mut State,
+        context: Option<&mut OperationContext>,
+        body: &mut Body<'_>,
+    ) -> Result<(), Blocker> {
+        // The mutex keeps the caches as they are now, so the operation takes effect within the lease (I10).
+        state.get_remaining_lease().ok_or(Blocker::Lease)?;
+        let mut operation = Operation::new(self.shared, state, context);
+        let is_successful = body(&mut operation);
+        if operation.misses.is_blocked {
+            return Err(Blocker::Misses(operation.misses));
+        }
+        if is_successful {
+            let cost = operation.compute_cost();
+            if !operation.writes.is_empty() && operation.state.items.open.is_full(self.shared.settings()) {
+                return Err(Blocker::FullTransaction);
+            }
+            if let Some(kind) = operation.state.credit.find_shortage(cost) {
+                return Err(Blocker::Credit(kind, cost[kind as usize]));
+            }
+            operation.apply_effects(cost);
+        }
+        Ok(())
+    }
+
+    /// Requests what the operation lacks. Returns `None` if it can only wait for the state to change.
+    fn start_wait(
+        &self,
+        state: &mut State,
+        operation_id: OperationId,
+        context: &mut OperationContext,
+        blocker: Blocker,
+    ) -> Option<Wait<'a>> {
+        let is_overflowing = context.locks.len() + context.new_locks.len() > MAX_REQUEST_LOCKS;
+        if is_overflowing && matches!(&blocker, Blocker::Misses(misses) if misses.needs_locks) {
+            // Earlier calls may have needed locks that the operation no longer does.
+            context.locks.clear();
+        }
+        context.locks.extend(context.new_locks.drain());
+        let misses = match blocker {
+            Blocker::Lease | Blocker::FullTransaction => return None,
+            Blocker::Credit(kind, needed_bytes) => {
+                return state.wait_for_credit(kind, needed_bytes).map(Wait::Credit);
+            }
+            Blocker::Misses(misses) => misses,
+        };
+        if let Some(allocated_count) = misses.exhausted_inode_count {
+            state.prefetch_inode_group(allocated_count);
+        }
+        if !misses.needs_locks {
+            return (!misses.loads.is_empty()).then_some(Wait::Loads(operation_id, misses.loads));
+        }
+        // The leader lets requests pass one whose revocation is overdue. New grants would then keep that range
+        // dirty, so only an operation that may be older than a recent revocation competes with it.
+        if let Some(received_time) = misses.revocation_time
+            && (context.ticket.is_none()
+                || state.get_monotonic_time() > received_time + self.shared.settings().lease / 40)
+        {
+            return None;
+        }
+        let mut locks = Vec::from_iter(context.locks.iter().cloned());
+        if locks.len() > MAX_REQUEST_LOCKS {
+            locks.retain(|(range, mode)| !state.locks.is_held(range, *mode));
+            locks.truncate(MAX_REQUEST_LOCKS);
+        }
+        state.request_locks(Some(operation_id), context.ticket, locks).map(Wait::Grant)
+    }
+
+    pub async fn wait_for(&mut self, wait: Wait<'_>) -> Result<(), ClientError> {
+        match wait {
+            Wait::StateChange(changed) => changed.await,
+            Wait::Grant(granted) => drop(granted.await),
+            Wait::Credit(refusal) => match (refusal.await, self.shared.options.backlog_policy) {
+                (Ok(CreditRefusal::NoSpace), _) => return Err(ClientError::NoSpace),
+                (Ok(CreditRefusal::BacklogFull), BacklogPolicy::Fail) => {
+                    return Err(ClientError::BacklogFull);
+                }
+                _ => {}
+            },
+            Wait::Loads(operation_id, loads) => match self.shared.run_loads(operation_id, loads).await {
+                Err(ClientError::Read(error)) => {
+                    if !self.read_retries.is_stale_view(&error) {
+                        // Other clients may reach the stores that this one cannot.
+                        let mut state = self.shared.state.lock();
+                        state.operations.entry(operation_id).and_modify(|context| context.pinned_tick = None);
+                        state.answer_revocations();
+                    }
+                    self.read_retries.wait_for_retry(self.shared, error).await?;
+                }
+                result => result?,
+            },
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Runner<'_> {
+    fn drop(&mut self) {
+        if let Some(operation_id) = self.operation_id {
+            let mut state = self.shared.state.lock();
+            state.operations.remove(&operation_id);
+            state.answer_revocations();
+        }
+    }
+}

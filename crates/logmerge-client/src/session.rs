@@ -1,0 +1,195 @@
+//! Finds the leader, keeps a stream to it, renews the lease, and rejoins after a fence.
+//!
+//! When renewals go unanswered the client probes the other servers but keeps its stream. It leaves only for a
+//! server that says `Ready`, so a slow leader loses no clients and a dead one is replaced as soon as its
+//! successor is elected.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{self, BoxFuture, FutureExt, OptionFuture};
+use logmerge_rpc::messages::{ClientMessage, ServerMessage};
+use logmerge_rpc::{Receiver, RpcError, Sender, Service};
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::client::Shared;
+use crate::commit::run_commits;
+use crate::state::Lifecycle;
+
+/// A connection on which a server has said `Ready`.
+pub(crate) struct LeaderConnection {
+    server_index: usize,
+    sender: Sender<ClientMessage>,
+    receiver: Receiver<ServerMessage>,
+}
+
+enum StreamEnd {
+    Disconnected,
+    Replaced(LeaderConnection),
+    Fenced { last_applied_transaction: u64 },
+}
+
+/// Connects to one server repeatedly until it is the leader. Fails only if it refuses the handshake.
+async fn probe_server(shared: &Shared, server_index: usize) -> Result<LeaderConnection, RpcError> {
+    let address = &shared.transport.server_addresses()[server_index];
+    let mut failure_count = 0;
+    loop {
+        match shared.transport.connect(address, Service::Session).await {
+            Ok((sender, mut receiver)) => {
+                if let Ok(Ok(ServerMessage::Ready)) =
+                    timeout(shared.settings().lease / 2, receiver.receive()).await
+                {
+                    return Ok(LeaderConnection { server_index, sender, receiver });
+                }
+            }
+            Err(error @ RpcError::Refused(_)) => return Err(error),
+            Err(error) => tracing::debug!(address, %error, "connect to server failed"),
+        }
+        failure_count += 1;
+        shared.sleep_before_retry(failure_count).await;
+    }
+}
+
+/// Fails if every server refuses the handshake.
+pub(crate) async fn find_first_leader(shared: &Shared) -> Result<LeaderConnection, RpcError> {
+    let indexes = 0..shared.transport.server_addresses().len();
+    Ok(future::select_ok(indexes.map(|index| probe_server(shared, index).boxed())).await?.0)
+}
+
+/// Probes every server, each after the delay that `get_delay` returns for its index.
+async fn find_leader(shared: &Shared, get_delay: impl Fn(usize) -> Option<Duration>) -> LeaderConnection {
+    let probes = (0..shared.transport.server_addresses().len()).map(|server_index| {
+        let mut delay = get_delay(server_index);
+        Box::pin(async move {
+            loop {
+                OptionFuture::from(delay.map(sleep)).await;
+                match probe_server(shared, server_index).await {
+                    Ok(connection) => return connection,
+                    Err(error) => tracing::warn!(server_index, %error, "server refused the connection"),
+                }
+                delay = Some(shared.settings().lease / 2);
+            }
+        })
+    });
+    future::select_all(probes).await.0
+}
+
+/// Runs one registration after another until the client is closed.
+pub(crate) async fn run_session(shared: Arc<Shared>, mut connection: LeaderConnection) {
+    loop {
+        let mut committer = AbortOnDropHandle::new(tokio::spawn(run_commits(shared.clone())));
+        let last_applied_transaction = tokio::select! {
+            biased;
+            last_applied_transaction = run_registration(&shared, connection) => last_applied_transaction,
+            // Without renewals the client is fenced, so its locks do not block the cluster.
+            result = &mut committer => panic!("commit task ended (result={result:?})"),
+        };
+        // The commit task must not touch the state of the next registration.
+        committer.abort();
+        committer.await.ok();
+
+        let lost_advisory_locks = {
+            let mut state = shared.state.lock();
+            let client_id = state.client_id;
+            state.confirm_applied_record(last_applied_transaction);
+            let lost_advisory_locks = state.reset_registration();
+            if state.lifecycle != Lifecycle::Running {
+                return state.advance_lifecycle(Lifecycle::Closed);
+            }
+            tracing::warn!(
+                ?client_id,
+                last_applied_transaction,
+                "client was fenced; rejoining under a new id"
+            );
+            lost_advisory_locks
+        };
+        shared.metrics.fences.inc();
+        if let Some(listener) = shared.get_listener() {
+            listener.handle_fence(lost_advisory_locks);
+        }
+        shared.state.lock().invalidate_open_inodes();
+        connection = find_leader(&shared, |_| None).await;
+    }
+}
+
+/// Runs the streams of one client id. Returns its last applied transaction when it is fenced.
+async fn run_registration(shared: &Shared, mut connection: LeaderConnection) -> u64 {
+    let mut failure_count = 0;
+    loop {
+        let start_time = Instant::now();
+        let end = run_stream(shared, connection).await;
+        shared.state.lock().close_stream();
+        connection = match end {
+            StreamEnd::Fenced { last_applied_transaction } => return last_applied_transaction,
+            StreamEnd::Replaced(connection) => connection,
+            StreamEnd::Disconnected => {
+                let was_stable = start_time.elapsed() > shared.settings().lease / 10;
+                failure_count = if was_stable { 0 } else { failure_count + 1 };
+                shared.sleep_before_retry(failure_count).await;
+                find_leader(shared, |_| None).await
+            }
+        };
+    }
+}
+
+async fn run_stream(shared: &Shared, connection: LeaderConnection) -> StreamEnd {
+    let LeaderConnection { server_index, sender, mut receiver } = connection;
+    let clock = &shared.transport.environment().clock;
+    let open_time = clock.get_monotonic_time();
+    shared.state.lock().open_stream(sender, shared.options.name.clone());
+
+    let mut lease = shared.settings().lease;
+    let mut renewal_timer = std::pin::pin!(sleep(lease / 10));
+    let mut is_open = false;
+    // `Open` counts as a renewal.
+    let mut unanswered_renewal_count = 1;
+    let mut search: Option<BoxFuture<'_, LeaderConnection>> = None;
+    loop {
+        tokio::select! {
+            biased;
+            () = &mut renewal_timer => {
+                renewal_timer.as_mut().reset(Instant::now() + lease / 10);
+                if unanswered_renewal_count == 2 {
+                    // The connection alone may be broken, so this server is probed too, before the lease expires.
+                    // A leader that is processing every client's report gets longer.
+                    let delay = if is_open { lease * 3 / 10 } else { lease / 2 };
+                    search = Some(find_leader(shared, move |index| (index == server_index).then_some(delay)).boxed());
+                }
+                unanswered_renewal_count += 1;
+                if is_open {
+                    let mut state = shared.state.lock();
+                    state.send(&ClientMessage::RenewLease { sent_at: clock.get_monotonic_time() });
+                    state.credit.decay_request_sizes();
+                    state.release_idle_locks();
+                }
+            }
+            message = receiver.receive() => {
+                let mut state = shared.state.lock();
+                match message {
+                    Ok(ServerMessage::Opened { client_id, lease: granted_lease }) => {
+                        tracing::debug!(%client_id, server_index, "session opened");
+                        (lease, is_open, unanswered_renewal_count, search) = (granted_lease, true, 0, None);
+                        state.client_id = Some(client_id);
+                        state.extend_lease(open_time + lease);
+                        renewal_timer.as_mut().reset(Instant::now() + lease / 10);
+                    }
+                    Ok(ServerMessage::LeaseRenewed { sent_at }) => {
+                        (unanswered_renewal_count, search) = (0, None);
+                        state.extend_lease(sent_at + lease);
+                    }
+                    Ok(ServerMessage::Fenced { last_applied_transaction }) => {
+                        state.lease_expiry = Duration::ZERO;
+                        return StreamEnd::Fenced { last_applied_transaction };
+                    }
+                    end @ (Ok(ServerMessage::NotLeader { .. }) | Err(_)) => {
+                        tracing::info!(server_index, ?end, "stream to the leader ended");
+                        return StreamEnd::Disconnected;
+                    }
+                    Ok(message) => state.apply_message(message),
+                }
+            }
+            Some(connection) = OptionFuture::from(search.as_mut()) => return StreamEnd::Replaced(connection),
+        }
+    }
+}

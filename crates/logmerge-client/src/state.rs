@@ -1,0 +1,197 @@
+//! Everything that the client's one mutex protects. Methods on it never wait.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use logmerge_format::{ClientId, HybridTime, InodeNumber, SegmentId, Sequence, TreeId};
+use logmerge_rpc::messages::AdvisoryLock;
+use logmerge_runtime::{Environment, HashMap};
+use tokio::sync::{Notify, mpsc};
+
+use crate::commit::PendingRecord;
+use crate::credit::CreditAccount;
+use crate::data_cache::SequentialReads;
+use crate::inodes::{FreeInodes, OpenInodes};
+use crate::items::Items;
+use crate::listener::{ClientListener, Invalidation};
+use crate::locks::{LockCache, LockUsage, PendingRevocation};
+use crate::metrics::ClientMetrics;
+use crate::runner::{OperationContext, OperationId};
+use crate::stream::Stream;
+
+/// Wakes the tasks that wait for the state.
+pub(crate) struct Signals {
+    /// The stream, the lease or the lifecycle changed, a revocation advanced, ids arrived, or the open
+    /// transaction was frozen. Register for it while holding the state mutex.
+    pub state_changed: Notify,
+    pub advisory_locks_changed: Notify,
+    pub commit_needed: Notify,
+    pub sweep_requested: Notify,
+    /// Holds at most one entry for each revocation, lease expiry and fence.
+    invalidations: mpsc::UnboundedSender<Invalidation>,
+}
+
+impl Signals {
+    pub fn new(invalidations: mpsc::UnboundedSender<Invalidation>) -> Self {
+        let [state_changed, advisory_locks_changed, commit_needed, sweep_requested] = Default::default();
+        Self { state_changed, advisory_locks_changed, commit_needed, sweep_requested, invalidations }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Lifecycle {
+    Running,
+    /// Operations are refused, and the last commit is under way.
+    Draining,
+    Unregistering,
+    Closed,
+}
+
+pub(crate) struct State {
+    pub environment: Environment,
+    pub metrics: ClientMetrics,
+    pub signals: Arc<Signals>,
+
+    // These fields survive a fence.
+    pub listener: Option<Weak<dyn ClientListener>>,
+    pub lifecycle: Lifecycle,
+    /// A logical clock that orders cache use and provides unique ids.
+    pub tick: u64,
+    /// The latest hybrid time that the client has issued or seen.
+    pub time: HybridTime,
+    /// The highest sequence that the client has issued or seen.
+    pub max_sequence: Sequence,
+    pub last_commit_sequence: Sequence,
+    pub open_inodes: OpenInodes,
+
+    // These fields belong to one client id.
+    pub client_id: Option<ClientId>,
+    /// On the monotonic clock.
+    pub lease_expiry: Duration,
+    pub locks: LockCache,
+    pub lock_usage: LockUsage,
+    pub items: Items,
+    pub credit: CreditAccount,
+    pub free_inodes: FreeInodes,
+    pub free_segments: VecDeque<SegmentId>,
+    /// Exclusively locked inodes that another client had open at the time of the grant.
+    pub open_elsewhere: BTreeSet<InodeNumber>,
+    pub advisory_locks: Vec<AdvisoryLock>,
+    /// The operations that have been blocked and have not finished.
+    pub operations: HashMap<OperationId, OperationContext>,
+    pub sequential_reads: SequentialReads,
+    pub pending_record: Option<PendingRecord>,
+    pub last_finalized_tree: Option<TreeId>,
+
+    // These fields belong to one stream.
+    pub stream: Option<Stream>,
+    /// Oldest first.
+    pub revocations: Vec<PendingRevocation>,
+}
+
+impl State {
+    pub fn new(environment: Environment, metrics: ClientMetrics, signals: Arc<Signals>) -> Self {
+        Self {
+            items: Items::new(&environment.settings),
+            environment,
+            metrics,
+            signals,
+            listener: None,
+            lifecycle: Lifecycle::Running,
+            tick: 0,
+            time: 0,
+            max_sequence: 0,
+            last_commit_sequence: 0,
+            open_inodes: OpenInodes::default(),
+            client_id: None,
+            lease_expiry: Duration::ZERO,
+            locks: LockCache::default(),
+            lock_usage: LockUsage::default(),
+            credit: CreditAccount::default(),
+            free_inodes: FreeInodes::default(),
+            free_segments: VecDeque::new(),
+            open_elsewhere: BTreeSet::new(),
+            advisory_locks: Vec::new(),
+            operations: HashMap::default(),
+            sequential_reads: SequentialReads::default(),
+            pending_record: None,
+            last_finalized_tree: None,
+            stream: None,
+            revocations: Vec::new(),
+        }
+    }
+
+    /// Discards everything that belongs to the fenced client id, and returns the lost advisory locks.
+    pub fn reset_registration(&mut self) -> Vec<AdvisoryLock> {
+        let rejoining = Self {
+            listener: self.listener.take(),
+            lifecycle: self.lifecycle,
+            tick: self.tick,
+            time: self.time,
+            max_sequence: self.max_sequence,
+            last_commit_sequence: self.last_commit_sequence,
+            open_inodes: std::mem::take(&mut self.open_inodes),
+            ..Self::new(self.environment.clone(), self.metrics.clone(), self.signals.clone())
+        };
+        let Self { items: Items { open, frozen, .. }, advisory_locks, .. } =
+            std::mem::replace(self, rejoining);
+        if let Some(frozen) = frozen {
+            frozen.contents.handle.set_outcome(None);
+        }
+        open.handle.set_outcome(open.first_write_time.is_none().then_some(self.last_commit_sequence));
+        advisory_locks
+    }
+
+    pub fn advance_lifecycle(&mut self, lifecycle: Lifecycle) {
+        self.lifecycle = self.lifecycle.max(lifecycle);
+        self.signals.state_changed.notify_waiters();
+    }
+
+    pub fn advance_tick(&mut self) -> u64 {
+        self.tick += 1;
+        self.tick
+    }
+
+    pub fn get_monotonic_time(&self) -> Duration {
+        self.environment.clock.get_monotonic_time()
+    }
+
+    /// Returns `None` if the lease has expired.
+    pub fn get_remaining_lease(&self) -> Option<Duration> {
+        self.lease_expiry.checked_sub(self.get_monotonic_time()).filter(|remaining| !remaining.is_zero())
+    }
+
+    pub fn extend_lease(&mut self, expiry: Duration) {
+        self.lease_expiry = self.lease_expiry.max(expiry);
+        self.signals.state_changed.notify_waiters();
+    }
+
+    pub fn observe_time(&mut self, time: HybridTime) {
+        self.time = self.time.max(time);
+    }
+
+    /// Returns a hybrid time above every earlier one.
+    pub fn read_clock(&mut self) -> HybridTime {
+        self.time = (self.time + 1).max(self.environment.clock.get_wall_time_nanos());
+        self.time
+    }
+
+    /// Keeps what an operation has used since it pinned its locks, so that it finishes with any cache size.
+    pub fn evict_cache_entries(&mut self) {
+        let pinned_ticks = || self.operations.values().filter_map(|context| context.pinned_tick);
+        self.items.evict_entries(|| pinned_ticks().min().unwrap_or(self.tick + 1));
+    }
+
+    /// Queues a call of the listener. Returns `false` if there is nothing to invalidate.
+    pub fn start_invalidation(&self, inodes: Vec<InodeNumber>, revocation_tick: Option<u64>) -> bool {
+        self.listener.is_some()
+            && !inodes.is_empty()
+            && self.signals.invalidations.send(Invalidation { inodes, revocation_tick }).is_ok()
+    }
+
+    pub fn invalidate_open_inodes(&mut self) {
+        let inodes = self.open_inodes.take_all_cached_inodes();
+        self.start_invalidation(inodes, None);
+    }
+}

@@ -1,0 +1,199 @@
+//! Reads the committed items of one view.
+//!
+//! A cut freezes every active tree, and a round's trees leave the log index together. So if any log tree of a
+//! view holds a key, one of them holds its newest version, and the main tree need not be read. Directory times
+//! are the exception, because their sequences do not follow commit order.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use logmerge_btree::{Cursor, NodeReader};
+use logmerge_format::{BlockError, IndexUnit, InodeNumber, Item, Key, KeyRange, NodeRef, Sequence};
+use logmerge_rpc::messages::{DirectorySources, LogSource, View};
+
+/// Trees whose first leaf a scan reads concurrently.
+const OPEN_CONCURRENCY: usize = 64;
+
+pub struct ViewReader<'a> {
+    nodes: &'a NodeReader,
+    view: &'a View,
+    /// The number of log trees that lookups have read.
+    pub log_tree_read_count: u64,
+}
+
+impl<'a> ViewReader<'a> {
+    pub fn new(nodes: &'a NodeReader, view: &'a View) -> Self {
+        Self { nodes, view, log_tree_read_count: 0 }
+    }
+
+    /// Whether a view of this one name would select fewer trees than this view does.
+    pub fn needs_name_view(&self, key: &Key) -> bool {
+        let Some(IndexUnit::Name(directory, _)) = key.parse_fields().map(IndexUnit::from) else {
+            return false;
+        };
+        matches!(self.find_directory(directory), Some(DirectorySources::Trees(trees)) if trees.len() > 1)
+    }
+
+    /// Returns the value of the newest version of `key`, unless that is a delete marker.
+    pub async fn get_value(&mut self, key: &Key) -> Result<Option<Bytes>, BlockError> {
+        let Some(unit) = key.parse_fields().map(IndexUnit::from) else { return Ok(None) };
+        let mut sources = match unit {
+            IndexUnit::Inode(inode) => self.find_inode_sources(inode),
+            IndexUnit::Name(directory, fingerprint) => {
+                self.find_name_sources(directory, fingerprint, fingerprint)
+            }
+            IndexUnit::DirectoryTime(_) => {
+                let merged = self.nodes.get_item(self.view.main_root, key).await?;
+                let unmerged = self.view.directory_times.iter().find(|item| item.key == *key).cloned();
+                return Ok(choose_newer_item(merged, unmerged).and_then(|item| item.value));
+            }
+        };
+        sources.sort_by_key(|source| Reverse(source.max_sequence));
+        let mut newest: Option<Item> = None;
+        for (index, source) in sources.iter().enumerate() {
+            if newest.as_ref().is_some_and(|item| item.sequence >= source.max_sequence) {
+                break;
+            }
+            if sources[..index].iter().all(|earlier| earlier.root_index != source.root_index) {
+                self.log_tree_read_count += 1;
+                let root = self.view.log_roots[source.root_index as usize];
+                newest = choose_newer_item(newest, self.nodes.get_item(Some(root), key).await?);
+            }
+        }
+        if newest.is_none() {
+            newest = self.nodes.get_item(self.view.main_root, key).await?;
+        }
+        Ok(newest.and_then(|item| item.value))
+    }
+
+    /// Opens a cursor over the trees that may hold items of `range`.
+    pub async fn open_cursor(
+        &self,
+        range: &KeyRange,
+        readahead_bytes: usize,
+    ) -> Result<MergedCursor, BlockError> {
+        let fields = range.start.parse_fields();
+        let fields =
+            fields.filter(|fields| KeyRange::for_kind(fields.inode, fields.kind).contains_range(range));
+        let to_indexes =
+            |sources: Vec<LogSource>| sources.iter().map(|source| source.root_index as usize).collect();
+        let mut indexes: Vec<usize> = match fields.map(IndexUnit::from) {
+            Some(IndexUnit::Inode(inode)) => to_indexes(self.find_inode_sources(inode)),
+            Some(IndexUnit::Name(directory, _)) => to_indexes(self.find_name_sources(directory, 0, u32::MAX)),
+            _ => (0..self.view.log_roots.len()).collect(),
+        };
+        indexes.sort_unstable();
+        indexes.dedup();
+        let roots =
+            indexes.into_iter().map(|index| self.view.log_roots[index]).chain(self.view.main_root).collect();
+        MergedCursor::open(self.nodes, roots, range, readahead_bytes).await
+    }
+
+    fn find_inode_sources(&self, inode: InodeNumber) -> Vec<LogSource> {
+        let runs = self.view.inodes.iter();
+        runs.filter(|(run, _)| inode.0.wrapping_sub(run.first.0) < u64::from(run.inode_count))
+            .map(|(_, source)| *source)
+            .collect()
+    }
+
+    fn find_directory(&self, directory: InodeNumber) -> Option<&DirectorySources> {
+        self.view.directories.iter().find(|(inode, _)| *inode == directory).map(|(_, sources)| sources)
+    }
+
+    fn find_name_sources(
+        &self,
+        directory: InodeNumber,
+        first_fingerprint: u32,
+        last_fingerprint: u32,
+    ) -> Vec<LogSource> {
+        match self.find_directory(directory) {
+            None => Vec::new(),
+            Some(DirectorySources::Trees(trees)) => trees
+                .iter()
+                .map(|&root_index| LogSource { root_index, max_sequence: Sequence::MAX })
+                .collect(),
+            Some(DirectorySources::Names(names)) => names
+                [names.partition_point(|name| name.0 < first_fingerprint)..]
+                .iter()
+                .take_while(|name| name.0 <= last_fingerprint)
+                .map(|name| name.1)
+                .collect(),
+        }
+    }
+}
+
+fn choose_newer_item(first: Option<Item>, second: Option<Item>) -> Option<Item> {
+    first
+        .into_iter()
+        .chain(second)
+        .reduce(|first, second| if second.supersedes(&first) { second } else { first })
+}
+
+/// The next item of one cursor. The greatest is the newest version of the smallest key.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct CursorHead {
+    key: Reverse<Key>,
+    sequence: Sequence,
+    value: Option<Bytes>,
+    cursor_index: usize,
+}
+
+impl CursorHead {
+    fn new(Item { key, sequence, value }: Item, cursor_index: usize) -> Self {
+        Self { key: Reverse(key), sequence, value, cursor_index }
+    }
+}
+
+/// Reads the visible items of several trees in key order.
+pub struct MergedCursor {
+    cursors: Vec<Cursor>,
+    heads: BinaryHeap<CursorHead>,
+}
+
+impl MergedCursor {
+    /// `readahead_bytes` is divided among the trees.
+    pub async fn open(
+        nodes: &NodeReader,
+        roots: Vec<NodeRef>,
+        range: &KeyRange,
+        readahead_bytes: usize,
+    ) -> Result<Self, BlockError> {
+        let readahead_bytes = readahead_bytes / roots.len().max(1);
+        let mut opened = stream::iter(roots)
+            .map(|root| async move {
+                let mut cursor = Cursor::new(nodes, Some(root), range.clone(), readahead_bytes);
+                cursor.next_item().await.map(|item| (cursor, item))
+            })
+            .buffer_unordered(OPEN_CONCURRENCY);
+        let mut merged = Self { cursors: Vec::new(), heads: BinaryHeap::new() };
+        while let Some((cursor, item)) = opened.try_next().await? {
+            if let Some(item) = item {
+                merged.heads.push(CursorHead::new(item, merged.cursors.len()));
+                merged.cursors.push(cursor);
+            }
+        }
+        Ok(merged)
+    }
+
+    /// Returns the newest version of the next key that is not deleted. The cursor is unusable after an error.
+    pub async fn next_item(&mut self) -> Result<Option<Item>, BlockError> {
+        while let Some(newest) = self.pop_head().await? {
+            while self.heads.peek().is_some_and(|head| head.key == newest.key) {
+                self.pop_head().await?;
+            }
+            if newest.value.is_some() {
+                return Ok(Some(Item { key: newest.key.0, sequence: newest.sequence, value: newest.value }));
+            }
+        }
+        Ok(None)
+    }
+
+    async fn pop_head(&mut self) -> Result<Option<CursorHead>, BlockError> {
+        let Some(head) = self.heads.pop() else { return Ok(None) };
+        let next_item = self.cursors[head.cursor_index].next_item().await?;
+        self.heads.extend(next_item.map(|item| CursorHead::new(item, head.cursor_index)));
+        Ok(Some(head))
+    }
+}
