@@ -1,1 +1,118 @@
-fn main() {}
+//! The `logmerge` command: every node process and every administrative tool.
+
+mod admin;
+mod commands;
+mod local_cluster;
+mod mount_table;
+mod options;
+mod process;
+
+use std::io;
+
+use clap::{Parser, Subcommand};
+
+use crate::commands::*;
+use crate::options::GlobalOptions;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const EXAMPLES: &str = "Examples:
+  logmerge cluster up /var/tmp/demo
+  export LOGMERGE_CONFIG=/var/tmp/demo/cluster.toml
+  echo hello > /var/tmp/demo/mnt/0/greeting && cat /var/tmp/demo/mnt/1/greeting
+  logmerge status
+  logmerge cluster down /var/tmp/demo";
+
+#[derive(Parser)]
+#[command(version, about, after_help = EXAMPLES)]
+struct CommandLine {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    options: GlobalOptions,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Start or stop a whole cluster on this machine
+    Cluster(cluster::Arguments),
+    /// Create a cluster's configuration and credentials, or a node's data directory
+    Format(format::Arguments),
+    /// Run a server, which holds commit records and locks
+    Server(server::Arguments),
+    /// Run a store, which holds blocks
+    Store(store::Arguments),
+    /// Run a merge worker
+    Worker(worker::Arguments),
+    /// Mount the file system, and serve it until it is unmounted
+    Mount(mount::Arguments),
+    /// Commit a mount's changes and unmount it
+    Umount(umount::Arguments),
+    /// Show the cluster's health, backlog and space
+    Status(status::Arguments),
+    /// Control merging
+    Merge(merge::Arguments),
+}
+
+impl Command {
+    /// Each further thread of a mount or a worker adds memory and cross-core wake-ups.
+    fn get_max_thread_count(&self) -> usize {
+        match self {
+            Self::Server(_) => 16,
+            Self::Store(_) => 8,
+            Self::Mount(_) => 2,
+            _ => 1,
+        }
+    }
+
+    /// Tools report their own errors, and log only if `RUST_LOG` is set.
+    fn get_log_filter(&self) -> &'static str {
+        match self {
+            Self::Server(_) | Self::Store(_) | Self::Worker(_) | Self::Mount(_) => "info,openraft=off",
+            _ => "off",
+        }
+    }
+
+    async fn run(self, options: &GlobalOptions) -> anyhow::Result<()> {
+        match self {
+            Self::Cluster(arguments) => cluster::run(arguments).await,
+            Self::Format(arguments) => format::run(arguments, options),
+            Self::Server(arguments) => server::run(arguments, options).await,
+            Self::Store(arguments) => store::run(arguments, options).await,
+            Self::Worker(arguments) => worker::run(arguments, options).await,
+            Self::Mount(arguments) => mount::run(arguments, options).await,
+            Self::Umount(arguments) => umount::run(arguments),
+            Self::Status(arguments) => status::run(arguments, options).await,
+            Self::Merge(arguments) => merge::run(arguments, options).await,
+        }
+    }
+}
+
+fn run_command(CommandLine { command, options }: CommandLine) -> anyhow::Result<()> {
+    process::initialize_process(command.get_log_filter())?;
+    let default_thread_count =
+        std::thread::available_parallelism()?.get().min(command.get_max_thread_count());
+    let thread_count = options.runtime_thread_count.map_or(default_thread_count, usize::from);
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?;
+    let result = runtime.block_on(command.run(&options));
+    // A blocking thread may be waiting for a disk or a mount that does not answer.
+    std::mem::forget(runtime);
+    result
+}
+
+fn main() -> std::process::ExitCode {
+    let Err(error) = run_command(CommandLine::parse()) else {
+        return std::process::ExitCode::SUCCESS;
+    };
+    if error.downcast_ref::<io::Error>().is_none_or(|error| error.kind() != io::ErrorKind::BrokenPipe) {
+        eprintln!("error: {error:#}");
+    }
+    std::process::ExitCode::FAILURE
+}
+
+#[test]
+fn command_line_definition_is_consistent() {
+    <CommandLine as clap::CommandFactory>::command().debug_assert();
+}

@@ -1,0 +1,11 @@
+//! One module for each command: its `Arguments` and its `run` function.
+
+pub mod cluster;
+pub mod format;
+pub mod merge;
+pub mod mount;
+pub mod server;
+pub mod status;
+pub mod store;
+pub mod umount;
+pub mod worker;

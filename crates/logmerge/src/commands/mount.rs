@@ -1,0 +1,91 @@
+//! `logmerge mount`
+
+use std::fs::File;
+use std::io;
+use std::path::PathBuf;
+
+use anyhow::{Context, ensure};
+use logmerge_fs::{FileSystem, Options};
+use logmerge_fuse::MountOptions;
+use logmerge_merge::Worker;
+use logmerge_rpc::{Role, Transport};
+
+use crate::mount_table::{is_mounted, resolve_mount_point};
+use crate::options::{GlobalOptions, SettingOverrides};
+use crate::process::{format_node_name, watch_termination};
+
+/// On a busy core the worker gets a tenth of the time, so a task that it has pulled still finishes.
+const WORKER_NICENESS: i32 = 10;
+
+const EXAMPLES: &str = "Runs in the foreground. SIGTERM or SIGINT commits and unmounts.
+
+Examples:
+  logmerge mount --config /etc/logmerge/cluster.toml /mnt/shared
+  logmerge mount --config /etc/logmerge/cluster.toml /mnt/shared --set mount_worker=false";
+
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Arguments {
+    /// An existing directory
+    mount_point: PathBuf,
+    /// Threads that read kernel requests [default: one per core, up to 4]
+    #[arg(long = "fuse-threads", value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=1024))]
+    fuse_thread_count: Option<u16>,
+    /// Keep fcntl locks within this node, which saves one request for each close
+    #[arg(long)]
+    local_posix_locks: bool,
+    /// Use only the FUSE features of Linux 5.14
+    #[arg(long)]
+    legacy_kernel: bool,
+    #[command(flatten)]
+    overrides: SettingOverrides,
+}
+
+pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> {
+    let Arguments { mount_point, fuse_thread_count, local_posix_locks, legacy_kernel, overrides } = arguments;
+    let transport = options.create_transport(Role::Client, &overrides)?;
+    let mount_point = resolve_mount_point(&mount_point)?;
+    let path = mount_point.display();
+    ensure!(!is_mounted(&mount_point)?, "a logmerge file system is already mounted (mount_point={path})");
+    ensure!(mount_point.is_dir(), "the mount point is not a directory (mount_point={path})");
+    // `logmerge umount` waits for this lock on the covered directory, and thus for the last commit.
+    let _covered_directory = File::open(&mount_point)
+        .and_then(|directory| directory.lock_shared().map(|()| directory))
+        .with_context(|| format!("lock mount point failed (mount_point={path})"))?;
+
+    let name = format_node_name(&path);
+    tracing::info!(name, "connecting");
+    let file_system = FileSystem::connect(transport.clone(), Options::for_mount(name.clone())).await?;
+    let termination = watch_termination()?;
+    let mount_options =
+        MountOptions { thread_count: fuse_thread_count.map(usize::from), legacy_kernel, local_posix_locks };
+    let mount = match logmerge_fuse::mount(file_system.clone(), &mount_point, &mount_options).await {
+        Ok(mount) => mount,
+        Err(error) => {
+            // A client that stays registered delays the next lock recovery by one lease.
+            let _ = file_system.close().await;
+            return Err(error.into());
+        }
+    };
+    tracing::info!(mount_point = %path, "mounted");
+    if transport.environment().settings.mount_worker {
+        start_low_priority_worker(transport, name).context("start merge worker failed")?;
+    }
+    mount.serve_until(termination).await?;
+    tracing::info!(mount_point = %path, "unmounted");
+    Ok(())
+}
+
+/// The worker runs until the process exits.
+fn start_low_priority_worker(transport: Transport, name: String) -> io::Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    std::thread::Builder::new().name("merge-worker".into()).spawn(move || {
+        // On Linux, niceness is an attribute of the calling thread.
+        rustix::process::nice(WORKER_NICENESS).expect("lowering a priority needs no privilege");
+        runtime.block_on(async {
+            let _worker = Worker::start(transport, name);
+            std::future::pending::<()>().await
+        })
+    })?;
+    Ok(())
+}

@@ -1,0 +1,35 @@
+//! `logmerge store`
+
+use std::sync::Arc;
+
+use logmerge_format::StoreId;
+use logmerge_rpc::Role;
+use logmerge_runtime::{StoreConfig, SystemDisk};
+use logmerge_store::{StoreNode, StoreOptions};
+
+use crate::options::{GlobalOptions, NodeOptions, SettingOverrides};
+use crate::process::watch_termination;
+
+const EXAMPLES: &str = "Examples:
+  logmerge store --config /etc/logmerge/cluster.toml --index 0 --data-directory /var/lib/logmerge/store";
+
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Arguments {
+    #[command(flatten)]
+    node: NodeOptions,
+    #[command(flatten)]
+    overrides: SettingOverrides,
+}
+
+pub async fn run(Arguments { node, overrides }: Arguments, options: &GlobalOptions) -> anyhow::Result<()> {
+    let transport = options.create_transport(Role::Store, &overrides)?;
+    let StoreConfig { address, capacity } = node.get_store_config(transport.config())?.clone();
+    let store_options =
+        StoreOptions { store_id: StoreId(node.index), address, capacity_bytes: capacity.as_u64() };
+    let _store =
+        StoreNode::start(transport, Arc::new(SystemDisk::open(&node.data_directory)?), store_options).await?;
+    tracing::info!(store_id = node.index, "store started");
+    watch_termination()?.await;
+    Ok(())
+}

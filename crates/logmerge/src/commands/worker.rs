@@ -1,0 +1,26 @@
+//! `logmerge worker`
+
+use logmerge_merge::Worker;
+use logmerge_rpc::Role;
+
+use crate::options::{GlobalOptions, SettingOverrides};
+use crate::process::{format_node_name, watch_termination};
+
+const EXAMPLES: &str = "Examples:
+  logmerge worker --config /etc/logmerge/cluster.toml --set merge_window_size=16MiB";
+
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Arguments {
+    #[command(flatten)]
+    overrides: SettingOverrides,
+}
+
+pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> {
+    let transport = options.create_transport(Role::Worker, &arguments.overrides)?;
+    let name = format_node_name(format_args!("worker-{}", std::process::id()));
+    tracing::info!(name, "worker started");
+    let _worker = Worker::start(transport, name);
+    watch_termination()?.await;
+    Ok(())
+}

@@ -1,0 +1,53 @@
+//! The kernel's logmerge mounts. Nothing here sends a request to a mount, whose daemon may be dead or paused.
+
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, ensure};
+use rustix::mount::UnmountFlags;
+
+/// Returns the absolute path of `mount_point`, without symbolic links.
+pub fn resolve_mount_point(mount_point: &Path) -> anyhow::Result<PathBuf> {
+    let resolve = || {
+        let path = std::path::absolute(mount_point)?;
+        if let (Some(parent), Some(name)) = (path.parent(), path.file_name()) {
+            let path = parent.canonicalize()?.join(name);
+            if is_mounted(&path)? {
+                return anyhow::Ok(path);
+            }
+        }
+        Ok(path.canonicalize()?)
+    };
+    resolve().with_context(|| format!("resolve mount point failed (path={})", mount_point.display()))
+}
+
+/// Whether a logmerge file system is mounted at the resolved path `mount_point`.
+pub fn is_mounted(mount_point: &Path) -> anyhow::Result<bool> {
+    let escape_byte = |byte: &u8| match byte {
+        b' ' | b'\t' | b'\n' | b'\\' => format!("\\{byte:03o}").into_bytes(),
+        _ => vec![*byte],
+    };
+    let escaped_path: Vec<u8> = mount_point.as_os_str().as_bytes().iter().flat_map(escape_byte).collect();
+    let line_prefix = [b"logmerge ", escaped_path.as_slice(), b" fuse"].concat();
+    let table = std::fs::read("/proc/self/mounts").context("read /proc/self/mounts failed")?;
+    Ok(table.split(|byte| *byte == b'\n').any(|line| line.starts_with(&line_prefix)))
+}
+
+/// Without `UnmountFlags::DETACH`, fails if the file system is in use.
+pub fn unmount_file_system(mount_point: &Path, flags: UnmountFlags) -> anyhow::Result<()> {
+    let unmount = || {
+        if rustix::process::geteuid().is_root() {
+            return Ok(rustix::mount::unmount(mount_point, flags)?);
+        }
+        let option = if flags.contains(UnmountFlags::DETACH) { "-uz" } else { "-u" };
+        let output = Command::new("fusermount3")
+            .arg(option)
+            .arg(mount_point)
+            .output()
+            .context("run fusermount3 failed")?;
+        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
+        Ok(())
+    };
+    unmount().with_context(|| format!("unmount failed (mount_point={})", mount_point.display()))
+}

@@ -1,0 +1,67 @@
+//! Options that several commands share.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use clap::Args;
+use logmerge_rpc::{Role, Transport};
+use logmerge_runtime::{ClusterConfig, StoreConfig};
+
+#[derive(Args)]
+#[command(next_help_heading = "Global options")]
+pub struct GlobalOptions {
+    /// The cluster's configuration file
+    #[arg(long, global = true, env = "LOGMERGE_CONFIG", value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// Runtime threads [default: one per core, up to 16 for a server, 8 for a store, 2 for a mount, 1 for a worker]
+    #[arg(long = "runtime-threads", global = true, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=1024))]
+    pub runtime_thread_count: Option<u16>,
+}
+
+impl GlobalOptions {
+    pub fn get_config_path(&self) -> anyhow::Result<&Path> {
+        self.config.as_deref().context("no configuration file: pass --config FILE or set LOGMERGE_CONFIG")
+    }
+
+    pub fn load_config(&self, overrides: &SettingOverrides) -> anyhow::Result<ClusterConfig> {
+        Ok(ClusterConfig::load(self.get_config_path()?, &overrides.assignments)?)
+    }
+
+    pub fn create_transport(&self, role: Role, overrides: &SettingOverrides) -> anyhow::Result<Transport> {
+        Ok(Transport::for_system(self.load_config(overrides)?, role)?)
+    }
+
+    pub fn create_admin_transport(&self) -> anyhow::Result<Transport> {
+        self.create_transport(Role::Admin, &SettingOverrides::default())
+    }
+}
+
+#[derive(Args, Clone, Default)]
+pub struct SettingOverrides {
+    /// A value for the [settings] table, such as lease=5s or item_cache_size=256MiB; repeatable
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    pub assignments: Vec<String>,
+}
+
+// Identifies a server or a store.
+#[derive(Args)]
+pub struct NodeOptions {
+    /// The node's position in the configuration file's list, from 0
+    #[arg(long)]
+    pub index: u32,
+    /// The directory that holds the node's data
+    #[arg(long, value_name = "DIR")]
+    pub data_directory: PathBuf,
+}
+
+impl NodeOptions {
+    pub fn get_store_config<'a>(&self, config: &'a ClusterConfig) -> anyhow::Result<&'a StoreConfig> {
+        config.stores.get(self.index as usize).with_context(|| {
+            format!(
+                "store index is not in the configuration (store_index={}, store_count={})",
+                self.index,
+                config.stores.len()
+            )
+        })
+    }
+}

@@ -1,0 +1,54 @@
+//! Process-wide state: logging, panics, limits, signals and standard output.
+
+use std::fmt::Display;
+use std::io::{self, Write};
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+
+/// `default_log_filter` applies unless `RUST_LOG` is set.
+pub fn initialize_process(default_log_filter: &str) -> io::Result<()> {
+    let log_filter = std::env::var("RUST_LOG").unwrap_or_else(|_| default_log_filter.into());
+    tracing_subscriber::fmt()
+        .json()
+        .flatten_event(true)
+        .with_env_filter(log_filter)
+        .with_writer(io::stderr)
+        .log_internal_errors(false)
+        .init();
+
+    // A panic means that an invariant is broken. The cluster tolerates a crash, but not a node that continues.
+    let print_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        print_panic(panic);
+        std::process::abort();
+    }));
+
+    let limit = getrlimit(Resource::Nofile);
+    Ok(setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?)
+}
+
+/// Returns a future that completes at the first SIGTERM or SIGINT after this call.
+pub fn watch_termination() -> io::Result<impl Future<Output = ()>> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    Ok(async move {
+        tokio::select! {
+            _ = terminate.recv() => tracing::info!(signal = "SIGTERM", "stopping"),
+            _ = interrupt.recv() => tracing::info!(signal = "SIGINT", "stopping"),
+        }
+    })
+}
+
+/// Returns `HOST:DETAIL`, which identifies a client or a worker in the servers' logs.
+pub fn format_node_name(detail: impl Display) -> String {
+    format!("{}:{detail}", rustix::system::uname().nodename().to_string_lossy())
+}
+
+/// Unlike `println!`, does not panic if standard output is closed.
+pub fn print_line(text: impl Display) -> anyhow::Result<()> {
+    Ok(writeln!(io::stdout(), "{text}")?)
+}
+
+pub fn print_json(value: &impl serde::Serialize) -> anyhow::Result<()> {
+    print_line(serde_json::to_string_pretty(value)?)
+}
