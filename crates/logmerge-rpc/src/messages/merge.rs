@@ -62,7 +62,7 @@ pub enum AttemptReport {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct AttemptResult {
-    /// The leaves of `leaf_range` in key order, or the root of the intermediate tree unless it is empty.
+    /// The leaves of `leaf_range` in key order, or the root of the intermediate tree.
     pub nodes: Vec<Child>,
     pub writes: Vec<SegmentWrite>,
     pub read_bytes: u64,

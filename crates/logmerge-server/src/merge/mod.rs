@@ -1,44 +1,99 @@
 //! Merge rounds: the replicated state and the leader's scheduler.
-#![allow(unused)]
+//!
+//! Only the open attempts and the spliced ranges are replicated ([`round_state`]). The plan, the leases and the
+//! unspliced results are soft: a new leader closes every attempt and plans the ranges that remain. [`policy`] and
+//! [`task_table`] decide and do no I/O. [`dispatcher`], [`splicer`] and [`round_runner`] execute.
+
+mod dispatcher;
+mod policy;
+mod round_runner;
+mod round_state;
+mod splicer;
+mod task_table;
+
 use std::sync::Arc;
 
-use logmerge_raft::Leadership;
-use logmerge_rpc::{Transport, messages::*};
+use logmerge_format::{AttemptId, BlockError, SegmentId};
+use logmerge_raft::{Leadership, NotLeader};
+use logmerge_rpc::Transport;
+use logmerge_rpc::messages::{ServerError, WorkerRequest, WorkerResponse};
 use logmerge_runtime::Disk;
-use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
+use tokio_util::task::AbortOnDropHandle;
 
-use crate::ClusterState;
+use self::dispatcher::{Dispatcher, DispatcherHandle};
+use self::round_runner::RoundRunner;
+pub use self::round_state::{MergeCommand, MergeOutput};
+pub(crate) use self::round_state::{RoundState, apply_command};
+use crate::{ClusterState, Command, Output};
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct RoundState {}
-impl RoundState {
-    pub(crate) fn get_progress(&self) -> MergeProgress {
-        MergeProgress::default()
-    }
+/// Runs merge rounds for one term as leader. Stops when dropped.
+pub(crate) struct MergeScheduler {
+    leadership: Leadership<ClusterState>,
+    dispatcher: DispatcherHandle,
+    _runner: AbortOnDropHandle<NotLeader>,
 }
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum MergeCommand {
-    CloseAllAttempts,
-}
-#[derive(Clone, Debug, PartialEq)]
-pub enum MergeOutput {
-    Applied,
-}
-pub(crate) fn apply_command(state: &mut ClusterState, command: MergeCommand) -> MergeOutput {
-    MergeOutput::Applied
-}
-pub(crate) struct MergeScheduler {}
+
 impl MergeScheduler {
+    /// `merge_request` asks for an immediate round. Planning runs on the blocking pool of `disk`.
     pub(crate) fn start(
         transport: Transport,
         leadership: Leadership<ClusterState>,
         merge_request: Arc<Notify>,
         disk: Arc<dyn Disk>,
     ) -> Self {
-        Self {}
+        let (dispatcher, handle) = Dispatcher::new(leadership.clone(), transport.environment());
+        let runner = RoundRunner::new(transport, leadership.clone(), dispatcher, disk);
+        let _runner = AbortOnDropHandle::new(tokio::spawn(runner.run_rounds(merge_request)));
+        Self { leadership, dispatcher: handle, _runner }
     }
+
     pub(crate) async fn handle_request(&self, request: WorkerRequest) -> Result<WorkerResponse, ServerError> {
-        std::future::pending().await
+        let response = match request {
+            WorkerRequest::PollTask { worker_name, is_dedicated } => {
+                self.dispatcher.poll_task(worker_name, is_dedicated).await
+            }
+            WorkerRequest::ReportAttempt(attempt_id, report) => {
+                self.dispatcher.send_report(attempt_id, report).await
+            }
+            WorkerRequest::AllocateSegment(attempt_id) => allocate_segment(&self.leadership, attempt_id)
+                .await
+                .map(|segment_id| segment_id.map_or(WorkerResponse::Obsolete, WorkerResponse::Segment)),
+        };
+        response.map_err(|NotLeader| ServerError::NotLeader { leader: None })
     }
+}
+
+/// Ends the execution of a plan. Unless the term has ended, the round resumes with a new plan.
+#[derive(Debug, thiserror::Error)]
+enum RoundError {
+    #[error(transparent)]
+    NotLeader(#[from] NotLeader),
+    #[error(transparent)]
+    Block(#[from] BlockError),
+    #[error("merge task failed repeatedly: {0}")]
+    TaskFailed(String),
+    #[error("merge command refused (output={0:?})")]
+    Refused(MergeOutput),
+}
+
+async fn propose_command(
+    leadership: &Leadership<ClusterState>,
+    command: MergeCommand,
+) -> Result<MergeOutput, NotLeader> {
+    match leadership.propose(Command::Merge(command)).await? {
+        Output::Merge(output) => Ok(output),
+        output => unreachable!("a merge command has a merge output (output={output:?})"),
+    }
+}
+
+/// Returns `None` if the attempt is closed.
+async fn allocate_segment(
+    leadership: &Leadership<ClusterState>,
+    attempt_id: AttemptId,
+) -> Result<Option<SegmentId>, NotLeader> {
+    Ok(match propose_command(leadership, MergeCommand::AllocateSegment(attempt_id)).await? {
+        MergeOutput::Segment(segment_id) => Some(segment_id),
+        _ => None,
+    })
 }

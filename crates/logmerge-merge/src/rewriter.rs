@@ -1,0 +1,185 @@
+//! Applies merged input items to the main tree leaves of one task.
+//!
+//! A leaf is read only if it has input, may straddle a bound of the task's range, or follows an underfull leaf. It
+//! is rewritten only if its items change or it is joined. The output depends on the sequence of input items, not
+//! on how they are batched.
+//!
+//! Delete markers are dropped here (I3): a round's inputs are all unmerged commits up to its cut.
+//!
+//! Main tree items get sequence 0, which compresses to nothing. A cut is a prefix of the commit order, and that is
+//! sequence order for each key (I2). So the highest version in the log trees of any view is either newer than the
+//! main tree's, or, between splice and retirement, the same version. A directory time is the exception to I2, and
+//! keeps its sequence.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use logmerge_btree::{LeafBuilder, NodeReader};
+use logmerge_format::{
+    BlockError, BlockWriter, Child, ItemRef, KEY_PREFIX_BYTES, Key, KeyKind, KeyRange, Leaf, Parent,
+};
+
+use crate::{MAX_CONCURRENT_READS, MergeOptions};
+
+/// The old leaf to which input is being applied.
+struct OpenLeaf {
+    leaf: Arc<Leaf>,
+    /// The items in the task's range that have been neither copied nor replaced.
+    remaining_indexes: Range<usize>,
+    /// The leaf's reference, until its items change.
+    unchanged_child: Option<Child>,
+}
+
+pub(crate) struct LeafRewriter<'a> {
+    reader: &'a NodeReader,
+    writer: &'a mut dyn BlockWriter,
+    builder: LeafBuilder,
+    parent: &'a Parent,
+    range: &'a KeyRange,
+    readahead_count: usize,
+    /// The children that overlap `range` and follow `open_leaf`.
+    unvisited_indexes: Range<usize>,
+    open_leaf: OpenLeaf,
+}
+
+impl<'a> LeafRewriter<'a> {
+    pub(crate) fn new(
+        reader: &'a NodeReader,
+        writer: &'a mut dyn BlockWriter,
+        parent: &'a Parent,
+        range: &'a KeyRange,
+        options: &MergeOptions,
+    ) -> Self {
+        let leaf_size_bytes = options.main_tree.leaf_size_bytes.max(1);
+        Self {
+            reader,
+            writer,
+            builder: LeafBuilder::new(leaf_size_bytes),
+            parent,
+            range,
+            readahead_count: (options.window_size_bytes / 16 / leaf_size_bytes)
+                .clamp(1, MAX_CONCURRENT_READS),
+            unvisited_indexes: parent.find_overlapping_children(range),
+            open_leaf: OpenLeaf { leaf: Arc::default(), remaining_indexes: 0..0, unchanged_child: None },
+        }
+    }
+
+    /// Applies `batch`, whose keys are in the task's range and above those of earlier batches.
+    pub(crate) async fn apply_batch(&mut self, batch: &Leaf) -> Result<(), BlockError> {
+        let (reader, parent) = (self.reader, self.parent);
+        let mut partitions = self.partition_batch(batch);
+        if partitions.first().is_some_and(|(child_index, _)| !self.unvisited_indexes.contains(child_index)) {
+            self.apply_items(batch, partitions.remove(0).1).await?;
+        }
+        for chunk in partitions.chunks(self.readahead_count) {
+            let reads =
+                chunk.iter().map(|(child_index, _)| reader.read_leaf(parent.children[*child_index].node));
+            let leaves = try_join_all(reads).await?;
+            for ((child_index, item_indexes), leaf) in chunk.iter().zip(leaves) {
+                self.advance_to_child(*child_index).await?;
+                self.open_next_leaf(leaf);
+                self.apply_items(batch, item_indexes.clone()).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the leaves of the task's range.
+    pub(crate) async fn finish(mut self) -> Result<Vec<Child>, BlockError> {
+        self.advance_to_child(self.unvisited_indexes.end).await?;
+        self.builder.finish(self.writer).await
+    }
+
+    /// Divides `batch` into ranges of item indexes by the index of the child that they belong in.
+    fn partition_batch(&self, batch: &Leaf) -> Vec<(usize, Range<usize>)> {
+        let mut partitions = Vec::new();
+        let mut start = 0;
+        while start < batch.len() {
+            let child_index = self.parent.find_child_index(&Key::from_bytes(batch.get_item(start).key));
+            let next_child = self.parent.children.get(child_index + 1);
+            let end =
+                next_child.map_or(batch.len(), |child| batch.find_lower_bound(child.first_key.as_bytes()));
+            partitions.push((child_index, start..end));
+            start = end;
+        }
+        partitions
+    }
+
+    async fn apply_items(&mut self, batch: &Leaf, item_indexes: Range<usize>) -> Result<(), BlockError> {
+        let leaf = self.open_leaf.leaf.clone();
+        let Range { start: mut index, end } = self.open_leaf.remaining_indexes;
+        for item_index in item_indexes {
+            let item = batch.get_item(item_index);
+            while index < end && leaf.get_item(index).key < item.key {
+                index += 1;
+            }
+            let old_item =
+                (index < end).then(|| leaf.get_item(index)).filter(|old_item| old_item.key == item.key);
+            if !old_item.map_or(!item.is_deleted(), |old_item| item.supersedes(old_item)) {
+                continue;
+            }
+            self.open_leaf.unchanged_child = None;
+            self.copy_old_items(index).await?;
+            index += usize::from(old_item.is_some());
+            self.open_leaf.remaining_indexes.start = index;
+            if !item.is_deleted() {
+                let keeps_sequence =
+                    item.key.get(KEY_PREFIX_BYTES - 1) == Some(&(KeyKind::DirectoryTime as u8));
+                let sequence = if keeps_sequence { item.sequence } else { 0 };
+                self.builder.push_item(self.writer, ItemRef { sequence, ..item }).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Outputs the open leaf and the children before `end_index`, which have no input.
+    async fn advance_to_child(&mut self, end_index: usize) -> Result<(), BlockError> {
+        self.close_leaf().await?;
+        let maximum_key = Key::maximum();
+        for index in self.unvisited_indexes.start..end_index {
+            let child = &self.parent.children[index];
+            let upper_bound =
+                self.parent.children.get(index + 1).map_or(&maximum_key, |next| &next.first_key);
+            if self.builder.is_underfull()
+                || child.first_key < self.range.start
+                || self.range.end < *upper_bound
+            {
+                let leaf = self.reader.read_leaf(child.node).await?;
+                self.open_next_leaf(leaf);
+                self.close_leaf().await?;
+            } else {
+                self.unvisited_indexes.start += 1;
+                self.builder.push_reference(self.writer, child.clone()).await?;
+            }
+        }
+        Ok(())
+    }
+
+    fn open_next_leaf(&mut self, leaf: Arc<Leaf>) {
+        let child = &self.parent.children[self.unvisited_indexes.start];
+        self.unvisited_indexes.start += 1;
+        let remaining_indexes = leaf.find_lower_bound(self.range.start.as_bytes())
+            ..leaf.find_lower_bound(self.range.end.as_bytes());
+        let unchanged_child = (remaining_indexes.len() == leaf.len()).then(|| child.clone());
+        self.open_leaf = OpenLeaf { leaf, remaining_indexes, unchanged_child };
+    }
+
+    async fn close_leaf(&mut self) -> Result<(), BlockError> {
+        match self.open_leaf.unchanged_child.take() {
+            Some(child) if !self.builder.is_underfull() => {
+                self.open_leaf.remaining_indexes = 0..0;
+                self.builder.push_reference(self.writer, child).await
+            }
+            _ => self.copy_old_items(self.open_leaf.remaining_indexes.end).await,
+        }
+    }
+
+    async fn copy_old_items(&mut self, end_index: usize) -> Result<(), BlockError> {
+        for index in self.open_leaf.remaining_indexes.start..end_index {
+            self.builder.push_item(self.writer, self.open_leaf.leaf.get_item(index)).await?;
+        }
+        self.open_leaf.remaining_indexes.start = end_index;
+        Ok(())
+    }
+}

@@ -1,0 +1,208 @@
+//! The merge worker: polls the leader for tasks and runs one attempt at a time.
+//!
+//! A worker holds no state between attempts and writes only to its attempt's segments, so it may die or pause at
+//! any point. The leader decides whether a result is used.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use logmerge_btree::NodeReader;
+use logmerge_format::{AttemptId, BlockError, BlockReader, BlockRef, SegmentId};
+use logmerge_rpc::messages::{
+    Assignment, AttemptReport, AttemptResult, ServerRequest, ServerResponse, WorkerRequest, WorkerResponse,
+};
+use logmerge_rpc::{Role, RpcError, ServerClient, Transport};
+use logmerge_runtime::{Counter, Settings};
+use logmerge_store::{BlockClient, SegmentAllocator, SegmentWriter};
+use parking_lot::Mutex;
+use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{MergeOptions, execute_task};
+
+/// An attempt expires one lease after its last renewal.
+const RENEWALS_PER_LEASE: u32 = 5;
+
+/// Stops when dropped.
+pub struct Worker {
+    _task: AbortOnDropHandle<()>,
+}
+
+impl Worker {
+    /// Starts a worker on the current runtime. The leader prefers workers whose transport has [`Role::Worker`].
+    pub fn start(transport: Transport, name: impl Into<String>) -> Self {
+        let server = ServerClient::new(transport.clone());
+        let metrics = &transport.environment().metrics;
+        let runner = AttemptRunner {
+            name: name.into(),
+            is_dedicated: transport.role() == Role::Worker,
+            settings: transport.environment().settings.clone(),
+            blocks: BlockClient::new(transport.clone(), server.clone()),
+            server,
+            map_epoch: 0,
+            completed_count: metrics.register_metric("worker_completed_attempts", "Merge attempts completed"),
+            failed_count: metrics.register_metric("worker_failed_attempts", "Merge attempts failed"),
+        };
+        Self { _task: AbortOnDropHandle::new(tokio::spawn(runner.run_attempts())) }
+    }
+}
+
+async fn call_leader(server: &ServerClient, request: WorkerRequest) -> Result<WorkerResponse, RpcError> {
+    match server.call(ServerRequest::Worker(request)).await? {
+        ServerResponse::Worker(response) => Ok(response),
+        response => {
+            Err(RpcError::InvalidMessage(format!("unexpected response to a worker (response={response:?})")))
+        }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+enum WorkerError {
+    #[error(transparent)]
+    Rpc(#[from] RpcError),
+    #[error("attempt failed (attempt_id={0}): {1}")]
+    Attempt(AttemptId, BlockError),
+}
+
+struct AttemptRunner {
+    name: String,
+    is_dedicated: bool,
+    settings: Arc<Settings>,
+    server: ServerClient,
+    blocks: BlockClient,
+    /// The cluster map in `blocks` has at least this epoch.
+    map_epoch: u64,
+    completed_count: Counter,
+    failed_count: Counter,
+}
+
+impl AttemptRunner {
+    /// Backs off after errors, so that a worker that cannot reach the stores leaves the tasks to others.
+    async fn run_attempts(mut self) {
+        let initial_backoff = self.settings.lease / 32;
+        let mut backoff = initial_backoff;
+        loop {
+            match self.run_next_attempt().await {
+                Ok(()) => backoff = initial_backoff,
+                Err(error) => {
+                    tracing::warn!(worker = self.name, %error, "merge worker error");
+                    sleep(backoff).await;
+                    backoff = self.settings.lease.min(backoff * 2);
+                }
+            }
+        }
+    }
+
+    async fn run_next_attempt(&mut self) -> Result<(), WorkerError> {
+        let poll =
+            WorkerRequest::PollTask { worker_name: self.name.clone(), is_dedicated: self.is_dedicated };
+        let WorkerResponse::Assignment(assignment) = call_leader(&self.server, poll).await? else {
+            return Ok(());
+        };
+        let attempt_id = assignment.attempt_id;
+        let (server, renewal_interval) = (self.server.clone(), self.settings.lease / RENEWALS_PER_LEASE);
+        let send_report = |report| call_leader(&server, WorkerRequest::ReportAttempt(attempt_id, report));
+        let renew_until_obsolete = async {
+            loop {
+                sleep(renewal_interval).await;
+                if let WorkerResponse::Obsolete = send_report(AttemptReport::Running).await? {
+                    return Ok(());
+                }
+            }
+        };
+        let result = tokio::select! {
+            biased;
+            result = renew_until_obsolete => return result,
+            // Boxed, so that an idle worker is small.
+            result = Box::pin(self.execute_assignment(&assignment)) => result,
+        };
+        match result {
+            Ok(result) => {
+                self.completed_count.inc();
+                send_report(AttemptReport::Completed(result)).await?;
+            }
+            Err(error) => {
+                // An obsolete attempt is expected to fail, since its inputs may have been freed.
+                if let WorkerResponse::Accepted =
+                    send_report(AttemptReport::Failed(error.to_string())).await?
+                {
+                    self.failed_count.inc();
+                    return Err(WorkerError::Attempt(attempt_id, error));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn execute_assignment(&mut self, assignment: &Assignment) -> Result<AttemptResult, BlockError> {
+        if self.map_epoch < assignment.map_epoch {
+            self.map_epoch = self.blocks.refresh_map().await?.epoch;
+        }
+        let allocator = RemoteAllocator { server: self.server.clone(), attempt_id: assignment.attempt_id };
+        let mut writer = create_attempt_writer(self.blocks.clone(), assignment.segment_id, allocator);
+        let blocks = Arc::new(CountingReader { blocks: self.blocks.clone(), read_bytes: AtomicU64::new(0) });
+        let options = MergeOptions::from(&*self.settings);
+        let nodes =
+            execute_task(&NodeReader::new(blocks.clone()), &mut writer, &assignment.task, &options).await?;
+        let writes = writer.flush().await?;
+        Ok(AttemptResult { nodes, writes, read_bytes: blocks.read_bytes.load(Ordering::Relaxed) })
+    }
+}
+
+/// Returns a writer that starts in the segment that its attempt was opened with, and continues in segments from
+/// `allocator`.
+pub fn create_attempt_writer(
+    blocks: BlockClient,
+    first_segment_id: SegmentId,
+    allocator: impl SegmentAllocator + 'static,
+) -> SegmentWriter {
+    let first_segment_id = Mutex::new(Some(first_segment_id));
+    SegmentWriter::new(blocks, Arc::new(AttemptAllocator { first_segment_id, allocator }))
+}
+
+struct AttemptAllocator<Allocator> {
+    first_segment_id: Mutex<Option<SegmentId>>,
+    allocator: Allocator,
+}
+
+#[async_trait]
+impl<Allocator: SegmentAllocator> SegmentAllocator for AttemptAllocator<Allocator> {
+    async fn allocate_segment(&self) -> Result<SegmentId, BlockError> {
+        if let Some(segment_id) = self.first_segment_id.lock().take() {
+            return Ok(segment_id);
+        }
+        self.allocator.allocate_segment().await
+    }
+}
+
+struct RemoteAllocator {
+    server: ServerClient,
+    attempt_id: AttemptId,
+}
+
+#[async_trait]
+impl SegmentAllocator for RemoteAllocator {
+    async fn allocate_segment(&self) -> Result<SegmentId, BlockError> {
+        match call_leader(&self.server, WorkerRequest::AllocateSegment(self.attempt_id)).await {
+            Ok(WorkerResponse::Segment(segment_id)) => Ok(segment_id),
+            response => {
+                Err(BlockError::Unavailable(format!("segment allocation failed (response={response:?})")))
+            }
+        }
+    }
+}
+
+struct CountingReader {
+    blocks: BlockClient,
+    read_bytes: AtomicU64,
+}
+
+#[async_trait]
+impl BlockReader for CountingReader {
+    async fn read_block(&self, block: BlockRef) -> Result<Bytes, BlockError> {
+        self.read_bytes.fetch_add(block.length_bytes.into(), Ordering::Relaxed);
+        self.blocks.read_block(block).await
+    }
+}

@@ -1,0 +1,67 @@
+//! Scheduling policy: what a round takes, how much space it may use, and when to retry, duplicate and splice.
+
+use std::time::Duration;
+
+use crate::ClusterState;
+use crate::session::compute_merge_reserve;
+
+/// A round takes no further cut once it has this many trees or bytes. The limits bound the planner's memory and
+/// the time until the first trees retire.
+const MAX_ROUND_TREES: u64 = 4096;
+const MAX_ROUND_ITEM_BYTES: u64 = 32 << 30;
+
+/// Bounds the frees of one command: 64 parents of about 300 leaves are about 400 KiB of block references.
+pub(super) const MAX_SPLICE_PARENTS: usize = 64;
+/// After this many failed attempts of one task the round is planned again, which frees all unspliced output and
+/// rebuilds the intermediate trees. Stores do not repair either, since they are unpublished.
+pub(super) const MAX_TASK_FAILURES: u32 = 5;
+
+/// Returns the last cut of the round to run now, if any.
+pub(super) fn select_round(state: &ClusterState) -> Option<u64> {
+    if state.is_merge_paused() {
+        return None;
+    }
+    let (mut tree_count, mut item_bytes) = (0, 0u64);
+    let cuts = state.get_cuts().take_while(|cut| {
+        let has_capacity = tree_count < MAX_ROUND_TREES && item_bytes < MAX_ROUND_ITEM_BYTES;
+        tree_count += cut.totals.tree_count;
+        item_bytes = item_bytes.saturating_add(cut.totals.item_bytes);
+        has_capacity
+    });
+    state.round.get_cut_number().or_else(|| cuts.last().map(|cut| cut.cut_number))
+}
+
+/// The space for copies that admission does not charge: rewritten leaves, duplicate attempts and intermediate
+/// trees. The other half of the reserve covers splices, and freed blocks that the stores have not dropped yet.
+pub(super) fn compute_space_budget(state: &ClusterState) -> u64 {
+    let reserve_bytes = compute_merge_reserve(state.get_capacity_bytes());
+    let committed_bytes = state.get_used_bytes() + state.unmerged_totals().written_bytes + reserve_bytes;
+    reserve_bytes / 2 + state.get_capacity_bytes().saturating_sub(committed_bytes) / 4
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Timeouts {
+    /// An attempt expires this long after its last report.
+    pub lease: Duration,
+}
+
+impl Timeouts {
+    /// The period of the scheduler's timers.
+    pub fn get_tick_interval(self) -> Duration {
+        self.lease / 20
+    }
+
+    /// Below the lease, after which a worker would resend its poll.
+    pub fn get_poll_timeout(self) -> Duration {
+        self.lease * 4 / 5
+    }
+
+    pub fn get_retry_delay(self, failure_count: u32) -> Duration {
+        self.lease / 40 * (1 << failure_count.min(MAX_TASK_FAILURES))
+    }
+
+    /// The age at which an attempt is slow, given the longest duration of a completed attempt in its plan.
+    pub fn get_duplicate_delay(self, longest_duration: Option<Duration>) -> Duration {
+        longest_duration.map_or(self.lease / 4, |duration| (2 * duration).max(self.lease / 10))
+    }
+}

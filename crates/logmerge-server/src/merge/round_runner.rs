@@ -1,0 +1,195 @@
+//! Runs one round after another: cut, plan, tasks, splices, retirement.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use logmerge_btree::NodeReader;
+use logmerge_format::{KeyRange, NodeRef};
+use logmerge_merge::{
+    MergeOptions, ParentPlan, PlanInput, PlannedTask, combine_inputs, plan_intermediate_trees, plan_round,
+};
+use logmerge_raft::{Leadership, NotLeader};
+use logmerge_rpc::{ServerClient, Transport};
+use logmerge_runtime::{Disk, Settings, run_blocking};
+use logmerge_store::BlockClient;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout_at};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::dispatcher::Dispatcher;
+use super::policy::{Timeouts, select_round};
+use super::splicer::Splicer;
+use super::task_table::TaskTable;
+use super::{MergeCommand, MergeOutput, RoundError, propose_command};
+use crate::{ClusterState, Command};
+
+/// Holds the levels above the last-level parents of a tree of billions of items, and the recent parents.
+const NODE_CACHE_BYTES: usize = 32 << 20;
+
+pub(super) struct RoundRunner {
+    leadership: Leadership<ClusterState>,
+    settings: Arc<Settings>,
+    disk: Arc<dyn Disk>,
+    dispatcher: Dispatcher,
+    splicer: Splicer,
+    next_cut_time: Instant,
+}
+
+impl RoundRunner {
+    pub fn new(
+        transport: Transport,
+        leadership: Leadership<ClusterState>,
+        dispatcher: Dispatcher,
+        disk: Arc<dyn Disk>,
+    ) -> Self {
+        let settings = transport.environment().settings.clone();
+        let blocks = BlockClient::new(transport.clone(), ServerClient::new(transport));
+        let splicer = Splicer {
+            leadership: leadership.clone(),
+            reader: NodeReader::with_cache(Arc::new(blocks.clone()), NODE_CACHE_BYTES),
+            blocks,
+            options: MergeOptions::from(&*settings).main_tree,
+        };
+        let next_cut_time = Instant::now() + settings.merge_interval;
+        Self { leadership, settings, disk, dispatcher, splicer, next_cut_time }
+    }
+
+    pub async fn run_rounds(mut self, merge_request: Arc<Notify>) -> NotLeader {
+        loop {
+            let Err(error) = self.run_until_error(&merge_request).await;
+            if let RoundError::NotLeader(error) = error {
+                return error;
+            }
+            tracing::warn!(%error, "merge round interrupted; its remaining ranges will be planned again");
+            sleep(self.settings.lease / 10).await;
+        }
+    }
+
+    /// Recovers from an error in the same way as from a leader change.
+    async fn run_until_error(&mut self, merge_request: &Notify) -> Result<Infallible, RoundError> {
+        self.apply_command(MergeCommand::CloseAllAttempts).await?;
+        loop {
+            self.dispatcher.reset_round();
+            let cut_number = self.wait_for_round(merge_request).await?;
+            self.dispatcher.table = self.plan_tasks(cut_number).await?;
+            while !self.dispatcher.table.is_finished() {
+                self.splice_next_batch().await?;
+            }
+            self.apply_command(MergeCommand::RetireRound { cut_number }).await?;
+        }
+    }
+
+    async fn apply_command(&self, command: MergeCommand) -> Result<(), RoundError> {
+        match propose_command(&self.leadership, command).await? {
+            MergeOutput::Applied => Ok(()),
+            output => Err(RoundError::Refused(output)),
+        }
+    }
+
+    /// Makes cuts as they are due until there is a round to run, and returns the number of its last cut. No cut is
+    /// made during a round or a pause: it could not be merged, and would only add trees.
+    async fn wait_for_round(&mut self, merge_request: &Notify) -> Result<u64, RoundError> {
+        let tick_interval = Timeouts { lease: self.settings.lease }.get_tick_interval();
+        let mut is_requested = false;
+        loop {
+            let (can_cut, has_cuts) = self.leadership.read(|state| {
+                (state.has_uncut_trees() && !state.is_merge_paused(), state.get_cuts().next().is_some())
+            });
+            if Instant::now() >= self.next_cut_time || (is_requested && !has_cuts) {
+                self.next_cut_time = Instant::now() + self.settings.merge_interval.max(tick_interval / 50);
+                if can_cut {
+                    self.leadership.propose(Command::MakeCut).await?;
+                }
+            }
+            if let Some(cut_number) = self.leadership.read(select_round) {
+                return Ok(cut_number);
+            }
+            let deadline = self.next_cut_time.min(Instant::now() + tick_interval);
+            is_requested =
+                self.dispatcher.serve_until(timeout_at(deadline, merge_request.notified())).await?.is_ok();
+        }
+    }
+
+    /// Plans the unspliced ranges of the round, after building intermediate trees for as long as that pays.
+    async fn plan_tasks(&mut self, cut_number: u64) -> Result<TaskTable, RoundError> {
+        let options = MergeOptions::from(&*self.settings);
+        let state = self.leadership.read(ClusterState::clone);
+        let main_root = state.main_root;
+        let mut inputs = run_blocking(&*self.disk, move || list_inputs(&state, cut_number, &options)).await;
+        loop {
+            let input_roots: Vec<_> = inputs.iter().map(|input| input.root).collect();
+            let shared_inputs = Arc::new(inputs);
+            let plan =
+                plan_round(&self.splicer.reader, &*self.disk, main_root, &shared_inputs, options).await?;
+            let task_count = plan.parents.iter().map(|parent| parent.tasks.len() as u64).sum();
+            self.apply_command(MergeCommand::PlanRound { cut_number, task_count }).await?;
+
+            let space_bytes = self.dispatcher.get_budget_bytes() / 2;
+            let (plan, shared_inputs, intermediate_tasks) = run_blocking(&*self.disk, move || {
+                let tasks = plan_intermediate_trees(&plan, &shared_inputs, space_bytes, &options);
+                // Dropping millions of key ranges is also too slow for an async thread.
+                (plan, (!tasks.is_empty()).then_some(shared_inputs), tasks)
+            })
+            .await;
+            let Some(shared_inputs) = shared_inputs else {
+                return Ok(run_blocking(&*self.disk, move || TaskTable::new(plan.parents, input_roots)).await);
+            };
+            let input_lists: Vec<_> =
+                intermediate_tasks.iter().map(|task| task.input_indexes.clone()).collect();
+            let roots = self.build_intermediate_trees(intermediate_tasks, input_roots).await?;
+            let trees = input_lists.into_iter().zip(roots).collect();
+            let combine = move || combine_inputs(Arc::unwrap_or_clone(shared_inputs), trees, &options);
+            inputs = run_blocking(&*self.disk, combine).await;
+        }
+    }
+
+    /// Returns the root of each task's tree. The attempts stay open and unpublished, so no lookup can reach the
+    /// trees, and closing all attempts frees them.
+    async fn build_intermediate_trees(
+        &mut self,
+        tasks: Vec<PlannedTask>,
+        input_roots: Vec<NodeRef>,
+    ) -> Result<Vec<NodeRef>, RoundError> {
+        let plan = ParentPlan { parent: None, input_range: KeyRange::for_all_keys(), tasks };
+        self.dispatcher.table = TaskTable::new(vec![plan], input_roots);
+        let batch = self.dispatcher.wait_for_batch().await?;
+        let roots: Vec<_> = batch[0].results.iter().map(|(_, result)| result.nodes[0].node).collect();
+        self.dispatcher.intermediate_bytes += roots.iter().map(|root| root.stored_bytes).sum::<u64>();
+        Ok(roots)
+    }
+
+    async fn splice_next_batch(&mut self) -> Result<(), RoundError> {
+        let batch = self.dispatcher.wait_for_batch().await?;
+        let attempt = self.dispatcher.open_attempt().await?;
+        let (splicer, pinned_parents) = (self.splicer.clone(), self.dispatcher.table.get_pinned_parents());
+        let totals = std::mem::take(&mut self.dispatcher.totals);
+        let splice = tokio::spawn(async move {
+            (splicer.splice_batch(attempt, &batch, &pinned_parents, totals).await, batch)
+        });
+        let (output, batch) = match self.dispatcher.serve_until(AbortOnDropHandle::new(splice)).await? {
+            Ok(outcome) => outcome,
+            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            Err(_) => return Err(NotLeader.into()),
+        };
+        match output? {
+            MergeOutput::Applied => self.dispatcher.table.mark_spliced(&batch),
+            MergeOutput::StaleEpoch(stale_ids) => {
+                self.dispatcher.table.restore_batch(batch, &stale_ids.into_iter().collect());
+                self.apply_command(MergeCommand::CloseAttempts(vec![attempt.0])).await?;
+                self.splicer.blocks.refresh_map().await?;
+            }
+            output => return Err(RoundError::Refused(output)),
+        }
+        Ok(())
+    }
+}
+
+fn list_inputs(state: &ClusterState, cut_number: u64, options: &MergeOptions) -> Vec<PlanInput> {
+    let inputs = state.get_merge_inputs(cut_number).into_iter().map(|input| PlanInput {
+        root: input.root,
+        node_size_bytes: options.log_node_size_bytes,
+        key_ranges: state.round.subtract_spliced_ranges(input.key_ranges),
+        sampled_keys: input.sampled_keys,
+    });
+    inputs.collect()
+}

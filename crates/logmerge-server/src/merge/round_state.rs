@@ -1,0 +1,266 @@
+//! The replicated part of merging.
+//!
+//! 1. An attempt is open from `OpenAttempts` until a command closes it, and its id is never reused (I6). Closing
+//!    seals its segments, so its unpublished blocks are dead.
+//! 2. Only a splice publishes an attempt's blocks. It needs the current root and open attempts, and closes them.
+//!    So a result is applied fully or not at all, and never twice (P3).
+//! 3. The ranges that a round splices are disjoint, and it retires only when all its tasks are spliced (P4).
+//! 4. A refused command changes nothing.
+
+use std::sync::Arc;
+
+use imbl::OrdSet;
+use logmerge_format::{AttemptId, BlockRef, Key, KeyRange, NodeRef, SegmentId};
+use logmerge_rpc::messages::{MergeProgress, RoundProgress, SegmentWrite};
+use rangemap::RangeSet;
+use serde::{Deserialize, Serialize};
+
+use crate::state::{ClusterState, EVENT_TARGET, SegmentKind, WriteError, Writer};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct RoundState {
+    progress: MergeProgress,
+    /// The input ranges of the current round that are in the main tree.
+    spliced_ranges: Arc<RangeSet<Key>>,
+    last_attempt_id: AttemptId,
+    open_attempts: OrdSet<AttemptId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum MergeCommand {
+    /// Starts or resumes the round up to `cut_number`, with `task_count` tasks still to splice.
+    PlanRound {
+        cut_number: u64,
+        task_count: u64,
+    },
+    /// Output: `Attempts`.
+    OpenAttempts {
+        attempt_count: u8,
+    },
+    /// Output: `Segment`.
+    AllocateSegment(AttemptId),
+    CloseAttempts(Vec<AttemptId>),
+    CloseAllAttempts,
+    Splice(Box<SpliceRecord>),
+    /// Frees the round's log trees, and its intermediate trees by closing all attempts.
+    RetireRound {
+        cut_number: u64,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SpliceRecord {
+    pub old_root: Option<NodeRef>,
+    pub new_root: Option<NodeRef>,
+    pub input_ranges: Vec<KeyRange>,
+    /// One attempt for each task.
+    pub task_attempts: Vec<(AttemptId, Vec<SegmentWrite>)>,
+    pub splice_attempt: (AttemptId, Vec<SegmentWrite>),
+    /// May include leaves of `task_attempts` that the splice joined.
+    pub freed_blocks: Vec<BlockRef>,
+    /// The work completed since the previous splice.
+    pub totals: WorkTotals,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct WorkTotals {
+    pub task_count: u64,
+    pub read_bytes: u64,
+    pub written_bytes: u64,
+}
+
+impl WorkTotals {
+    pub(super) fn add_writes(&mut self, writes: &[SegmentWrite]) {
+        self.written_bytes += writes.iter().map(|write| write.length_bytes).sum::<u64>();
+    }
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum MergeOutput {
+    Applied,
+    /// Each with its first segment.
+    Attempts(Vec<(AttemptId, SegmentId)>),
+    Segment(SegmentId),
+    /// The splice was refused because these attempts wrote under an old placement group epoch.
+    StaleEpoch(Vec<AttemptId>),
+    Refused(String),
+}
+
+impl RoundState {
+    pub(crate) fn get_progress(&self) -> MergeProgress {
+        self.progress.clone()
+    }
+
+    pub(super) fn get_cut_number(&self) -> Option<u64> {
+        self.progress.round.as_ref().map(|round| round.cut_number)
+    }
+
+    /// Returns the parts of `ranges` that the current round has not spliced.
+    pub(super) fn subtract_spliced_ranges(&self, ranges: Vec<KeyRange>) -> Vec<KeyRange> {
+        if self.spliced_ranges.is_empty() {
+            return ranges;
+        }
+        let mut gaps = Vec::new();
+        for KeyRange { start, end } in ranges {
+            gaps.extend(self.spliced_ranges.gaps(&(start..end)).map(|gap| KeyRange::new(gap.start, gap.end)));
+        }
+        gaps
+    }
+
+    fn check_attempt_open(&self, attempt_id: AttemptId) -> Result<(), String> {
+        if !self.open_attempts.contains(&attempt_id) {
+            return Err(format!("attempt is not open (attempt_id={attempt_id})"));
+        }
+        Ok(())
+    }
+}
+
+pub(crate) fn apply_command(state: &mut ClusterState, command: MergeCommand) -> MergeOutput {
+    execute_command(state, command).unwrap_or_else(MergeOutput::Refused)
+}
+
+fn execute_command(state: &mut ClusterState, command: MergeCommand) -> Result<MergeOutput, String> {
+    match command {
+        MergeCommand::PlanRound { cut_number, task_count } => record_plan(state, cut_number, task_count)?,
+        MergeCommand::OpenAttempts { attempt_count } => {
+            return Ok(MergeOutput::Attempts((0..attempt_count).map(|_| open_attempt(state)).collect()));
+        }
+        MergeCommand::AllocateSegment(attempt_id) => {
+            state.round.check_attempt_open(attempt_id)?;
+            return Ok(MergeOutput::Segment(allocate_segment(state, attempt_id)));
+        }
+        MergeCommand::CloseAttempts(attempt_ids) => close_attempts(state, attempt_ids),
+        MergeCommand::CloseAllAttempts => close_attempts(state, state.round.open_attempts.clone()),
+        MergeCommand::Splice(record) => return apply_splice(state, &record),
+        MergeCommand::RetireRound { cut_number } => retire_round(state, cut_number)?,
+    }
+    Ok(MergeOutput::Applied)
+}
+
+fn record_plan(state: &mut ClusterState, cut_number: u64, task_count: u64) -> Result<(), String> {
+    let current_number = state.round.get_cut_number();
+    let is_unretired = (state.retired_cut_number() + 1..=state.last_cut_number()).contains(&cut_number);
+    if !is_unretired || current_number.is_some_and(|number| number != cut_number) {
+        return Err(format!(
+            "cut is not unretired, or another round is running (cut_number={cut_number}, current={current_number:?})"
+        ));
+    }
+    let round = state.round.progress.round.get_or_insert(RoundProgress { cut_number, ..Default::default() });
+    round.planned_tasks = round.spliced_tasks + task_count;
+    let raft_index = state.applied_index();
+    tracing::info!(target: EVENT_TARGET, event = "plan", raft_index, cut_number, task_count);
+    Ok(())
+}
+
+fn open_attempt(state: &mut ClusterState) -> (AttemptId, SegmentId) {
+    state.round.last_attempt_id.0 += 1;
+    let attempt_id = state.round.last_attempt_id;
+    state.round.open_attempts.insert(attempt_id);
+    (attempt_id, allocate_segment(state, attempt_id))
+}
+
+fn allocate_segment(state: &mut ClusterState, attempt_id: AttemptId) -> SegmentId {
+    SegmentId(state.ledger.allocate_segments(Writer::Attempt(attempt_id), 1).start)
+}
+
+fn close_attempts(state: &mut ClusterState, attempt_ids: impl IntoIterator<Item = AttemptId>) {
+    for attempt_id in attempt_ids {
+        state.round.open_attempts.remove(&attempt_id);
+        state.ledger.seal_writer(Writer::Attempt(attempt_id));
+    }
+}
+
+fn apply_splice(state: &mut ClusterState, record: &SpliceRecord) -> Result<MergeOutput, String> {
+    let mut round = state.round.progress.round.clone().ok_or("no round is running")?;
+    if record.old_root != state.main_root {
+        return Err(format!(
+            "main root has changed (expected={:?}, actual={:?})",
+            record.old_root, state.main_root
+        ));
+    }
+    let to_std_range = |range: &KeyRange| range.start.clone()..range.end.clone();
+    let is_spliced = |range: &KeyRange| state.round.spliced_ranges.overlaps(&to_std_range(range));
+    if let Some(range) = record.input_ranges.iter().find(|range| range.is_empty() || is_spliced(range)) {
+        return Err(format!("input range is empty or already spliced (range={range:?})"));
+    }
+
+    let attempts = record.task_attempts.iter().chain([&record.splice_attempt]);
+    let mut stale_ids = Vec::new();
+    // The frees may name blocks that this command publishes, so they are checked on a copy.
+    let mut ledger = state.ledger.clone();
+    for (attempt_id, writes) in attempts.clone() {
+        state.round.check_attempt_open(*attempt_id)?;
+        match ledger.check_writes(
+            state.cluster_map(),
+            Writer::Attempt(*attempt_id),
+            SegmentKind::Merge,
+            writes,
+        ) {
+            Ok(()) => ledger.publish_writes(SegmentKind::Merge, writes),
+            Err(WriteError::StaleEpoch) => stale_ids.push(*attempt_id),
+            Err(WriteError::Invalid(reason)) => return Err(reason),
+        }
+    }
+    if !stale_ids.is_empty() {
+        return Ok(MergeOutput::StaleEpoch(stale_ids));
+    }
+    ledger.check_frees(SegmentKind::Merge, &record.freed_blocks)?;
+    ledger.free_blocks(&record.freed_blocks);
+    // I9: the live bytes change by exactly as much as the reachable bytes.
+    let [old_bytes, new_bytes] =
+        [record.old_root, record.new_root].map(|root| root.map_or(0, |root| root.stored_bytes));
+    let ledger_change_bytes = i128::from(ledger.live_bytes()) - i128::from(state.ledger.live_bytes());
+    let tree_change_bytes = i128::from(new_bytes) - i128::from(old_bytes);
+    if ledger_change_bytes != tree_change_bytes {
+        return Err(format!(
+            "splice would leak or lose blocks (ledger_change_bytes={ledger_change_bytes}, \
+             tree_change_bytes={tree_change_bytes})"
+        ));
+    }
+
+    state.ledger = ledger;
+    state.main_root = record.new_root;
+    close_attempts(state, attempts.clone().map(|(attempt_id, _)| *attempt_id));
+    Arc::make_mut(&mut state.round.spliced_ranges).extend(record.input_ranges.iter().map(to_std_range));
+    round.spliced_tasks += record.task_attempts.len() as u64;
+    tracing::info!(
+        target: EVENT_TARGET,
+        event = "splice",
+        raft_index = state.applied_index(),
+        cut_number = round.cut_number,
+        attempt_ids = ?record.task_attempts.iter().map(|(attempt_id, _)| attempt_id.0).collect::<Vec<_>>(),
+        old_root = format_node(record.old_root),
+        new_root = format_node(record.new_root),
+        freed_block_count = record.freed_blocks.len(),
+        spliced_tasks = round.spliced_tasks,
+        planned_tasks = round.planned_tasks,
+    );
+    let progress = &mut state.round.progress;
+    progress.round = Some(round);
+    progress.tasks += record.totals.task_count;
+    progress.read_bytes = progress.read_bytes.saturating_add(record.totals.read_bytes);
+    progress.written_bytes += record.totals.written_bytes;
+    Ok(MergeOutput::Applied)
+}
+
+fn retire_round(state: &mut ClusterState, cut_number: u64) -> Result<(), String> {
+    let round = &mut state.round.progress.round;
+    if round
+        .take_if(|round| round.cut_number == cut_number && round.spliced_tasks == round.planned_tasks)
+        .is_none()
+    {
+        return Err(format!("round is not complete (cut_number={cut_number}, round={round:?})"));
+    }
+    state.round.spliced_ranges = Arc::default();
+    state.round.progress.retired_rounds += 1;
+    close_attempts(state, state.round.open_attempts.clone());
+    state.retire_cuts(cut_number);
+    Ok(())
+}
+
+/// Names a node in events, as `segment_id:block_index`.
+pub(super) fn format_node(node: Option<NodeRef>) -> String {
+    node.map_or("none".to_owned(), |node| {
+        format!("{}:{}", node.block.id.segment_id, node.block.id.block_index)
+    })
+}

@@ -1,0 +1,75 @@
+//! Writes the blocks of a splice and proposes it.
+
+use async_trait::async_trait;
+use imbl::OrdSet;
+use logmerge_btree::{NodeReader, TreeOptions};
+use logmerge_format::{AttemptId, BlockError, BlockId, SegmentId};
+use logmerge_merge::{Replacement, create_attempt_writer, splice_parents};
+use logmerge_raft::Leadership;
+use logmerge_store::{BlockClient, SegmentAllocator};
+
+use super::round_state::{SpliceRecord, WorkTotals};
+use super::task_table::CompletedParent;
+use super::{MergeCommand, MergeOutput, RoundError, allocate_segment, propose_command};
+use crate::ClusterState;
+
+#[derive(Clone)]
+pub(super) struct Splicer {
+    pub leadership: Leadership<ClusterState>,
+    pub blocks: BlockClient,
+    pub reader: NodeReader,
+    pub options: TreeOptions,
+}
+
+impl Splicer {
+    pub async fn splice_batch(
+        &self,
+        (attempt_id, segment_id): (AttemptId, SegmentId),
+        batch: &[CompletedParent],
+        pinned_parents: &OrdSet<BlockId>,
+        mut totals: WorkTotals,
+    ) -> Result<MergeOutput, RoundError> {
+        let allocator = SpliceAllocator { leadership: self.leadership.clone(), attempt_id };
+        let mut writer = create_attempt_writer(self.blocks.clone(), segment_id, allocator);
+        let old_root = self.leadership.read(|state| state.main_root);
+        let replacements = batch.iter().map(to_replacement).collect();
+        let is_pinned = |block_id| pinned_parents.contains(&block_id);
+        let splice =
+            splice_parents(&self.reader, &mut writer, old_root, replacements, &is_pinned, self.options)
+                .await?;
+        let writes = writer.flush().await?;
+        totals.add_writes(&writes);
+        let record = SpliceRecord {
+            old_root,
+            new_root: splice.root,
+            input_ranges: batch.iter().map(|parent| parent.input_range.clone()).collect(),
+            task_attempts: (batch.iter().flat_map(|parent| &parent.results))
+                .map(|(attempt_id, result)| (*attempt_id, result.writes.clone()))
+                .collect(),
+            splice_attempt: (attempt_id, writes),
+            freed_blocks: splice.freed_blocks,
+            totals,
+        };
+        Ok(propose_command(&self.leadership, MergeCommand::Splice(Box::new(record))).await?)
+    }
+}
+
+fn to_replacement(parent: &CompletedParent) -> Replacement {
+    let leaves = parent.results.iter().flat_map(|(_, result)| &result.nodes).cloned().collect();
+    Replacement { parent: parent.node, key: parent.input_range.start.clone(), leaves }
+}
+
+struct SpliceAllocator {
+    leadership: Leadership<ClusterState>,
+    attempt_id: AttemptId,
+}
+
+#[async_trait]
+impl SegmentAllocator for SpliceAllocator {
+    async fn allocate_segment(&self) -> Result<SegmentId, BlockError> {
+        let segment_id = allocate_segment(&self.leadership, self.attempt_id).await.ok().flatten();
+        segment_id.ok_or_else(|| {
+            BlockError::Unavailable(format!("splice attempt has ended (attempt_id={})", self.attempt_id))
+        })
+    }
+}
