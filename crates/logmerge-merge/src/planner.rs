@@ -146,7 +146,9 @@ fn select_subtrees(candidates: Vec<Subtree>, inputs: &[PlanInput]) -> Vec<Subtre
 fn list_children(subtrees: &[Subtree], parents: &[Arc<Parent>]) -> Vec<Subtree> {
     let mut candidates = Vec::new();
     for (Subtree { input_range, .. }, parent) in subtrees.iter().zip(parents) {
-        let children = &parent.children[parent.find_overlapping_children(input_range)];
+        let Range { start, end } = parent.find_overlapping_children(input_range);
+        // Input below the tree's first key overlaps no child, and belongs in the first.
+        let Some(children) = parent.children.get(start..end.max(1)) else { continue };
         let split_keys: Vec<_> = children.iter().skip(1).map(|child| &child.first_key).collect();
         let ranges = children.iter().zip(split_key_range(input_range, &split_keys));
         candidates.extend(

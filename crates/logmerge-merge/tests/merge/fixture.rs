@@ -176,7 +176,10 @@ impl Fixture {
                 items.extend(leaf.iter().map(|item| item.to_item()));
             }
         }
-        assert!(items.iter().eq(self.model.values()), "main tree differs from the model");
+        for (actual, expected) in items.iter().zip(self.model.values()) {
+            assert_eq!(actual, expected, "main tree differs from the model (options={:?})", self.options);
+        }
+        assert_eq!(items.len(), self.model.len(), "main tree differs from the model");
         block_ids.sort();
         assert!(block_ids == self.store.list_blocks(), "store holds unreachable blocks");
     }

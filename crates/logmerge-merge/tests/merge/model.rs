@@ -182,7 +182,7 @@ async fn create_merged_fixture() -> Fixture {
     let main_tree = TreeOptions { leaf_size_bytes: 200, parent_size_bytes: 400 };
     let mut fixture =
         Fixture::new(MergeOptions { main_tree, ..generate_options(&mut StdRng::seed_from_u64(0)) });
-    fixture.add_log_tree(&create_items(0..500, 1, Some(10))).await;
+    fixture.add_log_tree(&create_items(5..500, 1, Some(10))).await;
     fixture.run_round().await;
     fixture
 }
@@ -209,4 +209,11 @@ async fn checker_detects_underfull_leaves() {
     let mut fixture = create_merged_fixture().await;
     fixture.options.main_tree.leaf_size_bytes *= 5;
     fixture.verify_fill_limits().await;
+}
+
+#[tokio::test]
+async fn input_below_the_first_key_of_the_main_tree_is_merged() {
+    let mut fixture = create_merged_fixture().await;
+    fixture.add_log_tree(&create_items([1], 2, Some(10))).await;
+    fixture.run_round().await;
 }
