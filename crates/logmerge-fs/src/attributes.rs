@@ -62,7 +62,7 @@ impl FileSystem {
             for inode in inodes {
                 operation.declare_read(&Key::for_inode(*inode), LockMode::Shared);
             }
-            Ok(())
+            inodes.iter().try_for_each(|inode| Inode::find(operation, *inode, LockMode::Shared).map(drop))
         })
         .await
     }

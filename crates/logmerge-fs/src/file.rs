@@ -176,7 +176,7 @@ impl File {
         let lock_mode = if mode == ReadMode::WritablePages { LockMode::Exclusive } else { LockMode::Shared };
         self.inspect_inode(lock_mode, |operation, inode| {
             if mode != ReadMode::Direct {
-                // operation.mark_pages_cached(inode.number);
+                operation.mark_pages_cached(inode.number);
             }
             inode.read_range(operation, offset..end)
         })
@@ -214,7 +214,7 @@ impl File {
                 WriteMode::Direct { offset } => offset,
                 WriteMode::Append => inode.value.size_bytes,
                 WriteMode::WriteThrough { offset } => {
-                    // operation.mark_pages_cached(inode.number);
+                    operation.mark_pages_cached(inode.number);
                     offset
                 }
                 WriteMode::Writeback { offset, fence_count, is_revocation } => {

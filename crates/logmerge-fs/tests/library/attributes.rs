@@ -1,0 +1,79 @@
+use logmerge_fs::*;
+
+use crate::*;
+
+#[tokio::test(start_paused = true)]
+async fn directory_time_follows_entries_and_can_be_backdated() {
+    let (cluster, [first, second]) = start_cluster().await;
+    let created = first.mkdir(ROOT, "directory", 0o755).await.unwrap();
+    let (_, file) = second.create(created.inode, "file", 0o644).await.unwrap();
+    let changed = first.get_attributes(created.inode).await.unwrap();
+    assert!(file.mtime > created.mtime);
+    assert_eq!((changed.mtime, changed.ctime), (file.mtime, file.mtime));
+
+    let past = Timestamp { seconds: -5, nanoseconds: 7 };
+    let changes = AttributeChanges { mtime: Some(TimeChange::At(past)), ..Default::default() };
+    first.set_attributes(created.inode, changes).await.unwrap();
+    first.commit().await.unwrap();
+    cluster.merge_and_wait().await;
+    let backdated = second.metadata("directory").await.unwrap();
+    assert_eq!(backdated.mtime, past);
+    assert!(backdated.ctime > changed.ctime);
+
+    second.unlink(created.inode, "file").await.unwrap();
+    assert!(first.metadata("directory").await.unwrap().mtime > backdated.ctime);
+}
+
+#[tokio::test(start_paused = true)]
+async fn setgid_and_sticky_directories_apply_to_children() {
+    let (_cluster, [client]) = start_cluster().await;
+    let build_options =
+        |permissions, uid, gid| CreateOptions { permissions, owner: Some(Owner { uid, gid }) };
+    let parent = client.mkdir(ROOT, "project", build_options(0o3777, 1, 50)).await.unwrap().inode;
+    let child = client.mkdir(parent, "child", build_options(0o755, 2, 2)).await.unwrap();
+    assert_eq!((child.uid, child.gid, child.permissions), (2, 50, 0o2755));
+
+    let other_user = client.with_caller(Caller { id: 0, uid: 3 });
+    assert_eq!(get_errno(other_user.rmdir(parent, "child").await), libc::EPERM);
+    assert_eq!(get_errno(other_user.rename_path("project/child", "moved").await), libc::EPERM);
+    client.with_caller(Caller { id: 0, uid: 2 }).rmdir(parent, "child").await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_removes_capabilities_and_setid_bits() {
+    let (_cluster, [client]) = start_cluster().await;
+    let (file, _) = client.create(ROOT, "program", 0o6755).await.unwrap();
+    for name in ["security.capability", "user.kept"] {
+        client.set_xattr(file.inode(), name, b"value", XattrMode::Create).await.unwrap();
+    }
+    file.write_bytes("x".into(), WriteMode::Append, true).await.unwrap();
+    assert_eq!(client.get_attributes(file.inode()).await.unwrap().permissions, 0o755);
+    assert_eq!(client.list_xattrs(file.inode()).await.unwrap(), ["user.kept"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn xattr_limits_give_errno_and_keep_existing_values() {
+    let (cluster, [client, reader]) = start_cluster().await;
+    let inode = client.create_dir("directory").await.unwrap();
+    let set_xattr =
+        async |name: &str, length, mode| client.set_xattr(inode, name, &vec![7; length], mode).await;
+    for index in 0..MAX_XATTR_COUNT {
+        let length = if index < 16 { 1 << 16 } else { 0 };
+        set_xattr(&format!("user.{index}"), length, XattrMode::Create).await.unwrap();
+    }
+    let long_name = format!("user.{}", "n".repeat(251));
+    for (name, length, mode, errno) in [
+        ("user.extra", 0, XattrMode::Create, libc::ENOSPC),
+        ("user.16", 1, XattrMode::Replace, libc::ENOSPC),
+        ("user.0", (1 << 16) + 1, XattrMode::Replace, libc::E2BIG),
+        ("user.0", 1, XattrMode::Create, libc::EEXIST),
+        ("user.absent", 1, XattrMode::Replace, libc::ENODATA),
+        ("system.posix_acl_access", 1, XattrMode::Create, libc::EOPNOTSUPP),
+        (&long_name, 1, XattrMode::Create, libc::ERANGE),
+    ] {
+        assert_eq!(get_errno(set_xattr(name, length, mode).await), errno, "name={name}");
+    }
+    assert_eq!(reader.get_xattr(inode, "user.0").await.unwrap(), vec![7; 1 << 16]);
+    reader.remove_dir("directory").await.unwrap();
+    assert_empty(&cluster, &[&client, &reader]).await;
+}

@@ -1,0 +1,92 @@
+use logmerge_fs::*;
+
+use crate::*;
+
+/// Cuts `client-0` off until `other` has obtained its dirty names, which fences it, and waits until it has rejoined.
+async fn fence_first_client(cluster: &TestCluster, first: &FileSystem, other: &FileSystem) {
+    cluster.network().isolate_host("client-0");
+    other.read_dir("").await.unwrap();
+    cluster.network().heal_partitions();
+    first.get_attributes(ROOT).await.unwrap();
+    assert_eq!(first.fence_count(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn fence_fails_only_handles_that_lost_something() {
+    let (cluster, [client, other]) = start_cluster().await;
+    let [written, locked, clean] =
+        futures::future::try_join_all(["written", "locked", "clean"].map(|name| client.create_path(name)))
+            .await
+            .unwrap()
+            .try_into()
+            .unwrap();
+    clean.write_at(0, b"committed").await.unwrap();
+    client.commit().await.unwrap();
+    let lock = FileLock::for_whole_file(LockOwner::Flock(1), true);
+    assert!(locked.try_lock(lock).await.unwrap());
+    written.write_at(0, b"lost").await.unwrap();
+    let created = client.create_path("created").await.unwrap();
+
+    fence_first_client(&cluster, &client, &other).await;
+    for file in [&written, &locked, &created, &written, &created] {
+        assert_eq!(get_errno(file.read_at(0, 1).await), libc::EIO);
+        assert_eq!(get_errno(file.write_at(0, b"x").await), libc::EIO);
+        assert_eq!(get_errno(file.sync().await), libc::EIO);
+    }
+    assert_eq!(clean.read_at(0, 100).await.unwrap(), "committed");
+    clean.sync().await.unwrap();
+    assert_eq!(client.read("written").await.unwrap(), b"");
+    assert!(other.open_path("locked").await.unwrap().try_lock(lock).await.unwrap());
+}
+
+#[tokio::test(start_paused = true)]
+async fn next_sync_of_each_caller_and_directory_that_lost_a_change_fails_once() {
+    let (cluster, [client, other]) = start_cluster().await;
+    let changed = client.create_dir("changed").await.unwrap();
+    let unchanged = client.create_dir("unchanged").await.unwrap();
+    client.commit().await.unwrap();
+    let writers = [1, 2].map(|id| client.with_caller(Caller { id, uid: 0 }));
+    writers[0].create_dir("changed/lost").await.unwrap();
+    writers[1].create_dir("lost").await.unwrap();
+
+    fence_first_client(&cluster, &client, &other).await;
+    client.sync_inode(unchanged).await.unwrap();
+    assert_eq!(get_errno(client.sync_inode(changed).await), libc::EIO);
+    client.sync_inode(changed).await.unwrap();
+    for writer in writers {
+        assert_eq!(get_errno(writer.commit().await), libc::EIO);
+        writer.commit().await.unwrap();
+    }
+    assert_eq!(client.read_dir("changed").await.unwrap(), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn pages_read_before_a_fence_are_not_written_back() {
+    let (cluster, [client, other]) = start_cluster().await;
+    client.write("mapped", "old").await.unwrap();
+    client.commit().await.unwrap();
+    let file = client.open_path("mapped").await.unwrap();
+    client.create_dir("lost").await.unwrap();
+
+    fence_first_client(&cluster, &client, &other).await;
+    other.write("mapped", "new").await.unwrap();
+    let mode = WriteMode::Writeback { offset: 0, fence_count: 0, is_revocation: true };
+    assert_eq!(get_errno(file.write_bytes("OLD".into(), mode, false).await), libc::EIO);
+    assert_eq!(other.read("mapped").await.unwrap(), b"new");
+}
+
+#[tokio::test(start_paused = true)]
+async fn orphan_of_crashed_client_is_swept() {
+    let (cluster, [client, survivor]) = start_cluster().await;
+    let file = client.create_path("file").await.unwrap();
+    file.write_at(0, &[1; 300_000]).await.unwrap();
+    client.remove_file("file").await.unwrap();
+    client.commit().await.unwrap();
+    assert!(cluster.merge_and_wait().await.space.used_bytes > 300_000);
+    client.create_dir("lost").await.unwrap();
+
+    cluster.network().isolate_host("client-0");
+    assert_eq!(survivor.read_dir("").await.unwrap(), []);
+    cluster.wait_for_status(|status| status.main_tree.items == 2).await;
+    assert_empty(&cluster, &[]).await;
+}

@@ -1,0 +1,127 @@
+use std::collections::BTreeSet;
+
+use futures::future::join_all;
+use logmerge_fs::RenameMode;
+use tokio::join;
+
+use crate::*;
+
+#[tokio::test(start_paused = true)]
+async fn racing_creates_of_one_name_have_one_winner() {
+    let (_cluster, clients) = start_cluster::<6>().await;
+    for round in 0..10 {
+        let name = &format!("name-{round}");
+        let create = async |(index, client): (usize, &FileSystem)| match (index + round) % 3 {
+            0 => client.create(ROOT, name, 0o644).await.map(drop),
+            1 => client.mkdir(ROOT, name, 0o755).await.map(drop),
+            _ => {
+                let source = format!("source-{index}");
+                client.write(&source, "").await?;
+                client.rename(ROOT, source, ROOT, name, RenameMode::NoReplace).await
+            }
+        };
+        let results = join_all(clients.iter().enumerate().map(create)).await;
+        let errnos: Vec<_> = results.into_iter().filter_map(Result::err).map(|error| error.errno()).collect();
+        assert_eq!(errnos, [libc::EEXIST; 5]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rmdir_racing_with_new_entry_has_one_winner() {
+    let (_cluster, clients) = start_cluster::<2>().await;
+    let [remover, creator] = &clients;
+    let mut rmdir_results = BTreeSet::new();
+    for round in 0..16 {
+        let name = format!("directory-{round}");
+        let source = creator.create_path("source").await.unwrap().inode();
+        let directory = clients[round / 4 % 2].create_dir(&name).await.unwrap();
+        let add_entry = async {
+            match round % 4 {
+                0 => creator.create(directory, "child", 0o644).await.map(drop),
+                1 => creator.mkdir(directory, "child", 0o755).await.map(drop),
+                2 => creator.link(source, directory, "child").await.map(drop),
+                _ => creator.rename(ROOT, "source", directory, "child", RenameMode::Replace).await,
+            }
+        };
+        let (removed, added) = join!(remover.rmdir(ROOT, &name), add_entry);
+        rmdir_results.insert(removed.is_ok());
+        match (removed, added) {
+            (Ok(()), added) => assert_eq!(get_errno(added), libc::ENOENT),
+            (removed, added) => assert_eq!((get_errno(removed), added), (libc::ENOTEMPTY, Ok(()))),
+        }
+    }
+    assert_eq!(rmdir_results.len(), 2, "each side must win at least once");
+}
+
+#[tokio::test(start_paused = true)]
+async fn racing_directory_renames_form_no_cycle() {
+    let (_cluster, [first, second]) = start_cluster().await;
+    for round in 0..10 {
+        let [x, y] = ["x", "y"].map(|name| format!("{name}-{round}"));
+        first.create_dir_all(format!("{y}/a/b")).await.unwrap();
+        second.create_dir_all(format!("{x}/a/b")).await.unwrap();
+        let below_y = first.resolve_path(format!("{y}/a/b")).await.unwrap();
+        let below_x = second.resolve_path(format!("{x}/a/b")).await.unwrap();
+        let results = join!(
+            first.rename(ROOT, &x, below_y, "moved", RenameMode::Replace),
+            second.rename(ROOT, &y, below_x, "moved", RenameMode::Replace),
+        );
+        assert_ne!(results.0.is_ok(), results.1.is_ok());
+        assert_eq!(get_errno(results.0.and(results.1)), libc::EINVAL);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn listing_returns_each_unchanged_name_once_during_removals() {
+    let (_cluster, [writer, reader]) = start_cluster().await;
+    let names: Vec<_> = (0..10_000).map(|index| format!("{index:05}")).collect();
+    for name in &names {
+        writer.create(ROOT, name, 0o644).await.unwrap();
+    }
+    let directory = reader.open_directory(ROOT).await.unwrap();
+    assert_eq!(directory.read_entries(5002, 1).await.unwrap()[0].name, "05000");
+    assert_eq!(directory.read_entries(u64::MAX, 1).await.unwrap(), []);
+    let mut listed = Vec::new();
+    loop {
+        let entries = directory.read_entries(listed.len() as u64, 300).await.unwrap();
+        if entries.is_empty() {
+            break;
+        }
+        // Like the kernel, use only part of the batch. The entry at the cursor is removed.
+        listed.extend(entries.into_iter().take(200).map(|entry| entry.name.into_string().unwrap()));
+        writer.unlink(ROOT, listed.last().unwrap()).await.unwrap();
+    }
+    assert_eq!(listed[..2], [".", ".."]);
+    assert_eq!(listed[2..], names);
+    assert_eq!(directory.read_entries(9002, 1).await.unwrap()[0].name, "09000");
+}
+
+#[tokio::test(start_paused = true)]
+async fn invalid_names_and_targets_are_refused() {
+    let (cluster, [client]) = start_cluster().await;
+    for name in ["", ".", "..", "a/b", "a\0"] {
+        assert_eq!(get_errno(client.create(ROOT, name, 0o644).await), libc::EINVAL);
+    }
+    assert_eq!(get_errno(client.mkdir(ROOT, "n".repeat(256), 0o755).await), libc::ENAMETOOLONG);
+    assert_eq!(get_errno(client.symlink(ROOT, "link", "t".repeat(4096), None).await), libc::ENAMETOOLONG);
+    assert_eq!(get_errno(client.remove_dir("/").await), libc::EINVAL);
+    client.symlink(ROOT, "link", "t".repeat(4095), None).await.unwrap();
+    client.unlink(ROOT, "link").await.unwrap();
+    assert_empty(&cluster, &[&client]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn paths_follow_symlinks_and_parents() {
+    let (_cluster, clients) = start_cluster::<3>().await;
+    let directories = join_all(clients.iter().map(|client| client.create_dir_all("a/b/c"))).await;
+    let ([client, ..], directory) = (&clients, directories[0].clone().unwrap());
+    assert_eq!(directories, vec![Ok(directory); 3]);
+    client.symlink(directory, "up", "../..", None).await.unwrap();
+    client.symlink(ROOT, "absolute", "/a/b/c/up/file", None).await.unwrap();
+    client.symlink(ROOT, "loop", "loop", None).await.unwrap();
+    client.write("a/file", "long contents").await.unwrap();
+    client.write("absolute", "short").await.unwrap();
+    assert_eq!(clients[1].read("/a/./b/../file").await.unwrap(), b"short");
+    assert_eq!(get_errno(client.metadata("loop").await), libc::ELOOP);
+    assert_eq!(get_errno(client.create_dir_all("a/file/child").await), libc::ENOTDIR);
+}
