@@ -51,6 +51,10 @@ enum Command {
     Umount(umount::Arguments),
     /// Show the cluster's health, backlog and space
     Status(status::Arguments),
+    /// Check the file system
+    Fsck(fsck::Arguments),
+    /// Run a workload through mounts or library clients, and check every answer
+    Bench(logmerge_bench::BenchArgs),
     /// Control merging
     Merge(merge::Arguments),
 }
@@ -59,6 +63,7 @@ impl Command {
     /// Each further thread of a mount or a worker adds memory and cross-core wake-ups.
     fn get_max_thread_count(&self) -> usize {
         match self {
+            Self::Bench(_) | Self::Fsck(_) => usize::MAX,
             Self::Server(_) => 16,
             Self::Store(_) => 8,
             Self::Mount(_) => 2,
@@ -84,6 +89,8 @@ impl Command {
             Self::Mount(arguments) => mount::run(arguments, options).await,
             Self::Umount(arguments) => umount::run(arguments),
             Self::Status(arguments) => status::run(arguments, options).await,
+            Self::Fsck(arguments) => fsck::run(arguments, options).await,
+            Self::Bench(arguments) => logmerge_bench::run_benchmark(arguments).await,
             Self::Merge(arguments) => merge::run(arguments, options).await,
         }
     }

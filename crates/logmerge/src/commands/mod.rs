@@ -2,6 +2,7 @@
 
 pub mod cluster;
 pub mod format;
+pub mod fsck;
 pub mod merge;
 pub mod mount;
 pub mod server;

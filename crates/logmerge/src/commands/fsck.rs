@@ -1,0 +1,52 @@
+//! `logmerge fsck`
+
+use std::num::NonZeroUsize;
+
+use anyhow::ensure;
+use indicatif::{ProgressBar, ProgressStyle};
+use logmerge_check::fsck::{FsckOptions, FsckProgress, check_cluster};
+
+use crate::options::GlobalOptions;
+use crate::process::{print_json, print_line};
+
+const EXAMPLES: &str =
+    "Checks one snapshot while the cluster serves, and changes nothing. Exits 0 only if it is clean.
+
+Examples:
+  logmerge fsck
+  logmerge fsck --read-data --json";
+
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Arguments {
+    /// Also read every data block and verify its checksum
+    #[arg(long)]
+    read_data: bool,
+    /// Key ranges that are scanned at once
+    #[arg(long, value_name = "COUNT", default_value_t = FsckOptions::default().concurrency)]
+    concurrency: NonZeroUsize,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+pub async fn run(
+    Arguments { read_data, concurrency, json }: Arguments,
+    options: &GlobalOptions,
+) -> anyhow::Result<()> {
+    let transport = options.create_admin_transport()?;
+    let style =
+        ProgressStyle::with_template("pass {msg} {wide_bar} {human_pos}/{human_len} items, {eta} left")?;
+    let progress_bar = ProgressBar::no_length().with_style(style);
+    let report_progress = |progress: FsckProgress| {
+        progress_bar.set_message(progress.pass_number.to_string());
+        progress_bar.set_length(progress.total_items);
+        progress_bar.set_position(progress.checked_items);
+    };
+    let result = check_cluster(transport, &FsckOptions { concurrency, read_data }, &report_progress).await;
+    progress_bar.finish_and_clear();
+    let report = result?;
+    if json { print_json(&report) } else { print_line(report.to_string().trim_end()) }?;
+    ensure!(report.is_clean(), "the file system is not clean");
+    Ok(())
+}

@@ -1,0 +1,154 @@
+//! A local cluster that is removed when its test ends, also if the test process is killed.
+
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+
+const BINARY_PATH: &str = env!("CARGO_BIN_EXE_logmerge");
+const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
+/// Ends a test that hangs in a system call, by stopping its cluster.
+const TEST_TIMEOUT: Duration = Duration::from_secs(600);
+const LOG_TAIL_LINES: usize = 15;
+/// Arguments: the binary, the cluster's directory, and how many seconds to wait for the end of standard input.
+const CLEANUP_SCRIPT: &str = r#"read -t "$2"; "$0" cluster down "$1"; cat; rm -rf --one-file-system "$1""#;
+
+pub struct Cluster {
+    directory: PathBuf,
+    cleanup_process: Child,
+}
+
+impl Cluster {
+    /// Returns an empty directory. Its name has a space, which `/proc/self/mounts` escapes.
+    pub fn create_directory() -> Self {
+        let directory =
+            tempfile::TempDir::with_prefix_in("cluster ", env!("CARGO_TARGET_TMPDIR")).unwrap().keep();
+        let cleanup_process = Command::new("bash")
+            .args(["-c", CLEANUP_SCRIPT, BINARY_PATH])
+            .arg(&directory)
+            .arg(TEST_TIMEOUT.as_secs().to_string())
+            .stdin(Stdio::piped())
+            .stdout(Stdio::null())
+            .stderr(Stdio::null())
+            .process_group(0)
+            .spawn()
+            .unwrap();
+        Self { directory, cleanup_process }
+    }
+
+    /// `options` are those of `cluster up`.
+    pub fn start(options: &str) -> Self {
+        let cluster = Self::create_directory();
+        cluster.run_command(&format!("cluster up . {options}"));
+        cluster
+    }
+
+    pub fn get_path(&self, relative_path: impl AsRef<Path>) -> PathBuf {
+        self.directory.join(relative_path)
+    }
+
+    /// Returns `logmerge ARGUMENTS` for this cluster, in its directory.
+    pub fn create_command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(BINARY_PATH);
+        command
+            .args(arguments.split_whitespace())
+            .current_dir(&self.directory)
+            .env("LOGMERGE_CONFIG", "cluster.toml");
+        command
+    }
+
+    /// Returns the standard output of `logmerge ARGUMENTS`, which must succeed.
+    #[track_caller]
+    pub fn run_command(&self, arguments: &str) -> String {
+        run_successfully(&mut self.create_command(arguments))
+    }
+
+    /// Returns the standard output of `script`, which runs in the cluster's directory and must succeed.
+    #[track_caller]
+    pub fn run_script(&self, script: &str) -> String {
+        run_successfully(
+            Command::new("bash").args(["-euo", "pipefail", "-c", script]).current_dir(&self.directory),
+        )
+    }
+
+    #[track_caller]
+    pub fn assert_command_fails(&self, arguments: &str, expected_message: &str) {
+        let output = self.create_command(arguments).output().unwrap();
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(
+            matches!(output.status.code(), Some(1 | 2)) && message.contains(expected_message),
+            "logmerge {arguments}: {} (expected={expected_message:?}, actual={message:?})",
+            output.status
+        );
+    }
+
+    pub fn get_status(&self) -> Value {
+        serde_json::from_str(&self.run_command("status --json --timeout 2min")).unwrap()
+    }
+
+    /// `name` is a field of the status, such as `backlog.trees`.
+    pub fn get_status_number(&self, name: &str) -> u64 {
+        name.split('.').fold(&self.get_status(), |object, key| &object[key]).as_u64().expect(name)
+    }
+
+    /// `node` is `ROLE-INDEX`.
+    pub fn get_process_id(&self, node: &str) -> Pid {
+        let text = std::fs::read_to_string(self.get_path(node).join("pid")).unwrap();
+        Pid::from_raw(text.trim().parse().unwrap()).unwrap()
+    }
+
+    pub fn send_signal(&self, node: &str, signal: Signal) {
+        kill_process(self.get_process_id(node), signal).unwrap();
+    }
+
+    pub fn list_nodes(&self) -> Vec<String> {
+        let mut nodes: Vec<_> = (self.directory.read_dir().unwrap())
+            .map(|entry| entry.unwrap().file_name().into_string().unwrap())
+            .filter(|name| self.get_path(name).join("pid").exists())
+            .collect();
+        nodes.sort();
+        nodes
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            for node in self.list_nodes() {
+                let log = std::fs::read_to_string(self.get_path(&node).join("log")).unwrap_or_default();
+                let lines: Vec<_> = log.lines().collect();
+                eprintln!("--- {node}\n{}", lines[lines.len().saturating_sub(LOG_TAIL_LINES)..].join("\n"));
+            }
+        }
+        // `wait` closes the script's standard input.
+        self.cleanup_process.wait().unwrap();
+    }
+}
+
+#[track_caller]
+fn run_successfully(command: &mut Command) -> String {
+    let output = command.output().unwrap();
+    let [stdout, stderr] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
+    assert!(output.status.success(), "{command:?}: {}\n{stdout}{stderr}", output.status);
+    stdout.into_owned()
+}
+
+#[track_caller]
+pub fn wait_until(mut condition: impl FnMut() -> bool) {
+    let started_at = Instant::now();
+    while !condition() {
+        assert!(started_at.elapsed() < WAIT_TIMEOUT, "condition is still false (timeout={WAIT_TIMEOUT:?})");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+pub fn generate_contents(seed: u64, length_bytes: usize) -> Vec<u8> {
+    let mut contents = vec![0; length_bytes];
+    SmallRng::seed_from_u64(seed).fill_bytes(&mut contents);
+    contents
+}

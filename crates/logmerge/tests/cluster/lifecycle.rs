@@ -1,0 +1,114 @@
+//! Starting, stopping, unmounting and controlling merges.
+
+use std::fs::{self, File};
+use std::process::{Command, Stdio};
+
+use rustix::process::Signal;
+
+use crate::fixture::{Cluster, wait_until};
+
+/// Nothing commits unless the test causes it.
+const NO_TIMER_COMMITS: &str = "--set commit_interval=1h";
+
+#[test]
+fn cluster_down_commits_and_cluster_up_remembers_its_options() {
+    let cluster = Cluster::start(&format!(
+        "--mounts 3 --workers 1 --stores 4 --store-capacity 1GiB {NO_TIMER_COMMITS}"
+    ));
+    cluster.run_script("echo uncommitted > mnt/2/file");
+    for _ in 0..2 {
+        cluster.run_command("cluster down .");
+    }
+    assert_eq!(cluster.run_script("find mnt -mindepth 2"), "");
+    cluster.assert_command_fails("status --timeout 200ms", "no leader answered");
+    assert!(cluster.run_command("cluster up .").contains("processes started: 11\n"));
+    assert_eq!(cluster.run_script("cat mnt/0/file"), "uncommitted\n");
+    assert_eq!(cluster.get_status_number("clients"), 3);
+}
+
+#[test]
+fn cluster_up_restarts_only_killed_processes() {
+    let cluster = Cluster::start("");
+    let nodes = cluster.list_nodes();
+    let process_ids: Vec<_> = nodes.iter().map(|node| cluster.get_process_id(node)).collect();
+    let killed_nodes = ["mount-1", "server-2", "store-0", "worker-1"];
+    killed_nodes.iter().for_each(|node| cluster.send_signal(node, Signal::KILL));
+    cluster.run_command("cluster up .");
+    for (node, process_id) in nodes.iter().zip(process_ids) {
+        assert_eq!(
+            cluster.get_process_id(node) != process_id,
+            killed_nodes.contains(&node.as_str()),
+            "{node}"
+        );
+    }
+    assert_eq!(cluster.run_script("echo text > mnt/1/file; cat mnt/0/file"), "text\n");
+}
+
+#[test]
+fn reused_process_id_is_neither_signalled_nor_taken_for_the_node() {
+    let cluster = Cluster::start("--mounts 0 --servers 1");
+    cluster.run_command("cluster down .");
+    let mut unrelated_process = Command::new("cat").stdin(Stdio::piped()).spawn().unwrap();
+    fs::write(cluster.get_path("worker-0/pid"), unrelated_process.id().to_string()).unwrap();
+    cluster.run_command("cluster down .");
+    assert!(cluster.run_command("cluster up .").contains("processes started: 6\n"));
+    assert!(unrelated_process.wait().unwrap().success());
+}
+
+#[test]
+fn umount_refuses_a_busy_mount_and_returns_after_the_commit() {
+    let cluster = Cluster::start(NO_TIMER_COMMITS);
+    let open_file = File::create(cluster.get_path("mnt/0/file")).unwrap();
+    cluster.assert_command_fails("umount mnt/0", "busy");
+    drop(open_file);
+    cluster.run_script("echo uncommitted > mnt/0/file");
+    cluster.run_command("umount mnt/0/");
+    assert_eq!(cluster.get_status_number("clients"), 1);
+    assert_eq!(cluster.run_script("ls -A mnt/0; cat mnt/1/file"), "uncommitted\n");
+
+    cluster.send_signal("mount-1", Signal::KILL);
+    wait_until(|| cluster.get_path("mnt/1/file").metadata().is_err());
+    cluster.run_command("umount mnt/1");
+    assert_eq!(cluster.run_script("ls -A mnt/1"), "");
+}
+
+#[test]
+fn sigterm_commits_a_mount_with_an_open_file() {
+    let cluster = Cluster::start(NO_TIMER_COMMITS);
+    cluster.run_script("echo uncommitted > mnt/0/file");
+    let _open_file = File::open(cluster.get_path("mnt/0/file")).unwrap();
+    cluster.run_command("cluster down .");
+    cluster.run_command("cluster up .");
+    assert_eq!(cluster.run_script("cat mnt/1/file"), "uncommitted\n");
+}
+
+#[test]
+fn paused_merging_builds_a_backlog_that_drains_after_resume() {
+    let cluster = Cluster::start("--mounts 1");
+    cluster.run_command("merge wait --timeout 2min");
+    cluster.run_command("merge pause");
+    for expected_tree_count in 1..=3 {
+        cluster.run_script(&format!("touch mnt/0/{expected_tree_count}; sync mnt/0"));
+        cluster.run_command("merge finalize");
+        assert_eq!(cluster.get_status_number("backlog.trees"), expected_tree_count);
+    }
+    assert!(cluster.run_command("status").contains("PAUSED"));
+    cluster.assert_command_fails("merge wait --timeout 1s", "merging has not finished");
+    cluster.run_command("merge resume");
+    cluster.run_command("merge wait --timeout 2min");
+    assert_eq!(["backlog.trees", "backlog.bytes"].map(|name| cluster.get_status_number(name)), [0, 0]);
+}
+
+#[test]
+fn separately_formatted_nodes_form_a_cluster() {
+    let cluster = Cluster::create_directory();
+    let host = format!("127.255.{}.{}", rand::random::<u8>(), rand::random_range(1..255));
+    cluster.run_command(&format!(
+        "format cluster --servers {host}:17400 --stores {host}:17401,{host}:17402,{host}:17403"
+    ));
+    for (role, index) in [("server", 0), ("store", 0), ("store", 1), ("store", 2)] {
+        cluster.run_command(&format!("format {role} --index {index} --data-directory {role}-{index}/data"));
+    }
+    cluster.run_command("cluster up . --mounts 2");
+    assert_eq!(cluster.run_script("echo text > mnt/0/file; cat mnt/1/file"), "text\n");
+}

@@ -1,0 +1,8 @@
+//! End-to-end tests of the `logmerge` command, with real processes, sockets, disks and FUSE mounts.
+
+mod crashes;
+mod files;
+mod fixture;
+mod invalid_input;
+mod lifecycle;
+mod load;
