@@ -1,9 +1,23 @@
 //! Replicated state machine with a restart rule that tolerates old disks.
-#![allow(unused)]
+//!
+//! A [`Replica`] runs on every server. The leader's replica hands out a [`Leadership`], through which commands
+//! are proposed. [`restart_rule`] explains how a server returns after a restart.
 
-use std::sync::Arc;
+mod applier;
+mod incarnation;
+mod leader;
+mod leadership;
+mod network;
+mod peer_service;
+mod replica;
+pub mod restart_rule;
+mod storage;
+mod task_scope;
+mod timeouts;
+mod types;
 
-use logmerge_runtime::Disk;
+pub use leadership::{Leadership, ServerHealth};
+pub use replica::Replica;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -22,95 +36,13 @@ pub trait StateMachine: Clone + Default + Serialize + DeserializeOwned + Send + 
 #[error("this server is not the leader")]
 pub struct NotLeader;
 
-/// A refused data directory, or a disk error that stopped the replica.
+/// A refused data directory or recovery, or an error that stopped the replica.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
 pub struct ReplicaError(String);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct ServerHealth {
-    pub up: bool,
-    /// The running process is a voter.
-    pub caught_up: bool,
-}
-
-#[derive(Clone)]
-pub struct Replica<S: StateMachine>(Arc<S>);
-
-impl<S: StateMachine> Replica<S> {
-    /// Blocks. Refuses a disk that is not empty.
-    pub fn format(
-        disk: Arc<dyn Disk>,
-        cluster_id: logmerge_runtime::ClusterId,
-        server_index: u32,
-        server_count: u32,
-    ) -> Result<(), ReplicaError> {
-        todo!()
-    }
-    pub async fn start(
-        transport: logmerge_rpc::Transport,
-        disk: Arc<dyn Disk>,
-        server_index: u32,
-    ) -> Result<Self, ReplicaError> {
-        todo!()
-    }
-    pub async fn serve_peer(&self, incoming: logmerge_rpc::Incoming) {
-        todo!()
-    }
-    pub async fn recover(&self, lost_server_indexes: &[u32]) -> Result<(), ReplicaError> {
-        todo!()
-    }
-    pub fn read<T>(&self, reader: impl FnOnce(&S) -> T) -> T {
-        todo!()
-    }
-    pub fn get_leader_hint(&self) -> Option<u32> {
-        todo!()
-    }
-    pub async fn wait_for_leadership(&self) -> Leadership<S> {
-        todo!()
-    }
-    pub async fn wait_for_failure(&self) -> ReplicaError {
-        todo!()
-    }
-    pub async fn shutdown(&self) {
-        todo!()
-    }
-}
-
-#[derive(Clone)]
-pub struct Leadership<S: StateMachine>(Arc<S>);
-
-impl<S: StateMachine> Leadership<S> {
-    /// Greater than the term of every earlier leadership, on any server.
-    pub fn term(&self) -> u64 {
-        todo!()
-    }
-    pub fn propose(
-        &self,
-        command: S::Command,
-    ) -> impl Future<Output = Result<S::Output, NotLeader>> + Send + use<S> {
-        async { todo!() }
-    }
-    pub fn read<T>(&self, reader: impl FnOnce(&S) -> T) -> T {
-        todo!()
-    }
-    pub async fn confirm_leadership(&self) -> Result<(), NotLeader> {
-        todo!()
-    }
-    pub async fn check_leader_lease(&self) -> Result<(), NotLeader> {
-        todo!()
-    }
-    pub async fn wait_for_end(&self) {
-        todo!()
-    }
-    pub fn has_ended(&self) -> bool {
-        todo!()
-    }
-    pub fn step_down(&self) {
-        todo!()
-    }
-    /// Returns one element for each server index.
-    pub fn get_server_health(&self) -> Vec<ServerHealth> {
-        todo!()
+impl ReplicaError {
+    fn new(operation: &str, cause: impl std::fmt::Display) -> Self {
+        Self(format!("{operation} failed: {cause}"))
     }
 }

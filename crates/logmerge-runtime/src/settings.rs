@@ -59,6 +59,9 @@ pub struct Settings {
     pub backlog_hard_bytes: ByteSize,
     /// Log index size at which admission stops new changes. It slows them from half of this size.
     pub log_index_limit: ByteSize,
+
+    /// A server takes a snapshot when its Raft log has grown by this size and by half of the last snapshot's.
+    pub raft_log_size: ByteSize,
 }
 
 impl Default for Settings {
@@ -91,6 +94,8 @@ impl Default for Settings {
             backlog_soft_bytes: ByteSize::gib(32),
             backlog_hard_bytes: ByteSize::gib(64),
             log_index_limit: ByteSize::gib(4),
+
+            raft_log_size: ByteSize::mib(64),
         }
     }
 }

@@ -1,0 +1,284 @@
+//! One incarnation of a server: it waits, is activated, and runs Raft, as [`crate::restart_rule`] decides.
+
+use std::io;
+use std::sync::Arc;
+
+use futures::future::{join_all, try_join_all};
+use openraft::LogIdOptionExt;
+use openraft::async_runtime::WatchReceiver;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::applier::Applier;
+use crate::network::{Connection, RaftClientFactory, Request};
+use crate::replica::Shared;
+use crate::restart_rule::{Activation, Formation, Phase};
+use crate::storage::{LogStore, SnapshotStore, Storage};
+use crate::task_scope::TaskScope;
+use crate::types::{LogId, Raft, RaftId, Report, create_generation_entry};
+use crate::{StateMachine, leader};
+
+pub(crate) type ProbeRound = crate::restart_rule::ProbeRound<RaftId, LogId>;
+/// An activation, and the sender that confirms it.
+type ActivationRequest = (Activation, oneshot::Sender<()>);
+
+/// The Raft node of an active incarnation.
+pub(crate) struct RaftNode<S: StateMachine> {
+    pub raft: Raft<S>,
+    pub log: LogStore,
+    pub snapshots: Arc<SnapshotStore>,
+    generation: u32,
+}
+
+enum Lifecycle<S: StateMachine> {
+    Waiting(oneshot::Sender<ActivationRequest>),
+    Activating,
+    Active(Arc<RaftNode<S>>),
+}
+
+pub(crate) struct Incarnation<S: StateMachine> {
+    pub id: RaftId,
+    pub tasks: Arc<TaskScope>,
+    shared: Arc<Shared<S>>,
+    /// The answer to probes while the incarnation is waiting.
+    initial_report: Report,
+    lifecycle: Mutex<Lifecycle<S>>,
+    /// Signaled when another server's incarnation is heard from for the first time.
+    new_peer: Notify,
+}
+
+impl<S: StateMachine> Incarnation<S> {
+    /// Runs a new incarnation on `storage`. Returns `Ok` when the restart rule requires another one.
+    pub async fn run(shared: &Arc<Shared<S>>, storage: Storage<S>) -> io::Result<()> {
+        let random = &shared.peers.transport.environment().random;
+        let id = RaftId { server_index: shared.identity.server_index, nonce: random.generate_u64() };
+        let (generation, last_entry) = (storage.generation, storage.log.get_last_log_id());
+        tracing::info!(%id, generation, last_index = last_entry.index(), "waiting for a leader or for all servers");
+        let (activation_sender, activation_receiver) = oneshot::channel();
+        let incarnation = Arc::new(Self {
+            id,
+            tasks: TaskScope::new(random.clone()),
+            shared: shared.clone(),
+            initial_report: Report { id, generation, last_entry, phase: Phase::Waiting },
+            lifecycle: Mutex::new(Lifecycle::Waiting(activation_sender)),
+            new_peer: Notify::new(),
+        });
+        shared.set_incarnation(incarnation.clone());
+
+        let node = tokio::select! {
+            biased;
+            Ok((activation, confirmation)) = activation_receiver => {
+                let node = incarnation.start_raft(enter_generation(storage, activation).await?).await?;
+                let _ = confirmation.send(());
+                node
+            }
+            formation = incarnation.wait_for_formation() => {
+                let Some(node) = incarnation.coordinate_formation(storage, formation).await? else { return Ok(()) };
+                node
+            }
+        };
+        tokio::select! {
+            biased;
+            error = wait_for_fatal_error(&node.raft) => Err(error),
+            never = leader::run_terms(shared, &node.raft) => match never {},
+            never = incarnation.compact_log(&node) => match never {},
+            () = incarnation.monitor_servers(&node) => Ok(()),
+        }
+    }
+
+    pub fn get_node(&self) -> Option<Arc<RaftNode<S>>> {
+        match &*self.lifecycle.lock() {
+            Lifecycle::Active(node) => Some(node.clone()),
+            _ => None,
+        }
+    }
+
+    fn create_report(&self) -> Report {
+        match &*self.lifecycle.lock() {
+            Lifecycle::Waiting(_) => self.initial_report.clone(),
+            Lifecycle::Activating => Report { phase: Phase::Activating, ..self.initial_report },
+            Lifecycle::Active(node) => {
+                let membership = node.raft.metrics().borrow_watched().membership_config.clone();
+                let phase = Phase::Active { voter_sets: membership.get_joint_config().clone() };
+                Report { id: self.id, generation: node.generation, last_entry: node.log.get_last_log_id(), phase }
+            }
+        }
+    }
+
+    pub fn answer_probe(&self, sender: RaftId) -> Report {
+        if let Some(live_id) = self.shared.peers.live_ids.lock().get_mut(sender.server_index as usize)
+            && live_id.replace(sender) != Some(sender)
+        {
+            self.new_peer.notify_one();
+        }
+        self.create_report()
+    }
+
+    /// Ends the waiting phase. Only the first call returns `Some`.
+    fn stop_waiting(&self) -> Option<oneshot::Sender<ActivationRequest>> {
+        let mut lifecycle = self.lifecycle.lock();
+        match std::mem::replace(&mut *lifecycle, Lifecycle::Activating) {
+            Lifecycle::Waiting(sender) => Some(sender),
+            other => {
+                *lifecycle = other;
+                None
+            }
+        }
+    }
+
+    /// Returns once the incarnation is active, or `None` if it was not waiting.
+    pub async fn request_activation(&self, activation: Activation) -> Option<()> {
+        let (sender, receiver) = oneshot::channel();
+        self.stop_waiting()?.send((activation, sender)).ok()?;
+        receiver.await.ok()
+    }
+
+    pub async fn probe_servers(&self, connections: &mut [Connection]) -> ProbeRound {
+        let answers = join_all(connections.iter_mut().map(|connection| connection.probe(self.id))).await;
+        let mut reports: Vec<Report> = answers.into_iter().flatten().collect();
+        reports.push(self.create_report());
+        let mut live_ids = self.shared.peers.live_ids.lock();
+        live_ids.fill(None);
+        for report in &reports {
+            live_ids[report.id.server_index as usize] = Some(report.id);
+        }
+        let is_complete = live_ids.iter().zip(0..).all(|(id, index)| id.is_some() || self.shared.is_lost(index));
+        ProbeRound { reports, is_complete }
+    }
+
+    /// Returns a formation for this incarnation to coordinate, after ending its waiting phase.
+    async fn wait_for_formation(&self) -> Formation<RaftId> {
+        let timeouts = self.shared.peers.timeouts;
+        let mut connections = self.shared.create_connections();
+        let mut warning_time = Instant::now() + timeouts.election * 2;
+        loop {
+            let round = self.probe_servers(&mut connections).await;
+            if let Some(formation) = round.plan_formation(self.id)
+                && self.stop_waiting().is_some()
+            {
+                let disk_count = round.reports.iter().filter(|report| report.last_entry.is_some()).count();
+                let server_count = self.shared.identity.server_count as usize;
+                if disk_count <= server_count / 2 {
+                    tracing::error!(disk_count, server_count, "no majority of disks remains; commits may be lost");
+                }
+                return formation;
+            }
+            if Instant::now() >= warning_time {
+                warning_time = Instant::now() + timeouts.election * 16;
+                self.log_waiting_reason(&round);
+            }
+            let _ = timeout(timeouts.retry_interval, self.new_peer.notified()).await;
+        }
+    }
+
+    fn log_waiting_reason(&self, round: &ProbeRound) {
+        if round.is_complete && round.reports.iter().all(|report| report.last_entry.is_none()) {
+            tracing::error!("no server has a formatted data directory; restore one, or format a new cluster");
+        } else {
+            tracing::warn!(
+                unreachable_servers = ?self.shared.list_unreachable_servers(round),
+                "no leader: start the unreachable servers, or run `logmerge recover` if they are lost for good"
+            );
+        }
+    }
+
+    /// Returns `None` if another server could not be activated.
+    async fn coordinate_formation(
+        &self,
+        storage: Storage<S>,
+        Formation { activation, voters }: Formation<RaftId>,
+    ) -> io::Result<Option<Arc<RaftNode<S>>>> {
+        tracing::info!(activation.generation, voter_count = voters.len(), "forming a generation");
+        let storage = enter_generation(storage, activation).await?;
+        let others = voters.iter().copied().filter(|id| *id != self.id);
+        let activations = others.map(|target| async move {
+            let request = Request::Activate { target, activation };
+            Connection::new(&self.shared.peers, target.server_index).execute(&request).await
+        });
+        if let Err(error) = try_join_all(activations).await {
+            tracing::warn!(%error, activation.generation, "activate server failed; abandoning the formation");
+            return Ok(None);
+        }
+        let index = storage.log.get_last_log_id().next_index();
+        storage.log.append_entry(create_generation_entry(activation.generation, self.id, index, voters)).await?;
+        let node = self.start_raft(storage).await?;
+        node.raft.trigger().elect(false).await.map_err(io::Error::other)?;
+        Ok(Some(node))
+    }
+
+    async fn start_raft(&self, storage: Storage<S>) -> io::Result<Arc<RaftNode<S>>> {
+        let Storage { generation, log, snapshots, applied, .. } = storage;
+        let applier = Applier { shared: self.shared.clone(), snapshots: snapshots.clone() };
+        applier.replace_state(applied);
+        let config = Arc::new(self.shared.peers.timeouts.create_raft_config());
+        let network = RaftClientFactory(self.shared.peers.clone());
+        let create_raft = Box::pin(Raft::new(self.id, config, network, log.clone(), applier));
+        let raft = self.tasks.enter(create_raft).await.map_err(io::Error::other)?;
+        // Reports come from the metrics, which Raft publishes before it answers its first request.
+        raft.with_raft_state(|_| ()).await.map_err(io::Error::other)?;
+        let node = Arc::new(RaftNode { raft, log, snapshots, generation });
+        *self.lifecycle.lock() = Lifecycle::Active(node.clone());
+        self.shared.declare_lost(Vec::new());
+        Ok(node)
+    }
+
+    /// Probes the servers, and admits restarted ones while this server leads. Returns if it has to restart.
+    async fn monitor_servers(&self, node: &RaftNode<S>) {
+        let timeouts = self.shared.peers.timeouts;
+        let mut connections = self.shared.create_connections();
+        let mut previous_round = None;
+        loop {
+            let round = self.probe_servers(&mut connections).await;
+            // The answers of one round are from different moments; two equal rounds show one state.
+            let requires_restart = round.requires_restart(node.generation);
+            if requires_restart && previous_round.as_ref() == Some(&round) {
+                tracing::warn!(id = %self.id, "this server's membership has no quorum; taking a new Raft id");
+                return;
+            }
+            let is_admitting = leader::admit_servers(&self.shared, node, &round).await;
+            previous_round = Some(round);
+            let interval =
+                if requires_restart || is_admitting { timeouts.retry_interval } else { timeouts.heartbeat_interval };
+            let _ = timeout(interval, self.new_peer.notified()).await;
+        }
+    }
+
+    /// Takes a snapshot when the log after the last one reaches its limit, and purges the log before a snapshot
+    /// when a quarter of the limit follows it, so that a follower that lags by less needs no snapshot.
+    async fn compact_log(&self, node: &RaftNode<S>) -> std::convert::Infallible {
+        let min_limit_bytes = self.shared.peers.transport.environment().settings.raft_log_size.as_u64();
+        loop {
+            sleep(self.shared.peers.timeouts.heartbeat_interval).await;
+            node.log.write_marker_if_idle();
+            let snapshot = node.snapshots.get_current();
+            let snapshot_end = snapshot.as_ref().and_then(|current| current.meta.last_log_id);
+            let snapshot_bytes = snapshot.as_ref().map_or(0, |current| current.snapshot.length_bytes());
+            let is_unreadable = snapshot.is_some_and(|current| current.snapshot.is_unreadable());
+            let limit_bytes = min_limit_bytes.max(snapshot_bytes / 2);
+            let new_bytes = node.log.count_bytes_from(snapshot_end.next_index());
+            let log_bytes = node.log.count_bytes_from(0);
+            self.shared.metrics.log_bytes.set(log_bytes as i64);
+            self.shared.metrics.snapshot_bytes.set(snapshot_bytes as i64);
+            // The triggers fail only after a fatal error, which `wait_for_fatal_error` reports.
+            if let Some(log_id) = snapshot_end.filter(|_| log_bytes > new_bytes && new_bytes >= limit_bytes / 4) {
+                let _ = node.raft.trigger().purge_log(log_id.index).await;
+            }
+            if new_bytes >= limit_bytes || is_unreadable {
+                let _ = node.raft.trigger().snapshot().await;
+            }
+        }
+    }
+}
+
+async fn enter_generation<S: StateMachine>(storage: Storage<S>, activation: Activation) -> io::Result<Storage<S>> {
+    let directory = storage.snapshots.directory.clone();
+    directory.run_blocking(move |_| storage.enter_generation(activation)).await
+}
+
+async fn wait_for_fatal_error<S: StateMachine>(raft: &Raft<S>) -> io::Error {
+    // The channel closes when Raft stops, after which every request returns the cause.
+    let mut progress = raft.watch_vote_progress();
+    while progress.changed().await.is_ok() {}
+    io::Error::other(raft.with_raft_state(|_| ()).await.err().unwrap_or(openraft::errors::Fatal::Stopped))
+}

@@ -1,0 +1,314 @@
+//! One term as leader.
+//!
+//! A term starts with a blank Raft entry, and its number is that entry's index. Its commands are numbered as they
+//! are proposed, and apply only in that order and before the next blank entry. So the commands that take effect are
+//! a prefix of those proposed, and outputs arrive in the order of their senders in the queue.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use futures::StreamExt;
+use openraft::alias::WatchReceiverOf;
+use openraft::async_runtime::WatchReceiver;
+use openraft::raft::WriteOption;
+use openraft::{LogIdOptionExt, ReadPolicy};
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::{Notify, oneshot};
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+
+use crate::applier::AppliedState;
+use crate::leader::get_matched_index;
+use crate::network::Peers;
+use crate::replica::Shared;
+use crate::storage::encode_value;
+use crate::types::{CommandBatch, LogId, Raft, RaftId, RaftMetrics, Types};
+use crate::{NotLeader, StateMachine};
+
+/// The size at which a batch takes no more commands.
+const BATCH_BYTES: usize = 256 << 10;
+/// The most batches that Raft holds uncommitted. Commands that arrive meanwhile share the next batch.
+const MAX_UNCOMMITTED_BATCHES: usize = 8;
+/// The most bytes of commands that wait for Raft. A leader with more cannot commit them, and its term ends. This
+/// also keeps an append request below the limit of a message.
+const MAX_QUEUED_BYTES: usize = logmerge_rpc::MAX_FRAME_BYTES / 2;
+/// Each failed confirmation has waited for one leader lease, so two make an election timeout.
+const MAX_CONFIRMATION_ATTEMPTS: u32 = 2;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ServerHealth {
+    pub up: bool,
+    /// The running process is a voter, and has the log up to the start of this term and the last membership change.
+    pub caught_up: bool,
+}
+
+struct QueuedBatch {
+    command_count: u64,
+    encoded_commands: Vec<u8>,
+}
+
+/// Dropping it fails every caller that waits.
+struct Queues<Output> {
+    batches: VecDeque<QueuedBatch>,
+    queued_bytes: usize,
+    /// One for each command that is proposed and not applied.
+    output_senders: VecDeque<oneshot::Sender<Output>>,
+    /// The callers that the next confirmation round answers.
+    confirmation_senders: Vec<oneshot::Sender<()>>,
+}
+
+struct Term<S: StateMachine> {
+    entry: LogId,
+    first_command_index: u64,
+    applied: Arc<RwLock<AppliedState<S>>>,
+    peers: Arc<Peers>,
+    raft_metrics: WatchReceiverOf<Types, RaftMetrics>,
+    /// `None` once the term has ended.
+    queues: Mutex<Option<Queues<S::Output>>>,
+    batch_queued: Notify,
+    confirmation_requested: Notify,
+    /// On the monotonic clock that includes suspension.
+    lease_expiry_nanos: AtomicU64,
+    has_stepped_down: AtomicBool,
+    ended: CancellationToken,
+}
+
+/// One term as leader. All commands of earlier terms have been applied, or never will be. Cheap to clone.
+#[derive(Clone)]
+pub struct Leadership<S: StateMachine>(Arc<Term<S>>);
+
+impl<S: StateMachine> Leadership<S> {
+    /// Greater than the term of every earlier leadership, on any server.
+    pub fn term(&self) -> u64 {
+        self.0.entry.index
+    }
+
+    /// Queues `command` at once, and returns its output when it has been committed and applied. Dropping the future
+    /// does not withdraw the command. After `NotLeader` the command may or may not take effect, but never after
+    /// the next term has started, and never without all commands proposed before it.
+    pub fn propose(&self, command: S::Command) -> impl Future<Output = Result<S::Output, NotLeader>> + Send + use<S> {
+        let mut encoded_command = Vec::with_capacity(256);
+        encode_value(&command, &mut encoded_command);
+        let (sender, receiver) = oneshot::channel();
+        let queued_bytes = self.0.queues.lock().as_mut().map_or(0, |queues| {
+            queues.queued_bytes += encoded_command.len();
+            match queues.batches.back_mut().filter(|batch| batch.encoded_commands.len() < BATCH_BYTES) {
+                Some(batch) => {
+                    batch.command_count += 1;
+                    batch.encoded_commands.extend_from_slice(&encoded_command);
+                }
+                None => queues.batches.push_back(QueuedBatch { command_count: 1, encoded_commands: encoded_command }),
+            }
+            queues.output_senders.push_back(sender);
+            queues.queued_bytes
+        });
+        if queued_bytes > MAX_QUEUED_BYTES {
+            tracing::error!(queued_bytes, limit_bytes = MAX_QUEUED_BYTES, "too many queued commands; stepping down");
+            self.step_down();
+        }
+        self.0.batch_queued.notify_one();
+        async move { receiver.await.map_err(|_| NotLeader) }
+    }
+
+    /// Reads the applied state, which includes every command whose output has been returned. `reader` blocks
+    /// commits, and must not call `read` again.
+    pub fn read<T>(&self, reader: impl FnOnce(&S) -> T) -> T {
+        reader(&self.0.applied.read().state)
+    }
+
+    /// Succeeds if a quorum confirms, after this call has started, that no later term exists.
+    pub async fn confirm_leadership(&self) -> Result<(), NotLeader> {
+        let (sender, receiver) = oneshot::channel();
+        self.0.queues.lock().as_mut().ok_or(NotLeader)?.confirmation_senders.push(sender);
+        self.0.confirmation_requested.notify_one();
+        receiver.await.map_err(|_| NotLeader)
+    }
+
+    /// Like [`Self::confirm_leadership`], but without a round trip while the leader lease holds. A [`Self::read`]
+    /// after either is linearizable; this one assumes that the servers' clock rates differ by less than 20%.
+    pub async fn check_leader_lease(&self) -> Result<(), NotLeader> {
+        if self.get_time_nanos() < self.0.lease_expiry_nanos.load(Ordering::Acquire) && !self.has_ended() {
+            return Ok(());
+        }
+        self.confirm_leadership().await
+    }
+
+    /// Returns when this server is deposed, steps down or stops, or has reached no quorum for an election timeout.
+    pub async fn wait_for_end(&self) {
+        self.0.ended.cancelled().await;
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.0.ended.is_cancelled()
+    }
+
+    /// Ends the term, and passes the leadership to another server if one has caught up.
+    pub fn step_down(&self) {
+        self.0.has_stepped_down.store(true, Ordering::Release);
+        self.end();
+    }
+
+    /// Returns one element for each server index.
+    pub fn get_server_health(&self) -> Vec<ServerHealth> {
+        let metrics = self.0.raft_metrics.borrow_watched().clone();
+        let get_health = |id: &Option<RaftId>| ServerHealth {
+            up: id.is_some(),
+            caught_up: id.is_some_and(|id| self.has_caught_up(&metrics, id)),
+        };
+        self.0.peers.live_ids.lock().iter().map(get_health).collect()
+    }
+
+    fn has_caught_up(&self, metrics: &RaftMetrics, id: RaftId) -> bool {
+        let membership = &metrics.membership_config;
+        membership.get_joint_config().iter().all(|voters| voters.contains(&id))
+            && get_matched_index(metrics, id) >= membership.log_id().index().max(Some(self.term()))
+    }
+
+    pub(crate) fn select_successor(&self) -> Option<RaftId> {
+        let metrics = self.0.raft_metrics.borrow_watched().clone();
+        let mut live_ids = self.0.peers.live_ids.lock().clone();
+        // In index order, so that leaders that keep stepping down reach every server.
+        live_ids.rotate_left(metrics.id.server_index as usize);
+        live_ids.into_iter().skip(1).flatten().find(|id| self.has_caught_up(&metrics, *id))
+    }
+
+    pub(crate) fn has_stepped_down(&self) -> bool {
+        self.0.has_stepped_down.load(Ordering::Acquire)
+    }
+
+    /// Makes the term that starts at the applied `entry` the replica's leadership, unless it is already over.
+    pub(crate) fn publish(shared: &Shared<S>, raft: &Raft<S>, entry: LogId) -> Option<Self> {
+        // The lock is held throughout, so that the next blank entry finds this leadership and ends it.
+        let applied = shared.applied.read();
+        if applied.term != entry.index {
+            return None;
+        }
+        let leadership = Self(Arc::new(Term {
+            entry,
+            first_command_index: applied.command_count + 1,
+            applied: shared.applied.clone(),
+            peers: shared.peers.clone(),
+            raft_metrics: raft.metrics(),
+            queues: Mutex::new(Some(Queues {
+                batches: VecDeque::new(),
+                queued_bytes: 0,
+                output_senders: VecDeque::new(),
+                confirmation_senders: Vec::new(),
+            })),
+            batch_queued: Notify::new(),
+            confirmation_requested: Notify::new(),
+            lease_expiry_nanos: AtomicU64::new(0),
+            has_stepped_down: AtomicBool::new(false),
+            ended: CancellationToken::new(),
+        }));
+        shared.set_leadership(leadership.clone());
+        Some(leadership)
+    }
+
+    pub(crate) fn end(&self) {
+        self.0.ended.cancel();
+        let _queues = self.0.queues.lock().take();
+    }
+
+    pub(crate) fn deliver_outputs(&self, outputs: Vec<S::Output>) {
+        let take_senders = |queues: &mut Queues<_>| queues.output_senders.drain(..outputs.len()).collect();
+        let senders: Vec<_> = self.0.queues.lock().as_mut().map(take_senders).unwrap_or_default();
+        for (sender, output) in senders.into_iter().zip(outputs) {
+            let _ = sender.send(output);
+        }
+    }
+
+    fn get_time_nanos(&self) -> u64 {
+        self.0.peers.transport.environment().clock.get_monotonic_time().as_nanos() as u64
+    }
+
+    /// Serves proposals and confirmations until the term ends.
+    pub(crate) async fn run(&self, raft: &Raft<S>) {
+        tokio::select! {
+            biased;
+            () = self.wait_for_end() => {}
+            _ = self.submit_batches(raft) => {}
+            _ = self.run_confirmation_rounds(raft) => {}
+        }
+        self.end();
+    }
+
+    async fn take_queued_batch(&self) -> QueuedBatch {
+        loop {
+            if let Some(queues) = &mut *self.0.queues.lock()
+                && queues.queued_bytes <= MAX_QUEUED_BYTES
+                && let Some(batch) = queues.batches.pop_front()
+            {
+                queues.queued_bytes -= batch.encoded_commands.len();
+                return batch;
+            }
+            self.0.batch_queued.notified().await;
+        }
+    }
+
+    async fn submit_batches(&self, raft: &Raft<S>) -> Result<(), NotLeader> {
+        let submit = |batch: CommandBatch| async move {
+            let option = WriteOption::expect_leader(self.0.entry.leader_id);
+            let result = raft.client_write_many([batch.clone()], option).await;
+            result.map(|result| (batch, result)).map_err(|_| NotLeader)
+        };
+        let mut next_command_index = self.0.first_command_index;
+        let mut uncommitted: VecDeque<(CommandBatch, futures::stream::BoxStream<_>)> = VecDeque::new();
+        loop {
+            let has_capacity = uncommitted.len() < MAX_UNCOMMITTED_BATCHES;
+            tokio::select! {
+                biased;
+                Some(result) = async { Some(uncommitted.front_mut()?.1.next().await) } => {
+                    if let Some(Ok(Ok(_))) = result {
+                        uncommitted.pop_front();
+                        continue;
+                    }
+                    // openraft refuses writes while its lease has expired, which a short delay can cause.
+                    self.confirm_leadership().await?;
+                    for (batch, _) in std::mem::take(&mut uncommitted) {
+                        uncommitted.push_back(submit(batch).await?);
+                    }
+                }
+                QueuedBatch { command_count, encoded_commands } = self.take_queued_batch(), if has_capacity => {
+                    let batch = CommandBatch {
+                        term: self.term(),
+                        first_command_index: next_command_index,
+                        command_count,
+                        encoded_commands: encoded_commands.into_boxed_slice().into(),
+                    };
+                    next_command_index += command_count;
+                    uncommitted.push_back(submit(batch).await?);
+                }
+            }
+        }
+    }
+
+    /// Runs a round for the callers that wait, and at least one per heartbeat interval to extend the lease.
+    async fn run_confirmation_rounds(&self, raft: &Raft<S>) -> Result<(), NotLeader> {
+        let timeouts = self.0.peers.timeouts;
+        let lease_nanos = (timeouts.leader_lease * 4 / 5).as_nanos() as u64;
+        loop {
+            let senders = std::mem::take(&mut self.0.queues.lock().as_mut().ok_or(NotLeader)?.confirmation_senders);
+            let start_nanos = self.confirm_with_quorum(raft).await?;
+            self.0.lease_expiry_nanos.store(start_nanos + lease_nanos, Ordering::Release);
+            for sender in senders {
+                let _ = sender.send(());
+            }
+            let _ = timeout(timeouts.heartbeat_interval, self.0.confirmation_requested.notified()).await;
+        }
+    }
+
+    /// Returns a time before the heartbeats that a quorum has acknowledged were sent.
+    async fn confirm_with_quorum(&self, raft: &Raft<S>) -> Result<u64, NotLeader> {
+        for _ in 0..MAX_CONFIRMATION_ATTEMPTS {
+            let start_nanos = self.get_time_nanos();
+            if let Ok(linearizer) = raft.get_read_linearizer(ReadPolicy::ReadIndex).await
+                && linearizer.noop_log_id().leader_id == self.0.entry.leader_id
+            {
+                return Ok(start_nanos);
+            }
+        }
+        Err(NotLeader)
+    }
+}

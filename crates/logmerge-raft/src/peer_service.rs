@@ -1,0 +1,103 @@
+//! The receiving side of a connection between servers.
+
+use std::error::Error;
+use std::sync::Arc;
+
+use futures::StreamExt;
+use futures::stream::FuturesOrdered;
+use logmerge_rpc::Incoming;
+use parking_lot::Mutex;
+
+use crate::StateMachine;
+use crate::incarnation::RaftNode;
+use crate::network::{PIPELINE_DEPTH, RaftRequest, Request, Response};
+use crate::replica::Shared;
+use crate::storage::{Snapshot, SnapshotWriter};
+
+type RequestResult<T> = Result<T, Box<dyn Error + Send + Sync>>;
+
+/// Answers the requests of one connection in order, until it ends.
+pub(crate) async fn serve_connection<S: StateMachine>(shared: &Shared<S>, incoming: Incoming) {
+    let (sender, mut receiver) = incoming.into_channel::<Response, Request>();
+    let handler = RequestHandler { shared, snapshot_writer: Mutex::new(None) };
+    let mut responses = FuturesOrdered::new();
+    loop {
+        tokio::select! {
+            biased;
+            Some(result) = responses.next() => {
+                let response = RequestResult::unwrap_or_else(result, |error| Response::Refused(error.to_string()));
+                if sender.send(&response).is_err() {
+                    return;
+                }
+            }
+            request = receiver.receive(), if responses.len() < PIPELINE_DEPTH => {
+                let Ok(request) = request else { return };
+                // Without a cooperative yield, the first poll queues an append in Raft, so appends keep their order.
+                responses.push_back(tokio::task::unconstrained(handler.handle_request(request)));
+            }
+        }
+    }
+}
+
+struct RequestHandler<'a, S: StateMachine> {
+    shared: &'a Shared<S>,
+    /// The snapshot that this connection is receiving.
+    snapshot_writer: Mutex<Option<SnapshotWriter>>,
+}
+
+impl<S: StateMachine> RequestHandler<'_, S> {
+    async fn handle_request(&self, request: Request) -> RequestResult<Response> {
+        let incarnation = self.shared.get_incarnation().ok_or("the server has not loaded its disk")?;
+        match request {
+            Request::Probe { sender } => Ok(Response::Report(incarnation.answer_probe(sender))),
+            Request::DeclareLost { server_indexes } => {
+                self.shared.declare_lost(server_indexes);
+                Ok(Response::Done)
+            }
+            Request::Activate { target, .. } | Request::Raft { target, .. } if target != incarnation.id => {
+                Err(format!("the server has restarted (target={target}, id={})", incarnation.id).into())
+            }
+            Request::Activate { activation, .. } => {
+                incarnation.request_activation(activation).await.ok_or("the server is not waiting")?;
+                Ok(Response::Done)
+            }
+            Request::Raft { request, .. } => {
+                self.handle_raft_request(incarnation.get_node().ok_or("the server is not active")?, request).await
+            }
+        }
+    }
+
+    async fn handle_raft_request(&self, node: Arc<RaftNode<S>>, request: RaftRequest) -> RequestResult<Response> {
+        let raft = &node.raft;
+        Ok(match request {
+            RaftRequest::Append(request) => Response::Append(raft.append_entries(request).await?.map_err(Into::into)),
+            RaftRequest::PreVote(request) => Response::Vote(raft.pre_vote(request).await?),
+            RaftRequest::Vote(request) => Response::Vote(raft.vote(request).await?),
+            RaftRequest::TransferLeader(request) => {
+                Response::TransferLeader(raft.handle_transfer_leader(request).await?)
+            }
+            RaftRequest::SnapshotChunk(chunk) => {
+                let write_chunk = move |mut writer: SnapshotWriter| writer.write_chunk(&chunk).map(|()| writer);
+                let writer = self.use_snapshot_writer(&node, write_chunk).await?;
+                *self.snapshot_writer.lock() = Some(writer);
+                Response::Done
+            }
+            RaftRequest::InstallSnapshot { vote, meta } => {
+                let snapshot = self.use_snapshot_writer(&node, SnapshotWriter::finish).await?;
+                Response::InstallSnapshot(raft.install_full_snapshot(vote, Snapshot { meta, snapshot }).await?)
+            }
+        })
+    }
+
+    /// Runs the blocking `job` on this connection's snapshot writer, or on a new one.
+    async fn use_snapshot_writer<T: Send + 'static>(
+        &self,
+        node: &RaftNode<S>,
+        job: impl FnOnce(SnapshotWriter) -> std::io::Result<T> + Send + 'static,
+    ) -> std::io::Result<T> {
+        let (writer, snapshots) = (self.snapshot_writer.lock().take(), node.snapshots.clone());
+        let run_job = move |_| job(writer.map_or_else(|| snapshots.create_writer(), Ok)?);
+        let result = node.snapshots.directory.run_blocking(run_job).await;
+        result.inspect_err(|error| tracing::warn!(%error, "write received snapshot failed"))
+    }
+}

@@ -1,0 +1,319 @@
+//! A server's replica of the state machine, which runs one incarnation after another.
+
+use std::io;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use logmerge_rpc::{Incoming, Transport};
+use logmerge_runtime::{ClusterId, Counter, Disk, Gauge};
+use openraft::async_runtime::WatchReceiver;
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::{Notify, SetOnce};
+use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
+
+use crate::applier::AppliedState;
+use crate::incarnation::{Incarnation, ProbeRound};
+use crate::network::{Connection, Peers, Request};
+use crate::storage::{DataDirectory, Identity, Storage, check_disk, format_disk};
+use crate::{Leadership, ReplicaError, StateMachine, peer_service};
+
+pub(crate) struct ReplicaMetrics {
+    pub applied_commands: Counter,
+    pub applied_batches: Counter,
+    pub leader_terms: Counter,
+    pub written_snapshots: Counter,
+    pub installed_snapshots: Counter,
+    pub log_bytes: Gauge,
+    pub snapshot_bytes: Gauge,
+}
+
+impl ReplicaMetrics {
+    fn register(metrics: &logmerge_runtime::Metrics) -> Self {
+        Self {
+            applied_commands: metrics.register_metric("raft_applied_commands", "Commands applied"),
+            applied_batches: metrics.register_metric("raft_applied_batches", "Raft entries with commands applied"),
+            leader_terms: metrics.register_metric("raft_leader_terms", "Terms that this server started as leader"),
+            written_snapshots: metrics.register_metric("raft_written_snapshots", "Snapshots taken"),
+            installed_snapshots: metrics.register_metric("raft_installed_snapshots", "Snapshots received"),
+            log_bytes: metrics.register_metric("raft_log_bytes", "Size of the Raft log in memory"),
+            snapshot_bytes: metrics.register_metric("raft_snapshot_bytes", "Size of the last snapshot"),
+        }
+    }
+}
+
+/// The parts of a replica that outlive its incarnations.
+pub(crate) struct Shared<S: StateMachine> {
+    pub identity: Identity,
+    pub peers: Arc<Peers>,
+    pub metrics: ReplicaMetrics,
+    pub applied: Arc<RwLock<AppliedState<S>>>,
+    incarnation: Mutex<Option<Arc<Incarnation<S>>>>,
+    leadership: Mutex<Option<Leadership<S>>>,
+    leadership_started: Notify,
+    /// The server indexes that the operator has declared lost, and when that declaration expires.
+    lost_servers: Mutex<(Vec<u32>, Instant)>,
+    failure: SetOnce<ReplicaError>,
+    stop_requested: CancellationToken,
+    stopped: CancellationToken,
+}
+
+impl<S: StateMachine> Shared<S> {
+    pub fn get_incarnation(&self) -> Option<Arc<Incarnation<S>>> {
+        self.incarnation.lock().clone()
+    }
+
+    pub fn set_incarnation(&self, incarnation: Arc<Incarnation<S>>) {
+        *self.incarnation.lock() = Some(incarnation);
+    }
+
+    pub fn get_leadership(&self) -> Option<Leadership<S>> {
+        self.leadership.lock().clone().filter(|leadership| !leadership.has_ended())
+    }
+
+    pub fn set_leadership(&self, leadership: Leadership<S>) {
+        *self.leadership.lock() = Some(leadership);
+        self.leadership_started.notify_waiters();
+    }
+
+    pub fn end_leadership(&self) {
+        if let Some(leadership) = self.get_leadership() {
+            leadership.end();
+        }
+    }
+
+    /// Returns the time at which the declaration expires.
+    pub fn declare_lost(&self, server_indexes: Vec<u32>) -> Instant {
+        // Long enough for the remaining servers to load a large snapshot again.
+        let expiry = Instant::now() + self.peers.timeouts.election * 64;
+        *self.lost_servers.lock() = (server_indexes, expiry);
+        expiry
+    }
+
+    pub fn is_lost(&self, server_index: u32) -> bool {
+        let (server_indexes, expiry) = &*self.lost_servers.lock();
+        server_indexes.contains(&server_index) && Instant::now() < *expiry
+    }
+
+    /// Returns a connection to each other server.
+    pub fn create_connections(&self) -> Vec<Connection> {
+        let other_indexes = (0..self.identity.server_count).filter(|index| *index != self.identity.server_index);
+        other_indexes.map(|index| Connection::new(&self.peers, index)).collect()
+    }
+
+    pub fn list_unreachable_servers(&self, round: &ProbeRound) -> Vec<u32> {
+        let is_unreachable = |index: &u32| round.reports.iter().all(|report| report.id.server_index != *index);
+        (0..self.identity.server_count).filter(is_unreachable).collect()
+    }
+
+    /// Returns when no task of the current incarnation runs.
+    async fn stop_incarnation(&self) {
+        self.end_leadership();
+        let incarnation = self.incarnation.lock().take();
+        if let Some(incarnation) = incarnation {
+            incarnation.tasks.close().shutdown().await;
+        }
+    }
+
+    async fn run_incarnations(self: &Arc<Self>, mut directory: DataDirectory) -> io::Result<()> {
+        let identity = self.identity;
+        let log_size_bytes = self.peers.transport.environment().settings.raft_log_size.as_u64();
+        loop {
+            let load = move |directory| Storage::load(directory, identity, log_size_bytes);
+            Incarnation::run(self, directory.run_blocking(load).await?).await?;
+            self.stop_incarnation().await;
+            directory = directory.run_blocking(|directory| directory.transfer_ownership()).await;
+        }
+    }
+
+    async fn run_until_stopped(self: Arc<Self>, directory: DataDirectory) {
+        let _stop_guard = StopGuard(&self);
+        let run = std::panic::AssertUnwindSafe(self.run_incarnations(directory)).catch_unwind();
+        let result = tokio::select! {
+            biased;
+            () = self.stop_requested.cancelled() => Ok(()),
+            result = run => result.unwrap_or_else(|_| Err(io::Error::other("a task panicked"))),
+        };
+        self.stop_incarnation().await;
+        if let Err(error) = result {
+            tracing::error!(%error, "the replica has stopped");
+            let _ = self.failure.set(ReplicaError::new("run server replica", error));
+        }
+    }
+}
+
+/// Marks the replica as stopped, also when its runtime shuts down.
+struct StopGuard<'a, S: StateMachine>(&'a Shared<S>);
+
+impl<S: StateMachine> Drop for StopGuard<'_, S> {
+    fn drop(&mut self) {
+        // The incarnation refers back to `Shared`.
+        let _incarnation = self.0.incarnation.lock().take();
+        self.0.stopped.cancel();
+    }
+}
+
+/// Stops the replica when the last `Replica` is dropped.
+struct Owner<S: StateMachine> {
+    shared: Arc<Shared<S>>,
+    directory: DataDirectory,
+}
+
+impl<S: StateMachine> Owner<S> {
+    fn stop(&self) {
+        self.shared.stop_requested.cancel();
+        self.shared.end_leadership();
+        self.directory.close();
+    }
+}
+
+impl<S: StateMachine> Drop for Owner<S> {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}
+
+/// A server's replica of the state machine. Cheap to clone. Dropping the last clone stops it as a crash would, and
+/// the disk does not change afterwards.
+#[derive(Clone)]
+pub struct Replica<S: StateMachine>(Arc<Owner<S>>);
+
+fn create_identity(cluster_id: ClusterId, server_index: u32, server_count: u32) -> io::Result<Identity> {
+    if server_index >= server_count {
+        return Err(io::Error::other(format!(
+            "server_index is out of range (server_index={server_index}, server_count={server_count})"
+        )));
+    }
+    Ok(Identity { cluster_id, server_index, server_count })
+}
+
+impl<S: StateMachine> Replica<S> {
+    /// Prepares `disk` for a server of a new cluster. Refuses a disk that is not empty. Blocks.
+    pub fn format(
+        disk: Arc<dyn Disk>,
+        cluster_id: ClusterId,
+        server_index: u32,
+        server_count: u32,
+    ) -> Result<(), ReplicaError> {
+        create_identity(cluster_id, server_index, server_count)
+            .and_then(|identity| format_disk(&*disk, identity))
+            .map_err(|error| ReplicaError::new("format server", error))
+    }
+
+    /// Checks that `disk` belongs to this server, and starts the replica in the background. An empty disk is taken
+    /// for a lost one, and is filled from the other servers.
+    pub async fn start(transport: Transport, disk: Arc<dyn Disk>, server_index: u32) -> Result<Self, ReplicaError> {
+        let (cluster_id, server_count) = (transport.config().cluster_id, transport.server_addresses().len() as u32);
+        let directory = DataDirectory::new(disk.clone());
+        let check = move |directory: DataDirectory| {
+            let identity = create_identity(cluster_id, server_index, server_count)?;
+            check_disk(&*directory.disk, identity).map(|()| identity)
+        };
+        let identity = directory.run_blocking(check).await.map_err(|error| ReplicaError::new("start server", error))?;
+        let shared = Arc::new(Shared {
+            identity,
+            metrics: ReplicaMetrics::register(&transport.environment().metrics),
+            peers: Arc::new(Peers::new(transport, disk)),
+            applied: Arc::default(),
+            incarnation: Mutex::new(None),
+            leadership: Mutex::new(None),
+            leadership_started: Notify::new(),
+            lost_servers: Mutex::new((Vec::new(), Instant::now())),
+            failure: SetOnce::new(),
+            stop_requested: CancellationToken::new(),
+            stopped: CancellationToken::new(),
+        });
+        tokio::spawn(tracing::Instrument::in_current_span(shared.clone().run_until_stopped(directory.clone())));
+        Ok(Self(Arc::new(Owner { shared, directory })))
+    }
+
+    /// Serves a connection to `Service::Raft` until it ends or the replica stops.
+    pub async fn serve_peer(&self, incoming: Incoming) {
+        let shared = &self.0.shared;
+        shared.stopped.run_until_cancelled(peer_service::serve_connection(shared, incoming)).await;
+    }
+
+    /// Reads the applied state, which may be arbitrarily old. `reader` must not call `read` again.
+    pub fn read<T>(&self, reader: impl FnOnce(&S) -> T) -> T {
+        reader(&self.0.shared.applied.read().state)
+    }
+
+    /// Returns the server index of the last known leader.
+    pub fn get_leader_hint(&self) -> Option<u32> {
+        let metrics = self.0.shared.get_incarnation()?.get_node()?.raft.metrics();
+        metrics.borrow_watched().current_leader.map(|id| id.server_index)
+    }
+
+    /// Returns the current term of this server as leader, or waits for the next one. Cancel-safe.
+    pub async fn wait_for_leadership(&self) -> Leadership<S> {
+        loop {
+            let started = self.0.shared.leadership_started.notified();
+            if let Some(leadership) = self.0.shared.get_leadership() {
+                return leadership;
+            }
+            started.await;
+        }
+    }
+
+    /// Returns the error that has stopped the replica, such as a failed disk write. The process should then exit.
+    pub async fn wait_for_failure(&self) -> ReplicaError {
+        self.0.shared.failure.wait().await.clone()
+    }
+
+    /// Lets the remaining servers elect a leader without `lost_server_indexes`, which must be exactly the servers
+    /// that do not answer. Commands that only the lost servers stored are lost.
+    pub async fn recover(&self, lost_server_indexes: &[u32]) -> Result<(), ReplicaError> {
+        let create_error = |cause: &dyn std::fmt::Display| ReplicaError::new("recover", cause);
+        let shared = &self.0.shared;
+        let mut connections = shared.create_connections();
+        let incarnation = shared.get_incarnation().ok_or_else(|| create_error(&"the server has not loaded its disk"))?;
+        let round = incarnation.probe_servers(&mut connections).await;
+        drop(incarnation);
+        let mut server_indexes = lost_server_indexes.to_vec();
+        server_indexes.sort_unstable();
+        server_indexes.dedup();
+        let unreachable = shared.list_unreachable_servers(&round);
+        if round.can_elect_leader() {
+            return Err(create_error(&"the servers that answer have a quorum, so no recovery is needed"));
+        } else if server_indexes != unreachable {
+            return Err(create_error(&format_args!(
+                "the lost servers must be those that do not answer (lost={server_indexes:?}, unreachable={unreachable:?})"
+            )));
+        } else if round.reports.iter().all(|report| report.last_entry.is_none()) {
+            return Err(create_error(&"every server that answers has an empty data directory"));
+        }
+
+        tracing::warn!(?server_indexes, "recovering without the lost servers");
+        let expiry = shared.declare_lost(server_indexes.clone());
+        connections.retain(|connection| !server_indexes.contains(&connection.server_index));
+        let request = Request::DeclareLost { server_indexes };
+        for connection in &mut connections {
+            connection.execute(&request).await.map_err(|error| create_error(&error))?;
+        }
+        while Instant::now() < expiry {
+            sleep(shared.peers.timeouts.retry_interval).await;
+            if let Some(incarnation) = shared.get_incarnation()
+                && incarnation.probe_servers(&mut connections).await.can_elect_leader()
+            {
+                return Ok(());
+            }
+        }
+        Err(create_error(&"the remaining servers have formed no quorum; check their logs and retry"))
+    }
+
+    /// Stops the replica and waits for its tasks. A leader first passes its leadership to another server.
+    pub async fn shutdown(&self) {
+        let shared = &self.0.shared;
+        if let Some(leadership) = shared.get_leadership().filter(|current| current.select_successor().is_some()) {
+            leadership.step_down();
+            let deadline = Instant::now() + shared.peers.timeouts.heartbeat_interval;
+            while Instant::now() < deadline
+                && self.get_leader_hint().is_none_or(|index| index == shared.identity.server_index)
+            {
+                sleep(shared.peers.timeouts.retry_interval / 10).await;
+            }
+        }
+        self.0.stop();
+        shared.stopped.cancelled().await;
+    }
+}

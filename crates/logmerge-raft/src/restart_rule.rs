@@ -1,0 +1,126 @@
+//! The restart rule: no server votes or answers on the strength of a disk that may be old (I11).
+//!
+//! Every start of a server is an *incarnation* with a fresh Raft id. Raft therefore sees nodes that stop for
+//! good and new nodes, but never a node that forgot a vote or an entry. An incarnation is [`Phase::Waiting`],
+//! and answers only probes, until it is activated. That happens at most once, in one of two ways:
+//!
+//! 1. **Join.** A leader activates it and adds it as a learner. Once it has caught up, a membership change puts
+//!    it in place of the server's earlier id.
+//! 2. **Formation.** If *all* servers are waiting, the one with the most recent log coordinates a new
+//!    *generation*. It activates itself and then all the others, and each stores the generation number. It then
+//!    appends an entry that makes these incarnations the voters, with a term above every term of earlier
+//!    generations, and campaigns.
+//!
+//! An active incarnation is restarted when all servers answer and none of them can win an election. So with
+//! every server up, either Raft elects a leader or all servers become waiting.
+//!
+//! Formation keeps every committed entry that one of its acknowledging disks still holds:
+//!
+//! - When the coordinator activated itself, every other server was between its probe answer and its activation,
+//!   so it was waiting. No earlier incarnation was running then, and none commits or holds a lease afterwards.
+//! - By Raft's election restriction, a log at least as recent as one with a committed entry contains that entry.
+//! - All servers store a generation before an entry of it exists, so the entry of an abandoned formation is
+//!   older than the entries of every later generation.
+//! - Only a log with the new membership entry, and so with all of the coordinator's log, can campaign.
+//!
+//! A disk that missed a whole generation is discarded at activation: after a recovery, it may hold committed
+//! entries that the cluster no longer has.
+//!
+//! This module does no I/O. It is public and generic for the model check in `tests/restart_model.rs`.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+/// The id of a log's last entry. A greater one belongs to a more recent log.
+pub trait LogPosition: Ord + Copy {
+    fn generation(&self) -> u32;
+}
+
+/// A server's answer to a probe.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Report<Id: Ord, Position> {
+    pub id: Id,
+    /// The highest generation that the disk has entered.
+    pub generation: u32,
+    /// `None` for a lost disk; a formatted disk has an entry.
+    pub last_entry: Option<Position>,
+    pub phase: Phase<Id>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Phase<Id: Ord> {
+    Waiting,
+    /// Being activated, or coordinating a formation.
+    Activating,
+    /// Running Raft. A quorum is a majority of each of `voter_sets`.
+    Active { voter_sets: Vec<BTreeSet<Id>> },
+}
+
+/// The request that ends an incarnation's waiting phase.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Activation {
+    /// The generation to store.
+    pub generation: u32,
+    /// The generation of the sender's last entry.
+    pub log_generation: u32,
+}
+
+impl Activation {
+    pub fn discards_disk(&self, disk_generation: u32) -> bool {
+        disk_generation < self.log_generation
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Formation<Id> {
+    pub activation: Activation,
+    pub voters: BTreeSet<Id>,
+}
+
+/// The answers to one round of probes, the prober's own included.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ProbeRound<Id: Ord, Position> {
+    pub reports: Vec<Report<Id, Position>>,
+    /// Every server has answered, or the operator has declared it lost.
+    pub is_complete: bool,
+}
+
+impl<Id: Ord + Copy, Position: LogPosition> ProbeRound<Id, Position> {
+    /// Returns the formation that the waiting incarnation `own_id` is to coordinate, if any.
+    pub fn plan_formation(&self, own_id: Id) -> Option<Formation<Id>> {
+        if !self.is_complete || self.reports.iter().any(|report| report.phase != Phase::Waiting) {
+            return None;
+        }
+        let most_recent = self.reports.iter().max_by_key(|report| (report.last_entry, report.id))?;
+        let activation = Activation {
+            generation: self.reports.iter().map(|report| report.generation).max()? + 1,
+            log_generation: most_recent.last_entry?.generation(),
+        };
+        let voters = self.reports.iter().map(|report| report.id).collect();
+        (most_recent.id == own_id).then_some(Formation { activation, voters })
+    }
+
+    /// Whether an active incarnation of `own_generation` is to be restarted. A restart is always safe, but a
+    /// needless one can cost the quorum.
+    pub fn requires_restart(&self, own_generation: u32) -> bool {
+        let mut last_entries = self.reports.iter().filter_map(|report| report.last_entry);
+        let missed_generation = last_entries.any(|entry| entry.generation() > own_generation);
+        let is_activating = self.reports.iter().any(|report| report.phase == Phase::Activating);
+        missed_generation || (self.is_complete && !is_activating && !self.can_elect_leader())
+    }
+
+    /// Whether a server that answered would get the votes of a quorum of its own membership.
+    pub fn can_elect_leader(&self) -> bool {
+        self.reports.iter().any(|candidate| {
+            let Phase::Active { voter_sets } = &candidate.phase else { return false };
+            let has_majority = |voters: &BTreeSet<Id>| {
+                let grants_vote = |voter: &&Report<Id, Position>| {
+                    voters.contains(&voter.id) && voter.last_entry <= candidate.last_entry
+                };
+                self.reports.iter().filter(grants_vote).count() > voters.len() / 2
+            };
+            voter_sets.iter().any(|voters| voters.contains(&candidate.id)) && voter_sets.iter().all(has_majority)
+        })
+    }
+}

@@ -1,0 +1,98 @@
+//! Checksummed frames. Every file of a server is a sequence of them.
+
+use std::io;
+
+use crc_fast::{CrcAlgorithm, Digest};
+use logmerge_format::FORMAT_VERSION;
+use logmerge_runtime::DiskFile;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+const MAGIC: &[u8; 3] = b"LMR";
+/// Magic (3 bytes), format version (1), payload length (4), the frame's offset in its file (8), checksum (8).
+pub(super) const HEADER_BYTES: usize = 24;
+
+fn encode_header(version: u8, offset: u64, payload: &[u8]) -> [u8; HEADER_BYTES] {
+    let length = u32::try_from(payload.len()).expect("the queues that fill a frame hold less than 4 GiB");
+    let mut header = [0; HEADER_BYTES];
+    header[..3].copy_from_slice(MAGIC);
+    header[3] = version;
+    header[4..8].copy_from_slice(&length.to_le_bytes());
+    header[8..16].copy_from_slice(&offset.to_le_bytes());
+    let mut digest = Digest::new(CrcAlgorithm::Crc64Nvme);
+    digest.update(&header[..16]);
+    digest.update(payload);
+    header[16..].copy_from_slice(&digest.finalize().to_le_bytes());
+    header
+}
+
+pub(super) fn encode_frame(offset: u64, payload: &[u8]) -> Vec<u8> {
+    encode_versioned_frame(FORMAT_VERSION, offset, payload)
+}
+
+pub(super) fn encode_versioned_frame(version: u8, offset: u64, payload: &[u8]) -> Vec<u8> {
+    [&encode_header(version, offset, payload), payload].concat()
+}
+
+fn is_header_at(header: &[u8], offset: u64) -> bool {
+    header.starts_with(MAGIC) && header[8..16] == offset.to_le_bytes()
+}
+
+/// Returns the payload of the frame at `offset` and advances `offset`, or `None` if no valid frame is there.
+pub(super) fn read_frame(file: &dyn DiskFile, offset: &mut u64) -> io::Result<Option<Vec<u8>>> {
+    let payload_offset = *offset + HEADER_BYTES as u64;
+    let Some(remaining_bytes) = file.get_length()?.checked_sub(payload_offset) else { return Ok(None) };
+    let mut header = [0; HEADER_BYTES];
+    file.read_exact_at(&mut header, *offset)?;
+    let version = header[3];
+    let length = u32::from_le_bytes([header[4], header[5], header[6], header[7]]);
+    if !is_header_at(&header, *offset) || u64::from(length) > remaining_bytes {
+        return Ok(None);
+    }
+    let mut payload = vec![0; length as usize];
+    file.read_exact_at(&mut payload, payload_offset)?;
+    if header != encode_header(version, *offset, &payload) {
+        return Ok(None);
+    }
+    if version != FORMAT_VERSION {
+        return Err(io::Error::other(format!(
+            "the data directory has an unsupported format version (expected={FORMAT_VERSION}, actual={version})"
+        )));
+    }
+    *offset = payload_offset + u64::from(length);
+    Ok(Some(payload))
+}
+
+/// Whether a valid frame starts at `start_offset` or anywhere after it.
+pub(super) fn contains_frame(file: &dyn DiskFile, start_offset: u64) -> io::Result<bool> {
+    let mut contents = vec![0; (file.get_length()? - start_offset) as usize];
+    file.read_exact_at(&mut contents, start_offset)?;
+    for (header, mut offset) in contents.windows(HEADER_BYTES).zip(start_offset..) {
+        if is_header_at(header, offset) && read_frame(file, &mut offset)?.is_some() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+pub(crate) fn encode_value(value: &impl Serialize, output: &mut impl Extend<u8>) {
+    postcard::to_extend(value, output).expect("replicated types are serializable");
+}
+
+/// Decodes a value from the start of `input` and advances `input`. The bytes have passed their checksum, so a
+/// failure means that another program version wrote them, and not that they are corrupt.
+pub(crate) fn decode_value<T: DeserializeOwned>(input: &mut &[u8]) -> io::Result<T> {
+    let (value, remainder) = postcard::take_from_bytes(input).map_err(|error| {
+        io::Error::other(format!("invalid encoding: {error} (type={})", std::any::type_name::<T>()))
+    })?;
+    *input = remainder;
+    Ok(value)
+}
+
+pub(super) fn create_corruption_error(file_name: &str, offset: u64) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, format!("corrupt or missing frame (file={file_name}, offset={offset})"))
+}
+
+pub(super) fn is_corruption(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::InvalidData
+}

@@ -1,0 +1,104 @@
+//! The Raft log in memory, and the records that change it. Loading a log replays its stored records.
+
+use std::collections::BTreeMap;
+use std::ops::{Bound, RangeBounds};
+
+use openraft::{EntryPayload, LogIdOptionExt};
+use serde::{Deserialize, Serialize};
+
+use crate::types::{Entry, LogId};
+
+/// The memory that an entry takes beside its commands.
+const ENTRY_OVERHEAD_BYTES: u64 = 256;
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Record {
+    Append(Entry),
+    /// Removes the entries from this index on.
+    Truncate(u64),
+    /// Removes the entries up to this one, which a snapshot covers.
+    Purge(LogId),
+    /// Removes all entries. The log continues after this one.
+    Reset(Option<LogId>),
+    /// Changes nothing. Its frame shows that the frame before it was synced.
+    Marker,
+}
+
+pub(super) struct SizedEntry {
+    entry: Entry,
+    /// The total size of the log's entries before this one, from an arbitrary origin.
+    start_bytes: u64,
+    end_bytes: u64,
+}
+
+#[derive(Default)]
+pub(super) struct LogContents {
+    entries: BTreeMap<u64, SizedEntry>,
+    pub last_purged: Option<LogId>,
+}
+
+impl LogContents {
+    /// Returns the removed entries.
+    pub fn apply_record(&mut self, record: Record) -> BTreeMap<u64, SizedEntry> {
+        match record {
+            Record::Append(entry) => {
+                let command_bytes = match &entry.payload {
+                    EntryPayload::Normal(batch) => batch.encoded_commands.len() as u64,
+                    _ => 0,
+                };
+                let start_bytes = self.get_end_bytes();
+                let end_bytes = start_bytes + ENTRY_OVERHEAD_BYTES + command_bytes;
+                self.entries.insert(entry.log_id.index, SizedEntry { entry, start_bytes, end_bytes });
+                BTreeMap::new()
+            }
+            Record::Truncate(index) => self.entries.split_off(&index),
+            Record::Purge(log_id) => {
+                self.last_purged = Some(log_id);
+                let retained = self.entries.split_off(&(log_id.index + 1));
+                std::mem::replace(&mut self.entries, retained)
+            }
+            Record::Reset(log_id) => {
+                self.last_purged = log_id;
+                std::mem::take(&mut self.entries)
+            }
+            Record::Marker => BTreeMap::new(),
+        }
+    }
+
+    /// Returns the record that makes a loaded log continue the snapshot that ends at `snapshot_end`, if it does
+    /// not. A snapshot can be ahead of the synced log or conflict with it, and corruption can lose a purge record.
+    pub fn align_with_snapshot(&self, snapshot_end: Option<LogId>) -> Option<Record> {
+        let follows_purged = self.entries.keys().next().is_none_or(|index| *index == self.last_purged.next_index());
+        let contains = |log_id: &LogId| self.entries.get(&log_id.index).is_some_and(|sized| sized.entry.log_id == *log_id);
+        match snapshot_end.filter(contains) {
+            Some(log_id) => (!follows_purged).then_some(Record::Purge(log_id)),
+            None if follows_purged && self.last_purged == snapshot_end => None,
+            None => Some(Record::Reset(snapshot_end)),
+        }
+    }
+
+    pub fn get_last_log_id(&self) -> Option<LogId> {
+        self.entries.values().next_back().map(|sized| sized.entry.log_id).or(self.last_purged)
+    }
+
+    fn get_end_bytes(&self) -> u64 {
+        self.entries.values().next_back().map_or(0, |sized| sized.end_bytes)
+    }
+
+    /// Returns the size of the entries from `index` on.
+    pub fn count_bytes_from(&self, index: u64) -> u64 {
+        self.entries.range(index..).next().map_or(0, |(_, sized)| self.get_end_bytes() - sized.start_bytes)
+    }
+
+    /// Returns the entries in `range`, up to the first one with which their size reaches `limit_bytes`.
+    pub fn get_entries(&self, range: impl RangeBounds<u64>, limit_bytes: u64) -> Vec<Entry> {
+        let mut origin_bytes = None;
+        self.entries
+            .range((range.start_bound(), Bound::Unbounded))
+            .take_while(|(index, sized)| {
+                range.contains(*index) && sized.start_bytes - *origin_bytes.get_or_insert(sized.start_bytes) < limit_bytes
+            })
+            .map(|(_, sized)| sized.entry.clone())
+            .collect()
+    }
+}

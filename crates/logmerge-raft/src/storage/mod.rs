@@ -1,0 +1,206 @@
+//! A server's data directory: identity, Raft log and snapshot. `docs/format.md` gives the byte layouts.
+//!
+//! Corruption is reduced to the cases that the restart rule covers. A log is cut at its first corrupt frame,
+//! which makes an old disk. A corrupt identity or snapshot discards all files, which makes an empty disk. The
+//! only server of a cluster has no peer to catch up from, so it refuses to start instead and changes nothing.
+
+mod directory;
+mod frame;
+mod identity;
+mod log_contents;
+mod log_store;
+mod segments;
+mod snapshot;
+
+use std::io;
+use std::sync::Arc;
+
+pub(crate) use directory::DataDirectory;
+pub(crate) use frame::{decode_value, encode_value};
+use identity::IDENTITY_NAME;
+pub(crate) use identity::Identity;
+use log_contents::{LogContents, Record};
+pub(crate) use log_store::LogStore;
+use logmerge_runtime::Disk;
+use openraft::LogIdOptionExt;
+use segments::{LogEnd, SegmentWriter, read_segments};
+use snapshot::SNAPSHOT_NAME;
+pub(crate) use snapshot::{Snapshot, SnapshotFile, SnapshotStore, SnapshotWriter};
+
+use crate::StateMachine;
+use crate::applier::AppliedState;
+use crate::restart_rule::Activation;
+use crate::types::{RaftId, create_generation_entry};
+
+const FILE_PREFIX: &str = "raft-";
+const TEMPORARY_SUFFIX: &str = ".tmp";
+const DISCARDED_SUFFIX: &str = ".discarded";
+/// The log is freed by whole segments, each this fraction of `Settings::raft_log_size`.
+const SEGMENTS_PER_LOG: u64 = 8;
+
+/// Returns the names of the files in order, without the entry that `mkfs` creates.
+fn list_files(disk: &dyn Disk) -> io::Result<Vec<String>> {
+    let mut names = disk.list_files()?;
+    names.retain(|name| name != "lost+found");
+    names.sort_unstable();
+    Ok(names)
+}
+
+fn remove_files(disk: &dyn Disk, suffix: &str) -> io::Result<()> {
+    let is_selected = |name: &&String| name.starts_with(FILE_PREFIX) && name.ends_with(suffix);
+    list_files(disk)?.iter().filter(is_selected).try_for_each(|name| disk.remove_file(name))
+}
+
+/// Makes the disk empty. The files are renamed, and kept for the operator until the next call.
+fn discard_files(disk: &dyn Disk) -> io::Result<()> {
+    let mut names = list_files(disk)?;
+    names.retain(|name| name.starts_with(FILE_PREFIX) && !name.contains('.'));
+    // The identity sorts first. Once it is renamed, the next start completes an interrupted call.
+    if names.iter().any(|name| name == IDENTITY_NAME) {
+        remove_files(disk, DISCARDED_SUFFIX)?;
+    }
+    names.iter().try_for_each(|name| disk.rename_file(name, &format!("{name}{DISCARDED_SUFFIX}")))
+}
+
+/// Writes the log of a new cluster, which is the same on every server. Blocks.
+pub(crate) fn format_disk(disk: &dyn Disk, identity: Identity) -> io::Result<()> {
+    if let Some(name) = list_files(disk)?.first() {
+        return Err(io::Error::other(format!("the data directory is not empty (file={name})")));
+    }
+    // No incarnation has this id, so the first start forms a generation like any other full restart.
+    let id = RaftId::default();
+    let mut payload = Vec::new();
+    encode_value(&Record::Append(create_generation_entry(0, id, 0, [id].into())), &mut payload);
+    SegmentWriter::open(disk, LogEnd::default(), payload.len() as u64)?.append(disk, &payload, 1)?;
+    identity.write_generation(disk, 0)
+}
+
+/// Refuses a disk that belongs to something other than the server `identity`. Blocks.
+pub(crate) fn check_disk(disk: &dyn Disk, identity: Identity) -> io::Result<()> {
+    let result = identity.read_generation(disk);
+    if result.as_ref().is_err_and(frame::is_corruption) {
+        if let Some(name) = list_files(disk)?.iter().find(|name| !name.starts_with(FILE_PREFIX)) {
+            return Err(io::Error::other(format!("the data directory does not belong to a server (file={name})")));
+        }
+        if identity.server_count > 1 {
+            return Ok(());
+        }
+    }
+    result.map(drop)
+}
+
+/// Turns corruption into `None` if other servers can replace the data.
+fn tolerate_corruption<T>(identity: Identity, result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if frame::is_corruption(&error) && identity.server_count > 1 => {
+            tracing::warn!(%error, "this server has lost data and will copy it from the other servers");
+            Ok(None)
+        }
+        result => result.map(Some),
+    }
+}
+
+/// What a disk holds. Reading it changes nothing.
+#[derive(Default)]
+struct DiskContents<S> {
+    applied: AppliedState<S>,
+    snapshot: Option<Snapshot>,
+    log: LogContents,
+    log_end: LogEnd,
+}
+
+impl<S: StateMachine> DiskContents<S> {
+    fn read(directory: &DataDirectory) -> io::Result<Self> {
+        let mut contents = Self::default();
+        match SnapshotFile::open(directory) {
+            Ok(file) => {
+                contents.applied = file.decode()?;
+                contents.snapshot = Some(Snapshot { meta: contents.applied.meta.clone(), snapshot: Arc::new(file) });
+            }
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            Err(error) => return Err(error),
+        }
+        contents.log_end = read_segments(&*directory.disk, |mut payload| {
+            while !payload.is_empty() {
+                contents.log.apply_record(decode_value(&mut payload)?);
+            }
+            Ok(contents.log.get_last_log_id().next_index())
+        })?;
+        if contents.log.last_purged > contents.applied.meta.last_log_id {
+            return Err(frame::create_corruption_error(SNAPSHOT_NAME, 0));
+        }
+        Ok(contents)
+    }
+}
+
+/// A loaded data directory that Raft has not been started on.
+pub(crate) struct Storage<S> {
+    identity: Identity,
+    log_size_bytes: u64,
+    pub generation: u32,
+    pub log: LogStore,
+    pub snapshots: Arc<SnapshotStore>,
+    /// The state in the snapshot.
+    pub applied: AppliedState<S>,
+}
+
+impl<S: StateMachine> Storage<S> {
+    /// Blocks.
+    pub fn load(directory: DataDirectory, identity: Identity, log_size_bytes: u64) -> io::Result<Self> {
+        let generation = tolerate_corruption(identity, identity.read_generation(&*directory.disk))?;
+        let contents = match generation {
+            Some(_) => tolerate_corruption(identity, DiskContents::read(&directory))?,
+            None => None,
+        };
+        if let Some(contents) = &contents {
+            tolerate_corruption(identity, contents.log_end.verify(&*directory.disk))?;
+        }
+        Self::open(directory, identity, log_size_bytes, generation.unwrap_or(0), contents)
+    }
+
+    /// Prepares the disk for writing. Without `contents`, discards its files first.
+    fn open(
+        directory: DataDirectory,
+        identity: Identity,
+        log_size_bytes: u64,
+        generation: u32,
+        contents: Option<DiskContents<S>>,
+    ) -> io::Result<Self> {
+        let is_discarded = contents.is_none();
+        let DiskContents { applied, snapshot, mut log, log_end } = contents.unwrap_or_default();
+        let writer = directory.modify(|disk| {
+            remove_files(disk, TEMPORARY_SUFFIX)?;
+            if is_discarded {
+                discard_files(disk)?;
+            }
+            let mut writer = SegmentWriter::open(disk, log_end, (log_size_bytes / SEGMENTS_PER_LOG).max(1))?;
+            if is_discarded {
+                identity.write_generation(disk, generation)?;
+            }
+            if let Some(record) = log.align_with_snapshot(applied.meta.last_log_id) {
+                let mut payload = Vec::new();
+                encode_value(&record, &mut payload);
+                writer.append(disk, &payload, 0)?;
+                log.apply_record(record);
+            }
+            Ok(writer)
+        })?;
+        let log = LogStore::new(directory.clone(), log, writer);
+        let snapshots = Arc::new(SnapshotStore::new(directory, snapshot));
+        Ok(Self { identity, log_size_bytes, generation, log, snapshots, applied })
+    }
+
+    /// Stores the generation of `activation`, after discarding a disk that missed a generation. Blocks.
+    pub fn enter_generation(mut self, activation: Activation) -> io::Result<Self> {
+        let directory = self.snapshots.directory.clone();
+        if activation.discards_disk(self.generation) && self.log.get_last_log_id().is_some() {
+            tracing::warn!(self.generation, activation.log_generation, "discarding an outdated data directory");
+            return Self::open(directory, self.identity, self.log_size_bytes, activation.generation, None);
+        }
+        if activation.generation > self.generation {
+            directory.modify(|disk| self.identity.write_generation(disk, activation.generation))?;
+            self.generation = activation.generation;
+        }
+        Ok(self)
+    }
+}

@@ -1,0 +1,199 @@
+//! Snapshot files: the encoded metadata and state, cut into frames, and then an empty frame.
+//!
+//! A snapshot is written under a temporary name and renamed once it is durable.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use logmerge_runtime::DiskFile;
+use parking_lot::Mutex;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::frame::{create_corruption_error, decode_value, encode_frame, encode_value, read_frame};
+use super::{DataDirectory, TEMPORARY_SUFFIX};
+use crate::types::SnapshotMeta;
+
+pub(super) const SNAPSHOT_NAME: &str = "raft-snapshot";
+const CHUNK_BYTES: usize = 1 << 20;
+/// Limits the dirty pages that a sync of the log can have to wait for.
+const SYNC_INTERVAL_BYTES: u64 = 4 << 20;
+
+/// A complete snapshot. It stays readable after a newer one has replaced it.
+pub(crate) struct SnapshotFile {
+    directory: DataDirectory,
+    /// `None` only during `drop`.
+    file: Option<Arc<dyn DiskFile>>,
+    /// The name to remove when the snapshot is dropped without having been published.
+    temporary_name: Mutex<Option<String>>,
+    length_bytes: u64,
+    is_unreadable: AtomicBool,
+}
+
+impl SnapshotFile {
+    fn new(directory: &DataDirectory, file: Arc<dyn DiskFile>, temporary_name: Option<String>) -> io::Result<Self> {
+        Ok(Self {
+            directory: directory.clone(),
+            length_bytes: file.get_length()?,
+            file: Some(file),
+            temporary_name: Mutex::new(temporary_name),
+            is_unreadable: AtomicBool::new(false),
+        })
+    }
+
+    pub(super) fn open(directory: &DataDirectory) -> io::Result<Self> {
+        Self::new(directory, directory.disk.open_file(SNAPSHOT_NAME)?, None)
+    }
+
+    fn file(&self) -> &dyn DiskFile {
+        self.file.as_deref().expect("the file is open until the snapshot is dropped")
+    }
+
+    pub fn length_bytes(&self) -> u64 {
+        self.length_bytes
+    }
+
+    /// Whether a read has failed, so that the snapshot has to be written again.
+    pub fn is_unreadable(&self) -> bool {
+        self.is_unreadable.load(Ordering::Relaxed)
+    }
+
+    /// Returns the chunk at `offset` and advances `offset`. The last chunk is empty. Blocks.
+    pub fn read_chunk(&self, offset: &mut u64) -> io::Result<Vec<u8>> {
+        read_frame(self.file(), offset)
+            .and_then(|chunk| chunk.ok_or_else(|| create_corruption_error(SNAPSHOT_NAME, *offset)))
+            .inspect_err(|_| self.is_unreadable.store(true, Ordering::Relaxed))
+    }
+
+    /// Blocks.
+    pub fn decode<T: DeserializeOwned>(&self) -> io::Result<T> {
+        let mut contents = Vec::with_capacity(self.length_bytes as usize);
+        let mut offset = 0;
+        loop {
+            let chunk = self.read_chunk(&mut offset)?;
+            if chunk.is_empty() {
+                return decode_value(&mut contents.as_slice());
+            }
+            contents.extend_from_slice(&chunk);
+        }
+    }
+}
+
+impl Drop for SnapshotFile {
+    /// Closing the last handle of a large replaced file blocks.
+    fn drop(&mut self) {
+        let (directory, file, name) = (self.directory.clone(), self.file.take(), self.temporary_name.get_mut().take());
+        self.directory.disk.spawn_blocking(Box::new(move || {
+            if let Some(name) = name {
+                // The next start removes the file if this fails.
+                let _ = directory.modify(|disk| disk.remove_file(&name));
+            }
+            drop(file);
+        }));
+    }
+}
+
+/// A snapshot that is being written. Its methods block.
+pub(crate) struct SnapshotWriter {
+    snapshot: SnapshotFile,
+    synced_bytes: u64,
+}
+
+impl SnapshotWriter {
+    pub fn write_chunk(&mut self, chunk: &[u8]) -> io::Result<()> {
+        let offset = self.snapshot.length_bytes;
+        let frame = encode_frame(offset, chunk);
+        self.snapshot.length_bytes += frame.len() as u64;
+        self.snapshot.directory.modify(|_| {
+            self.snapshot.file().write_all_at(&frame, offset)?;
+            if chunk.is_empty() || self.snapshot.length_bytes >= self.synced_bytes + SYNC_INTERVAL_BYTES {
+                self.synced_bytes = self.snapshot.length_bytes;
+                self.snapshot.file().sync_data()?;
+            }
+            Ok(())
+        })
+    }
+
+    pub fn finish(mut self) -> io::Result<Arc<SnapshotFile>> {
+        self.write_chunk(&[])?;
+        Ok(Arc::new(self.snapshot))
+    }
+}
+
+/// Passes a serializer's output to a [`SnapshotWriter`] one chunk at a time.
+struct ChunkBuffer {
+    chunk: Vec<u8>,
+    writer: io::Result<SnapshotWriter>,
+}
+
+impl ChunkBuffer {
+    #[cold]
+    fn flush(&mut self) {
+        if let Ok(writer) = &mut self.writer
+            && let Err(error) = self.chunk.chunks(2 * CHUNK_BYTES).try_for_each(|chunk| writer.write_chunk(chunk))
+        {
+            self.writer = Err(error);
+        }
+        self.chunk.clear();
+    }
+}
+
+impl Extend<u8> for ChunkBuffer {
+    #[inline]
+    fn extend<I: IntoIterator<Item = u8>>(&mut self, bytes: I) {
+        self.chunk.extend(bytes);
+        if self.chunk.len() >= CHUNK_BYTES {
+            self.flush();
+        }
+    }
+}
+
+pub(crate) type Snapshot = openraft::alias::SnapshotOf<crate::types::Types, Arc<SnapshotFile>>;
+
+pub(crate) struct SnapshotStore {
+    pub directory: DataDirectory,
+    current: Mutex<Option<Snapshot>>,
+    /// Held from the comparison with the current snapshot until its replacement.
+    publication_lock: Mutex<()>,
+    next_file_number: AtomicU64,
+}
+
+impl SnapshotStore {
+    pub(super) fn new(directory: DataDirectory, current: Option<Snapshot>) -> Self {
+        let current = Mutex::new(current);
+        Self { directory, current, publication_lock: Mutex::default(), next_file_number: AtomicU64::new(0) }
+    }
+
+    pub fn get_current(&self) -> Option<Snapshot> {
+        self.current.lock().clone()
+    }
+
+    /// Blocks.
+    pub fn create_writer(&self) -> io::Result<SnapshotWriter> {
+        let number = self.next_file_number.fetch_add(1, Ordering::Relaxed);
+        let name = format!("{SNAPSHOT_NAME}-{number}{TEMPORARY_SUFFIX}");
+        let file = self.directory.modify(|disk| disk.create_file(&name))?;
+        Ok(SnapshotWriter { snapshot: SnapshotFile::new(&self.directory, file, Some(name))?, synced_bytes: 0 })
+    }
+
+    /// Writes `contents` to a new, unpublished snapshot. Blocks.
+    pub fn write_snapshot(&self, contents: &impl Serialize) -> io::Result<Arc<SnapshotFile>> {
+        let mut buffer = ChunkBuffer { chunk: Vec::new(), writer: Ok(self.create_writer()?) };
+        encode_value(contents, &mut buffer);
+        buffer.flush();
+        buffer.writer?.finish()
+    }
+
+    /// Makes `file` the current snapshot, unless that one is newer. Blocks.
+    pub fn publish(&self, meta: SnapshotMeta, file: Arc<SnapshotFile>) -> io::Result<Snapshot> {
+        let _publication_guard = self.publication_lock.lock();
+        let snapshot = Snapshot { meta, snapshot: file };
+        if self.get_current().is_none_or(|current| current.meta.last_log_id <= snapshot.meta.last_log_id) {
+            let name = snapshot.snapshot.temporary_name.lock().take().expect("a snapshot is published once");
+            self.directory.modify(|disk| disk.rename_file(&name, SNAPSHOT_NAME))?;
+            let _replaced = self.current.lock().replace(snapshot.clone());
+        }
+        Ok(snapshot)
+    }
+}

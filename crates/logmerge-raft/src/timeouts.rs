@@ -1,0 +1,47 @@
+//! Raft's timeouts, derived from the client lease. The figures are for the default lease of 10 s.
+
+use std::time::Duration;
+
+use logmerge_runtime::Settings;
+
+/// Shorter leases do not shorten the timeouts further, because scheduling delays would then cause elections.
+const MIN_LEASE: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy)]
+pub(crate) struct Timeouts {
+    /// 50 ms between attempts while a server is joining or a request has failed.
+    pub retry_interval: Duration,
+    /// 250 ms.
+    pub heartbeat_interval: Duration,
+    /// 900 ms. A follower refuses votes for this long after a message from its leader.
+    pub leader_lease: Duration,
+    /// 1.8 s. A follower campaigns between five sixths of this time and all of it after the last such message.
+    pub election: Duration,
+}
+
+impl Timeouts {
+    pub fn new(settings: &Settings) -> Self {
+        let unit = Duration::from_millis(settings.lease.max(MIN_LEASE).as_millis() as u64 / 200);
+        Self { retry_interval: unit, heartbeat_interval: unit * 5, leader_lease: unit * 18, election: unit * 36 }
+    }
+
+    pub fn create_raft_config(&self) -> openraft::Config {
+        let leader_lease_millis = self.leader_lease.as_millis() as u64;
+        let config = openraft::Config {
+            heartbeat_interval: self.heartbeat_interval.as_millis() as u64,
+            // openraft uses the maximum as the leader lease, and starts the election timer when that expires.
+            election_timeout_min: leader_lease_millis * 2 / 3,
+            election_timeout_max: leader_lease_millis,
+            // Each chunk of a snapshot has its own timeout.
+            install_snapshot_timeout: Duration::from_hours(24).as_millis() as u64,
+            // The log is compacted by bytes; openraft's policies count entries.
+            snapshot_policy: openraft::SnapshotPolicy::Never,
+            max_in_snapshot_log_to_keep: u64::from(u32::MAX),
+            max_payload_entries: 4096,
+            enable_pre_vote: Some(true),
+            enable_leader_restore: Some(false),
+            ..Default::default()
+        };
+        config.validate().expect("the timeouts have fixed, valid ratios")
+    }
+}

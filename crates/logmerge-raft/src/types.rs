@@ -1,0 +1,74 @@
+//! The types that openraft is instantiated with.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use bytes::Bytes;
+use openraft::alias;
+use serde::{Deserialize, Serialize};
+
+use crate::applier::Applier;
+use crate::task_scope::ScopedRuntime;
+
+/// The Raft node id of one incarnation of a server. It is never used again after a restart.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct RaftId {
+    pub server_index: u32,
+    pub nonce: u64,
+}
+
+impl fmt::Display for RaftId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}-{:016x}", self.server_index, self.nonce)
+    }
+}
+
+/// The commands of one Raft entry. A batch applies only in its `term` and directly after the command before
+/// `first_command_index`, so a repeated or reordered batch has no effect.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct CommandBatch {
+    /// [`crate::Leadership::term`].
+    pub term: u64,
+    pub first_command_index: u64,
+    pub command_count: u64,
+    pub encoded_commands: Bytes,
+}
+
+impl fmt::Display for CommandBatch {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} commands from index {}", self.command_count, self.first_command_index)
+    }
+}
+
+openraft::declare_raft_types!(
+    pub(crate) Types: D = CommandBatch, R = (), NodeId = RaftId, Node = (), AsyncRuntime = ScopedRuntime
+);
+
+pub(crate) type Raft<S> = openraft::Raft<Types, Applier<S>>;
+pub(crate) type Entry = alias::EntryOf<Types>;
+pub(crate) type LeaderId = openraft::impls::leader_id_adv::LeaderId<u64, RaftId>;
+pub(crate) type LogId = openraft::LogId<LeaderId>;
+pub(crate) type Vote = alias::VoteOf<Types>;
+pub(crate) type SnapshotMeta = alias::SnapshotMetaOf<Types>;
+pub(crate) type RaftMetrics = openraft::RaftMetrics<Types>;
+pub(crate) type Report = crate::restart_rule::Report<RaftId, LogId>;
+
+/// A Raft term holds its generation in the bits above this many.
+const GENERATION_SHIFT: u32 = 32;
+
+impl crate::restart_rule::LogPosition for LogId {
+    fn generation(&self) -> u32 {
+        (self.leader_id.term >> GENERATION_SHIFT) as u32
+    }
+}
+
+/// Returns the first entry of `generation`, which replaces the membership by `voters`.
+pub(crate) fn create_generation_entry(
+    generation: u32,
+    coordinator: RaftId,
+    index: u64,
+    voters: BTreeSet<RaftId>,
+) -> Entry {
+    let leader_id = LeaderId { term: u64::from(generation) << GENERATION_SHIFT, node_id: coordinator };
+    Entry { log_id: LogId::new(leader_id, index), payload: openraft::EntryPayload::Membership(voters.into()) }
+}

@@ -1,0 +1,185 @@
+//! Corrupt, foreign and failing data directories.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use logmerge_raft::Replica;
+use logmerge_runtime::simulated::SimulatedDisk;
+use logmerge_runtime::{ClusterId, Disk};
+use tokio::time::{sleep, timeout};
+
+use crate::harness::{CLUSTER_ID, Cluster, RECOVERY_TIMEOUT};
+use crate::history::{Command, HashChain};
+
+fn read_files(disk: &SimulatedDisk) -> Vec<(String, Vec<u8>)> {
+    let read_file = |name: String| {
+        let file = disk.open_file(&name).unwrap();
+        let mut contents = vec![0; file.get_length().unwrap() as usize];
+        file.read_exact_at(&mut contents, 0).unwrap();
+        (name, contents)
+    };
+    disk.list_files().unwrap().into_iter().map(read_file).collect()
+}
+
+/// Returns the error with which the server fails, and ends its process.
+async fn wait_for_failure(cluster: &mut Cluster, index: usize) -> String {
+    let error = timeout(RECOVERY_TIMEOUT, cluster.get_replica(index).wait_for_failure()).await.unwrap();
+    cluster.servers[index] = None;
+    cluster.crash_server(index).await;
+    error.to_string()
+}
+
+async fn assert_refused_unchanged(cluster: &mut Cluster, expected_message: &str) {
+    let expected_files = read_files(&cluster.disks[0]);
+    let message = match cluster.try_start_server(0).await {
+        Ok(_) => wait_for_failure(cluster, 0).await,
+        Err(error) => error.to_string(),
+    };
+    assert!(message.contains(expected_message), "message={message:?}, expected={expected_message:?}");
+    assert!(read_files(&cluster.disks[0]) == expected_files, "the disk has changed (message={message:?})");
+}
+
+/// Returns a stopped cluster whose disks each have a snapshot and several log segments.
+async fn create_stopped_cluster(server_count: usize) -> Cluster {
+    let mut cluster = Cluster::start(server_count).await;
+    for batch_count in [60, 20] {
+        cluster.commit_batches(batch_count).await;
+        sleep(Duration::from_secs(1)).await;
+    }
+    cluster.crash_all_servers().await;
+    assert!(cluster.list_files(0, "raft-log-").len() > 2 && cluster.list_files(0, "raft-snapshot").len() == 1);
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn directory_of_another_cluster_or_server_is_refused_unchanged() {
+    let mut cluster = Cluster::format(3, 1);
+    for (cluster_id, server_index, server_count, expected_message) in [
+        (ClusterId(7), 0, 3, "actual cluster_id=0000000000000007"),
+        (CLUSTER_ID, 1, 3, "expected server_index=0, actual server_index=1"),
+        (CLUSTER_ID, 0, 5, "expected server_count=3, actual server_count=5"),
+    ] {
+        cluster.erase_disk(0);
+        Replica::<HashChain>::format(Arc::new(cluster.disks[0].clone()), cluster_id, server_index, server_count).unwrap();
+        assert_refused_unchanged(&mut cluster, expected_message).await;
+    }
+    cluster.erase_disk(0);
+    cluster.disks[0].create_file("blocks").unwrap();
+    assert_refused_unchanged(&mut cluster, "does not belong to a server (file=blocks)").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn newer_format_version_is_refused_unchanged() {
+    let mut cluster = Cluster::format(3, 1);
+    let formatted_disk = cluster.disks[0].take_snapshot();
+    for (name, mut frame) in read_files(&cluster.disks[0]) {
+        cluster.disks[0].restore_snapshot(&formatted_disk);
+        frame[3] = 2;
+        let checksum = crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, &[&frame[..16], &frame[24..]].concat());
+        frame[16..24].copy_from_slice(&checksum.to_le_bytes());
+        let file = cluster.disks[0].open_file(&name).unwrap();
+        file.write_all_at(&frame, 0).and_then(|()| file.sync_data()).unwrap();
+        assert_refused_unchanged(&mut cluster, "unsupported format version (expected=1, actual=2)").await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn format_refuses_a_used_disk() {
+    let cluster = create_stopped_cluster(1).await;
+    let expected_files = read_files(&cluster.disks[0]);
+    let error = Replica::<HashChain>::format(Arc::new(cluster.disks[0].clone()), CLUSTER_ID, 0, 1).unwrap_err();
+    assert!(error.to_string().contains("is not empty"), "{error}");
+    assert!(read_files(&cluster.disks[0]) == expected_files);
+}
+
+/// In a file's first frame: magic, version, length, offset, checksum and payload. `None` removes the file.
+const DAMAGED_OFFSETS: [Option<u64>; 7] = [Some(0), Some(3), Some(7), Some(8), Some(16), Some(24), None];
+
+fn damage_file(disk: &SimulatedDisk, name: &str, offset: Option<u64>) {
+    offset.map_or_else(|| disk.remove_file(name), |offset| disk.corrupt_byte(name, offset)).unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn corrupt_or_missing_file_is_replaced_from_the_other_servers() {
+    let mut cluster = create_stopped_cluster(3).await;
+    let intact_disks: Vec<_> = cluster.disks.iter().map(SimulatedDisk::take_snapshot).collect();
+    // Server 2 coordinates the formation if it believes that its log is as recent as the others.
+    for name in cluster.list_files(2, "") {
+        for offset in DAMAGED_OFFSETS {
+            cluster.disks.iter().zip(&intact_disks).for_each(|(disk, intact)| disk.restore_snapshot(intact));
+            damage_file(&cluster.disks[2], &name, offset);
+            for _ in 0..2 {
+                cluster.start_stopped_servers().await;
+                cluster.verify().await;
+                cluster.crash_all_servers().await;
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_server_refuses_a_corrupt_or_missing_file_unchanged() {
+    let mut cluster = create_stopped_cluster(1).await;
+    let intact_disk = cluster.disks[0].take_snapshot();
+    for name in cluster.list_files(0, "") {
+        for offset in DAMAGED_OFFSETS {
+            cluster.disks[0].restore_snapshot(&intact_disk);
+            damage_file(&cluster.disks[0], &name, offset);
+            assert_refused_unchanged(&mut cluster, &format!("file={name}")).await;
+        }
+    }
+    cluster.erase_disk(0);
+    assert_refused_unchanged(&mut cluster, "empty or not formatted").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn leader_rewrites_a_corrupt_snapshot_instead_of_sending_it() {
+    let mut cluster = create_stopped_cluster(3).await;
+    cluster.start_stopped_servers().await;
+    cluster.verify().await;
+    let [leader, follower] = cluster.get_roles().await;
+    cluster.disks[leader].corrupt_byte("raft-snapshot", 100).unwrap();
+    cluster.crash_server(follower).await;
+    cluster.erase_disk(follower);
+    cluster.start_server(follower).await;
+    cluster.verify().await;
+    assert_eq!(cluster.get_counter(leader, "raft_written_snapshots"), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn full_disk_stops_only_its_server() {
+    let mut cluster = Cluster::start(3).await;
+    let (leader, leadership) = cluster.wait_for_leader().await;
+    cluster.disks[leader].set_capacity(Some(cluster.disks[leader].get_allocated_bytes()));
+    while cluster.history.propose(&leadership, Command::new(0, 1000)).await.is_ok() {}
+    let message = wait_for_failure(&mut cluster, leader).await;
+    assert!(message.contains("No space left on device"), "{message}");
+    cluster.commit_batches(1).await;
+    cluster.disks[leader].set_capacity(None);
+    cluster.start_server(leader).await;
+    cluster.verify().await;
+}
+
+/// With one server, no peer can hide a write that was lost or made out of order.
+#[tokio::test(start_paused = true)]
+async fn power_loss_after_any_failed_disk_operation_keeps_every_command() {
+    let mut cluster = Cluster::start(1).await;
+    for success_count in 0..400 {
+        cluster.crash_server(0).await;
+        cluster.disks[0].inject_errors(success_count, u64::MAX);
+        if cluster.try_start_server(0).await.is_ok() {
+            let (replica, history) = (cluster.get_replica(0).clone(), cluster.history.clone());
+            cluster.servers[0].as_mut().unwrap().tasks.spawn(async move {
+                let leadership = replica.wait_for_leadership().await;
+                while history.propose(&leadership, Command::new(success_count, 3000)).await.is_ok() {
+                    sleep(Duration::from_millis(50)).await;
+                }
+            });
+            let message = wait_for_failure(&mut cluster, 0).await;
+            assert!(message.contains("Input/output error"), "{message}");
+        }
+        cluster.disks[0].inject_errors(0, 0);
+        cluster.start_server(0).await;
+        cluster.verify().await;
+    }
+}
