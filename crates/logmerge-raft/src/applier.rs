@@ -62,7 +62,8 @@ impl<S: StateMachine> Applier<S> {
 
         self.shared.metrics.applied_commands.inc_by(batch.command_count);
         self.shared.metrics.applied_batches.inc();
-        if let Some(leadership) = self.shared.get_leadership().filter(|current| current.term() == batch.term) {
+        if let Some(leadership) = self.shared.get_leadership().filter(|current| current.term() == batch.term)
+        {
             leadership.deliver_outputs(outputs);
         }
         Ok(())
@@ -127,7 +128,8 @@ impl<S: StateMachine> RaftSnapshotBuilder<Types> for Applier<S> {
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let (snapshots, applied) = (self.snapshots.clone(), self.shared.applied.read().clone());
-        let write_snapshot = move |_| snapshots.publish(applied.meta.clone(), snapshots.write_snapshot(&applied)?);
+        let write_snapshot =
+            move |_| snapshots.publish(applied.meta.clone(), snapshots.write_snapshot(&applied)?);
         let snapshot = self.snapshots.directory.run_blocking(write_snapshot).await?;
         self.shared.metrics.written_snapshots.inc();
         tracing::debug!(length_bytes = snapshot.snapshot.length_bytes(), "wrote a snapshot");

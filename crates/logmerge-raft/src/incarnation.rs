@@ -101,7 +101,12 @@ impl<S: StateMachine> Incarnation<S> {
             Lifecycle::Active(node) => {
                 let membership = node.raft.metrics().borrow_watched().membership_config.clone();
                 let phase = Phase::Active { voter_sets: membership.get_joint_config().clone() };
-                Report { id: self.id, generation: node.generation, last_entry: node.log.get_last_log_id(), phase }
+                Report {
+                    id: self.id,
+                    generation: node.generation,
+                    last_entry: node.log.get_last_log_id(),
+                    phase,
+                }
             }
         }
     }
@@ -143,7 +148,8 @@ impl<S: StateMachine> Incarnation<S> {
         for report in &reports {
             live_ids[report.id.server_index as usize] = Some(report.id);
         }
-        let is_complete = live_ids.iter().zip(0..).all(|(id, index)| id.is_some() || self.shared.is_lost(index));
+        let is_complete =
+            live_ids.iter().zip(0..).all(|(id, index)| id.is_some() || self.shared.is_lost(index));
         ProbeRound { reports, is_complete }
     }
 
@@ -160,7 +166,11 @@ impl<S: StateMachine> Incarnation<S> {
                 let disk_count = round.reports.iter().filter(|report| report.last_entry.is_some()).count();
                 let server_count = self.shared.identity.server_count as usize;
                 if disk_count <= server_count / 2 {
-                    tracing::error!(disk_count, server_count, "no majority of disks remains; commits may be lost");
+                    tracing::error!(
+                        disk_count,
+                        server_count,
+                        "no majority of disks remains; commits may be lost"
+                    );
                 }
                 return formation;
             }
@@ -201,7 +211,10 @@ impl<S: StateMachine> Incarnation<S> {
             return Ok(None);
         }
         let index = storage.log.get_last_log_id().next_index();
-        storage.log.append_entry(create_generation_entry(activation.generation, self.id, index, voters)).await?;
+        storage
+            .log
+            .append_entry(create_generation_entry(activation.generation, self.id, index, voters))
+            .await?;
         let node = self.start_raft(storage).await?;
         node.raft.trigger().elect(false).await.map_err(io::Error::other)?;
         Ok(Some(node))
@@ -238,8 +251,11 @@ impl<S: StateMachine> Incarnation<S> {
             }
             let is_admitting = leader::admit_servers(&self.shared, node, &round).await;
             previous_round = Some(round);
-            let interval =
-                if requires_restart || is_admitting { timeouts.retry_interval } else { timeouts.heartbeat_interval };
+            let interval = if requires_restart || is_admitting {
+                timeouts.retry_interval
+            } else {
+                timeouts.heartbeat_interval
+            };
             let _ = timeout(interval, self.new_peer.notified()).await;
         }
     }
@@ -261,7 +277,9 @@ impl<S: StateMachine> Incarnation<S> {
             self.shared.metrics.log_bytes.set(log_bytes as i64);
             self.shared.metrics.snapshot_bytes.set(snapshot_bytes as i64);
             // The triggers fail only after a fatal error, which `wait_for_fatal_error` reports.
-            if let Some(log_id) = snapshot_end.filter(|_| log_bytes > new_bytes && new_bytes >= limit_bytes / 4) {
+            if let Some(log_id) =
+                snapshot_end.filter(|_| log_bytes > new_bytes && new_bytes >= limit_bytes / 4)
+            {
                 let _ = node.raft.trigger().purge_log(log_id.index).await;
             }
             if new_bytes >= limit_bytes || is_unreadable {
@@ -271,7 +289,10 @@ impl<S: StateMachine> Incarnation<S> {
     }
 }
 
-async fn enter_generation<S: StateMachine>(storage: Storage<S>, activation: Activation) -> io::Result<Storage<S>> {
+async fn enter_generation<S: StateMachine>(
+    storage: Storage<S>,
+    activation: Activation,
+) -> io::Result<Storage<S>> {
     let directory = storage.snapshots.directory.clone();
     directory.run_blocking(move |_| storage.enter_generation(activation)).await
 }

@@ -83,7 +83,11 @@ async fn run_term<S: StateMachine>(shared: &Shared<S>, raft: &Raft<S>, term_entr
 
 /// If this server leads, takes the next step toward a membership whose voters are the incarnations in `round`.
 /// Returns whether steps may remain. A step that fails is repeated after the next round.
-pub(crate) async fn admit_servers<S: StateMachine>(shared: &Shared<S>, node: &RaftNode<S>, round: &ProbeRound) -> bool {
+pub(crate) async fn admit_servers<S: StateMachine>(
+    shared: &Shared<S>,
+    node: &RaftNode<S>,
+    round: &ProbeRound,
+) -> bool {
     let Some(last_entry) = shared.get_leadership().and(node.log.get_last_log_id()) else { return false };
     let generation = last_entry.generation();
     let mut active_ids = BTreeSet::new();
@@ -110,14 +114,20 @@ pub(crate) async fn admit_servers<S: StateMachine>(shared: &Shared<S>, node: &Ra
     !active_ids.is_subset(&voters)
 }
 
-fn plan_membership_change(metrics: &RaftMetrics, active_ids: &BTreeSet<RaftId>) -> Option<ChangeMembers<RaftId, ()>> {
+fn plan_membership_change(
+    metrics: &RaftMetrics,
+    active_ids: &BTreeSet<RaftId>,
+) -> Option<ChangeMembers<RaftId, ()>> {
     let membership = metrics.membership_config.membership();
     let voter_sets = membership.get_joint_config();
     let mut voters = voter_sets.last()?.clone();
     // A learner has caught up when it has the entry that added it.
     let membership_index = metrics.membership_config.log_id().index();
     for id in membership.non_write_voter_ids() {
-        if voter_sets.len() == 1 && active_ids.contains(&id) && get_matched_index(metrics, id) >= membership_index {
+        if voter_sets.len() == 1
+            && active_ids.contains(&id)
+            && get_matched_index(metrics, id) >= membership_index
+        {
             voters.retain(|voter| voter.server_index != id.server_index);
             voters.insert(id);
         }
@@ -127,7 +137,8 @@ fn plan_membership_change(metrics: &RaftMetrics, active_ids: &BTreeSet<RaftId>) 
         return Some(ChangeMembers::ReplaceAllVoters(voters));
     }
     let new_id = *active_ids.iter().find(|id| membership.get_node(id).is_none())?;
-    let replaced_learners = membership.non_write_voter_ids().filter(|id| id.server_index == new_id.server_index).collect();
+    let replaced_learners =
+        membership.non_write_voter_ids().filter(|id| id.server_index == new_id.server_index).collect();
     Some(ChangeMembers::Batch(vec![
         ChangeMembers::RemoveNodes(replaced_learners),
         ChangeMembers::AddNodes([(new_id, ())].into()),

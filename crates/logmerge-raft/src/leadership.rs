@@ -87,7 +87,10 @@ impl<S: StateMachine> Leadership<S> {
     /// Queues `command` at once, and returns its output when it has been committed and applied. Dropping the future
     /// does not withdraw the command. After `NotLeader` the command may or may not take effect, but never after
     /// the next term has started, and never without all commands proposed before it.
-    pub fn propose(&self, command: S::Command) -> impl Future<Output = Result<S::Output, NotLeader>> + Send + use<S> {
+    pub fn propose(
+        &self,
+        command: S::Command,
+    ) -> impl Future<Output = Result<S::Output, NotLeader>> + Send + use<S> {
         let mut encoded_command = Vec::with_capacity(256);
         encode_value(&command, &mut encoded_command);
         let (sender, receiver) = oneshot::channel();
@@ -98,13 +101,19 @@ impl<S: StateMachine> Leadership<S> {
                     batch.command_count += 1;
                     batch.encoded_commands.extend_from_slice(&encoded_command);
                 }
-                None => queues.batches.push_back(QueuedBatch { command_count: 1, encoded_commands: encoded_command }),
+                None => queues
+                    .batches
+                    .push_back(QueuedBatch { command_count: 1, encoded_commands: encoded_command }),
             }
             queues.output_senders.push_back(sender);
             queues.queued_bytes
         });
         if queued_bytes > MAX_QUEUED_BYTES {
-            tracing::error!(queued_bytes, limit_bytes = MAX_QUEUED_BYTES, "too many queued commands; stepping down");
+            tracing::error!(
+                queued_bytes,
+                limit_bytes = MAX_QUEUED_BYTES,
+                "too many queued commands; stepping down"
+            );
             self.step_down();
         }
         self.0.batch_queued.notify_one();
@@ -289,7 +298,8 @@ impl<S: StateMachine> Leadership<S> {
         let timeouts = self.0.peers.timeouts;
         let lease_nanos = (timeouts.leader_lease * 4 / 5).as_nanos() as u64;
         loop {
-            let senders = std::mem::take(&mut self.0.queues.lock().as_mut().ok_or(NotLeader)?.confirmation_senders);
+            let senders =
+                std::mem::take(&mut self.0.queues.lock().as_mut().ok_or(NotLeader)?.confirmation_senders);
             let start_nanos = self.confirm_with_quorum(raft).await?;
             self.0.lease_expiry_nanos.store(start_nanos + lease_nanos, Ordering::Release);
             for sender in senders {

@@ -14,7 +14,9 @@ use futures::{Stream, StreamExt};
 use logmerge_rpc::{Receiver, Sender, Service, Transport};
 use logmerge_runtime::{Disk, run_blocking};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
-use openraft::network::{Backoff, NetBackoff, NetSnapshot, NetStreamAppend, NetTransferLeader, NetVote, RPCOption};
+use openraft::network::{
+    Backoff, NetBackoff, NetSnapshot, NetStreamAppend, NetTransferLeader, NetVote, RPCOption,
+};
 use openraft::raft::{
     AppendEntriesRequest, AppendResult, SnapshotResponse, StreamAppendResult, TransferLeaderRequest,
     TransferLeaderResponse, VoteRequest, VoteResponse,
@@ -35,11 +37,21 @@ const MIN_INSTALL_BYTES_PER_SECOND: u64 = 4 << 20;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
-    Probe { sender: RaftId },
-    DeclareLost { server_indexes: Vec<u32> },
-    Activate { target: RaftId, activation: Activation },
+    Probe {
+        sender: RaftId,
+    },
+    DeclareLost {
+        server_indexes: Vec<u32>,
+    },
+    Activate {
+        target: RaftId,
+        activation: Activation,
+    },
     /// Only the incarnation `target` accepts it.
-    Raft { target: RaftId, request: RaftRequest },
+    Raft {
+        target: RaftId,
+        request: RaftRequest,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -50,7 +62,10 @@ pub(crate) enum RaftRequest {
     TransferLeader(TransferLeaderRequest<Types>),
     SnapshotChunk(Bytes),
     /// Installs the chunks that this connection has carried.
-    InstallSnapshot { vote: Vote, meta: SnapshotMeta },
+    InstallSnapshot {
+        vote: Vote,
+        meta: SnapshotMeta,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -130,8 +145,10 @@ impl Connection {
             return Ok(self.channel.insert(channel));
         }
         let transport = &self.peers.transport;
-        let connect = transport.connect(&transport.server_addresses()[self.server_index as usize], Service::Raft);
-        let (sender, receiver) = timeout(self.peers.timeouts.leader_lease, connect).await?.map_err(io::Error::other)?;
+        let connect =
+            transport.connect(&transport.server_addresses()[self.server_index as usize], Service::Raft);
+        let (sender, receiver) =
+            timeout(self.peers.timeouts.leader_lease, connect).await?.map_err(io::Error::other)?;
         Ok(self.channel.insert(Channel { sender, receiver, unanswered_count: 0 }))
     }
 
@@ -182,7 +199,10 @@ fn convert_error<E: From<Unreachable<Types>>>(error: io::Error) -> E {
 
 impl RaftClient {
     async fn call(&mut self, request: RaftRequest, response_timeout: Duration) -> io::Result<Response> {
-        self.connection.get_mut().call(&Request::Raft { target: self.target, request }, response_timeout).await
+        self.connection
+            .get_mut()
+            .call(&Request::Raft { target: self.target, request }, response_timeout)
+            .await
     }
 
     async fn request_vote(&mut self, request: RaftRequest) -> Result<VoteResponse<Types>, RPCError<Types>> {
@@ -224,11 +244,19 @@ impl NetBackoff<Types> for RaftClient {
 }
 
 impl NetVote<Types> for RaftClient {
-    async fn vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> Result<VoteResponse<Types>, RPCError<Types>> {
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
         self.request_vote(RaftRequest::Vote(request)).await
     }
 
-    async fn pre_vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> Result<VoteResponse<Types>, RPCError<Types>> {
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
         self.request_vote(RaftRequest::PreVote(request)).await
     }
 }
@@ -315,7 +343,12 @@ impl NetStreamAppend<Types> for RaftClient {
                 return Err(convert_error(io::Error::other("replication is suspended")));
             }
             let pipeline = AppendPipeline {
-                channel: self.connection.get_mut().get_channel().await.map_err(convert_error::<RPCError<Types>>)?,
+                channel: self
+                    .connection
+                    .get_mut()
+                    .get_channel()
+                    .await
+                    .map_err(convert_error::<RPCError<Types>>)?,
                 target: self.target,
                 requests: requests.fuse(),
                 response_timeout: self.peers.timeouts.election,

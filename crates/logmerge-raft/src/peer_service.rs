@@ -62,29 +62,39 @@ impl<S: StateMachine> RequestHandler<'_, S> {
                 Ok(Response::Done)
             }
             Request::Raft { request, .. } => {
-                self.handle_raft_request(incarnation.get_node().ok_or("the server is not active")?, request).await
+                self.handle_raft_request(incarnation.get_node().ok_or("the server is not active")?, request)
+                    .await
             }
         }
     }
 
-    async fn handle_raft_request(&self, node: Arc<RaftNode<S>>, request: RaftRequest) -> RequestResult<Response> {
+    async fn handle_raft_request(
+        &self,
+        node: Arc<RaftNode<S>>,
+        request: RaftRequest,
+    ) -> RequestResult<Response> {
         let raft = &node.raft;
         Ok(match request {
-            RaftRequest::Append(request) => Response::Append(raft.append_entries(request).await?.map_err(Into::into)),
+            RaftRequest::Append(request) => {
+                Response::Append(raft.append_entries(request).await?.map_err(Into::into))
+            }
             RaftRequest::PreVote(request) => Response::Vote(raft.pre_vote(request).await?),
             RaftRequest::Vote(request) => Response::Vote(raft.vote(request).await?),
             RaftRequest::TransferLeader(request) => {
                 Response::TransferLeader(raft.handle_transfer_leader(request).await?)
             }
             RaftRequest::SnapshotChunk(chunk) => {
-                let write_chunk = move |mut writer: SnapshotWriter| writer.write_chunk(&chunk).map(|()| writer);
+                let write_chunk =
+                    move |mut writer: SnapshotWriter| writer.write_chunk(&chunk).map(|()| writer);
                 let writer = self.use_snapshot_writer(&node, write_chunk).await?;
                 *self.snapshot_writer.lock() = Some(writer);
                 Response::Done
             }
             RaftRequest::InstallSnapshot { vote, meta } => {
                 let snapshot = self.use_snapshot_writer(&node, SnapshotWriter::finish).await?;
-                Response::InstallSnapshot(raft.install_full_snapshot(vote, Snapshot { meta, snapshot }).await?)
+                Response::InstallSnapshot(
+                    raft.install_full_snapshot(vote, Snapshot { meta, snapshot }).await?,
+                )
             }
         })
     }

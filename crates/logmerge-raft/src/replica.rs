@@ -32,8 +32,10 @@ impl ReplicaMetrics {
     fn register(metrics: &logmerge_runtime::Metrics) -> Self {
         Self {
             applied_commands: metrics.register_metric("raft_applied_commands", "Commands applied"),
-            applied_batches: metrics.register_metric("raft_applied_batches", "Raft entries with commands applied"),
-            leader_terms: metrics.register_metric("raft_leader_terms", "Terms that this server started as leader"),
+            applied_batches: metrics
+                .register_metric("raft_applied_batches", "Raft entries with commands applied"),
+            leader_terms: metrics
+                .register_metric("raft_leader_terms", "Terms that this server started as leader"),
             written_snapshots: metrics.register_metric("raft_written_snapshots", "Snapshots taken"),
             installed_snapshots: metrics.register_metric("raft_installed_snapshots", "Snapshots received"),
             log_bytes: metrics.register_metric("raft_log_bytes", "Size of the Raft log in memory"),
@@ -97,12 +99,14 @@ impl<S: StateMachine> Shared<S> {
 
     /// Returns a connection to each other server.
     pub fn create_connections(&self) -> Vec<Connection> {
-        let other_indexes = (0..self.identity.server_count).filter(|index| *index != self.identity.server_index);
+        let other_indexes =
+            (0..self.identity.server_count).filter(|index| *index != self.identity.server_index);
         other_indexes.map(|index| Connection::new(&self.peers, index)).collect()
     }
 
     pub fn list_unreachable_servers(&self, round: &ProbeRound) -> Vec<u32> {
-        let is_unreachable = |index: &u32| round.reports.iter().all(|report| report.id.server_index != *index);
+        let is_unreachable =
+            |index: &u32| round.reports.iter().all(|report| report.id.server_index != *index);
         (0..self.identity.server_count).filter(is_unreachable).collect()
     }
 
@@ -202,14 +206,20 @@ impl<S: StateMachine> Replica<S> {
 
     /// Checks that `disk` belongs to this server, and starts the replica in the background. An empty disk is taken
     /// for a lost one, and is filled from the other servers.
-    pub async fn start(transport: Transport, disk: Arc<dyn Disk>, server_index: u32) -> Result<Self, ReplicaError> {
-        let (cluster_id, server_count) = (transport.config().cluster_id, transport.server_addresses().len() as u32);
+    pub async fn start(
+        transport: Transport,
+        disk: Arc<dyn Disk>,
+        server_index: u32,
+    ) -> Result<Self, ReplicaError> {
+        let (cluster_id, server_count) =
+            (transport.config().cluster_id, transport.server_addresses().len() as u32);
         let directory = DataDirectory::new(disk.clone());
         let check = move |directory: DataDirectory| {
             let identity = create_identity(cluster_id, server_index, server_count)?;
             check_disk(&*directory.disk, identity).map(|()| identity)
         };
-        let identity = directory.run_blocking(check).await.map_err(|error| ReplicaError::new("start server", error))?;
+        let identity =
+            directory.run_blocking(check).await.map_err(|error| ReplicaError::new("start server", error))?;
         let shared = Arc::new(Shared {
             identity,
             metrics: ReplicaMetrics::register(&transport.environment().metrics),
@@ -223,7 +233,9 @@ impl<S: StateMachine> Replica<S> {
             stop_requested: CancellationToken::new(),
             stopped: CancellationToken::new(),
         });
-        tokio::spawn(tracing::Instrument::in_current_span(shared.clone().run_until_stopped(directory.clone())));
+        tokio::spawn(tracing::Instrument::in_current_span(
+            shared.clone().run_until_stopped(directory.clone()),
+        ));
         Ok(Self(Arc::new(Owner { shared, directory })))
     }
 
@@ -266,7 +278,8 @@ impl<S: StateMachine> Replica<S> {
         let create_error = |cause: &dyn std::fmt::Display| ReplicaError::new("recover", cause);
         let shared = &self.0.shared;
         let mut connections = shared.create_connections();
-        let incarnation = shared.get_incarnation().ok_or_else(|| create_error(&"the server has not loaded its disk"))?;
+        let incarnation =
+            shared.get_incarnation().ok_or_else(|| create_error(&"the server has not loaded its disk"))?;
         let round = incarnation.probe_servers(&mut connections).await;
         drop(incarnation);
         let mut server_indexes = lost_server_indexes.to_vec();
@@ -304,7 +317,9 @@ impl<S: StateMachine> Replica<S> {
     /// Stops the replica and waits for its tasks. A leader first passes its leadership to another server.
     pub async fn shutdown(&self) {
         let shared = &self.0.shared;
-        if let Some(leadership) = shared.get_leadership().filter(|current| current.select_successor().is_some()) {
+        if let Some(leadership) =
+            shared.get_leadership().filter(|current| current.select_successor().is_some())
+        {
             leadership.step_down();
             let deadline = Instant::now() + shared.peers.timeouts.heartbeat_interval;
             while Instant::now() < deadline

@@ -54,7 +54,9 @@ pub enum Phase<Id: Ord> {
     /// Being activated, or coordinating a formation.
     Activating,
     /// Running Raft. A quorum is a majority of each of `voter_sets`.
-    Active { voter_sets: Vec<BTreeSet<Id>> },
+    Active {
+        voter_sets: Vec<BTreeSet<Id>>,
+    },
 }
 
 /// The request that ends an incarnation's waiting phase.
@@ -120,7 +122,8 @@ impl<Id: Ord + Copy, Position: LogPosition> ProbeRound<Id, Position> {
                 };
                 self.reports.iter().filter(grants_vote).count() > voters.len() / 2
             };
-            voter_sets.iter().any(|voters| voters.contains(&candidate.id)) && voter_sets.iter().all(has_majority)
+            voter_sets.iter().any(|voters| voters.contains(&candidate.id))
+                && voter_sets.iter().all(has_majority)
         })
     }
 }

@@ -22,13 +22,20 @@ pub(crate) struct Timeouts {
 impl Timeouts {
     pub fn new(settings: &Settings) -> Self {
         let unit = Duration::from_millis(settings.lease.max(MIN_LEASE).as_millis() as u64 / 200);
-        Self { retry_interval: unit, heartbeat_interval: unit * 5, leader_lease: unit * 18, election: unit * 36 }
+        Self {
+            retry_interval: unit,
+            heartbeat_interval: unit * 5,
+            leader_lease: unit * 18,
+            election: unit * 36,
+        }
     }
 
     pub fn create_raft_config(&self) -> openraft::Config {
         let leader_lease_millis = self.leader_lease.as_millis() as u64;
         let config = openraft::Config {
             heartbeat_interval: self.heartbeat_interval.as_millis() as u64,
+            // Confirmation rounds and appends replace heartbeats, which a round would have to wait behind.
+            heartbeat_min_interval: Some(self.heartbeat_interval.as_millis() as u64),
             // openraft uses the maximum as the leader lease, and starts the election timer when that expires.
             election_timeout_min: leader_lease_millis * 2 / 3,
             election_timeout_max: leader_lease_millis,

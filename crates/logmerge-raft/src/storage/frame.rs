@@ -90,7 +90,10 @@ pub(crate) fn decode_value<T: DeserializeOwned>(input: &mut &[u8]) -> io::Result
 }
 
 pub(super) fn create_corruption_error(file_name: &str, offset: u64) -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, format!("corrupt or missing frame (file={file_name}, offset={offset})"))
+    io::Error::new(
+        io::ErrorKind::InvalidData,
+        format!("corrupt or missing frame (file={file_name}, offset={offset})"),
+    )
 }
 
 pub(super) fn is_corruption(error: &io::Error) -> bool {

@@ -17,7 +17,12 @@ pub(crate) struct Identity {
     pub server_count: u32,
 }
 
-fn check_field<T: PartialEq + std::fmt::Display>(owner: &str, name: &str, expected: T, actual: T) -> io::Result<()> {
+fn check_field<T: PartialEq + std::fmt::Display>(
+    owner: &str,
+    name: &str,
+    expected: T,
+    actual: T,
+) -> io::Result<()> {
     if expected == actual {
         return Ok(());
     }
@@ -31,7 +36,8 @@ impl Identity {
     pub(super) fn read_generation(&self, disk: &dyn Disk) -> io::Result<u32> {
         let payload = match disk.open_file(IDENTITY_NAME) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                let message = format!("the data directory is empty or not formatted (missing file={IDENTITY_NAME})");
+                let message =
+                    format!("the data directory is empty or not formatted (missing file={IDENTITY_NAME})");
                 return Err(io::Error::new(io::ErrorKind::InvalidData, message));
             }
             file => read_frame(&*file?, &mut 0)?.ok_or_else(|| create_corruption_error(IDENTITY_NAME, 0))?,

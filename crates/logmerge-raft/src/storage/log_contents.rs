@@ -68,8 +68,11 @@ impl LogContents {
     /// Returns the record that makes a loaded log continue the snapshot that ends at `snapshot_end`, if it does
     /// not. A snapshot can be ahead of the synced log or conflict with it, and corruption can lose a purge record.
     pub fn align_with_snapshot(&self, snapshot_end: Option<LogId>) -> Option<Record> {
-        let follows_purged = self.entries.keys().next().is_none_or(|index| *index == self.last_purged.next_index());
-        let contains = |log_id: &LogId| self.entries.get(&log_id.index).is_some_and(|sized| sized.entry.log_id == *log_id);
+        let follows_purged =
+            self.entries.keys().next().is_none_or(|index| *index == self.last_purged.next_index());
+        let contains = |log_id: &LogId| {
+            self.entries.get(&log_id.index).is_some_and(|sized| sized.entry.log_id == *log_id)
+        };
         match snapshot_end.filter(contains) {
             Some(log_id) => (!follows_purged).then_some(Record::Purge(log_id)),
             None if follows_purged && self.last_purged == snapshot_end => None,
@@ -96,7 +99,8 @@ impl LogContents {
         self.entries
             .range((range.start_bound(), Bound::Unbounded))
             .take_while(|(index, sized)| {
-                range.contains(*index) && sized.start_bytes - *origin_bytes.get_or_insert(sized.start_bytes) < limit_bytes
+                range.contains(*index)
+                    && sized.start_bytes - *origin_bytes.get_or_insert(sized.start_bytes) < limit_bytes
             })
             .map(|(_, sized)| sized.entry.clone())
             .collect()

@@ -57,11 +57,9 @@ pub(crate) struct LogStore(Arc<Inner>);
 
 impl LogStore {
     pub(super) fn new(directory: DataDirectory, contents: LogContents, writer: SegmentWriter) -> Self {
-        // This vote keeps a deposed leader from truncating entries that an earlier incarnation acknowledged.
-        let vote = contents.get_last_log_id().map(|log_id| Vote { leader_id: log_id.leader_id, committed: false });
         Self(Arc::new(Inner {
             directory,
-            state: Mutex::new(MemoryState { contents, vote, ..MemoryState::default() }),
+            state: Mutex::new(MemoryState { contents, ..MemoryState::default() }),
             writer: Mutex::new(Ok(writer)),
             obsolete_segments: Mutex::default(),
             removal_lock: Mutex::default(),
@@ -103,7 +101,8 @@ impl LogStore {
         for record in records {
             encode_value(&record, &mut state.queued.encoded_records);
             state.ends_with_marker = matches!(record, Record::Marker);
-            removed_entries.extend(Some(state.contents.apply_record(record)).filter(|entries| !entries.is_empty()));
+            removed_entries
+                .extend(Some(state.contents.apply_record(record)).filter(|entries| !entries.is_empty()));
         }
         state.queued.index_bound = state.contents.get_last_log_id().next_index();
         state.queued.first_index = state.contents.last_purged.next_index();
@@ -135,7 +134,9 @@ impl LogStore {
                 *writer = Err(format!("write Raft log failed: {error}"));
             }
             for callback in batch.callbacks {
-                callback.io_completed(writer.as_ref().map(drop).map_err(|message| io::Error::other(message.clone())));
+                callback.io_completed(
+                    writer.as_ref().map(drop).map_err(|message| io::Error::other(message.clone())),
+                );
             }
         }
     }
@@ -178,7 +179,10 @@ impl RaftLogReader<Types> for LogStore {
     }
 
     async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
-        Ok(self.0.state.lock().vote)
+        let state = self.0.state.lock();
+        // The initial vote keeps a deposed leader from truncating entries that an earlier incarnation acknowledged.
+        let create_vote = |log_id: LogId| Vote { leader_id: log_id.leader_id, committed: false };
+        Ok(state.vote.or_else(|| state.contents.get_last_log_id().map(create_vote)))
     }
 }
 

@@ -80,7 +80,9 @@ pub(crate) fn check_disk(disk: &dyn Disk, identity: Identity) -> io::Result<()> 
     let result = identity.read_generation(disk);
     if result.as_ref().is_err_and(frame::is_corruption) {
         if let Some(name) = list_files(disk)?.iter().find(|name| !name.starts_with(FILE_PREFIX)) {
-            return Err(io::Error::other(format!("the data directory does not belong to a server (file={name})")));
+            return Err(io::Error::other(format!(
+                "the data directory does not belong to a server (file={name})"
+            )));
         }
         if identity.server_count > 1 {
             return Ok(());
@@ -115,7 +117,8 @@ impl<S: StateMachine> DiskContents<S> {
         match SnapshotFile::open(directory) {
             Ok(file) => {
                 contents.applied = file.decode()?;
-                contents.snapshot = Some(Snapshot { meta: contents.applied.meta.clone(), snapshot: Arc::new(file) });
+                contents.snapshot =
+                    Some(Snapshot { meta: contents.applied.meta.clone(), snapshot: Arc::new(file) });
             }
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}
             Err(error) => return Err(error),
@@ -194,7 +197,11 @@ impl<S: StateMachine> Storage<S> {
     pub fn enter_generation(mut self, activation: Activation) -> io::Result<Self> {
         let directory = self.snapshots.directory.clone();
         if activation.discards_disk(self.generation) && self.log.get_last_log_id().is_some() {
-            tracing::warn!(self.generation, activation.log_generation, "discarding an outdated data directory");
+            tracing::warn!(
+                self.generation,
+                activation.log_generation,
+                "discarding an outdated data directory"
+            );
             return Self::open(directory, self.identity, self.log_size_bytes, activation.generation, None);
         }
         if activation.generation > self.generation {

@@ -95,8 +95,11 @@ impl SegmentWriter {
             disk.remove_file(&get_segment_name(*number))?;
         }
         let name = get_segment_name(end.segment_number);
-        let file =
-            if numbers.contains(&end.segment_number) { disk.open_file(&name) } else { disk.create_file(&name) }?;
+        let file = if numbers.contains(&end.segment_number) {
+            disk.open_file(&name)
+        } else {
+            disk.create_file(&name)
+        }?;
         file.set_length(end.offset)?;
         file.sync_data()?;
         Ok(Self { file_length: end.offset, end, file, segment_bytes })

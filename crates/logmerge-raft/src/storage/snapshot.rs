@@ -32,7 +32,11 @@ pub(crate) struct SnapshotFile {
 }
 
 impl SnapshotFile {
-    fn new(directory: &DataDirectory, file: Arc<dyn DiskFile>, temporary_name: Option<String>) -> io::Result<Self> {
+    fn new(
+        directory: &DataDirectory,
+        file: Arc<dyn DiskFile>,
+        temporary_name: Option<String>,
+    ) -> io::Result<Self> {
         Ok(Self {
             directory: directory.clone(),
             length_bytes: file.get_length()?,
@@ -83,7 +87,8 @@ impl SnapshotFile {
 impl Drop for SnapshotFile {
     /// Closing the last handle of a large replaced file blocks.
     fn drop(&mut self) {
-        let (directory, file, name) = (self.directory.clone(), self.file.take(), self.temporary_name.get_mut().take());
+        let (directory, file, name) =
+            (self.directory.clone(), self.file.take(), self.temporary_name.get_mut().take());
         self.directory.disk.spawn_blocking(Box::new(move || {
             if let Some(name) = name {
                 // The next start removes the file if this fails.
@@ -131,7 +136,8 @@ impl ChunkBuffer {
     #[cold]
     fn flush(&mut self) {
         if let Ok(writer) = &mut self.writer
-            && let Err(error) = self.chunk.chunks(2 * CHUNK_BYTES).try_for_each(|chunk| writer.write_chunk(chunk))
+            && let Err(error) =
+                self.chunk.chunks(2 * CHUNK_BYTES).try_for_each(|chunk| writer.write_chunk(chunk))
         {
             self.writer = Err(error);
         }
@@ -174,7 +180,10 @@ impl SnapshotStore {
         let number = self.next_file_number.fetch_add(1, Ordering::Relaxed);
         let name = format!("{SNAPSHOT_NAME}-{number}{TEMPORARY_SUFFIX}");
         let file = self.directory.modify(|disk| disk.create_file(&name))?;
-        Ok(SnapshotWriter { snapshot: SnapshotFile::new(&self.directory, file, Some(name))?, synced_bytes: 0 })
+        Ok(SnapshotWriter {
+            snapshot: SnapshotFile::new(&self.directory, file, Some(name))?,
+            synced_bytes: 0,
+        })
     }
 
     /// Writes `contents` to a new, unpublished snapshot. Blocks.

@@ -47,7 +47,9 @@ async fn create_stopped_cluster(server_count: usize) -> Cluster {
         sleep(Duration::from_secs(1)).await;
     }
     cluster.crash_all_servers().await;
-    assert!(cluster.list_files(0, "raft-log-").len() > 2 && cluster.list_files(0, "raft-snapshot").len() == 1);
+    assert!(
+        cluster.list_files(0, "raft-log-").len() > 2 && cluster.list_files(0, "raft-snapshot").len() == 1
+    );
     cluster
 }
 
@@ -60,7 +62,13 @@ async fn directory_of_another_cluster_or_server_is_refused_unchanged() {
         (CLUSTER_ID, 0, 5, "expected server_count=3, actual server_count=5"),
     ] {
         cluster.erase_disk(0);
-        Replica::<HashChain>::format(Arc::new(cluster.disks[0].clone()), cluster_id, server_index, server_count).unwrap();
+        Replica::<HashChain>::format(
+            Arc::new(cluster.disks[0].clone()),
+            cluster_id,
+            server_index,
+            server_count,
+        )
+        .unwrap();
         assert_refused_unchanged(&mut cluster, expected_message).await;
     }
     cluster.erase_disk(0);
@@ -75,7 +83,8 @@ async fn newer_format_version_is_refused_unchanged() {
     for (name, mut frame) in read_files(&cluster.disks[0]) {
         cluster.disks[0].restore_snapshot(&formatted_disk);
         frame[3] = 2;
-        let checksum = crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, &[&frame[..16], &frame[24..]].concat());
+        let checksum =
+            crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, &[&frame[..16], &frame[24..]].concat());
         frame[16..24].copy_from_slice(&checksum.to_le_bytes());
         let file = cluster.disks[0].open_file(&name).unwrap();
         file.write_all_at(&frame, 0).and_then(|()| file.sync_data()).unwrap();
@@ -87,7 +96,8 @@ async fn newer_format_version_is_refused_unchanged() {
 async fn format_refuses_a_used_disk() {
     let cluster = create_stopped_cluster(1).await;
     let expected_files = read_files(&cluster.disks[0]);
-    let error = Replica::<HashChain>::format(Arc::new(cluster.disks[0].clone()), CLUSTER_ID, 0, 1).unwrap_err();
+    let error =
+        Replica::<HashChain>::format(Arc::new(cluster.disks[0].clone()), CLUSTER_ID, 0, 1).unwrap_err();
     assert!(error.to_string().contains("is not empty"), "{error}");
     assert!(read_files(&cluster.disks[0]) == expected_files);
 }

@@ -56,13 +56,20 @@ impl Cluster {
     /// Returns a formatted cluster in which no server runs.
     pub fn format(server_count: usize, seed: u64) -> Self {
         let filter = std::env::var("RUST_LOG").unwrap_or_else(|_| "off".into());
-        let _ = tracing_subscriber::fmt().with_env_filter(filter).without_time().with_test_writer().try_init();
+        let _ =
+            tracing_subscriber::fmt().with_env_filter(filter).without_time().with_test_writer().try_init();
         let network = SimulatedNetwork::new(seed);
         network.set_latency(Duration::from_millis(1)..=Duration::from_millis(3));
         let create_disk = |index| {
             let disk = SimulatedDisk::new(seed << 8 | index as u64);
             disk.set_latency(Duration::ZERO..=Duration::from_millis(4));
-            Replica::<HashChain>::format(Arc::new(disk.clone()), CLUSTER_ID, index as u32, server_count as u32).unwrap();
+            Replica::<HashChain>::format(
+                Arc::new(disk.clone()),
+                CLUSTER_ID,
+                index as u32,
+                server_count as u32,
+            )
+            .unwrap();
             disk
         };
         let addresses = (0..server_count).map(|index| format!("{}:1", get_host(index))).collect();
@@ -160,7 +167,11 @@ impl Cluster {
         let get_leadership = |(index, server): (usize, &Option<Server>)| {
             Some((index, server.as_ref()?.replica.wait_for_leadership().now_or_never()?))
         };
-        self.servers.iter().enumerate().filter_map(get_leadership).max_by_key(|(_, leadership)| leadership.term())
+        self.servers
+            .iter()
+            .enumerate()
+            .filter_map(get_leadership)
+            .max_by_key(|(_, leadership)| leadership.term())
     }
 
     pub async fn wait_for_leader(&self) -> (usize, Leadership<HashChain>) {
@@ -182,7 +193,8 @@ impl Cluster {
     pub async fn commit_batches(&self, batch_count: u64) {
         let (_, leadership) = self.wait_for_leader().await;
         for _ in 0..batch_count {
-            let propose = |value| self.history.propose(&leadership, Command::new(leadership.term() + value, 200));
+            let propose =
+                |value| self.history.propose(&leadership, Command::new(leadership.term() + value, 200));
             try_join_all((0..4).map(propose)).await.unwrap();
         }
     }
@@ -192,11 +204,12 @@ impl Cluster {
         let find_converged_leader = || {
             let (_, leadership) = self.find_leader()?;
             let expected = leadership.read(HashChain::get_prefix);
-            let has_converged = self.servers.iter().zip(leadership.get_server_health()).all(|(server, health)| {
-                server.as_ref().map_or(!health.up, |server| {
-                    health.caught_up && server.replica.read(HashChain::get_prefix) == expected
-                })
-            });
+            let has_converged =
+                self.servers.iter().zip(leadership.get_server_health()).all(|(server, health)| {
+                    server.as_ref().map_or(!health.up, |server| {
+                        health.caught_up && server.replica.read(HashChain::get_prefix) == expected
+                    })
+                });
             has_converged.then_some(leadership)
         };
         loop {

@@ -48,7 +48,8 @@ impl StateMachine for HashChain {
     type Output = (u64, Prefix);
 
     fn apply(&mut self, log_index: u64, command: Command) -> (u64, Prefix) {
-        let hash = (self.get_prefix().hash.rotate_left(17) ^ command.value).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let hash =
+            (self.get_prefix().hash.rotate_left(17) ^ command.value).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         self.hashes.push_back(hash);
         if !command.padding.is_empty() {
             self.padding = command.padding;
@@ -73,7 +74,10 @@ impl History {
 
     fn check_contains(&self, leadership: &Leadership<HashChain>, expected: Prefix) {
         self.require(leadership.read(|chain| chain.contains(expected)), || {
-            format!("a leader lacks acknowledged commands (term={}, expected={expected:?})", leadership.term())
+            format!(
+                "a leader lacks acknowledged commands (term={}, expected={expected:?})",
+                leadership.term()
+            )
         });
     }
 
@@ -87,8 +91,12 @@ impl History {
         let output = leadership.propose(command);
         async move {
             let (value, prefix) = output.await?;
-            self.require(value == expected_value, || format!("wrong output (expected={expected_value}, actual={value})"));
-            self.require(prefix.length > earlier.length, || format!("{prefix:?} does not follow {earlier:?}"));
+            self.require(value == expected_value, || {
+                format!("wrong output (expected={expected_value}, actual={value})")
+            });
+            self.require(prefix.length > earlier.length, || {
+                format!("{prefix:?} does not follow {earlier:?}")
+            });
             self.check_contains(leadership, earlier);
             let mut acknowledged = self.acknowledged.lock();
             *acknowledged = prefix.max(*acknowledged);
@@ -97,9 +105,17 @@ impl History {
     }
 
     /// Makes a linearizable read, which must include everything acknowledged or read before this call.
-    pub async fn check_read(&self, leadership: &Leadership<HashChain>, uses_lease: bool) -> Result<(), NotLeader> {
+    pub async fn check_read(
+        &self,
+        leadership: &Leadership<HashChain>,
+        uses_lease: bool,
+    ) -> Result<(), NotLeader> {
         let earlier = *self.acknowledged.lock();
-        if uses_lease { leadership.check_leader_lease().await } else { leadership.confirm_leadership().await }?;
+        if uses_lease {
+            leadership.check_leader_lease().await
+        } else {
+            leadership.confirm_leadership().await
+        }?;
         self.check_contains(leadership, earlier);
         let mut acknowledged = self.acknowledged.lock();
         *acknowledged = leadership.read(HashChain::get_prefix).max(*acknowledged);

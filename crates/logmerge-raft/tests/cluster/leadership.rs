@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{join_all, try_join_all};
+use futures::future::join_all;
 use logmerge_raft::{NotLeader, ServerHealth};
 use tokio::time::{Instant, sleep};
 
@@ -68,7 +68,8 @@ async fn isolated_leader_serves_no_read_after_its_successor_starts() {
     let isolation_time = Instant::now();
     let lost_output = old_leadership.propose(Command::default());
 
-    let (_, leadership) = poll_until(|| cluster.find_leader().filter(|(index, _)| *index != old_leader)).await.unwrap();
+    let (_, leadership) =
+        poll_until(|| cluster.find_leader().filter(|(index, _)| *index != old_leader)).await.unwrap();
     assert!(isolation_time.elapsed() < Duration::from_secs(2), "elapsed={:?}", isolation_time.elapsed());
     assert!(leadership.term() > old_leadership.term());
     assert_eq!(old_leadership.check_leader_lease().await, Err(NotLeader));

@@ -29,7 +29,8 @@ async fn run_client(replica: Replica<HashChain>, history: Arc<History>, mut rand
             let _ = history.check_read(&leadership, random.random()).await;
         } else {
             let command_count = random.random_range(1..5);
-            let propose = |_| history.propose(&leadership, Command::new(random.random(), random.random_range(0..600)));
+            let propose =
+                |_| history.propose(&leadership, Command::new(random.random(), random.random_range(0..600)));
             join_all((0..command_count).map(propose)).await;
         }
         sleep(Duration::from_millis(random.random_range(1..150))).await;
@@ -63,7 +64,8 @@ impl FaultInjector {
         let server = self.cluster.try_start_server(index).await.unwrap();
         server.tasks.spawn(run_lease_reader(server.replica.clone(), history.clone()));
         for _ in 0..3 {
-            let client = run_client(server.replica.clone(), history.clone(), SmallRng::from_rng(&mut self.random));
+            let client =
+                run_client(server.replica.clone(), history.clone(), SmallRng::from_rng(&mut self.random));
             let client = self.load_stopped.clone().run_until_cancelled_owned(client);
             server.tasks.spawn(async move { client.await.unwrap_or(()) });
         }
@@ -76,7 +78,9 @@ impl FaultInjector {
     }
 
     async fn damage_disk(&mut self, index: usize) {
-        if !self.damaged_servers.contains(&index) && self.damaged_servers.len() >= (self.old_disks.len() - 1) / 2 {
+        if !self.damaged_servers.contains(&index)
+            && self.damaged_servers.len() >= (self.old_disks.len() - 1) / 2
+        {
             return;
         }
         self.damaged_servers.insert(index);
@@ -97,7 +101,8 @@ impl FaultInjector {
         let Some((leader, leadership)) = self.cluster.find_leader() else { return };
         let health = leadership.get_server_health();
         self.damaged_servers.retain(|index| {
-            let hint = self.cluster.servers[*index].as_ref().and_then(|server| server.replica.get_leader_hint());
+            let hint =
+                self.cluster.servers[*index].as_ref().and_then(|server| server.replica.get_leader_hint());
             !(health[*index].caught_up && hint == Some(leader as u32))
         });
     }
