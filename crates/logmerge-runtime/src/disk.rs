@@ -20,6 +20,10 @@ pub trait Disk: Send + Sync {
 /// After a power loss, each 512-byte sector written since the last `sync_data` holds old or new contents.
 pub trait DiskFile: Send + Sync {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+    /// Fills `buffer` from the page cache, or returns false. This is the one method that does not block.
+    fn try_read_cached_at(&self, _buffer: &mut [u8], _offset: u64) -> bool {
+        false
+    }
     fn write_all_at(&self, buffer: &[u8], offset: u64) -> io::Result<()>;
     fn sync_data(&self) -> io::Result<()>;
     fn get_length(&self) -> io::Result<u64>;

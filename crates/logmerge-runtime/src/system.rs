@@ -188,6 +188,11 @@ impl DiskFile for SystemFile {
         self.0.read_exact_at(buffer, offset)
     }
 
+    fn try_read_cached_at(&self, buffer: &mut [u8], offset: u64) -> bool {
+        let flags = rustix::io::ReadWriteFlags::NOWAIT;
+        rustix::io::preadv2(&self.0, &mut [io::IoSliceMut::new(buffer)], offset, flags) == Ok(buffer.len())
+    }
+
     fn write_all_at(&self, buffer: &[u8], offset: u64) -> io::Result<()> {
         self.0.write_all_at(buffer, offset)
     }

@@ -48,13 +48,16 @@ async fn handle_request(state: &NodeState, request: StoreRequest) -> StoreResult
         }
         StoreRequest::Read(ids) => {
             check_id_count(ids.len(), MAX_READ_BLOCKS)?;
-            let read = state
-                .storage
-                .run_blocking(|storage| ids.into_iter().map(|id| storage.read_block(id)).collect());
-            Ok(StoreResponse::Blocks {
-                results: read.await,
-                map_epoch: state.highest_epoch.load(Ordering::SeqCst),
-            })
+            let results = match ids.iter().map(|&id| state.storage.try_read_block(id)).collect() {
+                Some(results) => results,
+                None => {
+                    state
+                        .storage
+                        .run_blocking(|storage| ids.into_iter().map(|id| storage.read_block(id)).collect())
+                        .await
+                }
+            };
+            Ok(StoreResponse::Blocks { results, map_epoch: state.highest_epoch.load(Ordering::SeqCst) })
         }
         StoreRequest::List(ids) => {
             check_id_count(ids.len(), MAX_LISTED_SEGMENTS)?;

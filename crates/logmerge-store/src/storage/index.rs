@@ -39,6 +39,12 @@ impl BlockIndex {
         search_entries(entries, id).ok().map(|position| &mut entries[position])
     }
 
+    /// Returns the entry of `id` and the generation of its zone.
+    pub fn locate_block(&mut self, id: BlockId) -> Option<(IndexEntry, u64)> {
+        let entry = *self.get_entry(id)?;
+        Some((entry, self.zones.get_zone(entry.location.zone_index).generation))
+    }
+
     pub fn contains_intact_block(&mut self, id: BlockId) -> bool {
         self.get_entry(id).is_some_and(|entry| !entry.is_corrupt)
     }

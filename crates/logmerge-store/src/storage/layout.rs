@@ -197,6 +197,10 @@ fn decode_record(bytes: &Bytes, offset: u32, generation: u64) -> Option<Block> {
     (header.format_version == FORMAT_VERSION).then_some(block)
 }
 
+fn verify_record(bytes: &Bytes, id: BlockId, generation: u64) -> Option<Block> {
+    decode_record(bytes, 0, generation).filter(|block| block.id == id && block.is_valid())
+}
+
 /// A handle of the block file. Reads return `None` for bytes that fail verification.
 pub struct ZoneFile {
     pub file: std::sync::Arc<dyn DiskFile>,
@@ -279,6 +283,15 @@ impl ZoneFile {
             location.offset,
             RECORD_HEADER_BYTES + location.length_bytes,
         )?;
-        Ok(decode_record(&bytes, 0, generation).filter(|block| block.id == id && block.is_valid()))
+        Ok(verify_record(&bytes, id, generation))
+    }
+
+    /// Does not block, and also returns `None` if the record is not in the page cache.
+    pub fn read_cached_record(&self, id: BlockId, location: Location, generation: u64) -> Option<Block> {
+        let mut bytes = vec![0; (RECORD_HEADER_BYTES + location.length_bytes) as usize];
+        let file_offset = self.geometry.get_file_offset(location.zone_index, location.offset);
+        self.file
+            .try_read_cached_at(&mut bytes, file_offset)
+            .then(|| verify_record(&bytes.into(), id, generation))?
     }
 }

@@ -141,13 +141,23 @@ impl BlockStorage {
         RequestError::Full { used_bytes: self.get_used_bytes(), capacity_bytes: self.get_capacity_bytes() }
     }
 
+    /// Returns `None` unless the result is known without blocking.
+    pub fn try_read_block(&self, id: BlockId) -> Option<ReadResult> {
+        let located = self.index.lock().locate_block(id);
+        match located {
+            None => Some(ReadResult::Absent),
+            Some((entry, _)) if entry.is_corrupt => None,
+            Some((entry, generation)) => {
+                self.file.read_cached_record(id, entry.location, generation).map(ReadResult::Found)
+            }
+        }
+    }
+
     /// Reads and verifies a block. Blocks.
     pub fn read_block(&self, id: BlockId) -> ReadResult {
         loop {
-            let (entry, generation) = {
-                let mut index = self.index.lock();
-                let Some(&mut entry) = index.get_entry(id) else { return ReadResult::Absent };
-                (entry, index.zones.get_zone(entry.location.zone_index).generation)
+            let Some((entry, generation)) = self.index.lock().locate_block(id) else {
+                return ReadResult::Absent;
             };
             self.metrics.read_blocks.inc();
             let result = self.file.read_record(id, entry.location, generation);

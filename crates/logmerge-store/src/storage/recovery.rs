@@ -60,8 +60,7 @@ fn load_zone(
     for (id, location) in summary.iter().map(|entry| entry.locate_block(zone_index)) {
         // Of two copies the older wins if it is intact. That undoes an interrupted compaction, and so returns
         // the reserved zone that it took.
-        let has_intact_copy = index.get_entry(id).copied().is_some_and(|older| {
-            let generation = index.zones.get_zone(older.location.zone_index).generation;
+        let has_intact_copy = index.locate_block(id).is_some_and(|(older, generation)| {
             matches!(file.read_record(id, older.location, generation), Ok(Some(_)))
         });
         if !has_intact_copy {
