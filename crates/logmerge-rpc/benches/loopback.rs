@@ -7,6 +7,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use logmerge_rpc::{ClusterCredentials, Role, RpcClient, Service, Transport};
 use logmerge_runtime::{ClusterConfig, ClusterId, Environment, Settings};
+use tokio::runtime::Builder;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -45,14 +46,20 @@ fn read_resident_kibibytes() -> usize {
     status.split_whitespace().skip_while(|word| *word != "VmRSS:").nth(1).unwrap().parse().unwrap()
 }
 
-#[tokio::main(worker_threads = 4)]
+#[tokio::main(worker_threads = 2)]
 async fn main() {
     let address = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
     let config = Arc::new(ClusterConfig::new(ClusterId(1), Vec::new(), Vec::new(), Settings::default()));
     let credentials = ClusterCredentials::generate(config.cluster_id).get_credentials(Role::Store);
     let transport = Transport::new(Environment::for_system(Settings::default()), config, credentials);
-    let mut listener = transport.listen(&address).await.unwrap();
-    tokio::spawn(async move {
+
+    // On one runtime, the two sides of a connection alternate on one core.
+    let server_runtime =
+        Box::leak(Box::new(Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap()));
+    let (server_transport, server_address) = (transport.clone(), address.clone());
+    let listen = async move { server_transport.listen(&server_address).await.unwrap() };
+    let mut listener = server_runtime.spawn(listen).await.unwrap();
+    server_runtime.spawn(async move {
         loop {
             tokio::spawn(
                 listener.accept().await.serve_requests(256, |request: Bytes| async move { request.len() }),
