@@ -26,20 +26,14 @@ pub struct BenchArgs {
     #[arg(long)]
     pub(crate) json: bool,
 
-    /// The cluster's configuration file. Optional with --mounts, where it adds the backlog to the report
-    #[arg(long, env = "LOGMERGE_CONFIG", value_name = "FILE", help_heading = "Clients")]
+    /// The binary's global `--config`. Optional with `--mounts`, where it adds the backlog to the report.
+    #[arg(skip)]
     pub(crate) config: Option<PathBuf>,
     /// One path per client, all to the same directory of one file system [default: the local cluster's mounts]
     #[arg(long, num_args = 1.., value_name = "PATH", help_heading = "Clients")]
     pub(crate) mounts: Vec<PathBuf>,
     /// Run this many library clients on this host instead of using mounts
-    #[arg(
-        long,
-        value_name = "COUNT",
-        conflicts_with = "mounts",
-        requires = "config",
-        help_heading = "Clients"
-    )]
+    #[arg(long, value_name = "COUNT", conflicts_with = "mounts", help_heading = "Clients")]
     #[arg(value_parser = value_parser!(u32).range(1..=10_000))]
     pub(crate) clients: Option<u32>,
     /// Limit on the caches of this host's library clients together

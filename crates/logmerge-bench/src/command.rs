@@ -9,7 +9,6 @@ use futures::{StreamExt, TryStreamExt, stream};
 use logmerge_fs::{Caller, FileSystem, Options};
 use logmerge_rpc::{Role, ServerClient, Transport};
 use logmerge_runtime::{ByteSize, ClusterConfig};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::args::BenchArgs;
 use crate::backend::{LibraryBackend, PosixBackend};
@@ -22,12 +21,13 @@ const MAX_CONCURRENT_CONNECTS: usize = 32;
 const CONNECT_TIMEOUT_LEASES: u32 = 6;
 const MIN_CACHE_SIZE: ByteSize = ByteSize::kib(64);
 
-/// Fails if any operation of any host failed or gave a wrong answer. Requires a multi-threaded runtime.
-pub async fn run_benchmark(args: BenchArgs) -> Result<()> {
-    // 600 hosts or library clients need more descriptors than the usual soft limit of 1,024.
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
-        .context("raise RLIMIT_NOFILE failed")?;
+/// Fails if any operation of any host failed or gave a wrong answer.
+pub async fn run_benchmark(args: BenchArgs, config_path: Option<PathBuf>) -> Result<()> {
+    let args = BenchArgs { config: config_path, ..args };
+    ensure!(
+        args.clients.is_none() || args.config.is_some(),
+        "--clients requires --config FILE or LOGMERGE_CONFIG"
+    );
 
     let config = args.config.as_deref().map(|path| ClusterConfig::load(path, &[])).transpose()?;
     let monitor = config.as_ref().filter(|_| args.hosts.host_index == 0).map(create_monitor).transpose()?;

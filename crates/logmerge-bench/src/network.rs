@@ -266,7 +266,7 @@ impl Endpoint {
 
     fn report_error(&self, peer_index: usize, result: Result<()>) {
         if let Err(error) = result {
-            _ = self.control.send(Err(error.context(format!("lost a host (host_index={peer_index})"))));
+            _ = self.control.send(Err(anyhow!("lost a host (host_index={peer_index}): {error:#}")));
         }
     }
 

@@ -90,7 +90,7 @@ impl Command {
             Self::Umount(arguments) => umount::run(arguments),
             Self::Status(arguments) => status::run(arguments, options).await,
             Self::Fsck(arguments) => fsck::run(arguments, options).await,
-            Self::Bench(arguments) => logmerge_bench::run_benchmark(arguments).await,
+            Self::Bench(arguments) => logmerge_bench::run_benchmark(arguments, options.config.clone()).await,
             Self::Merge(arguments) => merge::run(arguments, options).await,
         }
     }

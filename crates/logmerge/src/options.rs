@@ -12,7 +12,7 @@ use logmerge_runtime::{ClusterConfig, StoreConfig};
 pub struct GlobalOptions {
     /// The cluster's configuration file
     #[arg(long, global = true, env = "LOGMERGE_CONFIG", value_name = "FILE")]
-    config: Option<PathBuf>,
+    pub config: Option<PathBuf>,
     /// Runtime threads [default: one per core, up to 16 for a server, 8 for a store, 2 for a mount, 1 for a worker]
     #[arg(long = "runtime-threads", global = true, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=1024))]
     pub runtime_thread_count: Option<u16>,

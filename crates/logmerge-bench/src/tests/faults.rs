@@ -146,7 +146,7 @@ async fn each_kind_of_wrong_answer_is_reported() {
         );
         assert!(directory.path().join(&report.directory).exists());
     };
-    futures::future::join_all(cases.map(|case| check_case(case))).await;
+    futures::future::join_all(cases.map(check_case)).await;
 }
 
 #[tokio::test]
