@@ -30,7 +30,7 @@ use crate::merge::{self, MergeCommand, MergeOutput, RoundState};
 /// The `tracing` target of the events that the history checker reads.
 pub const EVENT_TARGET: &str = "logmerge::event";
 
-const BLOCK_OVERHEAD_BYTES: u64 = 32;
+const BLOCK_OVERHEAD_BYTES: u64 = logmerge_store::BLOCK_OVERHEAD_BYTES as u64;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {

@@ -1,0 +1,213 @@
+use logmerge_format::InodeRun;
+
+use super::*;
+use crate::state::clients::MAX_FENCED_CLIENTS;
+
+/// Has the segments 0 to 15.
+const CLIENT: ClientId = ClientId(1);
+/// Has the segments 16 to 31.
+const OTHER_CLIENT: ClientId = ClientId(2);
+
+fn commit_record(state: &mut ClusterState, record: Box<CommitRecord>) -> Output {
+    state.apply_next_command(Command::Commit { client_id: CLIENT, record })
+}
+
+fn build_applied_output(tree_id: u64) -> Output {
+    Output::Committed(CommitOutcome::Applied { tree_id: TreeId(tree_id) })
+}
+
+/// `CLIENT` has committed tree 1 in segment 0, and two data blocks in segment 1. Also returns its next record.
+fn create_state() -> (ClusterState, Box<CommitRecord>) {
+    let mut state = ClusterState::with_stores(&[1 << 30; 3]);
+    for client_id in [CLIENT, OTHER_CLIENT] {
+        assert_eq!(
+            state.apply_next_command(Command::RegisterClient { name: "€".repeat(100) }),
+            Output::Registered(client_id)
+        );
+        state.apply_next_command(Command::AllocateSegments { client_id });
+    }
+    let mut record = state.build_record(1, None, build_root(SegmentId(0), 0));
+    record.data_writes.push(state.build_write(SegmentId(1), 0..2));
+    assert_eq!(commit_record(&mut state, record), build_applied_output(1));
+    let next_record = state.build_record(2, Some(TreeId(1)), build_root(SegmentId(0), 1));
+    (state, next_record)
+}
+
+/// Applies `record` twice, with a snapshot restore in between.
+fn assert_deduplicated(state: &mut ClusterState, record: Box<CommitRecord>, expected: Output) {
+    assert_eq!(commit_record(state, record.clone()), expected);
+    let contents = state.encode_contents();
+    *state = copy_through_snapshot(state);
+    assert_eq!(commit_record(state, record), expected);
+    assert_eq!(state.encode_contents(), contents);
+}
+
+fn list_view_roots(state: &ClusterState) -> Vec<NodeRef> {
+    state.build_view(&[KeyRange::for_attributes(InodeNumber::ROOT)]).log_roots
+}
+
+#[test]
+fn repeated_record_applies_once() {
+    let (mut state, mut record) = create_state();
+    record.released_blocks.push(build_block(SegmentId(1), 0));
+    assert_deduplicated(&mut state, record.clone(), build_applied_output(1));
+    assert_eq!((state.commit_count(), state.max_sequence(), state.max_time()), (2, 2, 20));
+    assert_eq!(state.get_used_bytes(), 3 * (100 + BLOCK_OVERHEAD_BYTES));
+    assert_eq!(list_view_roots(&state), [record.root]);
+
+    state.apply_next_command(Command::MakeCut);
+    assert_eq!(commit_record(&mut state, record), build_applied_output(1));
+}
+
+#[test]
+fn commit_that_races_a_cut_is_refused_and_its_rewrite_applies() {
+    let (mut state, record) = create_state();
+    assert_eq!(state.apply_next_command(Command::MakeCut), Output::Cut { cut_number: 1 });
+    assert_eq!(state.ledger.get_writer(SegmentId(0)), None);
+    assert_deduplicated(&mut state, record, Output::Committed(CommitOutcome::TreeFinalized));
+    assert_eq!(state.get_last_applied_transaction(CLIENT), 1);
+
+    assert_eq!(state.apply_next_command(Command::MakeCut), Output::Cut { cut_number: 1 });
+    let rewrite = state.build_record(3, None, build_root(SegmentId(2), 0));
+    assert_eq!(commit_record(&mut state, rewrite), build_applied_output(2));
+    assert_eq!(list_view_roots(&state), [build_root(SegmentId(0), 0), build_root(SegmentId(2), 0)]);
+}
+
+#[test]
+fn write_acknowledged_before_a_store_restart_is_refused() {
+    let (mut state, record) = create_state();
+    state.apply_next_command(Command::RegisterStore(build_store(1, 1 << 30)));
+    assert_deduplicated(&mut state, record, Output::Committed(CommitOutcome::StaleEpoch));
+    assert_eq!(state.ledger.live_block_count(), 3);
+}
+
+#[test]
+fn fence_keeps_committed_blocks_and_refuses_later_commands() {
+    let (mut state, record) = create_state();
+    let client_id = CLIENT;
+    for command in [
+        Command::FenceClient { client_id },
+        Command::FenceClient { client_id },
+        Command::Commit { client_id, record },
+        Command::AllocateSegments { client_id },
+    ] {
+        assert_eq!(state.apply_next_command(command), Output::Fenced { last_applied_transaction: 1 });
+    }
+    let open_segment_ids = (0..64).filter(|id| state.ledger.get_writer(SegmentId(*id)).is_some());
+    assert!(open_segment_ids.eq(16..32));
+    let backlog = state.get_backlog_status();
+    assert_eq!((backlog.trees, backlog.active_trees, state.ledger.live_block_count()), (1, 0, 3));
+    assert!(state.has_uncut_trees());
+}
+
+#[test]
+fn fence_records_expire_in_fence_order() {
+    let (mut state, _) = create_state();
+    for client_id in (3..).map(ClientId).take(MAX_FENCED_CLIENTS) {
+        state.apply_next_command(Command::RegisterClient { name: String::new() });
+        let batch = state.ledger.allocate_segments(Writer::Client(client_id), 1);
+        let record = state.build_record(1, None, build_root(SegmentId(batch.start), 0));
+        state.apply_next_command(Command::Commit { client_id, record });
+        state.apply_next_command(Command::FenceClient { client_id });
+    }
+    state.apply_next_command(Command::FenceClient { client_id: CLIENT });
+    assert_eq!([1, 3, 4].map(|id| state.get_last_applied_transaction(ClientId(id))), [1, 0, 1]);
+}
+
+#[test]
+fn retirement_frees_only_the_trees_of_its_cuts() {
+    let (mut state, _) = create_state();
+    for number in 2..=4 {
+        let record = state.build_record(number, None, build_root(SegmentId(number), 0));
+        assert_eq!(commit_record(&mut state, record), build_applied_output(number));
+        if number < 4 {
+            state.apply_next_command(Command::MakeCut);
+        }
+    }
+    let list_inputs = |state: &ClusterState, cut_number| {
+        Vec::from_iter(state.get_merge_inputs(cut_number).iter().map(|input| input.tree_id.0))
+    };
+    assert_eq!(
+        [0, 1, 9].map(|cut_number| list_inputs(&state, cut_number)),
+        [vec![], vec![1, 2], vec![1, 2, 3]]
+    );
+    assert!(state.get_cuts().map(|cut| cut.totals.written_bytes).eq([200, 100]));
+
+    let earlier_state = state.clone();
+    for _ in 0..2 {
+        state.retire_cuts(1);
+        let backlog = state.get_backlog_status();
+        assert_eq!(
+            (backlog.trees, backlog.bytes, backlog.active_trees, backlog.active_bytes),
+            (1, 100, 1, 100)
+        );
+        assert_eq!((state.retired_cut_number(), state.ledger.live_block_count()), (1, 4));
+        assert_eq!(list_view_roots(&state), [3, 4].map(|id| build_root(SegmentId(id), 0)));
+        assert_eq!(list_inputs(&state, 2), [3]);
+    }
+    assert_eq!(list_view_roots(&earlier_state).len(), 4);
+}
+
+#[test]
+fn client_cannot_seal_the_segment_of_another() {
+    let (mut state, mut record) = create_state();
+    record.sealed_segments = [1, 16, u64::MAX].map(SegmentId).to_vec();
+    assert_eq!(commit_record(&mut state, record), build_applied_output(1));
+    assert_eq!(
+        [1, 16].map(|id| state.ledger.get_writer(SegmentId(id))),
+        [None, Some(Writer::Client(OTHER_CLIENT))]
+    );
+}
+
+#[test]
+fn invalid_record_changes_nothing() {
+    fn add_data_write(record: &mut CommitRecord, segment_id: u64, block_indexes: Range<u32>) {
+        record.data_writes.push(SegmentWrite {
+            segment_id: SegmentId(segment_id),
+            epoch: 1,
+            block_indexes,
+            length_bytes: 1,
+        });
+    }
+    type Mutation = fn(&mut CommitRecord);
+    let cases: &[(&str, Mutation)] = &[
+        ("out of order", |record| record.transaction_number = 3),
+        ("out of order", |record| record.transaction_number = 0),
+        ("active tree", |record| record.base_tree = Some(TreeId(9))),
+        ("another kind or tree", |record| record.base_tree = None),
+        ("root is not", |record| record.root = build_root(SegmentId(0), 5)),
+        ("root is not", |record| record.root = build_root(SegmentId(1), 0)),
+        ("epoch", |record| record.log_writes[0].epoch = 2),
+        ("length_bytes exceeds", |record| record.log_writes[0].length_bytes = u64::MAX),
+        ("below published_count", |record| record.log_writes.extend_from_within(..)),
+        ("below published_count", |record| add_data_write(record, 1, 1..3)),
+        ("both log and data", |record| add_data_write(record, 0, 2..3)),
+        ("not open", |record| add_data_write(record, 16, 0..1)),
+        ("not open", |record| add_data_write(record, u64::MAX, 0..1)),
+        ("MAX_SEGMENT_BLOCKS", |record| add_data_write(record, 2, 0..u32::MAX)),
+        ("not a live block", |record| record.released_blocks.push(build_block(SegmentId(1), 2))),
+        ("not a live block", |record| record.released_blocks.push(build_block(SegmentId(0), 0))),
+        ("freed twice", |record| record.released_blocks = vec![build_block(SegmentId(1), 0); 2]),
+        ("lengths differ", |record| {
+            record.released_blocks.push(BlockRef { length_bytes: 201, ..build_block(SegmentId(1), 0) })
+        }),
+        ("leaves its group", |record| record.summary.inode_runs[0].inode_count = 1 << 16),
+        ("too many inodes", |record| {
+            record.summary.inode_runs = vec![InodeRun { first: InodeNumber(0), inode_count: 1 << 16 }; 257]
+        }),
+        ("another kind (key", |record| {
+            record.summary.directory_times.push(Item { key: Key::minimum(), sequence: 1, value: None })
+        }),
+    ];
+    for (expected_reason, mutate_record) in cases {
+        let (mut state, mut record) = create_state();
+        let contents = state.encode_contents();
+        mutate_record(&mut record);
+        let output = commit_record(&mut state, record);
+        assert!(
+            matches!(&output, Output::Invalid(reason) if reason.contains(expected_reason)),
+            "expected_reason={expected_reason:?}, output={output:?}"
+        );
+        assert_eq!(state.encode_contents(), contents, "expected_reason={expected_reason:?}");
+    }
+}
