@@ -23,7 +23,8 @@ use table::{Row, RowKey, Table};
 const MAX_COMMIT_INODES: u64 = 1 << 24;
 /// A 56-byte entry in a map node that is 60% full.
 const TIME_ENTRY_BYTES: u64 = 96;
-const SWEEP_STEP_CHUNKS: usize = if cfg!(test) { 3 } else { 256 };
+/// By table. A dead row of `TIMES` costs the most, since it also removes an entry of `newest_times`.
+const SWEEP_STEP_CHUNKS: [usize; 4] = if cfg!(test) { [3; 4] } else { [256, 256, 256, 16] };
 
 // Indexes into `LogIndex::tables`.
 /// A row for each tree and inode.
@@ -154,21 +155,22 @@ impl LogIndex {
     /// Runs one bounded step of the sweep.
     pub fn sweep_dead_rows(&mut self) {
         let (table_index, first_key) = self.sweep_cursor.unwrap_or_default();
-        let resume_key = self.tables[table_index].retain_rows(first_key, SWEEP_STEP_CHUNKS, |row| {
-            if row.tree_id > self.last_retired_tree_id.0 {
-                return true;
-            }
-            self.dead_row_count -= 1;
-            let directory = InodeNumber(row.inode);
-            if table_index == TIMES
-                && let Some(entry) = self.newest_times.get(&directory)
-                && entry.tree_id.0 == row.tree_id
-            {
-                self.newest_times_bytes -= entry.size_bytes();
-                self.newest_times.remove(&directory);
-            }
-            false
-        });
+        let resume_key =
+            self.tables[table_index].retain_rows(first_key, SWEEP_STEP_CHUNKS[table_index], |row| {
+                if row.tree_id > self.last_retired_tree_id.0 {
+                    return true;
+                }
+                self.dead_row_count -= 1;
+                let directory = InodeNumber(row.inode);
+                if table_index == TIMES
+                    && let Some(entry) = self.newest_times.get(&directory)
+                    && entry.tree_id.0 == row.tree_id
+                {
+                    self.newest_times_bytes -= entry.size_bytes();
+                    self.newest_times.remove(&directory);
+                }
+                false
+            });
         self.sweep_cursor = match resume_key {
             Some(key) => Some((table_index, key)),
             None => (table_index + 1 < self.tables.len()).then_some((table_index + 1, [0; 3])),

@@ -112,13 +112,35 @@ impl<'a> ChunkReader<'a> {
         }
     }
 
-    fn into_rows(self, first_key: RowKey) -> impl Iterator<Item = Row> {
+    fn count_rows_below(&self, key: RowKey) -> usize {
         let (mut low, mut high) = (0, self.row_count);
         while low < high {
             let middle = low.midpoint(high);
-            if self.read_row(middle).key() < first_key { low = middle + 1 } else { high = middle }
+            if self.read_row(middle).key() < key { low = middle + 1 } else { high = middle }
         }
-        (low..self.row_count).map(move |row_index| self.read_row(row_index))
+        low
+    }
+
+    fn into_rows(self, first_key: RowKey) -> impl Iterator<Item = Row> {
+        (self.count_rows_below(first_key)..self.row_count).map(move |row_index| self.read_row(row_index))
+    }
+
+    /// Returns a copy of the chunk with `row` added, without repacking it. Returns `None` if the chunk is
+    /// full or has the key, or if a value is outside its column's range.
+    fn splice_row(&self, row: Row) -> Option<Bytes> {
+        let row_index = self.count_rows_below(row.key());
+        let has_key = row_index < self.row_count && self.read_row(row_index).key() == row.key();
+        if has_key || self.row_count == MAX_CHUNK_ROWS {
+            return None;
+        }
+        let mut packed_row = [0; 8 * COLUMN_COUNT];
+        for (column, value) in row.to_columns().into_iter().enumerate() {
+            let delta =
+                value.checked_sub(self.minimums[column]).filter(|delta| *delta <= self.masks[column])?;
+            packed_row[self.offsets[column]..][..8].copy_from_slice(&delta.to_le_bytes());
+        }
+        let (head, tail) = self.bytes.split_at(row_index * self.row_bytes);
+        Some([head, &packed_row[..self.row_bytes], tail].concat().into())
     }
 }
 
@@ -152,17 +174,25 @@ impl Table {
         let mut remaining_rows = &new_rows[..];
         let mut rows = Vec::new();
         while let Some(first_row) = remaining_rows.first() {
+            let entry = self.chunks.get_next_mut(&first_row.key());
+            let upper_bound = entry.as_ref().map_or([u64::MAX; 3], |(bound, _)| **bound);
+            let added_rows;
+            (added_rows, remaining_rows) =
+                remaining_rows.split_at(remaining_rows.partition_point(|row| row.key() <= upper_bound));
             rows.clear();
-            let mut upper_bound = [u64::MAX; 3];
-            if let Some((bound, chunk)) = self.chunks.get_next(&first_row.key()) {
-                upper_bound = *bound;
+            if let Some((_, chunk)) = entry {
+                if let [row] = added_rows
+                    && let Some(new_chunk) = ChunkReader::new(chunk).splice_row(*row)
+                {
+                    self.row_count += 1;
+                    self.size_bytes += (new_chunk.len() - chunk.len()) as u64;
+                    *chunk = new_chunk;
+                    continue;
+                }
                 rows.extend(ChunkReader::new(chunk).into_rows([0; 3]));
                 self.row_count -= rows.len() as u64;
                 self.size_bytes -= chunk.len() as u64 + MAP_ENTRY_BYTES;
             }
-            let added_rows;
-            (added_rows, remaining_rows) =
-                remaining_rows.split_at(remaining_rows.partition_point(|row| row.key() <= upper_bound));
             merge_rows(&mut rows, added_rows);
             self.store_rows(&rows, upper_bound);
         }

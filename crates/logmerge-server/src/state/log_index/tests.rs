@@ -210,7 +210,8 @@ fn generate_step() -> impl Strategy<Value = Step> {
     let commit = (
         prop_oneof![9 => 1..6u64, 1 => 1..300u64],
         prop_oneof![9 => 0..20u64, 1 => any::<u64>()],
-        vec(generate_group().prop_flat_map(generate_key), 0..80),
+        prop_oneof![0..4usize, 0..120usize]
+            .prop_flat_map(|key_count| vec(generate_group().prop_flat_map(generate_key), key_count)),
     );
     prop_oneof![
         6 => commit.prop_map(|(tree_offset, sequence, keys)| Step::Commit { tree_offset, sequence, keys }),
