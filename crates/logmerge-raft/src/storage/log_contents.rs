@@ -69,7 +69,7 @@ impl LogContents {
     /// not. A snapshot can be ahead of the synced log or conflict with it, and corruption can lose a purge record.
     pub fn align_with_snapshot(&self, snapshot_end: Option<LogId>) -> Option<Record> {
         let follows_purged =
-            self.entries.keys().next().is_none_or(|index| *index == self.last_purged.next_index());
+            self.get_first_index().is_none_or(|index| index == self.last_purged.next_index());
         let contains = |log_id: &LogId| {
             self.entries.get(&log_id.index).is_some_and(|sized| sized.entry.log_id == *log_id)
         };
@@ -78,6 +78,10 @@ impl LogContents {
             None if follows_purged && self.last_purged == snapshot_end => None,
             None => Some(Record::Reset(snapshot_end)),
         }
+    }
+
+    pub fn get_first_index(&self) -> Option<u64> {
+        self.entries.keys().next().copied()
     }
 
     pub fn get_last_log_id(&self) -> Option<LogId> {

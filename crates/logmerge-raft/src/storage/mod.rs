@@ -132,6 +132,13 @@ impl<S: StateMachine> DiskContents<S> {
         if contents.log.last_purged > contents.applied.meta.last_log_id {
             return Err(frame::create_corruption_error(SNAPSHOT_NAME, 0));
         }
+        let expected_index = contents.applied.meta.last_log_id.next_index();
+        if let Some(index) = contents.log.get_first_index().filter(|index| *index > expected_index) {
+            let message = format!(
+                "the Raft log lacks entries (expected first_index={expected_index}, actual first_index={index})"
+            );
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
         Ok(contents)
     }
 }

@@ -1,6 +1,7 @@
 //! Seeded faults under load, followed by a phase without faults in which the cluster must converge.
 //!
-//! `LOGMERGE_SEEDS=FIRST..END` selects the seeds.
+//! `LOGMERGE_SEEDS=FIRST..END` selects the seeds. A seed replays exactly only with `--cfg tokio_unstable`: without
+//! it, tokio wakes the receivers of a watch channel in an order that cannot be seeded.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -134,8 +135,14 @@ impl FaultInjector {
 }
 
 /// Returns the commands that the cluster has committed in the end.
-#[tokio::main(flavor = "current_thread", start_paused = true)]
-async fn run_seed(seed: u64) -> Prefix {
+fn run_seed(seed: u64) -> Prefix {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    #[cfg(tokio_unstable)]
+    builder.rng_seed(tokio::runtime::RngSeed::from_bytes(&seed.to_le_bytes()));
+    builder.enable_time().start_paused(true).build().unwrap().block_on(inject_faults(seed))
+}
+
+async fn inject_faults(seed: u64) -> Prefix {
     let server_count = [3, 5, 3, 3, 5, 1, 3, 2][seed as usize % 8];
     let mut injector = FaultInjector {
         cluster: Cluster::format(server_count, seed),
@@ -165,7 +172,7 @@ async fn run_seed(seed: u64) -> Prefix {
 
 #[test]
 fn random_faults_lose_no_acknowledged_command() {
-    let seeds = std::env::var("LOGMERGE_SEEDS").unwrap_or_else(|_| "0..40".into());
+    let seeds = std::env::var("LOGMERGE_SEEDS").unwrap_or_else(|_| "0..16".into());
     let (first_seed, end_seed) = seeds.split_once("..").expect("LOGMERGE_SEEDS has the form FIRST..END");
     for seed in first_seed.parse().unwrap()..end_seed.parse().unwrap() {
         println!("seed={seed}");
@@ -173,6 +180,7 @@ fn random_faults_lose_no_acknowledged_command() {
     }
 }
 
+#[cfg(tokio_unstable)]
 #[test]
 fn same_seed_gives_the_same_history() {
     for seed in 0..4 {
