@@ -60,7 +60,8 @@ struct Entry {
 impl Entry {
     fn is_quorum(&self, ids: IdSet) -> bool {
         [self.old_voters, self.new_voters].iter().all(|voters| {
-            let vote_count = voters.iter().zip(ids).filter(|(voter, id)| id.is_some() && *voter == id).count();
+            let vote_count =
+                voters.iter().zip(ids).filter(|(voter, id)| id.is_some() && *voter == id).count();
             vote_count > voters.iter().flatten().count() / 2
         })
     }
@@ -109,7 +110,9 @@ impl Server {
         let phase = match self.role {
             Role::Waiting(_) => Phase::Waiting,
             Role::Coordinator(..) => Phase::Activating,
-            _ => Phase::Active { voter_sets: [old_voters, new_voters].map(|ids| ids.into_iter().flatten().collect()).into() },
+            _ => Phase::Active {
+                voter_sets: [old_voters, new_voters].map(|ids| ids.into_iter().flatten().collect()).into(),
+            },
         };
         Report { id: self.id, generation: self.disk.generation, last_entry: self.get_last_position(), phase }
     }
@@ -211,7 +214,9 @@ impl State {
 #[derive(Clone, Copy, PartialEq)]
 enum Mutation {
     /// A server that restarts with such a disk keeps its id and votes at once, as in plain Raft.
-    VoteFromDisk { is_empty: bool },
+    VoteFromDisk {
+        is_empty: bool,
+    },
     FormWithMajority,
     NeverRestartActiveServer,
 }
@@ -225,9 +230,13 @@ fn list_steps() -> impl Iterator<Item = Step> {
     use Step::*;
     (0..SERVER_COUNT).flat_map(|index| {
         let pair_steps = (0..SERVER_COUNT).filter(move |other| *other != index).flat_map(move |other| {
-            [Probe, ActivateVoter, Elect, Replicate, ActivateLearner, StartMembershipChange].map(|step| step(index, other))
+            [Probe, ActivateVoter, Elect, Replicate, ActivateLearner, StartMembershipChange]
+                .map(|step| step(index, other))
         });
-        [StartFormation, FinishFormation, RestartByRule, FinishMembershipChange].map(|step| step(index)).into_iter().chain(pair_steps)
+        [StartFormation, FinishFormation, RestartByRule, FinishMembershipChange]
+            .map(|step| step(index))
+            .into_iter()
+            .chain(pair_steps)
     })
 }
 
@@ -238,7 +247,8 @@ impl RestartModel {
         let mut next;
         match step {
             Step::Probe(index, other) => {
-                let (Role::Waiting(reports), Role::Waiting(_)) = (&servers[index].role, &servers[other].role) else {
+                let (Role::Waiting(reports), Role::Waiting(_)) = (&servers[index].role, &servers[other].role)
+                else {
                     return None;
                 };
                 let report = servers[other].create_report();
@@ -253,8 +263,10 @@ impl RestartModel {
             Step::StartFormation(index) => {
                 let Server { id, role: Role::Waiting(reports), .. } = &servers[index] else { return None };
                 let reports = [reports.as_slice(), &[servers[index].create_report()]].concat();
-                let required_count = if self.mutation == Some(Mutation::FormWithMajority) { 2 } else { SERVER_COUNT };
-                let formation = ProbeRound { is_complete: reports.len() >= required_count, reports }.plan_formation(*id)?;
+                let required_count =
+                    if self.mutation == Some(Mutation::FormWithMajority) { 2 } else { SERVER_COUNT };
+                let formation = ProbeRound { is_complete: reports.len() >= required_count, reports }
+                    .plan_formation(*id)?;
                 let others = formation.voters.iter().copied().filter(|voter| voter != id).collect();
                 next = state.clone();
                 next.servers[index].activate(formation.activation);
@@ -264,8 +276,10 @@ impl RestartModel {
                 let Role::Coordinator(formation, remaining) = &servers[index].role else { return None };
                 let target = collect_ids(remaining.iter().copied())[other]?;
                 next = state.clone();
-                if servers[other].id == target && next.servers[other].activate(formation.activation).is_some() {
-                    next.servers[index].role = Role::Coordinator(formation.clone(), remaining - &[target].into());
+                if servers[other].id == target && next.servers[other].activate(formation.activation).is_some()
+                {
+                    next.servers[index].role =
+                        Role::Coordinator(formation.clone(), remaining - &[target].into());
                 } else {
                     next.servers[index].restart();
                 }
@@ -277,18 +291,25 @@ impl RestartModel {
                 next = state.clone();
                 let server = &mut next.servers[index];
                 server.role = Role::Follower;
-                server.vote = Term { generation: formation.activation.generation, number: 0, candidate: server.id };
+                server.vote =
+                    Term { generation: formation.activation.generation, number: 0, candidate: server.id };
                 server.append_entry(voters, voters);
             }
             Step::RestartByRule(index) => {
-                require(servers[index].is_active() && self.mutation != Some(Mutation::NeverRestartActiveServer))?;
-                let round = ProbeRound { reports: servers.iter().map(Server::create_report).collect(), is_complete: true };
+                require(
+                    servers[index].is_active() && self.mutation != Some(Mutation::NeverRestartActiveServer),
+                )?;
+                let round = ProbeRound {
+                    reports: servers.iter().map(Server::create_report).collect(),
+                    is_complete: true,
+                };
                 require(round.requires_restart(servers[index].disk.generation))?;
                 next = state.clone();
                 next.servers[index].restart();
             }
             Step::Elect(index, other) => {
-                let (candidate, voter, entry) = (&servers[index], &servers[other], servers[index].get_last_entry());
+                let (candidate, voter, entry) =
+                    (&servers[index], &servers[other], servers[index].get_last_entry());
                 require(candidate.role == Role::Follower && voter.is_active())?;
                 require(entry.is_quorum(collect_ids([candidate.id, voter.id])))?;
                 require(voter.get_last_position() <= candidate.get_last_position())?;
@@ -305,7 +326,10 @@ impl RestartModel {
                 let Role::Leader(mut acknowledged) = leader.role else { return None };
                 require(follower.is_active() && follower.disk.generation >= leader.vote.generation)?;
                 let was_committed = leader.get_last_entry().is_quorum(acknowledged);
-                require(follower.vote > leader.vote || acknowledged[other].replace(follower.id) != Some(follower.id))?;
+                require(
+                    follower.vote > leader.vote
+                        || acknowledged[other].replace(follower.id) != Some(follower.id),
+                )?;
                 next = state.clone();
                 if follower.vote > leader.vote {
                     (next.servers[index].role, next.servers[index].vote) = (Role::Follower, follower.vote);
@@ -316,22 +340,29 @@ impl RestartModel {
                 next.servers[other].disk.log = leader.disk.log.clone();
                 let entry = leader.get_last_entry();
                 if entry.is_quorum(acknowledged) {
-                    next.damaged_server.take_if(|damaged| *damaged == other && entry.old_voters[other] == Some(follower.id));
+                    next.damaged_server
+                        .take_if(|damaged| *damaged == other && entry.old_voters[other] == Some(follower.id));
                     if !was_committed {
-                        next.has_lost_entry |= leader.disk.log.iter().all(|entry| entry.position != state.last_committed);
+                        next.has_lost_entry |=
+                            leader.disk.log.iter().all(|entry| entry.position != state.last_committed);
                         next.last_committed = entry.position;
                     }
                 }
             }
             Step::ActivateLearner(index, other) => {
-                require(matches!((&servers[index].role, &servers[other].role), (Role::Leader(_), Role::Waiting(_))))?;
+                require(matches!(
+                    (&servers[index].role, &servers[other].role),
+                    (Role::Leader(_), Role::Waiting(_))
+                ))?;
                 require(is_spurious != state.has_quorum(&servers[index]))?;
                 let generation = servers[index].vote.generation;
                 next = state.clone();
                 next.servers[other].activate(Activation { generation, log_generation: generation });
             }
             Step::StartMembershipChange(index, other) => {
-                let (Role::Leader(acknowledged), entry) = (&servers[index].role, servers[index].get_last_entry()) else {
+                let (Role::Leader(acknowledged), entry) =
+                    (&servers[index].role, servers[index].get_last_entry())
+                else {
                     return None;
                 };
                 let mut new_voters = entry.new_voters;
@@ -355,7 +386,9 @@ impl RestartModel {
     fn replace_disk(&self, state: &mut State, index: usize, disk: Disk) -> Option<()> {
         require(*state.damaged_server.get_or_insert(index) == index && disk != state.servers[index].disk)?;
         let server = &mut state.servers[index];
-        if self.mutation == Some(Mutation::VoteFromDisk { is_empty: disk.log.is_empty() }) && server.is_active() {
+        if self.mutation == Some(Mutation::VoteFromDisk { is_empty: disk.log.is_empty() })
+            && server.is_active()
+        {
             server.role = Role::Follower;
         } else {
             server.restart();
@@ -389,10 +422,15 @@ impl Model for RestartModel {
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         actions.extend(list_steps().map(Action::Step));
         if state.remaining_faults > 0 {
-            let spurious_steps = list_steps().filter(|step| matches!(step, Step::Elect(..) | Step::ActivateLearner(..)));
+            let spurious_steps =
+                list_steps().filter(|step| matches!(step, Step::Elect(..) | Step::ActivateLearner(..)));
             actions.extend(spurious_steps.map(Action::SpuriousStep));
             for index in 0..SERVER_COUNT {
-                actions.extend([Action::Restart(index), Action::RestartWithEmptyDisk(index), Action::CopyDisk(index)]);
+                actions.extend([
+                    Action::Restart(index),
+                    Action::RestartWithEmptyDisk(index),
+                    Action::CopyDisk(index),
+                ]);
             }
             actions.extend([Action::RestartAll, Action::RestartWithOldDisk]);
         }
@@ -414,7 +452,11 @@ impl Model for RestartModel {
                 self.replace_disk(&mut next, index, disk)?;
             }
             Action::CopyDisk(index) => {
-                return next.old_disk.replace((index, state.servers[index].disk.clone())).is_none().then_some(next);
+                return next
+                    .old_disk
+                    .replace((index, state.servers[index].disk.clone()))
+                    .is_none()
+                    .then_some(next);
             }
         }
         next.remaining_faults -= 1;
@@ -426,7 +468,8 @@ impl Model for RestartModel {
         vec![
             Property::always(SAFETY, |_, state: &State| !state.has_lost_entry),
             Property::always(LIVENESS, |model: &Self, state: &State| {
-                state.has_converged() || list_steps().any(|step| model.take_step(state, step, false).is_some())
+                state.has_converged()
+                    || list_steps().any(|step| model.take_step(state, step, false).is_some())
             }),
         ]
     }
@@ -466,7 +509,8 @@ fn vote_from_an_old_disk_loses_a_committed_entry() {
 #[test]
 fn formation_by_a_majority_loses_a_committed_entry() {
     let actions = find_counterexample(Mutation::FormWithMajority, 2, SAFETY);
-    let formation_count = actions.iter().filter(|action| matches!(action, Action::Step(Step::FinishFormation(_)))).count();
+    let formation_count =
+        actions.iter().filter(|action| matches!(action, Action::Step(Step::FinishFormation(_)))).count();
     assert_eq!(formation_count, 2);
 }
 

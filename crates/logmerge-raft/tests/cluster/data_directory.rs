@@ -136,27 +136,13 @@ async fn only_server_refuses_a_corrupt_or_missing_file_unchanged() {
         for offset in DAMAGED_OFFSETS {
             cluster.disks[0].restore_snapshot(&intact_disk);
             damage_file(&cluster.disks[0], &name, offset);
-            if name == oldest_segment && offset.is_none() {
-                // The snapshot covers this segment.
-                cluster.start_server(0).await;
-                cluster.verify().await;
-                cluster.crash_server(0).await;
-            } else {
-                assert_refused_unchanged(&mut cluster, &format!("file={name}")).await;
-            }
+            let is_oldest_missing = name == oldest_segment && offset.is_none();
+            let expected_message = if is_oldest_missing { "lacks entries" } else { &format!("file={name}") };
+            assert_refused_unchanged(&mut cluster, expected_message).await;
         }
     }
     cluster.erase_disk(0);
     assert_refused_unchanged(&mut cluster, "empty or not formatted").await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn only_server_refuses_a_log_that_lacks_its_first_entries() {
-    let mut cluster = Cluster::start(1).await;
-    cluster.commit_batches(10).await;
-    cluster.crash_server(0).await;
-    damage_file(&cluster.disks[0], "raft-log-000000000000", None);
-    assert_refused_unchanged(&mut cluster, "the Raft log lacks entries (expected first_index=0").await;
 }
 
 #[tokio::test(start_paused = true)]
