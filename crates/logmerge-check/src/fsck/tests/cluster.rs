@@ -1,6 +1,5 @@
 //! Checks of a running cluster.
 
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use logmerge_fs::{FileSystem, Options};
@@ -67,25 +66,19 @@ async fn check_is_clean_while_every_block_of_its_snapshot_is_freed() {
     write_files(&file_system, 1000).await;
     cluster.merge_and_wait().await;
     write_files(&file_system, 100).await;
-    cluster.network().set_latency(Duration::from_millis(10)..=Duration::from_millis(20));
-
-    let initial_cut_number = cluster.get_status().await.merge.retired_cut_number;
-    let is_checking = AtomicBool::new(true);
-    let check = async {
-        let report = run_check(&cluster).await;
-        is_checking.store(false, Ordering::SeqCst);
-        (report, cluster.get_status().await.merge.retired_cut_number - initial_cut_number)
+    // The check takes its snapshot, but reads no block until every file has been replaced and merged.
+    for store_index in 0..3 {
+        cluster.network().partition_hosts("fsck", &NodeId::Store(store_index).to_host());
+    }
+    let replace_files = async {
+        sleep(Duration::from_millis(500)).await;
+        write_files(&file_system, 1100).await;
+        cluster.merge_and_wait().await;
+        cluster.network().heal_partitions();
     };
-    let churn = async {
-        while is_checking.load(Ordering::SeqCst) {
-            sleep(Duration::from_millis(500)).await;
-            write_files(&file_system, 1000).await;
-        }
-    };
-    let ((report, retired_cut_count), ()) = tokio::join!(check, churn);
+    let (report, ()) = tokio::join!(run_check(&cluster), replace_files);
     assert!(report.is_clean(), "{report}");
     assert_eq!((report.totals.inode_count, report.totals.data_bytes), (1012, 1_450_000));
-    assert!(retired_cut_count >= 2, "retired_cut_count={retired_cut_count}");
     assert_stores_hold_only_live_blocks(&cluster).await;
 }
 
