@@ -51,7 +51,14 @@ pub async fn splice_parents(
     options: TreeOptions,
 ) -> Result<SpliceResult, BlockError> {
     let entries = root.map(|node| Child { first_key: Key::minimum(), node }).into_iter().collect();
-    let mut frontier = Frontier { reader, is_pinned, options, entries, freed_blocks: Vec::new() };
+    let mut frontier = Frontier {
+        reader,
+        is_pinned,
+        options,
+        entries,
+        unchanged_parents: HashSet::default(),
+        freed_blocks: Vec::new(),
+    };
 
     let keys: Vec<_> = replacements.iter().map(|replacement| replacement.key.clone()).collect();
     frontier.expand_paths(&keys, 1).await?;
@@ -78,10 +85,16 @@ struct Frontier<'a> {
     is_pinned: &'a (dyn Fn(BlockId) -> bool + Sync),
     options: TreeOptions,
     entries: Vec<Child>,
+    /// Parents whose replacement has the same leaves. They stay in the frontier, and are no longer pinned.
+    unchanged_parents: HashSet<BlockId>,
     freed_blocks: Vec<BlockRef>,
 }
 
 impl Frontier<'_> {
+    fn is_pinned(&self, node: NodeRef) -> bool {
+        (self.is_pinned)(node.block.id) && !self.unchanged_parents.contains(&node.block.id)
+    }
+
     fn find_entry_index(&self, key: &Key) -> usize {
         self.entries.partition_point(|entry| entry.first_key <= *key).saturating_sub(1)
     }
@@ -137,6 +150,10 @@ impl Frontier<'_> {
             let index = self.find_entry_index(&key);
             let actual_parent = self.entries.get(index).map(|entry| entry.node);
             assert_eq!(actual_parent, parent, "a pinned parent left the main tree (key={key})");
+            if leaves == old_parent.children {
+                self.unchanged_parents.extend(parent.map(|node| node.block.id));
+                continue;
+            }
             let kept_ids: HashSet<_> = leaves.iter().map(|leaf| leaf.node.block.id).collect();
             let old_blocks = old_parent.children.iter().map(|leaf| leaf.node.block);
             self.freed_blocks.extend(old_blocks.filter(|block| !kept_ids.contains(&block.id)));
@@ -177,7 +194,7 @@ impl Frontier<'_> {
         let max_underfull_bytes =
             (self.options.parent_size_bytes / 4).max(size_of::<Child>() + MAX_KEY_BYTES);
         let is_long = node.block.length_bytes as usize > max_underfull_bytes + MAX_BLOCK_OVERHEAD_BYTES;
-        if is_long || (self.is_pinned)(node.block.id) {
+        if is_long || self.is_pinned(node) {
             return Ok(None);
         }
         let parent = self.reader.read_parent(node).await?;
@@ -226,7 +243,7 @@ impl Frontier<'_> {
                 if self.is_parent_underfull(joins.iter().map(|join| &self.entries[join.start])) {
                     let mut candidates = run.start.checked_sub(1).into_iter().chain([run.end]);
                     neighbor_indexes.extend(candidates.find(|&index| {
-                        self.entries.get(index).is_some_and(|entry| !(self.is_pinned)(entry.node.block.id))
+                        self.entries.get(index).is_some_and(|entry| !self.is_pinned(entry.node))
                     }));
                 }
             }

@@ -4,22 +4,22 @@ use std::sync::Arc;
 
 use logmerge_btree::{LeafBuilder, NodeReader, build_root};
 use logmerge_format::{BlockError, BlockWriter, Child, Key, Node, NodeRef, Parent};
-use logmerge_rpc::messages::{MergeTarget, MergeTask};
+use logmerge_rpc::messages::{AttemptResult, MergeTarget, MergeTask};
 
 use crate::MergeOptions;
 use crate::rewriter::LeafRewriter;
 use crate::window::InputWindow;
 
-/// Merges the inputs of `task` and returns the nodes of its result. It changes no existing block, so a task can
-/// fail or be repeated at any point (P3).
+/// Merges the inputs of `task`. The caller fills in the result's `writes` and `read_bytes`. No existing block
+/// changes, so a task can fail or be repeated at any point (P3).
 pub async fn execute_task(
     reader: &NodeReader,
     writer: &mut dyn BlockWriter,
     task: &MergeTask,
     options: &MergeOptions,
-) -> Result<Vec<Child>, BlockError> {
+) -> Result<AttemptResult, BlockError> {
     let mut window = InputWindow::new(reader, &task.inputs, &task.input_range, options.window_size_bytes);
-    match &task.target {
+    let nodes = match &task.target {
         MergeTarget::MainTree { parent, leaf_range } => {
             let (parent, mut next_batch) =
                 tokio::try_join!(read_leaf_list(reader, *parent), window.read_batch())?;
@@ -29,7 +29,7 @@ pub async fn execute_task(
                 drop(batch);
                 next_batch = window.read_batch().await?;
             }
-            rewriter.finish().await
+            rewriter.finish().await?
         }
         MergeTarget::IntermediateTree => {
             let node_size_bytes = options.get_intermediate_node_size_bytes();
@@ -42,9 +42,10 @@ pub async fn execute_task(
             let leaves = builder.finish(writer).await?;
             let first_key = leaves.first().map(|leaf| leaf.first_key.clone());
             let root = build_root(writer, leaves, node_size_bytes).await?;
-            Ok(first_key.zip(root).map(|(first_key, node)| Child { first_key, node }).into_iter().collect())
+            first_key.zip(root).map(|(first_key, node)| Child { first_key, node }).into_iter().collect()
         }
-    }
+    };
+    Ok(AttemptResult { nodes, input_item_count: window.consumed_item_count, ..AttemptResult::default() })
 }
 
 /// Returns the leaves under `node`, which is a last-level parent, a root leaf or an empty tree.

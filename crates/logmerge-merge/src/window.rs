@@ -147,6 +147,7 @@ pub(crate) struct InputWindow<'a> {
     prefetch: Option<Prefetch>,
     /// The highest version so far of the lowest key, as a leaf and an index in it.
     candidate: Option<(Arc<Leaf>, usize)>,
+    pub(crate) consumed_item_count: u64,
 }
 
 impl<'a> InputWindow<'a> {
@@ -167,6 +168,7 @@ impl<'a> InputWindow<'a> {
             unread_nodes: BinaryHeap::new(),
             prefetch: None,
             candidate: None,
+            consumed_item_count: 0,
         }
     }
 
@@ -206,6 +208,7 @@ impl<'a> InputWindow<'a> {
                 }
             }
             let Some(mut run) = run else { return false };
+            self.consumed_item_count += 1;
             let item = run.get_first_item();
             if self.candidate.as_ref().is_none_or(|(leaf, index)| item.supersedes(leaf.get_item(*index))) {
                 self.candidate = Some((run.leaf.clone(), run.indexes.start));

@@ -144,10 +144,10 @@ impl AttemptRunner {
         let mut writer = create_attempt_writer(self.blocks.clone(), assignment.segment_id, allocator);
         let blocks = Arc::new(CountingReader { blocks: self.blocks.clone(), read_bytes: AtomicU64::new(0) });
         let options = MergeOptions::from(&*self.settings);
-        let nodes =
+        let result =
             execute_task(&NodeReader::new(blocks.clone()), &mut writer, &assignment.task, &options).await?;
         let writes = writer.flush().await?;
-        Ok(AttemptResult { nodes, writes, read_bytes: blocks.read_bytes.load(Ordering::Relaxed) })
+        Ok(AttemptResult { writes, read_bytes: blocks.read_bytes.load(Ordering::Relaxed), ..result })
     }
 }
 

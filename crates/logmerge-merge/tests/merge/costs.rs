@@ -53,6 +53,10 @@ async fn markers_for_absent_keys_rewrite_no_leaf() {
     fixture.add_log_tree(&create_items([45], 2, VALUE_BYTES)).await;
     fixture.add_log_tree(&create_items([45, 47, 85], 3, None)).await;
     assert_eq!(count_task_blocks(&mut fixture).await, (5, 0));
+    let write_count = fixture.store.get_counters().write_count;
+    fixture.run_round().await;
+    // Only the two levels above the parent.
+    assert_eq!(fixture.store.get_counters().write_count - write_count, 2);
 }
 
 #[tokio::test]

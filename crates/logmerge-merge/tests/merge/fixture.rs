@@ -36,7 +36,8 @@ pub struct Fixture {
     pub inputs: Vec<PlanInput>,
     /// The highest version of each key.
     pub model: BTreeMap<Key, Item>,
-    reader: NodeReader,
+    pub consumed_item_count: u64,
+    pub reader: NodeReader,
     /// The log trees and intermediate trees of the round.
     unretired_roots: Vec<NodeRef>,
 }
@@ -51,6 +52,7 @@ impl Fixture {
             root: None,
             inputs: Vec::new(),
             model: BTreeMap::new(),
+            consumed_item_count: 0,
             reader,
             unretired_roots: Vec::new(),
         }
@@ -96,9 +98,10 @@ impl Fixture {
 
     pub async fn run_task(&mut self, task: &PlannedTask) -> Vec<Child> {
         let task = task.to_merge_task(&self.inputs.iter().map(|input| input.root).collect::<Vec<_>>());
-        let nodes = execute_task(&self.reader, &mut self.store, &task, &self.options).await.unwrap();
-        check_task_output(&task.target, &nodes).unwrap();
-        nodes
+        let result = execute_task(&self.reader, &mut self.store, &task, &self.options).await.unwrap();
+        check_task_output(&task.target, &result.nodes).unwrap();
+        self.consumed_item_count += result.input_item_count;
+        result.nodes
     }
 
     pub async fn run_parent_tasks(&mut self, plan: &ParentPlan) -> Replacement {

@@ -3,3 +3,4 @@
 mod costs;
 mod fixture;
 mod model;
+mod scale;

@@ -122,6 +122,7 @@ async fn rounds_match_the_model_for_any_window_split_order_and_batching() {
             while random.random_bool(0.4) {
                 intermediate_count += fixture.build_intermediate_trees().await;
             }
+            fixture.consumed_item_count = 0;
             let max_batch_size = *[1, 4, 1_000].choose(random).unwrap();
             let mut spliced_ranges = Vec::new();
             let mut pending = fixture.plan_round().await.parents;
@@ -142,6 +143,10 @@ async fn rounds_match_the_model_for_any_window_split_order_and_batching() {
                     verify_plan(&fixture, &pending, &spliced_ranges);
                 }
             }
+            assert_eq!(
+                fixture.consumed_item_count,
+                fixture.inputs.iter().map(|input| input.root.item_count).sum::<u64>()
+            );
             fixture.retire_and_verify().await;
             fixture.verify_fill_limits().await;
             let level = fixture.root.map(|root| root.level);

@@ -64,6 +64,8 @@ pub enum AttemptReport {
 pub struct AttemptResult {
     /// The leaves of `leaf_range` in key order, or the root of the intermediate tree.
     pub nodes: Vec<Child>,
+    /// The items of the inputs in `input_range`, superseded versions included.
+    pub input_item_count: u64,
     pub writes: Vec<SegmentWrite>,
     pub read_bytes: u64,
 }

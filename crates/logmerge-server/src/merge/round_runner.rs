@@ -18,6 +18,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::dispatcher::Dispatcher;
 use super::policy::{Timeouts, select_round};
+use super::round_state::InputCount;
 use super::splicer::Splicer;
 use super::task_table::TaskTable;
 use super::{MergeCommand, MergeOutput, RoundError, propose_command};
@@ -116,13 +117,18 @@ impl RoundRunner {
         let state = self.leadership.read(ClusterState::clone);
         let main_root = state.main_root;
         let mut inputs = run_blocking(&*self.disk, move || list_inputs(&state, cut_number, &options)).await;
+        let log_tree_count = inputs.len();
         loop {
             let input_roots: Vec<_> = inputs.iter().map(|input| input.root).collect();
             let shared_inputs = Arc::new(inputs);
             let plan =
                 plan_round(&self.splicer.reader, &*self.disk, main_root, &shared_inputs, options).await?;
             let task_count = plan.parents.iter().map(|parent| parent.tasks.len() as u64).sum();
-            self.apply_command(MergeCommand::PlanRound { cut_number, task_count }).await?;
+            let input = InputCount {
+                item_count: input_roots.iter().map(|root| root.item_count).fold(0, u64::wrapping_add),
+                has_intermediate_trees: input_roots.len() < log_tree_count,
+            };
+            self.apply_command(MergeCommand::PlanRound { cut_number, task_count, input }).await?;
 
             let space_bytes = self.dispatcher.get_budget_bytes() / 2;
             let (plan, shared_inputs, intermediate_tasks) = run_blocking(&*self.disk, move || {

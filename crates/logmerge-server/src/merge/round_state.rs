@@ -5,6 +5,8 @@
 //! 2. Only a splice publishes an attempt's blocks. It needs the current root and open attempts, and closes them.
 //!    So a result is applied fully or not at all, and never twice (P3).
 //! 3. The ranges that a round splices are disjoint, and it retires only when all its tasks are spliced (P4).
+//!    Its tasks must also have consumed exactly as many items as its inputs hold. So a defect in the key ranges,
+//!    the planner or the window stops merging, and loses nothing.
 //! 4. A refused command changes nothing.
 
 use std::sync::Arc;
@@ -22,16 +24,27 @@ pub(crate) struct RoundState {
     progress: MergeProgress,
     /// The input ranges of the current round that are in the main tree.
     spliced_ranges: Arc<RangeSet<Key>>,
+    /// The input of the unspliced tasks. `None` if the round resumed with a plan that counts items differently.
+    remaining_input: Option<InputCount>,
     last_attempt_id: AttemptId,
     open_attempts: OrdSet<AttemptId>,
 }
 
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct InputCount {
+    pub item_count: u64,
+    /// An intermediate tree has fewer items than its inputs.
+    pub has_intermediate_trees: bool,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum MergeCommand {
-    /// Starts or resumes the round up to `cut_number`, with `task_count` tasks still to splice.
+    /// Starts or resumes the round up to `cut_number`, with `task_count` tasks still to splice. `input` counts
+    /// whole trees, spliced ranges included.
     PlanRound {
         cut_number: u64,
         task_count: u64,
+        input: InputCount,
     },
     /// Output: `Attempts`.
     OpenAttempts {
@@ -53,6 +66,7 @@ pub struct SpliceRecord {
     pub old_root: Option<NodeRef>,
     pub new_root: Option<NodeRef>,
     pub input_ranges: Vec<KeyRange>,
+    pub input_item_count: u64,
     /// One attempt for each task.
     pub task_attempts: Vec<(AttemptId, Vec<SegmentWrite>)>,
     pub splice_attempt: (AttemptId, Vec<SegmentWrite>),
@@ -121,7 +135,9 @@ pub(crate) fn apply_command(state: &mut ClusterState, command: MergeCommand) -> 
 
 fn execute_command(state: &mut ClusterState, command: MergeCommand) -> Result<MergeOutput, String> {
     match command {
-        MergeCommand::PlanRound { cut_number, task_count } => record_plan(state, cut_number, task_count)?,
+        MergeCommand::PlanRound { cut_number, task_count, input } => {
+            record_plan(state, cut_number, task_count, input)?
+        }
         MergeCommand::OpenAttempts { attempt_count } => {
             return Ok(MergeOutput::Attempts((0..attempt_count).map(|_| open_attempt(state)).collect()));
         }
@@ -137,7 +153,12 @@ fn execute_command(state: &mut ClusterState, command: MergeCommand) -> Result<Me
     Ok(MergeOutput::Applied)
 }
 
-fn record_plan(state: &mut ClusterState, cut_number: u64, task_count: u64) -> Result<(), String> {
+fn record_plan(
+    state: &mut ClusterState,
+    cut_number: u64,
+    task_count: u64,
+    input: InputCount,
+) -> Result<(), String> {
     let current_number = state.round.get_cut_number();
     let is_unretired = (state.retired_cut_number() + 1..=state.last_cut_number()).contains(&cut_number);
     if !is_unretired || current_number.is_some_and(|number| number != cut_number) {
@@ -147,6 +168,11 @@ fn record_plan(state: &mut ClusterState, cut_number: u64, task_count: u64) -> Re
     }
     let round = state.round.progress.round.get_or_insert(RoundProgress { cut_number, ..Default::default() });
     round.planned_tasks = round.spliced_tasks + task_count;
+    if round.spliced_tasks == 0 {
+        state.round.remaining_input = Some(input);
+    } else if task_count > 0 {
+        state.round.remaining_input.take_if(|old| old.has_intermediate_trees || input.has_intermediate_trees);
+    }
     let raft_index = state.applied_index();
     tracing::info!(target: EVENT_TARGET, event = "plan", raft_index, cut_number, task_count);
     Ok(())
@@ -222,6 +248,9 @@ fn apply_splice(state: &mut ClusterState, record: &SpliceRecord) -> Result<Merge
     state.main_root = record.new_root;
     close_attempts(state, attempts.clone().map(|(attempt_id, _)| *attempt_id));
     Arc::make_mut(&mut state.round.spliced_ranges).extend(record.input_ranges.iter().map(to_std_range));
+    if let Some(input) = &mut state.round.remaining_input {
+        input.item_count = input.item_count.wrapping_sub(record.input_item_count);
+    }
     round.spliced_tasks += record.task_attempts.len() as u64;
     tracing::info!(
         target: EVENT_TARGET,
@@ -244,6 +273,12 @@ fn apply_splice(state: &mut ClusterState, record: &SpliceRecord) -> Result<Merge
 }
 
 fn retire_round(state: &mut ClusterState, cut_number: u64) -> Result<(), String> {
+    if let Some(InputCount { item_count: item_count @ 1.., .. }) = state.round.remaining_input {
+        return Err(format!(
+            "round has unmerged items (cut_number={cut_number}, item_count={})",
+            item_count as i64
+        ));
+    }
     let round = &mut state.round.progress.round;
     if round
         .take_if(|round| round.cut_number == cut_number && round.spliced_tasks == round.planned_tasks)

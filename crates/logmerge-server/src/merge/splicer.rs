@@ -39,13 +39,16 @@ impl Splicer {
                 .await?;
         let writes = writer.flush().await?;
         totals.add_writes(&writes);
+        let results = batch.iter().flat_map(|parent| &parent.results);
         let record = SpliceRecord {
             old_root,
             new_root: splice.root,
             input_ranges: batch.iter().map(|parent| parent.input_range.clone()).collect(),
-            task_attempts: (batch.iter().flat_map(|parent| &parent.results))
-                .map(|(attempt_id, result)| (*attempt_id, result.writes.clone()))
-                .collect(),
+            input_item_count: results
+                .clone()
+                .map(|(_, result)| result.input_item_count)
+                .fold(0, u64::wrapping_add),
+            task_attempts: results.map(|(attempt_id, result)| (*attempt_id, result.writes.clone())).collect(),
             splice_attempt: (attempt_id, writes),
             freed_blocks: splice.freed_blocks,
             totals,

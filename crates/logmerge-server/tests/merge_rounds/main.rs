@@ -1,0 +1,270 @@
+//! Merge rounds on a simulated cluster, with failures of workers, stores and the leader.
+
+mod fixture;
+
+use std::time::Duration;
+
+use logmerge_client::ClientError;
+use logmerge_merge::Worker;
+use logmerge_rpc::messages::{AttemptReport, MergeTarget, WorkerRequest, WorkerResponse};
+use logmerge_runtime::{ByteSize, Settings};
+use logmerge_testkit::{ClusterOptions, NodeId};
+use rand::prelude::*;
+use tokio::time::sleep;
+
+use crate::fixture::{Fixture, LEASE, create_options};
+
+#[tokio::test(start_paused = true)]
+async fn commits_are_merged_after_the_merge_interval_and_deleting_frees_all_space() {
+    let mut options = ClusterOptions { worker_count: 2, ..create_options() };
+    options.settings.merge_interval = Duration::from_secs(3);
+    let mut fixture = Fixture::start(options).await;
+    fixture.commit_items(0..2_000, Some(80)).await.unwrap();
+    let status = fixture.cluster.wait_for_status(|status| status.merge.retired_cut_number == 1).await;
+    assert_eq!(status.main_tree.items, 2_000);
+    assert_eq!(status.merge.progress.written_bytes, status.main_tree.bytes);
+
+    fixture.commit_items(0..2_000, None).await.unwrap();
+    assert_eq!(fixture.merge_and_verify().await.space.used_bytes, 0);
+    assert!(fixture.count_completed_attempts(0) > 1 && fixture.count_completed_attempts(1) > 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn pause_stops_rounds_and_tasks_until_resume() {
+    let mut fixture = Fixture::start_with_items(create_options()).await;
+    fixture.cluster.set_merge_paused(true).await;
+    fixture.start_round([0, 999]).await;
+    assert!(fixture.poll_task().await.is_none());
+    assert_eq!(fixture.cluster.get_status().await.merge.progress.round, None);
+
+    fixture.cluster.set_merge_paused(false).await;
+    let completion = fixture.execute_next_task().await;
+    fixture.cluster.set_merge_paused(true).await;
+    assert!(fixture.send_completion(&completion).await);
+    assert!(fixture.poll_task().await.is_none());
+    let round = fixture.cluster.get_status().await.merge.progress.round.unwrap();
+    assert_eq!((round.spliced_tasks, round.planned_tasks), (1, 2));
+
+    fixture.cluster.set_merge_paused(false).await;
+    fixture.start_worker_and_verify().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn output_of_a_worker_that_dies_before_its_report_is_freed() {
+    let mut fixture = Fixture::start_with_items(create_options()).await;
+    fixture.start_round([5]).await;
+    let (assignment, _) = fixture.execute_next_task().await;
+    for _ in 0..4 {
+        sleep(LEASE / 2).await;
+        assert!(fixture.send_report(assignment.attempt_id, AttemptReport::Running).await);
+    }
+    sleep(LEASE * 2).await;
+    assert!(!fixture.is_attempt_open(&assignment).await);
+    let response = fixture.call_leader(WorkerRequest::AllocateSegment(assignment.attempt_id)).await;
+    assert!(matches!(response, WorkerResponse::Obsolete));
+    fixture.start_worker_and_verify().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn paused_worker_returns_after_its_task_was_redone_and_the_inputs_freed() {
+    let mut fixture = Fixture::start_with_items(create_options()).await;
+    fixture.start_round([5]).await;
+    let completion = fixture.execute_next_task().await;
+    fixture.commit_items([5], None).await.unwrap();
+    fixture.start_worker_and_verify().await;
+    assert!(!fixture.send_completion(&completion).await);
+    fixture.merge_and_verify().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_task_is_handed_out_twice_and_the_first_result_wins() {
+    for winner_index in 0..2 {
+        let mut fixture = Fixture::start_with_items(create_options()).await;
+        fixture.start_round([5]).await;
+        let completions = [fixture.execute_next_task().await, fixture.execute_next_task().await];
+        assert_eq!(completions[0].0.task, completions[1].0.task);
+        assert!(fixture.send_completion(&completions[winner_index]).await);
+        assert!(!fixture.send_completion(&completions[1 - winner_index]).await);
+        fixture.merge_and_verify().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn completion_repeated_across_a_failover_changes_nothing() {
+    let mut fixture = Fixture::start_with_items(create_options()).await;
+    fixture.start_round([0, 500, 999]).await;
+    let (unreported, spliced) = (fixture.execute_next_task().await, fixture.execute_next_task().await);
+    assert!(fixture.send_completion(&spliced).await);
+    assert!(!fixture.send_completion(&spliced).await);
+    // The outstanding task delays the retirement, but not the splice of another parent.
+    let status = (fixture.cluster)
+        .wait_for_status(|status| status.merge.progress.round.as_ref().unwrap().spliced_tasks == 1)
+        .await;
+    assert_eq!(status.backlog.trees, 3);
+    assert!(fixture.is_attempt_open(&unreported.0).await);
+
+    fixture.restart_leader().await;
+    assert!(!fixture.send_completion(&spliced).await && !fixture.send_completion(&unreported).await);
+    assert!(!fixture.is_attempt_open(&unreported.0).await);
+    fixture.start_worker_and_verify().await;
+    assert_eq!(fixture.count_completed_attempts(0), 2, "the spliced range is not merged again");
+
+    fixture.start_round([500]).await;
+    assert!(!fixture.send_completion(&spliced).await);
+    fixture.merge_and_verify().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn attempt_written_under_a_stale_epoch_is_redone() {
+    let mut fixture = Fixture::start_with_items(create_options()).await;
+    fixture.start_round([5]).await;
+    let completion = fixture.execute_next_task().await;
+    fixture.cluster.restart_node(NodeId::Store(0)).await;
+    sleep(LEASE / 10).await;
+    assert!(fixture.send_completion(&completion).await);
+    fixture.start_worker_and_verify().await;
+    assert_eq!(fixture.count_completed_attempts(0), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn failed_attempts_and_invalid_results_are_retried() {
+    let mut fixture = Fixture::start_with_items(create_options()).await;
+    fixture.start_round([5]).await;
+    let root = fixture.cluster.get_leader_state().await.main_root;
+    for failure_index in 0..7 {
+        let (assignment, mut result) = fixture.execute_next_task().await;
+        match failure_index % 2 {
+            0 => result.nodes.reverse(),
+            _ => result.writes[0].segment_id.0 += 1,
+        }
+        let report = if failure_index < 2 {
+            AttemptReport::Completed(result)
+        } else {
+            AttemptReport::Failed("injected".to_owned())
+        };
+        assert!(fixture.send_report(assignment.attempt_id, report).await);
+    }
+    assert_eq!(fixture.cluster.get_leader_state().await.main_root, root);
+    fixture.start_worker_and_verify().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn splice_of_unpublished_leaves_is_refused() {
+    let mut fixture = Fixture::start_with_items(create_options()).await;
+    fixture.start_round([5]).await;
+    let mut completion = fixture.execute_next_task().await;
+    completion.1.writes.clear();
+    assert!(fixture.send_completion(&completion).await);
+    fixture.start_worker_and_verify().await;
+    assert_eq!(fixture.count_completed_attempts(0), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn round_that_skipped_an_item_does_not_retire() {
+    let mut fixture = Fixture::start_with_items(create_options()).await;
+    fixture.start_round([5]).await;
+    let mut completion = fixture.execute_next_task().await;
+    completion.1.input_item_count -= 1;
+    assert!(fixture.send_completion(&completion).await);
+    sleep(LEASE).await;
+    assert_eq!(fixture.cluster.get_status().await.backlog.trees, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn dedicated_worker_is_preferred_and_mount_workers_take_the_rest() {
+    let mut fixture = Fixture::start_with_items(create_options()).await;
+    let start_worker =
+        |index| Worker::start(fixture.cluster.create_client_transport(), format!("mount-{index}"));
+    let _mount_workers: Vec<_> = (0..100).map(start_worker).collect();
+    fixture.cluster.start_node(NodeId::Worker(0)).await;
+    sleep(LEASE * 2).await;
+    fixture.start_round([5]).await;
+    let task_count = fixture.merge_and_verify().await.merge.progress.tasks;
+    assert_eq!(fixture.count_completed_attempts(0), 1);
+
+    fixture.start_round((0..1_000).step_by(100)).await;
+    assert_eq!(fixture.merge_and_verify().await.merge.progress.tasks, task_count + 10);
+    assert_eq!(fixture.count_completed_attempts(0), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn intermediate_trees_keep_markers_and_are_rebuilt_after_a_failover() {
+    let mut options = create_options();
+    options.settings.merge_task_size = ByteSize::kib(64);
+    let mut fixture = Fixture::start_with_items(options).await;
+    fixture.cluster.set_merge_paused(true).await;
+    for index in 0..60 {
+        fixture.commit_items((index % 40..1_000).step_by(50), (index % 3 > 0).then_some(80)).await.unwrap();
+        fixture.cluster.finalize_trees().await;
+    }
+    fixture.cluster.set_merge_paused(false).await;
+    for (is_intermediate, input_count) in [(true, 60), (false, 1)] {
+        let completion = fixture.execute_next_task().await;
+        let task = &completion.0.task;
+        assert_eq!(
+            (task.target == MergeTarget::IntermediateTree, task.inputs.len()),
+            (is_intermediate, input_count)
+        );
+        assert!(fixture.send_completion(&completion).await);
+    }
+    sleep(LEASE).await;
+    fixture.restart_leader().await;
+    fixture.start_worker_and_verify().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn round_that_rewrites_every_leaf_completes_on_a_full_store() {
+    let settings =
+        Settings { merge_interval: create_options().settings.merge_interval, ..Settings::default() };
+    let options =
+        ClusterOptions { worker_count: 16, store_capacity: ByteSize::mib(96), settings, ..create_options() };
+    let mut fixture = Fixture::start(options).await;
+    let mut item_count = 0;
+    let error = loop {
+        match fixture.commit_items(item_count..item_count + 100, Some(4_000)).await {
+            Ok(()) => item_count += 100,
+            Err(error) => break error,
+        }
+    };
+    assert!(matches!(error, ClientError::NoSpace), "{error}");
+    let before = fixture.merge_and_verify().await;
+    let count_attempts =
+        |fixture: &Fixture| (0..16).map(|index| fixture.count_completed_attempts(index)).sum::<u64>();
+
+    fixture.commit_items((0..item_count).step_by(4), None).await.unwrap();
+    let after = fixture.merge_and_verify().await;
+    let written_bytes = after.merge.progress.written_bytes - before.merge.progress.written_bytes;
+    assert!(
+        written_bytes > 2 * (before.space.capacity_bytes - before.space.used_bytes),
+        "{before:?} {after:?}"
+    );
+    assert_eq!(count_attempts(&fixture), after.merge.progress.tasks, "no result was discarded");
+}
+
+/// `MERGE_TEST_SEEDS` sets the number of seeds.
+#[tokio::test(start_paused = true)]
+async fn rounds_converge_while_random_nodes_restart() {
+    for seed in 0..std::env::var("MERGE_TEST_SEEDS").map_or(4, |count| count.parse().unwrap()) {
+        println!("seed={seed}");
+        let mut options = ClusterOptions { seed, worker_count: 3, ..create_options() };
+        options.settings.merge_task_size = ByteSize::kib(3);
+        options.settings.merge_window_size = ByteSize::kib(16);
+        let mut fixture = Fixture::start(options).await;
+        fixture.cluster.network().set_latency(Duration::from_millis(1)..=Duration::from_millis(3));
+        for _ in 0..12 {
+            for _ in 0..6 {
+                let numbers: Vec<u32> = (0..40).map(|_| fixture.random.random_range(0..1_500)).collect();
+                let value_bytes = fixture.random.random_bool(0.7).then_some(80);
+                fixture.commit_items(numbers, value_bytes).await.unwrap();
+            }
+            fixture.cluster.finalize_trees().await;
+            let index = fixture.random.random_range(0..3);
+            let nodes =
+                [fixture.cluster.wait_for_leader().await, NodeId::Store(index), NodeId::Worker(index)];
+            sleep(Duration::from_millis(fixture.random.random_range(0..700))).await;
+            fixture.cluster.restart_node(*nodes.choose(&mut fixture.random).unwrap()).await;
+            fixture.cluster.wait_until_healthy().await;
+        }
+        fixture.merge_and_verify().await;
+    }
+}
