@@ -45,6 +45,8 @@ pub(crate) struct Shared {
     pub signals: Arc<Signals>,
     pub blocks: BlockClient,
     pub nodes: NodeReader,
+    /// Used only by commits.
+    pub active_tree_nodes: NodeReader,
     pub data: Arc<DataCache>,
     pub state: Mutex<State>,
 }
@@ -97,12 +99,13 @@ impl Client {
         let (invalidation_sender, invalidations) = mpsc::unbounded_channel();
         let signals = Arc::new(Signals::new(invalidation_sender));
         let blocks = BlockClient::new(transport.clone(), ServerClient::new(transport.clone()));
-        // Tree nodes and file data each get half, so that streaming a file evicts no nodes.
-        let cache_bytes = environment.settings.block_cache_size.as_u64() as usize / 2;
+        // Separate caches, so that streaming a file evicts no nodes and a scan does not slow the next commit.
+        let cache_bytes = environment.settings.block_cache_size.as_u64() as usize;
         let mut tasks = JoinSet::new();
         let shared = Arc::new(Shared {
-            nodes: NodeReader::with_cache(Arc::new(blocks.clone()), cache_bytes),
-            data: DataCache::start(blocks.clone(), cache_bytes, &mut tasks),
+            nodes: NodeReader::with_cache(Arc::new(blocks.clone()), cache_bytes / 8 * 3),
+            active_tree_nodes: NodeReader::with_cache(Arc::new(blocks.clone()), cache_bytes / 8),
+            data: DataCache::start(blocks.clone(), cache_bytes / 2, &mut tasks),
             state: Mutex::new(State::new(environment, metrics.clone(), signals.clone())),
             transport,
             options,
@@ -137,7 +140,10 @@ impl Client {
     ///
     /// `body` is called, under the state mutex, until no call in it is [`Blocked`](crate::Blocked). Its writes
     /// are applied only if it then returns `Ok`. That may still need credit and a restart, so `body` must have no
-    /// side effects. It must not call `Client` methods. Dropping the future cancels the operation.
+    /// side effects. It must not call `Client` methods.
+    ///
+    /// Dropping the future cancels the operation. Poll it or drop it: a suspended operation may keep other
+    /// clients from its locks, and this client is then fenced.
     pub async fn run<T, E: From<ClientError>>(
         &self,
         mut body: impl FnMut(&mut Operation<'_>) -> Result<T, E>,

@@ -270,7 +270,8 @@ impl Committer {
         let node_size_bytes = settings.log_node_size.as_u64() as usize;
         let options = TreeOptions { leaf_size_bytes: node_size_bytes, parent_size_bytes: node_size_bytes };
         let base_root = self.tree.map(|tree| tree.root);
-        let root = insert_items(&shared.nodes, &mut self.log_writer, base_root, &items, options).await?;
+        let root =
+            insert_items(&shared.active_tree_nodes, &mut self.log_writer, base_root, &items, options).await?;
         let (log_writes, data_writes) =
             futures::try_join!(self.log_writer.flush(), self.data_writer.flush())?;
 

@@ -17,6 +17,8 @@ use crate::state::State;
 const BLOCK_INODE_COUNT: u64 = u64::BITS as u64;
 /// Lock misses on distinct inodes of one block, within one period, at which the whole block is requested.
 const BLOCK_MISS_THRESHOLD: u32 = 8;
+/// Revocations of absent names in one directory, within one period, at which all its names are released.
+const ABSENT_NAME_THRESHOLD: u32 = 4;
 const MAX_TRACKED_INODES: usize = 1 << 16;
 /// The most inodes that are released together with their names.
 const MAX_RELEASED_CHILDREN: usize = 256;
@@ -34,6 +36,8 @@ pub(crate) struct LockUsage {
     single_names: [Vec<Key>; 2],
     /// For each block, a bit for each inode whose lock was missing in this period.
     missed_inodes: HashMap<u64, u64>,
+    /// For each directory, the number of its absent names that were revoked in this period.
+    revoked_absent_names: HashMap<InodeNumber, u32>,
     /// Where the search for excess locks resumes.
     release_position: Key,
 }
@@ -55,6 +59,7 @@ impl LockUsage {
     fn start_period(&mut self) {
         self.used_inodes[1] = std::mem::take(&mut self.used_inodes[0]);
         self.missed_inodes = HashMap::default();
+        self.revoked_absent_names = HashMap::default();
     }
 
     fn is_recently_used(&self, inodes: RangeInclusive<InodeNumber>) -> bool {
@@ -105,6 +110,24 @@ impl State {
                 if is_repeated { get_block_range(inode) } else { KeyRange::for_inodes(inode, inode) }
             }
             _ => required.clone(),
+        }
+    }
+
+    /// Extends `revocation` to all names of a directory in which other clients keep creating. That may cost one
+    /// commit, but otherwise each of their creates would wait for this client.
+    pub(super) fn widen_revocation(&mut self, revocation: &mut Revocation) {
+        let KeyRange { start, end } = &revocation.required;
+        if let Some(KeyFields { inode, kind: kind @ KeyKind::DirectoryEntry, .. }) = start.parse_fields()
+            && is_single_name(&revocation.required)
+            && self.locks.get_mode(end).is_some()
+            && self.items.get(&Changes::new(), start, self.tick).flatten().is_none()
+        {
+            let revoked_count = self.lock_usage.revoked_absent_names.entry(inode).or_default();
+            *revoked_count += 1;
+            if *revoked_count >= ABSENT_NAME_THRESHOLD {
+                (revocation.required, revocation.retained) = (KeyRange::for_kind(inode, kind), None);
+                *revoked_count = 0;
+            }
         }
     }
 

@@ -38,8 +38,9 @@ fn is_permitted(mode: LockMode, retained: Option<LockMode>) -> bool {
 }
 
 impl State {
-    pub fn add_revocation(&mut self, revocation: Revocation) {
+    pub fn add_revocation(&mut self, mut revocation: Revocation) {
         self.metrics.revocations.inc();
+        self.widen_revocation(&mut revocation);
         let mut pending = PendingRevocation {
             revocation,
             received_tick: self.advance_tick(),

@@ -1,0 +1,218 @@
+//! Lock transfer, open inodes, invalidation and advisory locks.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use futures::future::join_all;
+use logmerge_client::{AdvisoryLock, ClientListener};
+use logmerge_format::{EntryValue, FixedValue};
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+
+use super::*;
+
+/// Behaves like a kernel with a dirty mapped page of each file.
+pub struct RecordingListener {
+    client: Client,
+    pub invalidated_inodes: Mutex<Vec<InodeNumber>>,
+    pub lost_advisory_locks: Mutex<Vec<AdvisoryLock>>,
+}
+
+#[async_trait]
+impl ClientListener for RecordingListener {
+    async fn invalidate_inodes(&self, inodes: Vec<InodeNumber>) {
+        self.invalidated_inodes.lock().extend(&inodes);
+        for inode in inodes {
+            run_operation(&self.client, |operation| operation.write_chunk(inode, 0, "page".into())).await;
+        }
+    }
+
+    fn handle_fence(&self, lost_advisory_locks: Vec<AdvisoryLock>) {
+        self.lost_advisory_locks.lock().extend(lost_advisory_locks);
+    }
+
+    async fn sweep_orphans(&self) {}
+}
+
+pub async fn map_inode(client: &Client, inode: InodeNumber) -> Arc<RecordingListener> {
+    let (invalidated_inodes, lost_advisory_locks) = Default::default();
+    let listener =
+        Arc::new(RecordingListener { client: client.clone(), invalidated_inodes, lost_advisory_locks });
+    client.set_listener(Arc::<RecordingListener>::downgrade(&listener));
+    run_operation(client, |operation| {
+        operation.open_inode(inode).map(|()| operation.mark_pages_cached(inode))
+    })
+    .await;
+    listener
+}
+
+pub fn create_advisory_lock(inode: InodeNumber) -> AdvisoryLock {
+    AdvisoryLock {
+        inode,
+        is_flock: true,
+        owner: 1,
+        process_id: 1,
+        first_byte: 0,
+        last_byte: u64::MAX,
+        is_exclusive: true,
+    }
+}
+
+async fn create_file(client: &Client, name: &Key) -> InodeNumber {
+    run_operation(client, |operation| {
+        operation.declare_lock(name, LockMode::Exclusive);
+        operation.touch_directory(InodeNumber::ROOT)?;
+        let inode = operation.allocate_inode()?;
+        operation.put(name.clone(), EntryValue { inode: inode.0, file_type: 8 }.encode())?;
+        operation.put(Key::for_inode(inode), "inode".into()).map(|()| inode)
+    })
+    .await
+}
+
+#[tokio::test(start_paused = true)]
+async fn file_moves_with_its_name_in_one_revocation() {
+    let (_cluster, [writer, reader]) = start_cluster(Settings::default()).await;
+    let inode = create_file(&writer, &create_name("first")).await;
+    assert!(get_item(&reader, &create_name("first")).await.is_some());
+    assert!(get_item(&reader, &Key::for_inode(inode)).await.is_some());
+    assert_eq!(get_counter(&writer, "client_revocations"), 1);
+
+    let request_count = get_counter(&writer, "client_lock_requests");
+    create_file(&writer, &create_name("second")).await;
+    assert_eq!(get_counter(&writer, "client_lock_requests"), request_count);
+}
+
+#[tokio::test(start_paused = true)]
+async fn clean_names_and_directory_time_writers_force_no_commit() {
+    let (_cluster, [first, second]) = start_cluster(Settings::default()).await;
+    create_file(&first, &create_name("first")).await;
+    create_file(&second, &create_name("second")).await;
+    assert_eq!(get_counter(&first, "client_commits"), 0);
+
+    let read_time =
+        |client| run_operation(client, |operation| operation.get_directory_time(InodeNumber::ROOT));
+    assert_eq!(read_time(&first).await, read_time(&second).await);
+    assert_eq!(get_counter(&second, "client_commits"), 1);
+}
+
+/// Hazard 37.
+#[tokio::test(start_paused = true)]
+async fn creates_in_a_contended_directory_cause_no_revocations() {
+    let (_cluster, clients) = start_cluster::<24>(Settings::default()).await;
+    let count_revocations =
+        || clients.iter().map(|client| get_counter(client, "client_revocations")).sum::<u64>();
+    let create_files = async |round| {
+        join_all(clients.iter().enumerate().map(async |(index, client)| {
+            create_file(client, &create_name(format!("{round}-{index}"))).await;
+            client.commit().await.unwrap();
+        }))
+        .await
+    };
+    for round in 0..2 {
+        create_files(round).await;
+        sleep(Settings::default().lease / 2).await;
+    }
+    let revocation_count = count_revocations();
+    for round in 2..10 {
+        create_files(round).await;
+    }
+    assert!(get_item(&clients[0], &create_name("8-1")).await.is_some());
+    assert_eq!(count_revocations(), revocation_count);
+}
+
+/// Hazard 36.
+#[tokio::test(start_paused = true)]
+async fn continuous_local_writes_do_not_starve_a_revocation() {
+    let (_cluster, [writer, reader]) = start_cluster(Settings::default()).await;
+    let key = create_name("file");
+    put_item(&writer, &key, "value").await;
+    let write_repeatedly = join_all((0..16).map(async |_| {
+        for _ in 0..200 {
+            put_item(&writer, &key, "value").await;
+            sleep(Duration::from_millis(1)).await;
+        }
+    }));
+    tokio::select! {
+        _ = write_repeatedly => panic!("the reader waited for every write"),
+        value = get_item(&reader, &key) => assert!(value.is_some()),
+    }
+    assert_eq!(get_counter(&writer, "client_commits"), 1);
+}
+
+/// Hazard 35.
+#[tokio::test(start_paused = true)]
+async fn idle_locks_above_the_limit_are_released() {
+    let (_cluster, [reader, writer]) =
+        start_cluster(Settings { lock_cache_ranges: 50, ..Settings::default() }).await;
+    let keys: Vec<_> = (1..=500).map(|index| Key::for_inode(InodeNumber(index << 20))).collect();
+    join_all(keys.iter().map(|key| get_item(&reader, key))).await;
+    sleep(Settings::default().lease).await;
+    join_all(keys.iter().map(|key| put_item(&writer, key, "value"))).await;
+    assert!(get_counter(&reader, "client_revocations") <= 50);
+}
+
+#[tokio::test(start_paused = true)]
+async fn declared_locks_are_requested_together() {
+    let (_cluster, [writer, reader]) = start_cluster(Settings::default()).await;
+    let keys: Vec<_> =
+        join_all((0..200).map(|_| create_inode(&writer))).await.into_iter().map(Key::for_inode).collect();
+    let values = run_operation(&reader, |operation| {
+        keys.iter().for_each(|key| operation.declare_read(key, LockMode::Shared));
+        keys.iter().map(|key| operation.get(key, LockMode::Shared)).collect::<Result<Vec<_>, _>>()
+    });
+    assert_eq!(values.await, vec![Some("inode".into()); 200]);
+    assert_eq!(get_counter(&reader, "client_lock_requests"), 1);
+}
+
+/// Hazard 40.
+#[tokio::test(start_paused = true)]
+async fn inode_is_open_elsewhere_across_a_failover_until_it_is_closed() {
+    let (cluster, [opener, remover]) = start_cluster(Settings::default()).await;
+    let inode = create_inode(&opener).await;
+    run_operation(&opener, |operation| operation.open_inode(inode)).await;
+    let is_open_elsewhere = || run_operation(&remover, |operation| operation.is_open_elsewhere(inode));
+    assert!(is_open_elsewhere().await);
+    cluster.restart_node(cluster.wait_for_leader().await).await;
+    assert!(is_open_elsewhere().await);
+    opener.close_inode(inode);
+    sleep(Duration::from_millis(100)).await;
+    assert!(!is_open_elsewhere().await);
+}
+
+/// Hazard 42.
+#[tokio::test(start_paused = true)]
+async fn writeback_during_an_invalidation_is_committed_before_the_release() {
+    let (_cluster, [mapper, reader]) = start_cluster(Settings::default()).await;
+    let inode = create_inode(&mapper).await;
+    let listener = map_inode(&mapper, inode).await;
+    assert_eq!(run_operation(&reader, |operation| operation.read_chunk(inode, 0)).await.unwrap(), "page");
+    assert_eq!(*listener.invalidated_inodes.lock(), [inode]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn writebacks_that_need_each_others_lock_do_not_deadlock() {
+    let (_cluster, [first, second, writer]) = start_cluster(Settings::default()).await;
+    let inode = create_inode(&writer).await;
+    let _listeners = [map_inode(&first, inode).await, map_inode(&second, inode).await];
+    put_item(&writer, &Key::for_inode(inode), "changed").await;
+    sleep(Settings::default().lease).await;
+    assert_eq!(run_operation(&writer, |operation| operation.read_chunk(inode, 0)).await.unwrap(), "page");
+    assert_eq!(get_counter(&first, "client_fences") + get_counter(&second, "client_fences"), 0);
+}
+
+/// Hazard 48.
+#[tokio::test(start_paused = true)]
+async fn advisory_lock_excludes_others_across_a_failover() {
+    let (cluster, [holder, waiter]) = start_cluster(Settings::default()).await;
+    let lock = create_advisory_lock(InodeNumber(7));
+    assert_eq!(holder.try_acquire_advisory_lock(lock).await, Ok(None));
+    assert_eq!(waiter.acquire_advisory_lock(lock, sleep(Duration::from_secs(1))).await, Ok(false));
+
+    let mut acquired = std::pin::pin!(waiter.acquire_advisory_lock(lock, std::future::pending()));
+    assert!(timeout(Duration::from_secs(1), &mut acquired).await.is_err());
+    cluster.restart_node(cluster.wait_for_leader().await).await;
+    assert!(timeout(Duration::from_secs(30), &mut acquired).await.is_err());
+    holder.release_advisory_lock(lock).await.unwrap();
+    assert_eq!(timeout(OPERATION_TIMEOUT, acquired).await, Ok(Ok(true)));
+    assert!(holder.test_advisory_lock(lock).await.unwrap().is_some());
+}

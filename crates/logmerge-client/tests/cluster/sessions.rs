@@ -1,0 +1,115 @@
+//! Leases, failover and fencing.
+
+use logmerge_client::{TransactionHandle, TransactionStatus};
+use logmerge_rpc::{ClusterCredentials, Role, Transport};
+use logmerge_testkit::NodeId;
+use tokio::time::{sleep, timeout};
+
+use super::locks::{create_advisory_lock, map_inode};
+use super::*;
+
+async fn get_open_transaction(client: &Client) -> TransactionHandle {
+    run_operation(client, |operation| Ok(operation.get_transaction())).await
+}
+
+/// Hazard 27.
+#[tokio::test(start_paused = true)]
+async fn fenced_client_loses_only_uncommitted_changes_and_rejoins() {
+    let (cluster, [fenced, other]) = start_cluster(Settings::default()).await;
+    let inode = create_inode(&fenced).await;
+    let (key, lock, client_id) = (Key::for_inode(inode), create_advisory_lock(inode), fenced.get_client_id());
+    let committed = get_open_transaction(&fenced).await;
+    let sequence = fenced.commit().await.unwrap();
+    let listener = map_inode(&fenced, inode).await;
+    fenced.try_acquire_advisory_lock(lock).await.unwrap();
+    put_item(&fenced, &key, "lost").await;
+    let lost = get_open_transaction(&fenced).await;
+
+    cluster.network().isolate_host("client-0");
+    assert_eq!(get_item(&other, &key).await.unwrap(), "inode");
+    assert_eq!(*listener.invalidated_inodes.lock(), [inode]);
+    put_item(&other, &key, "newer").await;
+    let mut read = std::pin::pin!(get_item(&fenced, &key));
+    assert!(timeout(Duration::from_secs(5), &mut read).await.is_err(), "the cache was used past the lease");
+
+    cluster.network().heal_partitions();
+    assert_eq!(read.await.unwrap(), "newer");
+    assert_ne!(fenced.get_client_id(), client_id);
+    assert_eq!(
+        (committed.get_status(), lost.get_status()),
+        (TransactionStatus::Committed(sequence), TransactionStatus::Lost)
+    );
+    assert_eq!(*listener.lost_advisory_locks.lock(), [lock]);
+    assert_eq!(other.check_open_elsewhere(inode).await, Ok(true));
+    create_inode(&fenced).await;
+    assert!(fenced.commit().await.unwrap() > sequence);
+}
+
+#[tokio::test(start_paused = true)]
+async fn commit_whose_reply_is_lost_before_a_fence_is_reported_committed() {
+    let (cluster, [fenced, other]) = start_cluster(Settings::default()).await;
+    let key = Key::for_inode(create_inode(&fenced).await);
+    fenced.commit().await.unwrap();
+    put_item(&fenced, &key, "applied").await;
+    let handle = get_open_transaction(&fenced).await;
+    (0..3)
+        .for_each(|index| cluster.network().partition_one_way(&NodeId::Server(index).to_host(), "client-0"));
+    assert!(timeout(Duration::from_secs(1), fenced.commit()).await.is_err());
+    assert_eq!(get_item(&other, &key).await.unwrap(), "applied");
+    cluster.network().heal_partitions();
+    assert!(handle.wait_for_commit().await.is_ok());
+    assert_eq!(get_item(&fenced, &key).await.unwrap(), "applied");
+    assert_eq!(get_counter(&fenced, "client_fences"), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn client_that_reaches_no_store_is_fenced() {
+    let (cluster, [fenced, other]) = start_cluster(Settings::default()).await;
+    (0..3).for_each(|index| cluster.network().partition_hosts(&NodeId::Store(index).to_host(), "client-0"));
+    let key = Key::for_inode(create_inode(&fenced).await);
+    assert_eq!(tokio::join!(fenced.commit(), get_item(&other, &key)), (Err(ClientError::Fenced), None));
+}
+
+/// Hazard 30. The time is simulated.
+#[tokio::test(start_paused = true)]
+async fn commit_resumes_within_half_a_lease_of_a_silent_leader_death() {
+    let (cluster, [client]) = start_cluster(Settings::default()).await;
+    create_inode(&client).await;
+    cluster.network().isolate_host(&cluster.wait_for_leader().await.to_host());
+    timeout(Settings::default().lease / 2, client.commit()).await.unwrap().unwrap();
+    assert_eq!((get_counter(&client, "client_streams"), get_counter(&client, "client_fences")), (2, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn expired_lease_loses_nothing_if_nobody_waits() {
+    let (cluster, [client]) = start_cluster(Settings::default()).await;
+    let key = Key::for_inode(create_inode(&client).await);
+    cluster.network().isolate_host("client-0");
+    sleep(Settings::default().lease * 4).await;
+    cluster.network().heal_partitions();
+    assert_eq!(get_item(&client, &key).await.unwrap(), "inode");
+}
+
+#[tokio::test(start_paused = true)]
+async fn close_commits_and_unregisters_across_a_failover() {
+    let (cluster, [closed, other]) = start_cluster(Settings::default()).await;
+    let key = Key::for_inode(create_inode(&closed).await);
+    cluster.restart_node(cluster.wait_for_leader().await).await;
+    closed.close().await.unwrap();
+    assert_eq!(cluster.get_leader_state().await.get_clients().count(), 1);
+    assert_eq!(try_operation(&closed, |_| Ok(())).await, Err(ClientError::Closed));
+    assert_eq!(get_item(&other, &key).await.unwrap(), "inode");
+}
+
+#[tokio::test(start_paused = true)]
+async fn connect_with_other_credentials_fails() {
+    let (cluster, [client]) = start_cluster(Settings::default()).await;
+    let credentials = ClusterCredentials::generate(cluster.config().cluster_id).get_credentials(Role::Client);
+    let transport = Transport::new(
+        client.transport().environment().clone(),
+        client.transport().config().clone(),
+        credentials,
+    );
+    let result = timeout(OPERATION_TIMEOUT, Client::connect(transport, ClientOptions::default())).await;
+    assert!(matches!(result, Ok(Err(ClientError::Refused(_)))));
+}
