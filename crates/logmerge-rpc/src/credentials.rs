@@ -161,6 +161,7 @@ impl Credentials {
         )]
         let provider = Arc::new(CryptoProvider {
             cipher_suites: vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256],
+            kx_groups: vec![ring::kx_group::X25519],
             ..ring::default_provider()
         });
 

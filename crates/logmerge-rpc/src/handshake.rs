@@ -15,7 +15,6 @@ use tokio::io::AsyncWriteExt;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::frame::{FrameDecoder, encode_frame};
-use crate::read_ahead::ReadAheadStream;
 use crate::{Credentials, Role, RpcError};
 
 /// Messages have no field tags, so any change to one needs a new version.
@@ -57,7 +56,7 @@ pub(crate) struct Hello {
     pub(crate) service: Service,
 }
 
-pub(crate) type TlsStream = tokio_rustls::TlsStream<ReadAheadStream>;
+pub(crate) type TlsStream = tokio_rustls::TlsStream<Box<dyn ByteStream>>;
 
 /// A connection whose peer holds credentials of this cluster.
 pub(crate) struct SecureStream {
@@ -79,7 +78,7 @@ impl SecureStream {
     ) -> Result<Self, RpcError> {
         let connector = TlsConnector::from(credentials.client_config.clone());
         let peer_name = service.get_provider_role().to_subject_name();
-        Self::from_tls_result(connector.connect(peer_name, ReadAheadStream::new(stream)).await)
+        Self::from_tls_result(connector.connect(peer_name, stream).await)
     }
 
     pub(crate) async fn accept(
@@ -87,7 +86,7 @@ impl SecureStream {
         credentials: &Credentials,
     ) -> Result<Self, RpcError> {
         let acceptor = TlsAcceptor::from(credentials.server_config.clone());
-        Self::from_tls_result(acceptor.accept(ReadAheadStream::new(stream)).await)
+        Self::from_tls_result(acceptor.accept(stream).await)
     }
 
     pub(crate) async fn send_hello(&mut self, protocol_version: u32, hello: Hello) -> Result<(), RpcError> {

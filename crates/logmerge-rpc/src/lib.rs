@@ -11,7 +11,6 @@ mod error;
 mod frame;
 mod handshake;
 pub mod messages;
-mod read_ahead;
 mod rpc_client;
 mod rpc_server;
 mod server_client;

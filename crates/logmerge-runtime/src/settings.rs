@@ -129,6 +129,7 @@ impl Settings {
             backlog_hard_bytes: kib(64)..=ByteSize::pib(1),
             backlog_soft_bytes: kib(0)..=self.backlog_hard_bytes,
             log_index_limit: kib(64)..=gib(1024),
+            raft_log_size: kib(1)..=gib(16),
         }
         Ok(())
     }

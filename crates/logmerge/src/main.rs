@@ -74,7 +74,9 @@ impl Command {
     /// Tools report their own errors, and log only if `RUST_LOG` is set.
     fn get_log_filter(&self) -> &'static str {
         match self {
-            Self::Server(_) | Self::Store(_) | Self::Worker(_) | Self::Mount(_) => "info,openraft=off",
+            Self::Server(_) | Self::Store(_) | Self::Worker(_) | Self::Mount(_) => {
+                "info,fuser=error,openraft=off"
+            }
             _ => "off",
         }
     }
@@ -114,7 +116,7 @@ fn main() -> std::process::ExitCode {
         return std::process::ExitCode::SUCCESS;
     };
     if error.downcast_ref::<io::Error>().is_none_or(|error| error.kind() != io::ErrorKind::BrokenPipe) {
-        eprintln!("error: {error:#}");
+        eprintln!("{}{error:#}", process::ERROR_PREFIX);
     }
     std::process::ExitCode::FAILURE
 }

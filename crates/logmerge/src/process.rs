@@ -6,6 +6,9 @@ use std::io::{self, Write};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
+/// Starts the message of a command that fails.
+pub const ERROR_PREFIX: &str = "error: ";
+
 /// `default_log_filter` applies unless `RUST_LOG` is set.
 pub fn initialize_process(default_log_filter: &str) -> io::Result<()> {
     let log_filter = std::env::var("RUST_LOG").unwrap_or_else(|_| default_log_filter.into());

@@ -9,6 +9,7 @@ use rustix::process::Signal;
 use tokio::time::timeout;
 
 use super::{LocalCluster, Node, NodeRole};
+use crate::process::ERROR_PREFIX;
 
 const MIN_STOP_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -56,6 +57,11 @@ async fn stop_node(node: &Node<'_>, stop_timeout: Duration) -> anyhow::Result<()
             bail!(
                 "the process did not exit after SIGTERM and was killed; uncommitted changes are lost (timeout={stop_timeout:?})"
             );
+        }
+        // The exit status is available only to the parent, so a failure is read from the log.
+        if let Some(message) = node.read_last_log_line().unwrap_or_default().strip_prefix(ERROR_PREFIX) {
+            node.detach_dead_mount()?;
+            bail!("{message}");
         }
     }
     node.detach_dead_mount()

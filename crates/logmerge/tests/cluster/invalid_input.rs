@@ -52,12 +52,12 @@ fn mistakes_leave_an_existing_cluster_unchanged() {
         ("format store --index 0 --data-directory store-0/data", "not empty"),
         ("store --index 3 --data-directory store-0/data", "store_index=3, store_count=3"),
         ("store --index 0 --data-directory missing", "open data directory failed"),
-        ("store --index 1 --data-directory store-0/data", "store_id"),
-        ("store --index 0 --data-directory server-0/data", "not"),
-        ("server --index 1 --data-directory server-0/data", "server_index"),
-        ("server --index 0 --data-directory store-0/data", "not"),
-        ("store --config other/cluster.toml --index 0 --data-directory store-0/data", "cluster_id"),
-        ("server --config other/cluster.toml --index 0 --data-directory server-0/data", "cluster_id"),
+        ("store --index 1 --data-directory store-0/data", "another store"),
+        ("store --index 0 --data-directory server-0/data", "neither empty nor a store's"),
+        ("server --index 1 --data-directory server-0/data", "another server"),
+        ("server --index 0 --data-directory store-0/data", "does not belong to a server"),
+        ("store --config other/cluster.toml --index 0 --data-directory store-0/data", "another cluster"),
+        ("server --config other/cluster.toml --index 0 --data-directory server-0/data", "another cluster"),
     ] {
         cluster.assert_command_fails(arguments, expected_message);
     }

@@ -27,6 +27,17 @@ fn cluster_down_commits_and_cluster_up_remembers_its_options() {
 }
 
 #[test]
+fn cluster_down_reports_a_mount_that_cannot_commit_and_stops_everything() {
+    let cluster = Cluster::start(&format!("--mounts 1 --servers 1 --set lease=3s {NO_TIMER_COMMITS}"));
+    cluster.run_script("echo uncommitted > mnt/0/file");
+    cluster.send_signal("server-0", Signal::KILL);
+    cluster.send_signal("store-0", Signal::STOP);
+    cluster.assert_command_fails("cluster down .", "stop mount-0 failed");
+    assert_eq!(cluster.run_script("ls -A mnt/0"), "");
+    assert!(cluster.run_command("cluster up .").contains("processes started: 7\n"));
+}
+
+#[test]
 fn cluster_up_restarts_only_killed_processes() {
     let cluster = Cluster::start("");
     let nodes = cluster.list_nodes();
