@@ -92,7 +92,7 @@ impl Sample {
 /// All fields but `samples` describe only the timed phase.
 #[derive(Debug, Serialize)]
 pub(crate) struct ClusterReport {
-    /// `None` if there are too few samples to tell.
+    /// `None` if the timed phase is too short or has too few samples.
     pub is_backlog_flat: Option<bool>,
     /// Mean unmerged bytes of the second half, divided by those of the first half.
     pub backlog_growth_ratio: Option<f64>,
@@ -143,7 +143,10 @@ impl ClusterReport {
             is_backlog_flat: if max_age_seconds > MAX_UNMERGED_SECONDS {
                 Some(false)
             } else {
-                growth_ratio.map(|ratio| ratio <= MAX_GROWTH_RATIO)
+                // In a shorter run the ratio depends on where the merge rounds fall within each half.
+                growth_ratio
+                    .filter(|_| duration >= MAX_UNMERGED_SECONDS)
+                    .map(|ratio| ratio <= MAX_GROWTH_RATIO)
             },
             backlog_growth_ratio: growth_ratio,
             max_unmerged_bytes: timed.iter().map(|sample| sample.unmerged_bytes).max().unwrap_or(0),

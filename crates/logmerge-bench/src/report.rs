@@ -211,7 +211,7 @@ impl fmt::Display for ClusterReport {
     fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
         let verdict = self
             .is_backlog_flat
-            .map_or("unknown (too few samples)", |is_flat| if is_flat { "yes" } else { "no" });
+            .map_or("unknown (needs 120 s of samples)", |is_flat| if is_flat { "yes" } else { "no" });
         write_row(output, "backlog is flat", verdict)?;
         if self.samples.is_empty() {
             return Ok(());

@@ -1,5 +1,6 @@
 //! End-to-end tests of the `logmerge` command, with real processes, sockets, disks and FUSE mounts.
 
+mod bench;
 mod crashes;
 mod files;
 mod fixture;
