@@ -313,7 +313,9 @@ impl<S: StateMachine> Leadership<S> {
     async fn confirm_with_quorum(&self, raft: &Raft<S>) -> Result<u64, NotLeader> {
         for _ in 0..MAX_CONFIRMATION_ATTEMPTS {
             let start_nanos = self.get_time_nanos();
-            if let Ok(linearizer) = raft.get_read_linearizer(ReadPolicy::ReadIndex).await
+            // openraft's own timeout does not fire while it waits for the disk.
+            let confirmation = raft.get_read_linearizer(ReadPolicy::ReadIndex);
+            if let Ok(Ok(linearizer)) = timeout(self.0.peers.timeouts.leader_lease, confirmation).await
                 && linearizer.noop_log_id().leader_id == self.0.entry.leader_id
             {
                 return Ok(start_nanos);

@@ -57,6 +57,8 @@ enum Command {
     Bench(logmerge_bench::BenchArgs),
     /// Control merging
     Merge(merge::Arguments),
+    /// Elect a leader without servers that are lost for good
+    Recover(recover::Arguments),
 }
 
 impl Command {
@@ -94,6 +96,7 @@ impl Command {
             Self::Fsck(arguments) => fsck::run(arguments, options).await,
             Self::Bench(arguments) => logmerge_bench::run_benchmark(arguments, options.config.clone()).await,
             Self::Merge(arguments) => merge::run(arguments, options).await,
+            Self::Recover(arguments) => recover::run(arguments, options).await,
         }
     }
 }

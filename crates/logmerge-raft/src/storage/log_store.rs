@@ -21,6 +21,9 @@ use crate::types::{Entry, LogId, Types, Vote};
 
 /// The size at which an append request takes no more entries.
 const APPEND_REQUEST_BYTES: u64 = 512 << 10;
+/// Followers can commit without the leader's disk. Above this backlog, Raft waits for the disk, and a leader whose
+/// disk has stalled is replaced.
+const MAX_UNWRITTEN_BYTES: usize = 16 << 20;
 
 #[derive(Default)]
 struct WriteBatch {
@@ -209,6 +212,9 @@ impl RaftLogStorage<Types> for LogStore {
         I: IntoIterator<Item = Entry> + Send,
     {
         self.submit_records(entries.into_iter().map(Record::Append), callback);
+        if self.0.state.lock().queued.encoded_records.len() > MAX_UNWRITTEN_BYTES {
+            self.write_records(None).await?;
+        }
         Ok(())
     }
 

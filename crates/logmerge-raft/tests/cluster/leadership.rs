@@ -123,6 +123,20 @@ async fn slow_disks_cause_no_election() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn leader_with_a_stalled_disk_is_replaced_after_a_bounded_backlog() {
+    let cluster = Cluster::start(3).await;
+    let (leader, leadership) = cluster.wait_for_leader().await;
+    cluster.disks[leader].set_latency(Duration::from_hours(1)..=Duration::from_hours(1));
+    let mut committed_mebibytes = 0;
+    while cluster.history.propose(&leadership, Command::new(0, 1 << 20)).await.is_ok() {
+        committed_mebibytes += 1;
+        assert!(committed_mebibytes <= 16);
+    }
+    cluster.commit_batches(1).await;
+    assert_ne!(cluster.wait_for_leader().await.0, leader);
+}
+
+#[tokio::test(start_paused = true)]
 async fn leader_that_reaches_one_follower_lets_a_quorum_elect_another() {
     let mut cluster = Cluster::start(5).await;
     let [leader, _reachable, first_unreachable, second_unreachable, crashed] = cluster.get_roles().await;

@@ -40,6 +40,8 @@ pub enum ServerRequest {
     EvictClient(ClientId),
     /// Administrators. The caller chooses `snapshot_id` at random. Answered by `Snapshot`.
     Snapshot { snapshot_id: u64, request: SnapshotRequest },
+    /// Administrators. Any server answers it, by `Done` once the remaining servers have a quorum.
+    Recover { lost_server_indexes: Vec<u32> },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

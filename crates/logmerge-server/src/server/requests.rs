@@ -21,7 +21,7 @@ fn authorize_request(role: Role, request: &ServerRequest) -> Result<(), ServerEr
         ReadLedger { .. } | ReadLedgerChanges { .. } => &[Role::Store, Role::Admin],
         Worker(_) => &[Role::Worker, Role::Client, Role::Admin],
         ProbeStores => &[Role::Server],
-        SetMergePaused(_) | Finalize | EvictClient(_) | Snapshot { .. } => &[Role::Admin],
+        SetMergePaused(_) | Finalize | EvictClient(_) | Snapshot { .. } | Recover { .. } => &[Role::Admin],
     };
     if allowed_roles.contains(&role) {
         return Ok(());
@@ -49,6 +49,12 @@ impl Node {
             (ServerRequest::ProbeStores, _) => {
                 let addresses = self.replica.read(|state| state.cluster_map().store_addresses.clone());
                 Ok(ServerResponse::ReachableStores(probe_stores(&self.transport, &addresses).await))
+            }
+            (ServerRequest::Recover { lost_server_indexes }, _) => {
+                let result = self.replica.recover(&lost_server_indexes).await;
+                result
+                    .map(|()| ServerResponse::Done)
+                    .map_err(|error| ServerError::Rejected(error.to_string()))
             }
             (request, Some(leader)) => tokio::select! {
                 biased;
@@ -136,7 +142,9 @@ impl Leader {
                 self.sessions.evict_client(client_id);
                 ServerResponse::Done
             }
-            ServerRequest::ProbeStores => unreachable!("Node::handle_request answers ProbeStores"),
+            ServerRequest::ProbeStores | ServerRequest::Recover { .. } => {
+                unreachable!("Node::handle_request answers this request")
+            }
         })
     }
 

@@ -5,6 +5,7 @@ pub mod format;
 pub mod fsck;
 pub mod merge;
 pub mod mount;
+pub mod recover;
 pub mod server;
 pub mod status;
 pub mod store;

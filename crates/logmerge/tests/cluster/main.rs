@@ -7,3 +7,4 @@ mod fixture;
 mod invalid_input;
 mod lifecycle;
 mod load;
+mod server_restarts;
