@@ -48,6 +48,7 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Resul
     let path = mount_point.display();
     ensure!(!is_mounted(&mount_point)?, "a logmerge file system is already mounted (mount_point={path})");
     ensure!(mount_point.is_dir(), "the mount point is not a directory (mount_point={path})");
+    File::options().read(true).write(true).open("/dev/fuse").context("open /dev/fuse failed")?;
     // `logmerge umount` waits for this lock on the covered directory, and thus for the last commit.
     let _covered_directory = File::open(&mount_point)
         .and_then(|directory| directory.lock_shared().map(|()| directory))
