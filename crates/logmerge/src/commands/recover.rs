@@ -31,12 +31,14 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> {
     let transport = options.create_admin_transport()?;
     let lost_server_indexes = arguments.lost_servers;
-    let (_, address) = (0..)
+    let (server_index, address) = (0..)
         .zip(transport.server_addresses())
         .find(|(index, _)| !lost_server_indexes.contains(index))
         .context("--lost-servers must leave at least one server")?;
     let client: RpcClient<ServerRequest, Result<ServerResponse, ServerError>> =
         RpcClient::new(transport.clone(), address, Service::Server);
-    client.call(&ServerRequest::Recover { lost_server_indexes }, REQUEST_TIMEOUT).await??;
+    client.call(&ServerRequest::Recover { lost_server_indexes }, REQUEST_TIMEOUT).await.with_context(|| {
+        format!("a server does not answer; start it, or add it to --lost-servers (server_index={server_index})")
+    })??;
     print_line("the remaining servers have a quorum")
 }

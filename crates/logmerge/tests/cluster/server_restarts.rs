@@ -17,7 +17,7 @@ fn recover_continues_with_one_server_and_admits_empty_replacements() {
     for index in lost_indexes {
         cluster.send_signal(&format!("server-{index}"), Signal::KILL);
     }
-    cluster.assert_command_fails(&format!("recover --lost-servers {}", lost_indexes[0]), "unreachable=");
+    cluster.assert_command_fails(&format!("recover --lost-servers {}", lost_indexes[0]), "not answer");
     cluster.run_command(&format!("recover --lost-servers {},{}", lost_indexes[0], lost_indexes[1]));
     cluster.run_script("echo second > mnt/0/second && sync mnt/0/second");
 
