@@ -1,0 +1,61 @@
+# The log index
+
+## Problem
+
+Every lock grant asks which unmerged trees hold items of its ranges. After a merge stall there are 3,000 to 12,000 trees, thousands
+of cuts and tens of millions of names, and 600 clients may write one directory. The index is in the replicated state, so commits,
+cuts and retirements change it under one lock, and a Raft snapshot clones it.
+
+## Options
+
+Only the last was built. The figures for the others are arithmetic.
+
+| Option | Why not |
+|---|---|
+| A persistent map with an entry for each name and tree | A 32-byte entry in nodes that are 60% full is about 110 bytes a file (name and inode): 4.4 GB at 40 million files. A retirement removes every entry |
+| One immutable index for each cut, dropped whole | A point view probes every cut. Merging the indexes needs O(entries) steps in the state machine |
+| A filter for each tree | A point view probes every tree, and a filter cannot answer a range |
+| **Sorted tables shared by all trees, in packed chunks, with lazy deletion** | Chosen. Rows of retired trees occupy memory until a sweep |
+
+A row is (inode, fingerprint, tree id, sequence). A chunk holds up to 128 rows, each column as offsets from its minimum in the
+fewest whole bytes. Tree ids are consecutive and retire in order, so a retirement raises one watermark. The leader proposes the sweep
+as separate commands, because a sweep driven by commits would stop exactly when the index limit stops the commits.
+
+The planner's key ranges are derived from the same rows, on a clone, so a tree stores only its sampled keys.
+
+## Measurements
+
+`cargo run --release -p logmerge-server --example measure_log_index`: the state machine alone, one thread, system allocator, 4,000
+files a tree, 200 files a commit, 600 trees a cut. One run on a shared 32-core host at a load average of 58, so the times are
+rough; the sizes are exact. Views are of random files, so they miss the CPU caches. Commit is a median and the views are means.
+
+| Directories | Trees | Bytes a file | Commit | Name view | Inode view | Cut | Retire all | Planner inputs (no lock) |
+|---|---|---|---|---|---|---|---|---|
+| 20 files each | 30 | 14.5 | 46 µs | 1.4 µs | 2.1 µs | 0.05 ms | 0.06 ms | 2 ms |
+| | 300 | 14.5 | 44 µs | 2.1 µs | 1.6 µs | 0.5 ms | 0.6 ms | 13 ms |
+| | 3,000 | 14.5 | 43 µs | 3.7 µs | 4.0 µs | 1.1 ms | 9 ms | 134 ms |
+| | 10,000 | 14.5 | 35 µs | 4.8 µs | 5.4 µs | 1.5 ms | 39 ms | 612 ms |
+| One, shared | 30 | 9.8 | 189 µs | 1.2 µs | 1.5 µs | 0.06 ms | 0.1 ms | 1 ms |
+| | 300 | 10.8 | 386 µs | 1.4 µs | 1.6 µs | 0.6 ms | 0.4 ms | 11 ms |
+| | 3,000 | 9.8 | 798 µs | 4.3 µs | 4.4 µs | 1.6 ms | 12 ms | 173 ms |
+| | 10,000 | 10.8 | 1 ms | 6.4 µs | 6.6 µs | 3.3 ms | 62 ms | 704 ms |
+
+A file is two rows, so a row takes about 5 bytes with its share of the chunk overhead. Small directories add their time entries.
+At 10,000 trees the index counts 580 MB and the snapshot is 340 to 360 MB; the process peaked at 1,034 MiB holding both.
+
+## Changes after the first measurement
+
+Each was compared in one pair of simultaneous runs.
+
+- In a shared directory each name falls into a different chunk, and repacking the chunk dominated. Copying the bytes around the new
+  row took a commit at 300 trees from 809 to 386 µs. The gain is smaller at 3,000 trees, where an insertion now costs the same as a
+  lookup, about 4 µs. So the work of a commit is independent of the backlog, but its time is not: it grows fivefold, probably by
+  cache misses. Not tried: wider map nodes, huge pages, prefetching the chunks of a commit together.
+- The guess that a sweep step costs the same in every table was wrong. A step over directory times also removes a map entry for each
+  row, and held the lock for 16 ms (p99, 3,000 trees). With 16 chunks a step in that table, instead of 256, it is 0.8 ms.
+
+## Remaining costs
+
+- A retirement is O(trees), at 3 to 6 µs a tree under the lock.
+- The view of a key lists every tree that wrote it, so a file that all clients append to has a view of O(trees).
+- The view of a directory with more than 4,096 unmerged names scans 4,096 rows and then lists all its trees.
