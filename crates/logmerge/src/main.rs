@@ -1,6 +1,5 @@
 //! The `logmerge` command: every node process and every administrative tool.
 
-mod admin;
 mod commands;
 mod local_cluster;
 mod mount_table;

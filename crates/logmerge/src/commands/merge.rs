@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use anyhow::anyhow;
+use logmerge_admin::AdminClient;
 
-use crate::admin::AdminClient;
 use crate::options::GlobalOptions;
 use crate::process::print_line;
 

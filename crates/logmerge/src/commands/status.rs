@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
+use logmerge_admin::AdminClient;
 use logmerge_rpc::messages::ClusterStatus;
 use logmerge_runtime::ByteSize;
 
-use crate::admin::AdminClient;
 use crate::options::GlobalOptions;
 use crate::process::{print_json, print_line};
 

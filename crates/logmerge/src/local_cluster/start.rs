@@ -5,12 +5,12 @@ use std::process::Child;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
+use logmerge_admin::{AdminClient, POLL_INTERVAL};
 use logmerge_rpc::{Role, Service, Transport};
 use logmerge_runtime::ClusterConfig;
 use tokio::time::{sleep, timeout};
 
 use super::{LocalCluster, Node, NodeRole};
-use crate::admin::{AdminClient, POLL_INTERVAL};
 use crate::mount_table::is_mounted;
 
 /// A node with an old or empty disk may need much longer than this. The cluster serves meanwhile.

@@ -1,4 +1,4 @@
-//! Requests of the administrative commands to the leader.
+//! Administrative requests to the leader.
 
 use std::time::Duration;
 
