@@ -5,6 +5,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use futures::future::LocalBoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use logmerge_fs::{Caller, FileSystem, Options};
 use logmerge_rpc::{Role, ServerClient, Transport};
@@ -22,31 +23,36 @@ const CONNECT_TIMEOUT_LEASES: u32 = 6;
 const MIN_CACHE_SIZE: ByteSize = ByteSize::kib(64);
 
 /// Fails if any operation of any host failed or gave a wrong answer.
-pub async fn run_benchmark(args: BenchArgs, config_path: Option<PathBuf>) -> Result<()> {
-    let args = BenchArgs { config: config_path, ..args };
-    ensure!(
-        args.clients.is_none() || args.config.is_some(),
-        "--clients requires --config FILE or LOGMERGE_CONFIG"
-    );
+// Boxed, so that it is compiled in this crate and not again in each caller's.
+pub fn run_benchmark(args: BenchArgs, config_path: Option<PathBuf>) -> LocalBoxFuture<'static, Result<()>> {
+    Box::pin(async move {
+        let args = BenchArgs { config: config_path, ..args };
+        ensure!(
+            args.clients.is_none() || args.config.is_some(),
+            "--clients requires --config FILE or LOGMERGE_CONFIG"
+        );
 
-    let config = args.config.as_deref().map(|path| ClusterConfig::load(path, &[])).transpose()?;
-    let monitor = config.as_ref().filter(|_| args.hosts.host_index == 0).map(create_monitor).transpose()?;
-    let report = match args.clients.zip(config) {
-        Some((client_count, config)) => run_on_library(&args, config, client_count, monitor).await?,
-        None => run_workload(&args, open_mounts(&args)?, monitor).await?,
-    };
-    if args.hosts.host_index == 0 {
-        let text = if args.json { serde_json::to_string_pretty(&report)? + "\n" } else { report.to_string() };
-        std::io::stdout().write_all(text.as_bytes())?;
-    }
-    ensure!(
-        report.checks.count_failures() == 0,
-        "benchmark failed (wrong_answers={}, errors={}, directory={})",
-        report.checks.wrong_answers.count,
-        report.checks.errors.count,
-        report.directory
-    );
-    Ok(())
+        let config = args.config.as_deref().map(|path| ClusterConfig::load(path, &[])).transpose()?;
+        let monitor =
+            config.as_ref().filter(|_| args.hosts.host_index == 0).map(create_monitor).transpose()?;
+        let report = match args.clients.zip(config) {
+            Some((client_count, config)) => run_on_library(&args, config, client_count, monitor).await?,
+            None => run_workload(&args, open_mounts(&args)?, monitor).await?,
+        };
+        if args.hosts.host_index == 0 {
+            let text =
+                if args.json { serde_json::to_string_pretty(&report)? + "\n" } else { report.to_string() };
+            std::io::stdout().write_all(text.as_bytes())?;
+        }
+        ensure!(
+            report.checks.count_failures() == 0,
+            "benchmark failed (wrong_answers={}, errors={}, directory={})",
+            report.checks.wrong_answers.count,
+            report.checks.errors.count,
+            report.directory
+        );
+        Ok(())
+    })
 }
 
 fn create_monitor(config: &ClusterConfig) -> Result<Monitor> {

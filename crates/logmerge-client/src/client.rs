@@ -3,6 +3,7 @@
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use logmerge_btree::NodeReader;
 use logmerge_format::{InodeNumber, Key, KeyRange, Sequence};
 use logmerge_rpc::messages::ClientMessage;
@@ -93,34 +94,40 @@ pub struct Client {
 
 impl Client {
     /// Waits until a leader has registered the client.
-    pub async fn connect(transport: Transport, options: ClientOptions) -> Result<Self, ClientError> {
-        let environment = transport.environment().clone();
-        let metrics = ClientMetrics::register(&environment.metrics);
-        let (invalidation_sender, invalidations) = mpsc::unbounded_channel();
-        let signals = Arc::new(Signals::new(invalidation_sender));
-        let blocks = BlockClient::new(transport.clone(), ServerClient::new(transport.clone()));
-        // Separate caches, so that streaming a file evicts no nodes and a scan does not slow the next commit.
-        let cache_bytes = environment.settings.block_cache_size.as_u64() as usize;
-        let mut tasks = JoinSet::new();
-        let shared = Arc::new(Shared {
-            nodes: NodeReader::with_cache(Arc::new(blocks.clone()), cache_bytes / 8 * 3),
-            active_tree_nodes: NodeReader::with_cache(Arc::new(blocks.clone()), cache_bytes / 8),
-            data: DataCache::start(blocks.clone(), cache_bytes / 2, &mut tasks),
-            state: Mutex::new(State::new(environment, metrics.clone(), signals.clone())),
-            transport,
-            options,
-            metrics,
-            signals,
-            blocks,
-        });
+    // Boxed, so that it is compiled in this crate and not again in each caller's.
+    pub fn connect(
+        transport: Transport,
+        options: ClientOptions,
+    ) -> BoxFuture<'static, Result<Self, ClientError>> {
+        Box::pin(async move {
+            let environment = transport.environment().clone();
+            let metrics = ClientMetrics::register(&environment.metrics);
+            let (invalidation_sender, invalidations) = mpsc::unbounded_channel();
+            let signals = Arc::new(Signals::new(invalidation_sender));
+            let blocks = BlockClient::new(transport.clone(), ServerClient::new(transport.clone()));
+            // Separate caches, so that streaming a file evicts no nodes and a scan does not slow the next commit.
+            let cache_bytes = environment.settings.block_cache_size.as_u64() as usize;
+            let mut tasks = JoinSet::new();
+            let shared = Arc::new(Shared {
+                nodes: NodeReader::with_cache(Arc::new(blocks.clone()), cache_bytes / 8 * 3),
+                active_tree_nodes: NodeReader::with_cache(Arc::new(blocks.clone()), cache_bytes / 8),
+                data: DataCache::start(blocks.clone(), cache_bytes / 2, &mut tasks),
+                state: Mutex::new(State::new(environment, metrics.clone(), signals.clone())),
+                transport,
+                options,
+                metrics,
+                signals,
+                blocks,
+            });
 
-        let connection = session::find_first_leader(&shared).await.map_err(ClientError::Refused)?;
-        tasks.spawn(session::run_session(shared.clone(), connection));
-        tasks.spawn(listener::run_invalidations(shared.clone(), invalidations));
-        tasks.spawn(listener::run_orphan_sweeps(shared.clone()));
-        tasks.spawn(listener::watch_lease(shared.clone()));
-        shared.wait_until(|state| state.client_id).await?;
-        Ok(Self { shared, _tasks: Arc::new(tasks) })
+            let connection = session::find_first_leader(&shared).await.map_err(ClientError::Refused)?;
+            tasks.spawn(session::run_session(shared.clone(), connection));
+            tasks.spawn(listener::run_invalidations(shared.clone(), invalidations));
+            tasks.spawn(listener::run_orphan_sweeps(shared.clone()));
+            tasks.spawn(listener::watch_lease(shared.clone()));
+            shared.wait_until(|state| state.client_id).await?;
+            Ok(Self { shared, _tasks: Arc::new(tasks) })
+        })
     }
 
     pub fn set_listener(&self, listener: Weak<dyn ClientListener>) {

@@ -8,6 +8,7 @@ mod store_probe;
 
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
 use logmerge_raft::{Replica, ReplicaError};
 use logmerge_rpc::messages::ServerMessage;
 use logmerge_rpc::{Incoming, Listener, Service, Transport};
@@ -74,21 +75,24 @@ impl Server {
     }
 
     /// Returns once the server listens.
-    pub async fn start(
+    // Boxed, so that it is compiled in this crate and not again in each caller's.
+    pub fn start(
         transport: Transport,
         disk: Arc<dyn Disk>,
         server_index: u32,
-    ) -> Result<Self, ServerFailure> {
-        let address = get_server_address(transport.config(), server_index)?.clone();
-        let listener =
-            transport.listen(&address).await.map_err(|error| ServerFailure::Listen { address, error })?;
-        let replica = Replica::start(transport.clone(), disk.clone(), server_index).await?;
-        let node = Arc::new(Node { transport, server_index, replica, leader: RwLock::default() });
-        let mut tasks = JoinSet::new();
-        tasks.spawn(node.clone().accept_connections(listener));
-        tasks.spawn(node.clone().lead_terms(disk));
-        tasks.spawn(node.clone().update_gauges());
-        Ok(Self { node, tasks: tasks.into() })
+    ) -> BoxFuture<'static, Result<Self, ServerFailure>> {
+        Box::pin(async move {
+            let address = get_server_address(transport.config(), server_index)?.clone();
+            let listener =
+                transport.listen(&address).await.map_err(|error| ServerFailure::Listen { address, error })?;
+            let replica = Replica::start(transport.clone(), disk.clone(), server_index).await?;
+            let node = Arc::new(Node { transport, server_index, replica, leader: RwLock::default() });
+            let mut tasks = JoinSet::new();
+            tasks.spawn(node.clone().accept_connections(listener));
+            tasks.spawn(node.clone().lead_terms(disk));
+            tasks.spawn(node.clone().update_gauges());
+            Ok(Self { node, tasks: tasks.into() })
+        })
     }
 
     pub fn is_leader(&self) -> bool {

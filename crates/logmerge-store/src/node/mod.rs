@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use logmerge_format::StoreId;
 use logmerge_rpc::messages::{ServerRequest, ServerResponse};
 use logmerge_rpc::{ServerClient, Transport};
@@ -78,44 +79,48 @@ pub struct StoreNode {
 impl StoreNode {
     /// Formats `disk` if it is empty, and returns once the store serves reads. It registers in the background, and
     /// serves writes from then on.
-    pub async fn start(
+    // Boxed, so that it is compiled in this crate and not again in each caller's.
+    pub fn start(
         transport: Transport,
         disk: Arc<dyn Disk>,
         options: StoreOptions,
-    ) -> Result<Self, StoreError> {
-        let StoreOptions { store_id, address, capacity_bytes } = options;
-        let listener = transport
-            .listen(&address)
-            .await
-            .map_err(|error| StoreError::Listen { address: address.clone(), error })?;
-        let environment = transport.environment().clone();
-        let storage_options = StorageOptions {
-            cluster_id: transport.config().cluster_id,
-            store_id,
-            max_file_bytes: capacity_bytes,
-        };
-        let metrics = environment.metrics.clone();
-        let storage =
-            run_blocking(&*disk.clone(), move || BlockStorage::open(disk, storage_options, &metrics)).await?;
+    ) -> BoxFuture<'static, Result<Self, StoreError>> {
+        Box::pin(async move {
+            let StoreOptions { store_id, address, capacity_bytes } = options;
+            let listener = transport
+                .listen(&address)
+                .await
+                .map_err(|error| StoreError::Listen { address: address.clone(), error })?;
+            let environment = transport.environment().clone();
+            let storage_options = StorageOptions {
+                cluster_id: transport.config().cluster_id,
+                store_id,
+                max_file_bytes: capacity_bytes,
+            };
+            let metrics = environment.metrics.clone();
+            let storage =
+                run_blocking(&*disk.clone(), move || BlockStorage::open(disk, storage_options, &metrics))
+                    .await?;
 
-        let server_client = ServerClient::new(transport.clone());
-        let state = Arc::new(NodeState {
-            store_id,
-            environment,
-            storage,
-            block_client: BlockClient::new(transport, server_client.clone()),
-            server_client,
-            is_registered: AtomicBool::new(false),
-            highest_epoch: AtomicU64::new(0),
-            missing_blocks: Mutex::default(),
-        });
-        let mut tasks = JoinSet::new();
-        tasks.spawn(service::serve_connections(state.clone(), listener));
-        tasks.spawn(reconcile::run_reconciliation(state.clone(), address));
-        tasks.spawn(fetch::run_fetcher(state.clone()));
-        tasks.spawn(maintenance::run_compaction(state.clone()));
-        tasks.spawn(maintenance::run_scrubber(state.clone()));
-        Ok(Self { state, _tasks: tasks })
+            let server_client = ServerClient::new(transport.clone());
+            let state = Arc::new(NodeState {
+                store_id,
+                environment,
+                storage,
+                block_client: BlockClient::new(transport, server_client.clone()),
+                server_client,
+                is_registered: AtomicBool::new(false),
+                highest_epoch: AtomicU64::new(0),
+                missing_blocks: Mutex::default(),
+            });
+            let mut tasks = JoinSet::new();
+            tasks.spawn(service::serve_connections(state.clone(), listener));
+            tasks.spawn(reconcile::run_reconciliation(state.clone(), address));
+            tasks.spawn(fetch::run_fetcher(state.clone()));
+            tasks.spawn(maintenance::run_compaction(state.clone()));
+            tasks.spawn(maintenance::run_scrubber(state.clone()));
+            Ok(Self { state, _tasks: tasks })
+        })
     }
 
     /// The space that the store's blocks occupy, per-block overhead included.
