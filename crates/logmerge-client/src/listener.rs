@@ -29,8 +29,6 @@ pub trait ClientListener: Send + Sync {
 
 pub(crate) struct Invalidation {
     pub inodes: Vec<InodeNumber>,
-    /// Identifies the pending revocation that waits for this invalidation.
-    pub revocation_tick: Option<u64>,
 }
 
 impl Shared {
@@ -38,18 +36,16 @@ impl Shared {
         self.state.lock().listener.as_ref()?.upgrade()
     }
 
-    async fn invalidate_inodes(&self, Invalidation { inodes, revocation_tick }: Invalidation) {
+    async fn invalidate_inodes(&self, Invalidation { inodes }: Invalidation) {
         let first_inode = inodes[0];
         let mut invalidation = std::pin::pin!(async {
             if let Some(listener) = self.get_listener() {
-                listener.invalidate_inodes(inodes).await;
+                listener.invalidate_inodes(inodes.clone()).await;
             }
         });
         // The writeback of a mapped page may need a stronger lock, whose request waits for this very release.
         let is_finished = timeout(self.settings().lease / 4, &mut invalidation).await.is_ok();
-        if let Some(revocation_tick) = revocation_tick {
-            self.state.lock().finish_invalidation(revocation_tick, is_finished);
-        }
+        self.state.lock().finish_invalidation(&inodes);
         if !is_finished {
             tracing::warn!(%first_inode, "kernel cache invalidation is overdue");
             invalidation.await;

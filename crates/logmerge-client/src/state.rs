@@ -1,5 +1,6 @@
 //! Everything that the client's one mutex protects. Methods on it never wait.
 
+use std::collections::BTreeMap;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -64,6 +65,8 @@ pub(crate) struct State {
     pub max_sequence: Sequence,
     pub last_commit_sequence: Sequence,
     pub open_inodes: OpenInodes,
+    /// The number of running invalidations of each inode that has any.
+    pub invalidation_counts: BTreeMap<InodeNumber, u32>,
 
     // These fields belong to one client id.
     pub client_id: Option<ClientId>,
@@ -104,6 +107,7 @@ impl State {
             max_sequence: 0,
             last_commit_sequence: 0,
             open_inodes: OpenInodes::default(),
+            invalidation_counts: BTreeMap::new(),
             client_id: None,
             lease_expiry: Duration::ZERO,
             locks: LockCache::default(),
@@ -132,6 +136,7 @@ impl State {
             max_sequence: self.max_sequence,
             last_commit_sequence: self.last_commit_sequence,
             open_inodes: std::mem::take(&mut self.open_inodes),
+            invalidation_counts: std::mem::take(&mut self.invalidation_counts),
             ..Self::new(self.environment.clone(), self.metrics.clone(), self.signals.clone())
         };
         let Self { items: Items { open, frozen, .. }, advisory_locks, .. } =
@@ -184,14 +189,18 @@ impl State {
     }
 
     /// Queues a call of the listener. Returns `false` if there is nothing to invalidate.
-    pub fn start_invalidation(&self, inodes: Vec<InodeNumber>, revocation_tick: Option<u64>) -> bool {
-        self.listener.is_some()
-            && !inodes.is_empty()
-            && self.signals.invalidations.send(Invalidation { inodes, revocation_tick }).is_ok()
+    pub fn start_invalidation(&mut self, inodes: Vec<InodeNumber>) -> bool {
+        if self.listener.is_none() || inodes.is_empty() {
+            return false;
+        }
+        for inode in &inodes {
+            *self.invalidation_counts.entry(*inode).or_default() += 1;
+        }
+        self.signals.invalidations.send(Invalidation { inodes }).is_ok()
     }
 
     pub fn invalidate_open_inodes(&mut self) {
         let inodes = self.open_inodes.take_all_cached_inodes();
-        self.start_invalidation(inodes, None);
+        self.start_invalidation(inodes);
     }
 }

@@ -3,6 +3,7 @@
 //! The thread that read a request polls it once. With everything cached that finishes it, and the reply costs no
 //! wake-up of another thread. Otherwise the request continues as a task, so a FUSE thread never blocks.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::task::Waker;
@@ -16,6 +17,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::MountOptions;
 use crate::handles::HandleTable;
+use crate::moved_directories::DirectoryLocations;
 use crate::open::OpenFile;
 use crate::page_cache::KernelPageCache;
 use crate::process::ThreadStatus;
@@ -64,6 +66,8 @@ pub struct MountState {
     pub files: HandleTable<OpenFile>,
     pub directories: HandleTable<Arc<Directory>>,
     pub page_cache: Arc<KernelPageCache>,
+    pub mount_point: PathBuf,
+    pub directory_locations: DirectoryLocations,
     pub retries: Arc<Retries>,
     pub retained_attributes: RetainedAttributes,
     /// Processes whose next `fsync` fails, because a fence discarded a change by one of their threads.
@@ -75,7 +79,7 @@ pub struct MountState {
 }
 
 impl MountState {
-    pub fn new(file_system: FileSystem, options: MountOptions) -> Self {
+    pub fn new(file_system: FileSystem, mount_point: PathBuf, options: MountOptions) -> Self {
         let metrics = &file_system.environment().metrics;
         Self {
             options,
@@ -83,6 +87,8 @@ impl MountState {
             files: HandleTable::new(),
             directories: HandleTable::new(),
             page_cache: Arc::new(KernelPageCache::new(file_system.environment())),
+            mount_point,
+            directory_locations: DirectoryLocations::default(),
             retries: Arc::default(),
             retained_attributes: RetainedAttributes::default(),
             processes_with_losses: Mutex::default(),

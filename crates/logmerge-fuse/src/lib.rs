@@ -6,6 +6,7 @@
 mod convert;
 mod dispatch;
 mod handles;
+mod moved_directories;
 mod namespace;
 mod negotiate;
 mod open;
@@ -26,6 +27,8 @@ use tokio::sync::oneshot;
 use crate::dispatch::{Adapter, MountState};
 
 const MAX_DEFAULT_THREAD_COUNT: usize = 4;
+/// Fixed by `fuser`.
+const REQUEST_BUFFER_BYTES: usize = (16 << 20) + 4096;
 
 #[derive(Clone, Debug, Default)]
 pub struct MountOptions {
@@ -44,6 +47,9 @@ pub struct Mount {
     file_system: FileSystem,
     unmounter: Option<SessionUnmounter>,
     session_result: oneshot::Receiver<io::Result<()>>,
+    /// Occupies, without touching it, the request buffer that `fuser` frees after the handshake. The allocator
+    /// would otherwise zero that memory for a thread's buffer, which makes all 16 MiB resident.
+    _handshake_memory: Vec<u8>,
 }
 
 /// Mounts `file_system` (connected with `Options::for_mount`) and serves it on background threads. A mount made by
@@ -63,20 +69,23 @@ pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountO
         MountOption::NoAtime,
     ];
 
-    let state = Arc::new(MountState::new(file_system.clone(), options.clone()));
+    let state =
+        Arc::new(MountState::new(file_system.clone(), std::path::absolute(mount_point)?, options.clone()));
     let (adapter, path) = (Adapter(state.clone()), mount_point.to_owned());
-    let mut session = tokio::task::spawn_blocking(move || Session::new(adapter, path, &config))
-        .await?
-        .map_err(|error| {
-            io::Error::new(error.kind(), format!("mount failed: {error} (mount_point={mount_point:?})"))
+    let start_session = move || {
+        let session = Session::new(adapter, &path, &config).map_err(|error| {
+            io::Error::new(error.kind(), format!("mount failed: {error} (mount_point={path:?})"))
         })?;
+        io::Result::Ok((session, Vec::with_capacity(REQUEST_BUFFER_BYTES)))
+    };
+    let (mut session, handshake_memory) = tokio::task::spawn_blocking(start_session).await??;
     state.page_cache.set_notifier(session.notifier());
-    file_system.set_page_cache(Arc::<page_cache::KernelPageCache>::downgrade(&state.page_cache));
+    file_system.set_page_cache(Arc::<MountState>::downgrade(&state));
 
     let unmounter = Some(session.unmount_callable());
     let (sender, session_result) = oneshot::channel();
     std::thread::Builder::new().name("fuse-session".into()).spawn(move || sender.send(session.run()))?;
-    Ok(Mount { file_system, unmounter, session_result })
+    Ok(Mount { file_system, unmounter, session_result, _handshake_memory: handshake_memory })
 }
 
 impl Mount {

@@ -3,11 +3,12 @@
 use std::ffi::OsStr;
 
 use fuser::FileHandle;
-use logmerge_fs::{Attributes, Caller, CreateOptions, DirectoryEntry, InodeNumber, Result};
+use logmerge_fs::{Attributes, Caller, CreateOptions, DirectoryEntry, FileType, InodeNumber, Result};
 use rustix::thread::CapabilitySet;
 
 use crate::convert::to_create_options;
 use crate::dispatch::Context;
+use crate::moved_directories::move_dentry;
 use crate::process::ThreadStatus;
 
 impl Context {
@@ -16,6 +17,9 @@ impl Context {
         let (attributes, file) = self.file_system.lookup_for_walk(parent, name, is_retrying).await?;
         if let Some(file) = file {
             self.state.retries.pin_file(self.thread_id(), file);
+        }
+        if attributes.file_type == FileType::Directory {
+            self.state.directory_locations.record_lookup(self.thread_id(), attributes.inode, parent, name);
         }
         Ok(self.retain_attributes(attributes))
     }
@@ -26,6 +30,10 @@ impl Context {
     }
 
     pub async fn get_attributes(&self, inode: InodeNumber) -> Result<Attributes> {
+        if let Some(path) = self.state.directory_locations.take_moved_path(self.thread_id(), inode) {
+            let timeout = self.file_system.environment().settings.lease / 4;
+            Box::pin(move_dentry(self.state.mount_point.join(path), timeout)).await;
+        }
         let find_open_directory = || {
             self.state.directories.find_map(|directory| {
                 let attributes = directory.initial_attributes();

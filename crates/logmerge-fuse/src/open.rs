@@ -142,8 +142,9 @@ impl Context {
         let clear_setid = write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
         if has_flag(flags, libc::O_APPEND) {
             file.write_bytes(data, WriteMode::Append, clear_setid).await?;
-        } else if self.state.files.inspect(handle, |open_file| open_file.uses_page_cache)? {
-            page_cache.prepare_fill(file.inode()).await;
+        } else if self.state.files.inspect(handle, |open_file| open_file.uses_page_cache)?
+            && page_cache.prepare_fill(file.inode()).await != ReadMode::Direct
+        {
             file.write_bytes(data, WriteMode::WriteThrough { offset }, clear_setid).await?;
             page_cache.record_fill(file.inode(), self.file_system.fence_count());
         } else {

@@ -75,8 +75,29 @@ impl Filesystem for Adapter {
         });
     }
 
-    fn forget(&self, _: &Request, inode: INodeNo, _lookup_count: u64) {
+    fn forget(&self, _: &Request, inode: INodeNo, lookup_count: u64) {
         self.0.retained_attributes.forget_inode(to_inode(inode));
+        self.0.directory_locations.forget_inode(to_inode(inode), lookup_count);
+    }
+
+    /// `ENOSYS` makes the kernel use GETATTR from now on. The default method also logs a warning.
+    fn statx(&self, _: &Request, _: INodeNo, _: Option<FileHandle>, _: StatxMask, reply: ReplyStatx) {
+        reply.error(Errno::ENOSYS);
+    }
+
+    /// Every `isatty` arrives here.
+    fn ioctl(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        _: FileHandle,
+        _: IoctlFlags,
+        _command: u32,
+        _input: &[u8],
+        _output_bytes: u32,
+        reply: ReplyIoctl,
+    ) {
+        reply.error(Errno::ENOTTY);
     }
 
     fn getattr(&self, request: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
@@ -145,7 +166,15 @@ impl Filesystem for Adapter {
     ) {
         let name = name.to_owned();
         self.respond(request, reply, send_entry, |context| async move {
-            context.file_system.mkdir(to_inode(parent), name, to_create_options(mode, owner)).await
+            let attributes =
+                context.file_system.mkdir(to_inode(parent), &name, to_create_options(mode, owner)).await?;
+            context.state.directory_locations.record_lookup(
+                context.thread_id(),
+                attributes.inode,
+                to_inode(parent),
+                &name,
+            );
+            Ok(attributes)
         });
     }
 
@@ -190,13 +219,15 @@ impl Filesystem for Adapter {
             _ if flags.is_empty() => RenameMode::Replace,
             _ => return reply.error(Errno::EINVAL),
         };
-        let (name, new_name) = (name.to_owned(), new_name.to_owned());
+        let (from, to) = ((to_inode(parent), name.to_owned()), (to_inode(new_parent), new_name.to_owned()));
         self.respond(request, reply, send_empty, |context| async move {
-            let (name, new_name) = (&name, &new_name);
+            let ((parent, name), (new_parent, new_name)) = (&from, &to);
             let rename = |file_system: logmerge_fs::FileSystem| async move {
-                file_system.rename(to_inode(parent), name, to_inode(new_parent), new_name, mode).await
+                file_system.rename(*parent, name, *new_parent, new_name, mode).await
             };
-            context.run_removal(rename).await
+            context.run_removal(rename).await?;
+            context.state.directory_locations.record_rename(from, to, mode == RenameMode::Exchange);
+            Ok(())
         });
     }
 
@@ -447,7 +478,10 @@ impl Filesystem for Adapter {
 
     fn listxattr(&self, request: &Request, inode: INodeNo, capacity: u32, reply: ReplyXattr) {
         self.respond(request, reply, send_xattr, |context| async move {
-            let names = context.file_system.list_xattrs(to_inode(inode)).await?;
+            let mut names = context.file_system.list_xattrs(to_inode(inode)).await?;
+            names.retain(|name| {
+                context.file_system.caller().uid == 0 || !name.as_bytes().starts_with(b"trusted.")
+            });
             Ok((capacity, names.iter().flat_map(|name| name.as_bytes().iter().copied().chain([0])).collect()))
         });
     }

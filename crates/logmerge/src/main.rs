@@ -102,6 +102,10 @@ impl Command {
 
 fn run_command(CommandLine { command, options }: CommandLine) -> anyhow::Result<()> {
     process::initialize_process(command.get_log_filter())?;
+    if matches!(command, Command::Mount(_)) {
+        // Huge pages would round the heap of each of an idle mount's threads up to several MiB.
+        rustix::thread::disable_transparent_huge_pages(true)?;
+    }
     let default_thread_count =
         std::thread::available_parallelism()?.get().min(command.get_max_thread_count());
     let thread_count = options.runtime_thread_count.map_or(default_thread_count, usize::from);

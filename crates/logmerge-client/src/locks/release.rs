@@ -11,26 +11,19 @@
 
 use std::time::Duration;
 
-use logmerge_format::{KeyKind, KeyRange};
+use logmerge_format::{InodeNumber, KeyKind, KeyRange};
 use logmerge_rpc::messages::{ClientMessage, LockMode, Release, Revocation};
 
 use crate::state::State;
 use crate::stream::PendingRequest;
-
-/// A read during an invalidation may cache a page again. After this many invalidations the release is sent
-/// regardless, and one more invalidation follows it.
-const MAX_INVALIDATIONS: u32 = 3;
 
 /// A lock range and the strongest mode that the client keeps on it.
 pub(super) type Restriction = (KeyRange, Option<LockMode>);
 
 pub(crate) struct PendingRevocation {
     revocation: Revocation,
-    /// Unique within the client, unlike the revocation id.
-    received_tick: u64,
     pub received_time: Duration,
-    is_invalidating: bool,
-    invalidation_count: u32,
+    invalidation_deadline: Option<Duration>,
 }
 
 fn is_permitted(mode: LockMode, retained: Option<LockMode>) -> bool {
@@ -43,10 +36,8 @@ impl State {
         self.widen_revocation(&mut revocation);
         let mut pending = PendingRevocation {
             revocation,
-            received_tick: self.advance_tick(),
+            invalidation_deadline: None,
             received_time: self.get_monotonic_time(),
-            is_invalidating: false,
-            invalidation_count: 0,
         };
         if !self.try_answer_revocation(&mut pending) {
             self.revocations.push(pending);
@@ -56,24 +47,29 @@ impl State {
 
     /// The oldest pending revocation that forbids new use of `range` in `mode`.
     pub fn find_blocking_revocation(&self, range: &KeyRange, mode: LockMode) -> Option<&PendingRevocation> {
-        self.revocations.iter().find(|PendingRevocation { revocation, is_invalidating, .. }| {
-            !is_invalidating
-                && !is_permitted(mode, revocation.retained)
+        self.revocations.iter().find(|PendingRevocation { revocation, .. }| {
+            !is_permitted(mode, revocation.retained)
                 && revocation.required.overlaps(range)
+                && !self.is_invalidating(&revocation.required)
         })
     }
 
-    /// Resumes a revocation whose invalidation has finished or timed out.
-    pub fn finish_invalidation(&mut self, revocation_tick: u64, is_finished: bool) {
-        if let Some(pending) =
-            self.revocations.iter_mut().find(|pending| pending.received_tick == revocation_tick)
-        {
-            pending.is_invalidating = false;
-            if !is_finished {
-                pending.invalidation_count = MAX_INVALIDATIONS;
+    /// Every revocation of an inode waits for its invalidation, whichever of them started it.
+    fn is_invalidating(&self, range: &KeyRange) -> bool {
+        !self.invalidation_counts.is_empty()
+            && range
+                .get_locked_inodes()
+                .is_some_and(|(first, last)| self.invalidation_counts.range(first..=last).next().is_some())
+    }
+
+    /// Resumes the revocations that wait for an invalidation which has finished or timed out.
+    pub fn finish_invalidation(&mut self, inodes: &[InodeNumber]) {
+        for inode in inodes {
+            if let Some(count @ 2..) = self.invalidation_counts.remove(inode) {
+                self.invalidation_counts.insert(*inode, count - 1);
             }
-            self.answer_revocations();
         }
+        self.answer_revocations();
     }
 
     /// Advances every pending revocation. Call it whenever a pin ends or a commit finishes.
@@ -91,14 +87,15 @@ impl State {
 
     fn try_answer_revocation(&mut self, pending: &mut PendingRevocation) -> bool {
         let Revocation { revocation_id, ref required, retained, .. } = pending.revocation;
-        if pending.is_invalidating || self.is_pinned(required, retained) {
+        if self.is_invalidating(required) || self.is_pinned(required, retained) {
             return false;
         }
-        if pending.invalidation_count < MAX_INVALIDATIONS {
+        // A read during an invalidation may cache a page again, so it is repeated. Past this deadline the release
+        // is sent regardless, and one more invalidation follows it.
+        let now = self.get_monotonic_time();
+        if now < *pending.invalidation_deadline.get_or_insert(now + self.environment.settings.lease / 4) {
             let inodes = self.open_inodes.take_cached_inodes(required);
-            if self.start_invalidation(inodes, Some(pending.received_tick)) {
-                pending.is_invalidating = true;
-                pending.invalidation_count += 1;
+            if self.start_invalidation(inodes) {
                 self.resume_satisfied_requests(required);
                 self.signals.state_changed.notify_waiters();
                 return false;
@@ -118,7 +115,7 @@ impl State {
         }
         self.release_locks(Some(revocation_id), restrictions);
         let inodes = self.open_inodes.take_cached_inodes(required);
-        self.start_invalidation(inodes, None);
+        self.start_invalidation(inodes);
         true
     }
 

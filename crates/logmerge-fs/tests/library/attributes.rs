@@ -25,6 +25,18 @@ async fn directory_time_follows_entries_and_can_be_backdated() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn derived_file_is_newer_despite_clock_skew() {
+    let (cluster, [producer, consumer]) = start_cluster().await;
+    consumer.write("output", "").await.unwrap();
+    cluster.network().get_clock("client-0").jump_wall_time(2_000_000_000);
+    producer.write("input", "reads").await.unwrap();
+    consumer.write("output", consumer.read("input").await.unwrap()).await.unwrap();
+    assert!(
+        consumer.metadata("output").await.unwrap().mtime > consumer.metadata("input").await.unwrap().mtime
+    );
+}
+
+#[tokio::test(start_paused = true)]
 async fn setgid_and_sticky_directories_apply_to_children() {
     let (_cluster, [client]) = start_cluster().await;
     let build_options =

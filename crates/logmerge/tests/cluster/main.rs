@@ -7,4 +7,5 @@ mod fixture;
 mod invalid_input;
 mod lifecycle;
 mod load;
+mod posix;
 mod server_restarts;

@@ -1,0 +1,48 @@
+use rustix::fs::{FlockOperation, fcntl_lock, flock};
+use rustix::io::Errno;
+use rustix::process::Signal;
+
+use super::{open_read_write, run_in_each_kernel_mode};
+
+#[test]
+fn closing_any_descriptor_releases_fcntl_locks_but_not_flock() {
+    run_in_each_kernel_mode("", |cluster, [first, second, _]| {
+        let [holder, waiter] = [first, second].map(|mount| open_read_write(mount.join("file")));
+        for lock_file in [fcntl_lock, flock] {
+            lock_file(&holder, FlockOperation::LockExclusive).unwrap();
+            assert_eq!(lock_file(&waiter, FlockOperation::NonBlockingLockShared), Err(Errno::AGAIN));
+        }
+        drop(open_read_write(first.join("file")));
+        fcntl_lock(&waiter, FlockOperation::NonBlockingLockExclusive).unwrap();
+        // `flock --timeout` interrupts its system call with a timer signal.
+        assert_eq!(cluster.run_script("flock --timeout 0.2 -E 7 mnt/2/file true || echo $?"), "7\n");
+        drop(holder);
+        flock(&waiter, FlockOperation::LockExclusive).unwrap();
+    });
+}
+
+#[test]
+fn locks_of_a_dead_mount_are_released() {
+    run_in_each_kernel_mode("--set lease=3s", |cluster, [first, second, _]| {
+        let [holder, waiter] = [first, second].map(|mount| open_read_write(mount.join("file")));
+        let lock_both = |file| {
+            fcntl_lock(file, FlockOperation::LockExclusive).and(flock(file, FlockOperation::LockExclusive))
+        };
+        lock_both(&holder).unwrap();
+        cluster.send_signal("mount-0", Signal::KILL);
+        lock_both(&waiter).unwrap();
+    });
+}
+
+#[test]
+fn fatal_signal_ends_a_wait_for_a_cluster_lock() {
+    run_in_each_kernel_mode("--set lease=20s", |cluster, [first, ..]| {
+        std::fs::write(first.join("file"), "contents").unwrap();
+        cluster.send_signal("mount-0", Signal::STOP);
+        let exit_status = cluster.run_script("timeout 0.2 cat mnt/1/file || echo $?");
+        let client_count = cluster.get_status_number("clients");
+        cluster.send_signal("mount-0", Signal::CONT);
+        assert_eq!(exit_status, "124\n");
+        assert_eq!(client_count, 3, "the wait lasted until the lock's holder was fenced");
+    });
+}

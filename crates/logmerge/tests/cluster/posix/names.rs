@@ -1,0 +1,122 @@
+use std::fs::{self, File};
+use std::io::{ErrorKind, Write};
+use std::os::unix::fs::{DirEntryExt, MetadataExt};
+use std::sync::Barrier;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use super::{run_in_each_kernel_mode, run_threads};
+
+#[test]
+fn polled_name_is_visible_as_soon_as_it_is_created() {
+    run_in_each_kernel_mode("", |_, [writer, poller, _]| {
+        for round in 0..50 {
+            let name = format!("exitcode-{round}");
+            assert!(!poller.join(&name).try_exists().unwrap());
+            fs::write(writer.join(&name), "0").unwrap();
+            let [polled, written] = [poller, writer].map(|mount| mount.join(&name).metadata().unwrap());
+            assert_eq!((polled.len(), polled.ino()), (1, written.ino()));
+            assert_eq!(polled.modified().unwrap(), written.modified().unwrap());
+        }
+    });
+}
+
+#[test]
+fn name_under_atomic_replacement_always_opens() {
+    run_in_each_kernel_mode("", |_, mounts| {
+        fs::write(mounts[0].join("file"), [0; 100]).unwrap();
+        let is_finished = AtomicBool::new(false);
+        run_threads(4, |index| {
+            let mount = &mounts[index % 3];
+            if index == 0 {
+                let result = (0..=255).try_for_each(|version| {
+                    fs::write(mount.join("new"), [version; 100])?;
+                    fs::rename(mount.join("new"), mount.join("file"))
+                });
+                is_finished.store(true, Ordering::Relaxed);
+                result.unwrap();
+            }
+            while !is_finished.load(Ordering::Relaxed) {
+                let contents = fs::read(mount.join("file")).unwrap();
+                assert_eq!(contents, [contents[0]; 100]);
+                assert_eq!(mount.join("file").metadata().unwrap().len(), 100);
+            }
+        });
+    });
+}
+
+#[test]
+fn open_with_create_succeeds_while_other_nodes_create_and_unlink() {
+    run_in_each_kernel_mode("", |_, mounts| {
+        run_threads(6, |index| {
+            let path = mounts[index % 3].join("file");
+            for _ in 0..100 {
+                File::create(&path).unwrap().write_all(b"x").unwrap();
+                let result = fs::remove_file(&path).map_err(|error| error.kind());
+                assert!(matches!(result, Ok(()) | Err(ErrorKind::NotFound)), "{result:?}");
+            }
+        });
+    });
+}
+
+#[test]
+fn exclusive_create_has_one_winner() {
+    run_in_each_kernel_mode("", |_, mounts| {
+        let barrier = Barrier::new(3);
+        for round in 0..50 {
+            let mut results = run_threads(3, |index| {
+                barrier.wait();
+                File::create_new(mounts[index].join(round.to_string())).err().map(|error| error.kind())
+            });
+            results.sort();
+            assert_eq!(results, [None, Some(ErrorKind::AlreadyExists), Some(ErrorKind::AlreadyExists)]);
+        }
+    });
+}
+
+#[test]
+fn listing_returns_each_name_once_while_another_node_removes_them() {
+    run_in_each_kernel_mode("", |_, [writer, lister, _]| {
+        let create_file = |index| {
+            let name = format!("{index:0100}");
+            let inode = File::create(writer.join(&name)).unwrap().metadata().unwrap().ino();
+            (name, inode)
+        };
+        let expected: Vec<_> = (0..1500).map(create_file).collect();
+        let mut listed = Vec::new();
+        for entry in lister.read_dir().unwrap().map(Result::unwrap) {
+            fs::remove_file(writer.join(entry.file_name())).unwrap();
+            listed.push((entry.file_name().into_string().unwrap(), entry.ino()));
+        }
+        assert!(listed == expected);
+    });
+}
+
+#[test]
+fn directory_moved_by_another_node_can_be_moved_again() {
+    run_in_each_kernel_mode("", |cluster, mounts| {
+        cluster.run_script("mkdir -p mnt/0/{0/moved/child,1,2}");
+        // An open descendant keeps the outdated dentry in the kernel's cache.
+        let _child = File::open(mounts[0].join("0/moved/child")).unwrap();
+        for (round, parents) in [0, 1, 0, 1, 2, 0, 1, 2, 1, 0].windows(2).enumerate() {
+            let [from, to] = [0, 1].map(|index| mounts[round % 2].join(format!("{}/moved", parents[index])));
+            fs::rename(from, &to).unwrap();
+            assert!(to.join("child").is_dir());
+        }
+    });
+}
+
+#[test]
+fn working_directory_and_fifo_survive_changes_by_another_node() {
+    run_in_each_kernel_mode("", |cluster, _| {
+        cluster.run_script(
+            r#"other=$PWD/mnt/1
+            mkdir -p mnt/0/a/b; cd mnt/0/a/b
+            touch "$other/a/b/file"; chmod 700 "$other/a"
+            [[ $(env pwd -P) == */mnt/0/a/b ]]
+            mv "$other/a" "$other/renamed"
+            [[ $(ls) == file && $(ls ../../renamed) == b && $(env pwd -P) == */mnt/0/renamed/b ]]
+            mkfifo fifo; exec 3<>fifo; rm "$other/renamed/b/fifo"
+            [[ $(stat -c %h - <&3) == 0 ]]"#,
+        );
+    });
+}

@@ -1,0 +1,57 @@
+# The FUSE adapter
+
+Measured on Linux 7.3, on a 32-core host with a load average near 70, so only counts and sizes are given.
+
+## Requests per file
+
+A create, a 1 KiB write, a close, a rename and an unlink at depth 5 take 51 requests with a TTL of 0 (`strace` of the
+daemon, 100 files): 25 GETATTR, 20 LOOKUP, and one each of CREATE, WRITE, FLUSH, RELEASE, RENAME and UNLINK, plus a FORGET.
+There is no GETXATTR. So 45 of 51 are path walks and permission checks, and directory caching is the next step.
+
+LOOKUP omits a directory's time item. GETATTR cannot: a permission check looks the same as `stat`. Until directory
+attributes are cached, every walk through a directory that other nodes write therefore reads its time.
+
+## FLUSH stays
+
+The plan was `FOPEN_NOFLUSH` wherever POSIX locks allow it. They allow it nowhere: the flag is fixed at open, any
+descriptor can take a lock later, and FLUSH is the only notice that a process closed one. Releasing at RELEASE instead is
+asynchronous, and never happens while a child keeps the descriptor. `--local-posix-locks` leaves those locks to the kernel
+and sets the flag, which removes 1 request per file.
+
+## Invalidating pages under a process that keeps faulting
+
+Three mounts increment their own byte in the same 8 mapped pages. The first version lost a store (27 where 28 was
+expected). Reading the code gave two ways to lose one; which of them had occurred was not established.
+
+1. Every READ answered during an invalidation caused another invalidation, and the client gave up after three. A faulting
+   process nearly always has a READ outstanding. But a READ that arrived before a pass began has its page locked in that
+   pass's way, so it needs no further pass. The adapter now holds fills briefly between passes to make that the usual case,
+   and the client's limit is a time, not a count.
+2. Of two revocations of one inode, the second found no marked pages and released while the first was still invalidating.
+   Now every revocation waits for every running invalidation of its inodes.
+
+## Renaming a directory that another node has moved
+
+The model test on three mounts failed at step 129 with `ESTALE` from `rename`. The kernel cannot move a directory's cached
+dentry to a new parent while it holds the rename mutex.
+
+- Tried: `inval_entry` on the old name. It passed a direct test, but step 129 still failed. Wrong guess: a partial FORGET had
+  removed the table entry; counting lookups changed nothing. A dentry with an open descendant survives `inval_entry`.
+- Rejected: a new generation or node id for the moved directory. It would break processes that are inside it.
+- Kept: the daemon looks up the new path on its own mount between the kernel's first attempt and its retry.
+
+## An `ESTALE` retry that cannot lose
+
+Holding the name's lock until the retry would let a stopped process block other nodes. Instead the retrying thread's lookup
+opens the inode, so a second replacement only makes it an orphan. A CREATE that loses twice opens the existing file after a
+permission check in the daemon.
+
+## Idle memory
+
+| Change | Anonymous RSS |
+|---|---|
+| None (release build); 36 MiB of it in transparent huge pages | 36.9 MiB |
+| No huge pages in a mount process (debug build) | 23.1 MiB |
+| Also occupy the 16 MiB buffer that `fuser` frees after the handshake (debug build) | 6.2 MiB |
+
+What huge pages would gain for a large item cache is not measured.
