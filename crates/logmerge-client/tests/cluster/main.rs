@@ -45,8 +45,16 @@ async fn try_operation<T>(
     client: &Client,
     mut body: impl FnMut(&mut Operation<'_>) -> Result<T, Blocked>,
 ) -> Result<T, ClientError> {
-    let result = tokio::time::timeout(OPERATION_TIMEOUT, client.run(|operation| Ok(body(operation)?))).await;
-    result.expect("operation timed out")
+    let mut call_count = 0;
+    let result = client.run(|operation| {
+        call_count += 1;
+        Ok(body(operation)?)
+    });
+    tokio::time::timeout(OPERATION_TIMEOUT, result).await.unwrap_or_else(|_| {
+        let metrics = client.transport().environment().metrics.encode_text();
+        let metrics: Vec<_> = metrics.lines().filter(|line| !line.starts_with('#')).collect();
+        panic!("operation timed out (call_count={call_count}, metrics={metrics:?})")
+    })
 }
 
 async fn run_operation<T>(client: &Client, body: impl FnMut(&mut Operation<'_>) -> Result<T, Blocked>) -> T {

@@ -238,7 +238,7 @@ async fn compare_with_model(seed: u64, has_faults: bool) {
         main_parent_size: ByteSize(512),
         ..Settings::default()
     };
-    println!("seed={seed}, has_faults={has_faults}");
+    println!("seed={seed}, has_faults={has_faults}, settings={settings:?}");
     let options = ClusterOptions { seed, settings, ..ClusterOptions::default() };
     let (cluster, clients) = start_with_options::<CLIENT_COUNT>(options).await;
     let inodes =
