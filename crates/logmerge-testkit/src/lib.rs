@@ -2,23 +2,28 @@
 //!
 //! Use it with `#[tokio::test(start_paused = true)]`, so that timeouts take no real time. Hosts are named
 //! `server-0`, `store-0`, `worker-0`, `client-0` and so on, and `admin`. Set `RUST_LOG` to see the nodes' logs.
-//! Every method panics on failure.
+//! Every method panics on failure. A test that pauses nodes runs under a [`Scheduler`] instead.
+
+mod scheduler;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
+use futures::FutureExt;
 use logmerge_format::StoreId;
 use logmerge_merge::Worker;
 use logmerge_rpc::messages::{ClusterStatus, ServerRequest, ServerResponse};
 use logmerge_rpc::{ClusterCredentials, Role, ServerClient, Transport};
 use logmerge_runtime::simulated::{SimulatedDisk, SimulatedNetwork};
 use logmerge_runtime::{ByteSize, ClusterConfig, ClusterId, Settings, StoreConfig};
-use logmerge_server::{ClusterState, Server};
+use logmerge_server::{ClusterState, Server, ServerFailure};
 use logmerge_store::{StoreNode, StoreOptions};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use tracing_subscriber::EnvFilter;
+
+pub use self::scheduler::Scheduler;
 
 /// The number of leases after which a request or a wait fails.
 const TIMEOUT_LEASES: u32 = 30;
@@ -75,6 +80,22 @@ enum Process {
     Worker { _worker: Worker },
 }
 
+async fn start_process(node: NodeId, transport: Transport, disk: Option<SimulatedDisk>) -> Process {
+    let open_disk = || Arc::new(disk.expect("servers and stores have disks"));
+    match node {
+        NodeId::Server(index) => {
+            Process::Server(Server::start(transport, open_disk(), index).await.expect("start server"))
+        }
+        NodeId::Store(index) => {
+            let capacity_bytes = transport.config().stores[index as usize].capacity.as_u64();
+            let options =
+                StoreOptions { store_id: StoreId(index), address: node.to_address(), capacity_bytes };
+            Process::Store(StoreNode::start(transport, open_disk(), options).await.expect("start store"))
+        }
+        NodeId::Worker(_) => Process::Worker { _worker: Worker::start(transport, node.to_host()) },
+    }
+}
+
 struct TransportFactory {
     config: Arc<ClusterConfig>,
     credentials: ClusterCredentials,
@@ -90,6 +111,7 @@ impl TransportFactory {
 
 pub struct TestCluster {
     factory: TransportFactory,
+    scheduler: Option<Scheduler>,
     admin_client: ServerClient,
     disks: BTreeMap<NodeId, SimulatedDisk>,
     processes: Mutex<BTreeMap<NodeId, (Process, Transport)>>,
@@ -103,6 +125,20 @@ impl TestCluster {
     }
 
     pub async fn start_with_options(options: ClusterOptions) -> Self {
+        Self::start_nodes(SimulatedNetwork::new(options.seed), options, None).await
+    }
+
+    /// Runs each node in the process of `scheduler` that has the name of the node's host.
+    pub async fn start_with_scheduler(options: ClusterOptions, scheduler: Scheduler) -> Self {
+        let network = SimulatedNetwork::with_time_source(options.seed, scheduler.create_time_source());
+        Self::start_nodes(network, options, Some(scheduler)).await
+    }
+
+    async fn start_nodes(
+        network: SimulatedNetwork,
+        options: ClusterOptions,
+        scheduler: Option<Scheduler>,
+    ) -> Self {
         // Only the first cluster of a process can install the subscriber.
         let _ = tracing_subscriber::fmt()
             .with_env_filter(EnvFilter::from_default_env())
@@ -123,12 +159,13 @@ impl TestCluster {
         let factory = TransportFactory {
             credentials: ClusterCredentials::generate(config.cluster_id),
             config: Arc::new(config),
-            network: SimulatedNetwork::new(options.seed),
+            network,
         };
         let disks = (0..).map(|index| SimulatedDisk::new(options.seed.rotate_left(16) ^ index));
         let cluster = Self {
             admin_client: ServerClient::new(factory.create_transport("admin", Role::Admin)),
             factory,
+            scheduler,
             disks: servers.chain(stores).chain(workers).zip(disks).collect(),
             processes: Mutex::default(),
             client_count: AtomicU32::new(0),
@@ -192,33 +229,27 @@ impl TestCluster {
             NodeId::Worker(_) => Role::Worker,
         };
         let transport = self.create_transport(&node.to_host(), role);
-        let open_disk = || Arc::new(self.get_disk(node).clone());
-        let process = match node {
-            NodeId::Server(index) => Process::Server(
-                Server::start(transport.clone(), open_disk(), index).await.expect("start server"),
-            ),
-            NodeId::Store(index) => {
-                let capacity_bytes = self.config().stores[index as usize].capacity.as_u64();
-                let options =
-                    StoreOptions { store_id: StoreId(index), address: node.to_address(), capacity_bytes };
-                Process::Store(
-                    StoreNode::start(transport.clone(), open_disk(), options).await.expect("start store"),
-                )
-            }
-            NodeId::Worker(_) => {
-                Process::Worker { _worker: Worker::start(transport.clone(), node.to_host()) }
-            }
+        let start = start_process(node, transport.clone(), self.disks.get(&node).cloned());
+        let process = match &self.scheduler {
+            Some(scheduler) => scheduler.run_task(&node.to_host(), start).await,
+            None => start.await,
         };
         self.processes.lock().insert(node, (process, transport));
     }
 
     /// Kills the node: its connections are reset and its disk loses a random part of the unsynced writes.
     pub async fn stop_node(&self, node: NodeId) {
+        self.kill_node(node, SimulatedDisk::lose_power).await;
+    }
+
+    /// Resets the node's connections, ends its process, and then calls `close_disk`.
+    pub async fn kill_node(&self, node: NodeId, close_disk: fn(&SimulatedDisk)) {
         let process = self.processes.lock().remove(&node);
         assert!(process.is_some(), "node is not running (node={node:?})");
         self.network().reset_connections(&node.to_host());
         drop(process);
-        self.disks.get(&node).inspect(|disk| disk.lose_power());
+        self.scheduler.iter().for_each(|scheduler| scheduler.kill_process(&node.to_host()));
+        self.disks.get(&node).map(close_disk);
         // The runtime drops the aborted tasks, which releases the node's address.
         sleep(self.config().settings.lease / 1000).await;
     }
@@ -274,6 +305,21 @@ impl TestCluster {
         match self.processes.lock().get(&node) {
             Some((Process::Server(server), _)) => server.replica().read(ClusterState::clone),
             _ => panic!("node is not a running server (node={node:?})"),
+        }
+    }
+
+    /// Returns a running server that considers itself the leader, without a request.
+    pub fn find_leader(&self) -> Option<NodeId> {
+        self.processes.lock().iter().find_map(|(node, (process, _))| {
+            matches!(process, Process::Server(server) if server.is_leader()).then_some(*node)
+        })
+    }
+
+    /// Returns the error at which a running server's process would have exited, if there was one.
+    pub fn find_server_failure(&self, node: NodeId) -> Option<ServerFailure> {
+        match self.processes.lock().get(&node) {
+            Some((Process::Server(server), _)) => server.wait_for_failure().now_or_never(),
+            _ => None,
         }
     }
 

@@ -8,7 +8,7 @@ mod network;
 mod random;
 mod stream;
 
-pub use clock::SimulatedClock;
+pub use clock::{SimulatedClock, TimeSource};
 pub use disk::{DiskSnapshot, SimulatedDisk};
 pub use network::SimulatedNetwork;
 pub use random::SeededRandom;

@@ -14,7 +14,7 @@ use tokio::sync::{Notify, mpsc};
 use tokio::time::Instant;
 
 use super::stream::{Connection, SimulatedStream};
-use super::{SeededRandom, SimulatedClock};
+use super::{SeededRandom, SimulatedClock, TimeSource};
 use crate::{ByteStream, Environment, HashMap, Network, Settings, StreamListener};
 
 const ACCEPT_BACKLOG: usize = 4096;
@@ -25,19 +25,24 @@ type HostPattern = Option<HostId>;
 type AcceptedStream = (Box<dyn ByteStream>, String);
 
 pub(super) struct Links {
+    time_source: TimeSource,
     random: Xoshiro256PlusPlus,
     latency: RangeInclusive<Duration>,
     /// The start time of each partition, by source and destination.
-    partitions: HashMap<(HostPattern, HostPattern), Instant>,
+    partitions: HashMap<(HostPattern, HostPattern), Duration>,
 }
 
 impl Links {
+    pub(super) fn get_time(&self) -> Duration {
+        (self.time_source)()
+    }
+
     pub(super) fn sample_latency(&mut self) -> Duration {
         self.random.random_range(self.latency.clone())
     }
 
     /// Returns since when `source` cannot reach `destination`.
-    pub(super) fn get_partition_start(&self, source: HostId, destination: HostId) -> Option<Instant> {
+    pub(super) fn get_partition_start(&self, source: HostId, destination: HostId) -> Option<Duration> {
         let (source, destination) = (Some(source), Some(destination));
         let patterns = [(source, destination), (source, None), (None, destination)];
         patterns
@@ -48,7 +53,7 @@ impl Links {
     }
 
     /// Returns since when no round trip is possible between `hosts`.
-    pub(super) fn get_outage_start(&self, [first, second]: [HostId; 2]) -> Option<Instant> {
+    pub(super) fn get_outage_start(&self, [first, second]: [HostId; 2]) -> Option<Duration> {
         self.get_partition_start(first, second)
             .into_iter()
             .chain(self.get_partition_start(second, first))
@@ -71,12 +76,18 @@ pub(super) struct NetworkState {
 pub struct SimulatedNetwork {
     state: Arc<Mutex<NetworkState>>,
     partitions_changed: Arc<Notify>,
-    clock_origin: Instant,
 }
 
 impl SimulatedNetwork {
+    /// For hosts that all run on the current runtime.
     pub fn new(seed: u64) -> Self {
+        let origin = Instant::now();
+        Self::with_time_source(seed, Arc::new(move || origin.elapsed()))
+    }
+
+    pub fn with_time_source(seed: u64, time_source: TimeSource) -> Self {
         let links = Links {
+            time_source,
             random: Xoshiro256PlusPlus::seed_from_u64(seed),
             latency: Duration::ZERO..=Duration::ZERO,
             partitions: HashMap::default(),
@@ -88,11 +99,7 @@ impl SimulatedNetwork {
             hosts: HashMap::default(),
             listeners: HashMap::default(),
         };
-        Self {
-            state: Arc::new(Mutex::new(state)),
-            partitions_changed: Arc::default(),
-            clock_origin: Instant::now(),
-        }
+        Self { state: Arc::new(Mutex::new(state)), partitions_changed: Arc::default() }
     }
 
     /// Returns the environment of a new process on `host`.
@@ -159,17 +166,26 @@ impl SimulatedNetwork {
     }
 
     fn register_host(&self, host: &str) -> (HostId, Arc<SimulatedClock>) {
-        let hosts = &mut self.state.lock().hosts;
+        let NetworkState { hosts, links, .. } = &mut *self.state.lock();
         let host_id = hosts.len();
         hosts
             .entry(host.to_owned())
-            .or_insert_with(|| (host_id, Arc::new(SimulatedClock::new(self.clock_origin))))
+            .or_insert_with(|| (host_id, Arc::new(SimulatedClock::new(links.time_source.clone()))))
             .clone()
     }
 
-    fn add_partition(&self, source_host: Option<&str>, destination_host: Option<&str>) {
+    /// Reverses [`Self::add_partition`].
+    pub fn remove_partition(&self, source_host: Option<&str>, destination_host: Option<&str>) {
         let pattern = [source_host, destination_host].map(|host| Some(self.register_host(host?).0));
-        self.state.lock().links.partitions.entry(pattern.into()).or_insert_with(Instant::now);
+        self.state.lock().links.partitions.remove(&pattern.into());
+        self.wake_all_tasks();
+    }
+
+    /// Partitions one direction. `None` matches every other host.
+    pub fn add_partition(&self, source_host: Option<&str>, destination_host: Option<&str>) {
+        let pattern = [source_host, destination_host].map(|host| Some(self.register_host(host?).0));
+        let start_time = self.state.lock().links.get_time();
+        self.state.lock().links.partitions.entry(pattern.into()).or_insert(start_time);
         self.wake_all_tasks();
     }
 

@@ -23,7 +23,7 @@ const WINDOW_BYTES: usize = 1 << 20;
 #[derive(Default)]
 struct Pipe {
     /// Each packet with its arrival time. An empty packet ends the stream.
-    packets: VecDeque<(Instant, Bytes)>,
+    packets: VecDeque<(Duration, Bytes)>,
     unread_bytes: usize,
     is_write_closed: bool,
     is_read_closed: bool,
@@ -40,7 +40,7 @@ fn wake_task(waker: &mut Option<Waker>) {
 impl Pipe {
     fn push_packet(&mut self, links: &mut Links, packet: Bytes) {
         self.unread_bytes += packet.len();
-        self.packets.push_back((Instant::now() + links.sample_latency(), packet));
+        self.packets.push_back((links.get_time() + links.sample_latency(), packet));
         wake_task(&mut self.reader);
     }
 
@@ -53,8 +53,8 @@ impl Pipe {
 
 enum ReadOutcome {
     Done,
-    /// Blocked until the task is woken, or until the given time.
-    Blocked(Option<Instant>),
+    /// Blocked until the task is woken, or for the given time.
+    Blocked(Option<Duration>),
 }
 
 /// Side `i` is on `hosts[i]` and writes to `pipes[i]`.
@@ -83,9 +83,9 @@ impl Connection {
     }
 
     /// Returns the time at which a present partition will end the connection.
-    fn check_error(&mut self, links: &Links) -> io::Result<Option<Instant>> {
+    fn check_error(&mut self, links: &Links) -> io::Result<Option<Duration>> {
         let deadline = links.get_outage_start(self.hosts).map(|start| start + self.outage_timeout);
-        if deadline.is_some_and(|deadline| deadline <= Instant::now()) {
+        if deadline.is_some_and(|deadline| deadline <= links.get_time()) {
             self.fail(io::ErrorKind::TimedOut);
         }
         self.error.map_or(Ok(deadline), |error| Err(error.into()))
@@ -103,7 +103,7 @@ impl Connection {
         let pipe = &mut self.pipes[1 - side];
         match pipe.packets.front_mut().filter(|_| is_reachable) {
             None => {}
-            Some((arrival_time, _)) if *arrival_time > Instant::now() => retry_time = Some(*arrival_time),
+            Some((arrival_time, _)) if *arrival_time > links.get_time() => retry_time = Some(*arrival_time),
             Some((_, packet)) => {
                 let length = packet.len().min(output.remaining());
                 output.put_slice(&packet.split_to(length));
@@ -116,7 +116,7 @@ impl Connection {
             }
         }
         pipe.reader = Some(waker.clone());
-        Ok(ReadOutcome::Blocked(retry_time))
+        Ok(ReadOutcome::Blocked(retry_time.map(|time| time - links.get_time())))
     }
 
     fn write(
@@ -186,8 +186,8 @@ impl AsyncRead for SimulatedStream {
             })? {
                 ReadOutcome::Done => break,
                 ReadOutcome::Blocked(None) => return Poll::Pending,
-                ReadOutcome::Blocked(Some(retry_time)) => {
-                    self.read_timer.as_mut().reset(retry_time);
+                ReadOutcome::Blocked(Some(delay)) => {
+                    self.read_timer.as_mut().reset(Instant::now() + delay);
                     ready!(self.read_timer.as_mut().poll(context));
                 }
             }
