@@ -21,7 +21,7 @@ struct Arguments {
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
     let arguments = Arguments::parse();
-    let config = ClusterConfig::load(&arguments.config, &["log_tree_limit=1B".to_owned()])?;
+    let config = ClusterConfig::load(&arguments.config, &["log_tree_limit=1KiB".to_owned()])?;
     let transport = Transport::for_system(config, Role::Client)?;
     let file_system = FileSystem::connect(transport, Options::default()).await?;
     let path = format!("backlog-{:08x}", rand::random::<u32>());
