@@ -1,3 +1,5 @@
-//! File system checker, history checker and fault harness.
+//! File system checker and history checker.
 
 pub mod fsck;
+pub mod history;
+pub mod workload;

@@ -1,7 +1,7 @@
 //! Who must be told that a fence discarded uncommitted changes.
 //!
 //! A handle that lost a change or an advisory lock fails until it is closed. The next commit of each caller, and
-//! the next `fsync` of each inode, that lost a change fails once.
+//! the next `fsync` or `rename` of each inode, that lost a change fails once.
 
 use std::collections::VecDeque;
 
@@ -67,6 +67,17 @@ impl LossTracker {
             has_loss |= inode.is_some_and(|inode| changes.inodes.remove(&inode));
         }
         if has_loss { Err(ClientError::Fenced.into()) } else { Ok(()) }
+    }
+
+    /// Whether `inode` has a lost change that has not been reported.
+    pub fn has_inode_loss(&self, inode: InodeNumber) -> bool {
+        self.0.lock().iter().any(|changes| changes.is_lost() && changes.inodes.contains(&inode))
+    }
+
+    pub fn clear_inode_loss(&self, inode: InodeNumber) {
+        for changes in self.0.lock().iter_mut().filter(|changes| changes.is_lost()) {
+            changes.inodes.remove(&inode);
+        }
     }
 
     pub fn take_callers(&self) -> Vec<u32> {

@@ -3,6 +3,9 @@
 //! Moving a directory reads the parent pointer of every ancestor of the destination under a shared lock, and
 //! changes the moved directory's pointer under an exclusive one, in one atomic operation. Two renames that would
 //! form a cycle therefore conflict on a lock, and the later one finds its source among the ancestors.
+//!
+//! Programs publish a finished file or directory by renaming it. If a fence discarded part of the source, the
+//! rename fails once, so that a truncated output does not get its final name unnoticed.
 
 use std::ffi::OsStr;
 
@@ -13,7 +16,12 @@ use logmerge_runtime::HashSet;
 use crate::error::ensure;
 use crate::inode::{Entry, Inode};
 use crate::orphans::Cleanup;
-use crate::{FileSystem, RenameMode, Result};
+use crate::{Error, FileSystem, RenameMode, Result};
+
+enum RenameOutcome {
+    Renamed(Cleanup),
+    SourceLostChange(InodeNumber),
+}
 
 /// Whether `entry`, a child of `entry_parent`, is `directory` or one of its ancestors.
 fn is_ancestor(
@@ -58,7 +66,10 @@ impl FileSystem {
             ensure(mode != RenameMode::NoReplace || target.is_none(), libc::EEXIST)?;
             ensure(mode != RenameMode::Exchange || target.is_some(), libc::ENOENT)?;
             if target == Some(source) {
-                return Ok(Cleanup::None);
+                return Ok(RenameOutcome::Renamed(Cleanup::None));
+            }
+            if self.shared.losses.has_inode_loss(source.inode) {
+                return Ok(RenameOutcome::SourceLostChange(source.inode));
             }
             ensure(!is_ancestor(operation, source, parent, new_parent)?, libc::EINVAL)?;
 
@@ -81,10 +92,18 @@ impl FileSystem {
             if new_parent != parent {
                 operation.touch_directory(new_parent)?;
             }
-            Ok(cleanup)
+            Ok(RenameOutcome::Renamed(cleanup))
         };
-        let cleanup = self.run_change(&[parent, new_parent], rename).await?;
-        self.finish_cleanup(cleanup).await;
+        match self.run_change(&[parent, new_parent], rename).await? {
+            RenameOutcome::Renamed(cleanup) => self.finish_cleanup(cleanup).await,
+            RenameOutcome::SourceLostChange(inode) => {
+                self.shared.losses.clear_inode_loss(inode);
+                return Err(Error::new(
+                    libc::EIO,
+                    format!("rename source lost a change in a fence (inode={inode})"),
+                ));
+            }
+        }
         Ok(())
     }
 

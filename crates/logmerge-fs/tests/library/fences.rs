@@ -61,6 +61,21 @@ async fn next_sync_of_each_caller_and_directory_that_lost_a_change_fails_once() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn rename_of_a_closed_file_that_lost_its_contents_fails_once() {
+    let (cluster, [client, other]) = start_cluster().await;
+    let file = client.create_path("temporary").await.unwrap();
+    client.commit().await.unwrap();
+    file.write_at(0, b"lost").await.unwrap();
+    drop(file);
+    client.create_dir("lost").await.unwrap();
+
+    fence_first_client(&cluster, &client, &other).await;
+    assert_eq!(get_errno(client.rename_path("temporary", "output").await), libc::EIO);
+    assert_eq!(get_errno(other.read("output").await), libc::ENOENT);
+    client.rename_path("temporary", "output").await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn pages_read_before_a_fence_are_not_written_back() {
     let (cluster, [client, other]) = start_cluster().await;
     client.write("mapped", "old").await.unwrap();

@@ -229,6 +229,7 @@ impl ClusterState {
             transaction_number = record.transaction_number,
             tree_id = tree_id.0,
             sequence = record.sequence,
+            log_segment_ids = ?record.log_writes.iter().map(|write| write.segment_id.0).collect::<Vec<_>>(),
             released_block_count = record.released_blocks.len(),
         );
     }

@@ -1,0 +1,135 @@
+//! Checks a history of client requests, and the servers' events, against the promises P1 to P6. Does no I/O and
+//! reads no clock.
+//!
+//! 1. `events` checks the life cycle of log trees and merge attempts (P2 to P4), and finds when clients were fenced.
+//! 2. `operations` pairs requests with responses.
+//! 3. `losses` decides which changes P6 allows to be lost, and which errors have a cause.
+//! 4. `linearizability` checks each object against a register that can lose only those changes.
+
+mod events;
+mod linearizability;
+mod losses;
+mod operations;
+mod record;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::Serialize;
+
+pub use self::events::{Event, EventKind, parse_event};
+pub use self::record::*;
+
+const MAX_PRINTED_VIOLATIONS: usize = 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub enum ViolationKind {
+    /// A stale read, or a change that was lost, repeated or undone (P1, P2, P3, P5, P6).
+    NotLinearizable,
+    /// The search for an order of one object's operations reached its step limit.
+    Inconclusive,
+    CorruptData,
+    /// An error other than a refusal (P5), from a client that neither died nor was fenced.
+    UnexpectedError,
+    /// P2.
+    CommitOrder,
+    /// P3.
+    MergeAttempt,
+    /// P4.
+    EarlyFree,
+    /// I5.
+    ServersDiverged,
+    MalformedHistory,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Violation {
+    pub kind: ViolationKind,
+    pub message: String,
+}
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct HistoryReport {
+    pub operation_count: usize,
+    pub object_count: usize,
+    pub change_count: usize,
+    /// Changes that P6 allows to be lost. All others must survive.
+    pub losable_change_count: usize,
+    pub commit_count: usize,
+    /// Requests without a response.
+    pub unfinished_count: usize,
+    pub counts_by_errno: BTreeMap<i32, usize>,
+    /// Distinct replicated events.
+    pub event_count: usize,
+    pub fence_count: usize,
+    pub retired_round_count: usize,
+    pub violations: Vec<Violation>,
+}
+
+impl HistoryReport {
+    pub fn is_clean(&self) -> bool {
+        self.violations.is_empty()
+    }
+
+    fn add_violation(&mut self, kind: ViolationKind, message: String) {
+        self.violations.push(Violation { kind, message });
+    }
+}
+
+impl fmt::Display for HistoryReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for Violation { kind, message } in self.violations.iter().take(MAX_PRINTED_VIOLATIONS) {
+            writeln!(formatter, "{kind:?}: {message}")?;
+        }
+        let Self { operation_count, object_count, commit_count, unfinished_count, .. } = self;
+        writeln!(
+            formatter,
+            "operations  {operation_count} on {object_count} objects ({commit_count} commits, {unfinished_count} unfinished)"
+        )?;
+        writeln!(
+            formatter,
+            "changes     {} ({} allowed to be lost)",
+            self.change_count, self.losable_change_count
+        )?;
+        writeln!(formatter, "errnos      {:?}", self.counts_by_errno)?;
+        let Self { event_count, fence_count, retired_round_count, .. } = self;
+        writeln!(
+            formatter,
+            "events      {event_count} ({fence_count} fences, {retired_round_count} merge rounds)"
+        )?;
+        write!(formatter, "violations  {}", self.violations.len())
+    }
+}
+
+/// `records` must keep the order of each thread. `events` is either empty or everything that every server has
+/// logged since the cluster was formatted, in any order; without it any client may have been fenced at any time.
+/// No two clocks differ by more than `max_clock_skew`.
+pub fn check_history(records: &[Record], events: &[Event], max_clock_skew: u64) -> HistoryReport {
+    let mut report = HistoryReport::default();
+    let fence_times = events::check_events(events, &mut report);
+    let mut processes = operations::pair_records(records, &mut report);
+    for process in processes.values_mut() {
+        let times = fence_times.get(process.client_name).map(Vec::as_slice);
+        let fences = losses::Fences { times, max_clock_skew };
+        losses::check_errors(&process.operations, fences, &mut report);
+        losses::mark_losable_changes(&mut process.operations, fences);
+    }
+    let observed_values = losses::find_observed_values(&processes);
+    for process in processes.values_mut() {
+        let times = fence_times.get(process.client_name).map(Vec::as_slice);
+        let fences = losses::Fences { times, max_clock_skew };
+        losses::unmark_committed_prefixes(&mut process.operations, fences, &observed_values);
+    }
+    let operations: Vec<_> = processes.values().flat_map(|process| &process.operations).collect();
+    report.operation_count = operations.len();
+    for operation in &operations {
+        report.change_count += usize::from(operation.may_have_changed());
+        report.losable_change_count += usize::from(operation.earliest_loss_time.is_some());
+        report.commit_count += usize::from(operation.is_successful_commit());
+        report.unfinished_count += usize::from(operation.response.is_none());
+    }
+    linearizability::check_objects(&operations, max_clock_skew, &mut report);
+    report
+}

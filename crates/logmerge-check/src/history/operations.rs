@@ -1,0 +1,106 @@
+//! Pairs each request with its response.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use super::{HistoryReport, ProcessId, Record, Request, Response, ThreadId, ViolationKind};
+
+/// The return time of an unfinished operation. Adding a clock skew to it does not overflow an `i64`.
+const NEVER: u64 = 1 << 62;
+
+#[derive(Debug)]
+pub(super) struct Operation<'a> {
+    pub thread_id: ThreadId,
+    pub request: Request,
+    pub response: Option<&'a Response>,
+    pub invoke_time: u64,
+    pub return_time: u64,
+    /// Set for a change that P6 allows to be lost.
+    pub earliest_loss_time: Option<u64>,
+}
+
+impl Operation<'_> {
+    pub fn is_successful_commit(&self) -> bool {
+        self.request == Request::Commit && self.response == Some(&Response::Done)
+    }
+
+    /// Whether admission refused the operation, which then has no effect (P5).
+    pub fn is_refused(&self) -> bool {
+        matches!(self.response, Some(Response::Failed { errno: libc::ENOSPC | libc::EAGAIN }))
+    }
+
+    pub fn may_have_changed(&self) -> bool {
+        matches!(self.request, Request::Change(..))
+            && !self.is_refused()
+            && self.response != Some(&Response::Unchanged)
+    }
+}
+
+impl fmt::Display for Operation<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let ThreadId { process_id, thread_index } = self.thread_id;
+        write!(formatter, "time={} thread={process_id}.{thread_index} {:?}", self.invoke_time, self.request)?;
+        match self.response {
+            None => write!(formatter, " unfinished")?,
+            Some(Response::Groups(group_ids)) => write!(formatter, " -> {} groups", group_ids.len())?,
+            Some(response) => {
+                write!(formatter, " -> {response:?} duration={}", self.return_time - self.invoke_time)?
+            }
+        }
+        self.earliest_loss_time.map_or(Ok(()), |time| write!(formatter, " earliest_loss_time={time}"))
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Process<'a> {
+    pub client_name: &'a str,
+    /// Sorted by invoke time.
+    pub operations: Vec<Operation<'a>>,
+}
+
+pub(super) fn pair_records<'a>(
+    records: &'a [Record],
+    report: &mut HistoryReport,
+) -> BTreeMap<ProcessId, Process<'a>> {
+    let mut processes = BTreeMap::<_, Process>::new();
+    let mut outstanding_indexes = BTreeMap::new();
+    for record in records {
+        match *record {
+            Record::Start { process_id, ref client_name } => {
+                if processes.contains_key(&process_id) {
+                    let message = format!("process id is repeated (process_id={process_id})");
+                    report.add_violation(ViolationKind::MalformedHistory, message);
+                }
+                processes.entry(process_id).or_default().client_name = client_name;
+            }
+            Record::Invoke { thread_id, time, request } => {
+                let operations = &mut processes.entry(thread_id.process_id).or_default().operations;
+                outstanding_indexes.insert(thread_id, operations.len());
+                operations.push(Operation {
+                    thread_id,
+                    request,
+                    response: None,
+                    invoke_time: time,
+                    return_time: NEVER,
+                    earliest_loss_time: None,
+                });
+            }
+            Record::Return { thread_id, time, ref response } => {
+                let operations = &mut processes.entry(thread_id.process_id).or_default().operations;
+                match outstanding_indexes.remove(&thread_id).map(|index| &mut operations[index]) {
+                    Some(operation) if (operation.invoke_time..NEVER).contains(&time) => {
+                        (operation.response, operation.return_time) = (Some(response), time);
+                    }
+                    _ => report.add_violation(
+                        ViolationKind::MalformedHistory,
+                        format!("response has no earlier request (record={record:?})"),
+                    ),
+                }
+            }
+        }
+    }
+    for process in processes.values_mut() {
+        process.operations.sort_by_key(|operation| operation.invoke_time);
+    }
+    processes
+}

@@ -1,0 +1,189 @@
+//! A seeded workload that records a [history](crate::history), through a mount or a library client.
+//!
+//! A thread alternates between the shared groups, which every client contends for, and a private group. Private
+//! changes stay uncommitted until a timer or an `fsync`, and are revisited after they have been merged.
+
+mod contents;
+mod library;
+mod posix;
+mod requests;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::future::BoxFuture;
+use logmerge_fs::RenameMode;
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+
+pub use self::library::LibraryBackend;
+pub use self::posix::PosixBackend;
+use crate::history::{Change, GroupId, Object, ObjectKind, Record, Request, Response, SLOT_COUNT, ThreadId};
+
+/// The error is an errno.
+pub type SystemResult<T = ()> = Result<T, i32>;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum WritePosition {
+    Start,
+    End,
+}
+
+/// One thread's access to its client. Paths are relative to the workload's directory, which is `.`.
+#[async_trait]
+pub trait Backend: Send {
+    /// Opens the file, creating it if it is absent, and writes once.
+    async fn write_file(&mut self, path: &str, contents: &[u8], position: WritePosition) -> SystemResult;
+    async fn read_file(&mut self, path: &str) -> SystemResult<Vec<u8>>;
+    async fn remove_file(&mut self, path: &str) -> SystemResult;
+    async fn rename_path(&mut self, path: &str, new_path: &str, mode: RenameMode) -> SystemResult;
+    async fn create_directory(&mut self, path: &str, permissions: u32) -> SystemResult;
+    async fn list_directory(&mut self, path: &str) -> SystemResult<Vec<String>>;
+    async fn remove_directory(&mut self, path: &str) -> SystemResult;
+    async fn get_permissions(&mut self, path: &str) -> SystemResult<u32>;
+    async fn set_permissions(&mut self, path: &str, permissions: u32) -> SystemResult;
+    async fn commit_changes(&mut self) -> SystemResult;
+    async fn sleep_for(&mut self, duration: Duration);
+}
+
+/// The history's clock and destination.
+pub trait Recorder: Send + Sync {
+    fn get_time(&self) -> u64;
+    fn append_record(&self, record: Record);
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct WorkloadOptions {
+    pub seed: u64,
+    /// About one for every three threads gives contention and keeps the check fast.
+    pub shared_group_count: u64,
+    /// File sizes are log-uniform up to this.
+    pub max_file_bytes: usize,
+    /// The mean pause between two requests of a thread.
+    pub request_interval: Duration,
+}
+
+pub struct WorkloadThread {
+    backend: Box<dyn Backend>,
+    recorder: Arc<dyn Recorder>,
+    thread_id: ThreadId,
+    options: WorkloadOptions,
+    random: SmallRng,
+    /// The last one is current.
+    private_group_ids: std::ops::RangeInclusive<GroupId>,
+    is_sharing: bool,
+}
+
+impl WorkloadThread {
+    /// `thread_id` must be unique in the history. The caller records [`Record::Start`] for its process.
+    pub fn new(
+        backend: Box<dyn Backend>,
+        recorder: Arc<dyn Recorder>,
+        thread_id: ThreadId,
+        options: WorkloadOptions,
+    ) -> Self {
+        let seeds = [options.seed, thread_id.process_id, thread_id.thread_index.into()].map(u64::to_le_bytes);
+        let mut random = SmallRng::seed_from_u64(xxhash_rust::xxh3::xxh3_64(seeds.as_flattened()));
+        let group_id = random.random_range(1 << 40..1 << 48);
+        Self {
+            backend,
+            recorder,
+            thread_id,
+            options,
+            random,
+            private_group_ids: group_id..=group_id,
+            is_sharing: true,
+        }
+    }
+
+    /// Runs random requests until `is_stopped` is set or the client is gone.
+    pub fn run_until<'a>(&'a mut self, is_stopped: &'a AtomicBool) -> BoxFuture<'a, ()> {
+        /// Requests come in bursts, so that they race even at a low rate.
+        const MEAN_BURST_LENGTH: u32 = 4;
+        Box::pin(async move {
+            while !is_stopped.load(Ordering::Relaxed) {
+                let request = self.generate_request();
+                if let Response::Failed { errno: libc::ENOTCONN | libc::ECONNABORTED } =
+                    self.run_request(request).await
+                {
+                    return;
+                }
+                if self.random.random_ratio(1, MEAN_BURST_LENGTH) {
+                    let max_pause = self.options.request_interval * MEAN_BURST_LENGTH * 2;
+                    self.backend.sleep_for(max_pause.mul_f64(self.random.random())).await;
+                }
+            }
+        })
+    }
+
+    /// Reads every object of the groups whose id is `part_index` modulo `part_count`. Returns whether every
+    /// request succeeded.
+    pub fn read_all_objects(&mut self, part_index: u64, part_count: u64) -> BoxFuture<'_, bool> {
+        Box::pin(async move {
+            let Response::Groups(group_ids) = self.run_request(Request::ListGroups).await else {
+                return false;
+            };
+            let mut is_complete = true;
+            for group_id in group_ids.into_iter().filter(|group_id| group_id % part_count == part_index) {
+                for request in
+                    Object::list_group(group_id).map(Request::Read).chain([Request::ListGroup(group_id)])
+                {
+                    is_complete &= !matches!(self.run_request(request).await, Response::Failed { .. });
+                }
+            }
+            is_complete
+        })
+    }
+
+    async fn run_request(&mut self, request: Request) -> Response {
+        let (thread_id, recorder) = (self.thread_id, &self.recorder);
+        let mut executor = requests::Executor {
+            backend: &mut *self.backend,
+            max_file_bytes: self.options.max_file_bytes,
+            temporary_id: self.random.random(),
+        };
+        recorder.append_record(Record::Invoke { thread_id, time: recorder.get_time(), request });
+        let response =
+            executor.execute_request(request).await.unwrap_or_else(|errno| Response::Failed { errno });
+        recorder.append_record(Record::Return {
+            thread_id,
+            time: recorder.get_time(),
+            response: response.clone(),
+        });
+        response
+    }
+
+    fn choose_group(&mut self) -> GroupId {
+        self.is_sharing ^= self.random.random_ratio(1, 40);
+        if self.is_sharing {
+            return self.random.random_range(0..self.options.shared_group_count.max(1));
+        }
+        let (first_id, current_id) = self.private_group_ids.clone().into_inner();
+        if self.random.random_ratio(1, 60) {
+            self.private_group_ids = first_id..=current_id + 1;
+        }
+        if self.random.random_ratio(1, 5) {
+            self.random.random_range(first_id..=current_id)
+        } else {
+            current_id
+        }
+    }
+
+    fn generate_request(&mut self) -> Request {
+        let object = Object { group_id: self.choose_group(), slot: self.random.random_range(0..SLOT_COUNT) };
+        let value = self.random.random_range(1..1 << 56);
+        let change = match (self.random.random_range(0..100), object.kind()) {
+            (0..4, _) => return Request::Commit,
+            (4..8, _) => return Request::ListGroup(object.group_id),
+            (8..50, _) => return Request::Read(object),
+            (_, ObjectKind::Mode) => Change::Write(value & requests::MODE_MASK),
+            (_, ObjectKind::Appended) => Change::Append(value),
+            (_, ObjectKind::Overwritten) | (50..70, ObjectKind::File) => Change::Write(value),
+            (50..82, _) => Change::Create(value),
+            _ => Change::Remove,
+        };
+        Request::Change(object, change)
+    }
+}
