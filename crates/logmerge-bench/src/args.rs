@@ -14,7 +14,10 @@ Examples:
   # Any other file system
   logmerge bench private --mounts /mnt/a /mnt/b --json
   # Tail latency of 600 library clients at a fixed rate, in steady state
-  logmerge bench churn --config cluster/cluster.toml --clients 600 --rate 40000 --warmup 180s --duration 300s";
+  logmerge bench churn --config cluster/cluster.toml --clients 600 --rate 40000 --warmup 180s --duration 300s
+  # Build an aged tree, then measure cold reads of it
+  logmerge bench populate --config cluster/cluster.toml --clients 8 --items 20M
+  logmerge bench scan --config cluster/cluster.toml";
 
 #[derive(Clone, Debug, Args)]
 #[command(after_help = EXAMPLES)]
@@ -41,6 +44,8 @@ pub struct BenchArgs {
     pub(crate) total_cache_size: ByteSize,
 
     #[command(flatten)]
+    pub(crate) sizes: SizeArgs,
+    #[command(flatten)]
     pub(crate) hosts: HostArgs,
 }
 
@@ -57,6 +62,38 @@ pub(crate) enum WorkloadKind {
     SharedDirectory,
     /// Task directories that four clients in turn create, fill, read and remove
     Pipeline,
+    /// Build an aged tree of --items items, for scan and scattered-delete
+    Populate,
+    /// Cold lookups of present and absent names, long listings and reads in the aged tree
+    Scan,
+    /// Delete files chosen uniformly from the aged tree, and measure the bytes that merging writes
+    ScatteredDelete,
+    /// Like churn, with merging paused during --warmup; measure how fast that backlog is merged under load
+    Drain,
+    /// Compare cold lookups with a backlog of --trees trees and with none
+    Backlog,
+    /// Merge --trees trees that all overlap, and measure the workers' memory
+    Overlap,
+}
+
+#[derive(Clone, Debug, Args, Serialize)]
+#[command(next_help_heading = "Aged tree and backlog")]
+pub(crate) struct SizeArgs {
+    /// populate: items to create, such as 500k, 200M or 2G. A file is about 2.2 items
+    #[arg(long, value_name = "COUNT", default_value = "2M", value_parser = parse_count)]
+    pub items: u64,
+    /// scattered-delete: merge rounds
+    #[arg(long, value_name = "COUNT", default_value = "300", value_parser = parse_count)]
+    pub rounds: u64,
+    /// scattered-delete: share of the populated files to delete in each round [default: 1 per 5,000 items]
+    #[arg(long, default_value_t = 0.000433, hide_default_value = true, value_parser = parse_share)]
+    pub share: f64,
+    /// drain, backlog and overlap: log trees in the backlog
+    #[arg(long, value_name = "COUNT", default_value_t = 3_000, value_parser = value_parser!(u32).range(1..=1_000_000))]
+    pub trees: u32,
+    /// backlog: lookups of each kind
+    #[arg(long, value_name = "COUNT", default_value_t = 2_000, value_parser = value_parser!(u32).range(1..))]
+    pub lookups: u32,
 }
 
 /// The arguments that must be equal on all hosts.
@@ -113,6 +150,18 @@ fn parse_duration(text: &str) -> Result<Duration, String> {
         Ok(_) => Err("expected at most 365 days".into()),
         Err(error) => Err(error.to_string()),
     }
+}
+
+fn parse_count(text: &str) -> Result<u64, &'static str> {
+    let count = text.parse().ok().map(|ByteSize(count)| count);
+    count.filter(|count| (1..=1_000_000_000_000).contains(count)).ok_or("expected a count from 1 to 1T")
+}
+
+fn parse_share(text: &str) -> Result<f64, &'static str> {
+    text.parse()
+        .ok()
+        .filter(|&share| share > 0.0 && share <= 1.0)
+        .ok_or("expected a number above 0 and at most 1")
 }
 
 fn parse_number(text: &str, maximum: f64) -> Result<f64, String> {

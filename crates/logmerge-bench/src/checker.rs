@@ -120,14 +120,30 @@ impl<B: Backend> Checker<B> {
         self.check_contents(file).await
     }
 
-    pub async fn is_present(&mut self, path: &str) -> Checked<bool> {
+    /// `None` if the file is absent.
+    async fn find_size(&mut self, operation: Operation, path: &str) -> Checked<Option<usize>> {
         let lookup = async {
             match self.backend.get_file_size(path).await {
-                Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
-                result => result.map(|_| true),
+                Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+                result => result.map(|size_bytes| Some(size_bytes as usize)),
             }
         };
-        self.statistics.run_operation(Operation::Stat, path, lookup).await
+        self.statistics.run_operation(operation, path, lookup).await
+    }
+
+    pub async fn is_present(&mut self, path: &str) -> Checked<bool> {
+        Ok(self.find_size(Operation::Stat, path).await?.is_some())
+    }
+
+    /// `expected` is `None` for an absent file.
+    pub async fn check_size(&mut self, operation: Operation, path: &str, expected: Option<usize>) -> Checked {
+        let actual = self.find_size(operation, path).await?;
+        self.check_equal("size", path, expected, actual)
+    }
+
+    pub async fn create_empty_files(&mut self, directory: &str, names: &[String]) -> Checked {
+        let create = self.backend.create_empty_files(directory, names);
+        self.statistics.run_operation(Operation::Create, directory, create).await
     }
 
     pub async fn check_absent(&mut self, path: &str) -> Checked {

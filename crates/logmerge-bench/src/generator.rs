@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::args::Parameters;
-use crate::backend::Backend;
+use crate::backend::{Backend, yield_task};
 use crate::checker::{Checked, Checker};
 use crate::network::Router;
 use crate::statistics::{Operation, Statistics};
@@ -218,13 +218,13 @@ impl<B: Backend, W: Workload<B>> Generator<B, W> {
                 numbers.sort_unstable();
                 for number in numbers {
                     _ = workload.verify_leftover(context, context.get_unit_id(number)).await;
-                    Self::yield_task().await;
+                    yield_task::<B>().await;
                 }
             }
             Phase::RemoveFiles => {
                 while let Some(Reverse((_, number))) = context.timers.pop() {
                     workload.remove_leftover(context, context.get_unit_id(number)).await?;
-                    Self::yield_task().await;
+                    yield_task::<B>().await;
                 }
                 workload.tear_down(context).await?;
             }
@@ -236,13 +236,6 @@ impl<B: Backend, W: Workload<B>> Generator<B, W> {
             _ => {}
         }
         Ok(())
-    }
-
-    /// A library operation that hits the cache never yields, and would starve the client's background tasks.
-    async fn yield_task() {
-        if !B::IS_BLOCKING {
-            tokio::task::yield_now().await;
-        }
     }
 
     /// Runs the warm-up and the timed phase, then finishes the work that was due by its end.
@@ -262,7 +255,7 @@ impl<B: Backend, W: Workload<B>> Generator<B, W> {
         let (mut next_arrival, mut next_number) = (start + sample_interval(), 0);
 
         loop {
-            Self::yield_task().await;
+            yield_task::<B>().await;
             let Self { context, workload, events, .. } = self;
             let now = Instant::now();
             if is_warming_up && now >= timed_start {

@@ -8,16 +8,20 @@
 //!   and its id, so generators exchange only ids and any of them can check it.
 //! - A **handoff** asks a generator of another client to act on a unit.
 
+mod aged_tree;
 mod args;
 mod backend;
+mod backlog;
 mod checker;
 mod command;
 mod generator;
+mod merge_control;
 mod monitor;
 mod network;
 mod report;
 mod runner;
 mod statistics;
+mod summary;
 #[cfg(test)]
 mod tests;
 mod workloads;

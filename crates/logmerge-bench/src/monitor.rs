@@ -9,6 +9,7 @@ use tokio::time::MissedTickBehavior;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::args::{Parameters, WorkloadKind};
+use crate::merge_control::MergeControl;
 use crate::workloads::compute_survival_share;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -21,6 +22,8 @@ const MIN_SAMPLES_PER_HALF: usize = 5;
 pub(crate) struct Monitor {
     pub server_client: ServerClient,
     pub commit_interval: Duration,
+    /// Set for `drain`.
+    pub merge_control: Option<MergeControl>,
 }
 
 pub(crate) struct Sampler {
@@ -133,11 +136,11 @@ impl ClusterReport {
             next_end.map_or(0.0, |seconds| compute_share_alive(seconds - start - offset))
         });
         let log_tree_share = match parameters.workload {
-            WorkloadKind::Churn | WorkloadKind::Private => {
+            WorkloadKind::Churn | WorkloadKind::Private | WorkloadKind::Drain => {
                 Some(compute_mean(commit_interval.as_secs_f64(), compute_share_alive))
             }
             WorkloadKind::Fsync => Some(1.0),
-            WorkloadKind::SharedDirectory | WorkloadKind::Pipeline => None,
+            _ => None,
         };
         Self {
             is_backlog_flat: if max_age_seconds > MAX_UNMERGED_SECONDS {

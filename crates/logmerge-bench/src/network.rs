@@ -61,7 +61,7 @@ pub(crate) struct Router {
 // A send fails only when the run is already ending, so its result is ignored.
 impl Router {
     pub fn send_handoff(&self, generator_index: u32, handoff: Handoff) {
-        let host_index = generator_index as usize / self.generators.len();
+        let Some(host_index) = (generator_index as usize).checked_div(self.generators.len()) else { return };
         if host_index == self.host_index {
             let event = Event::Handoff { handoff, arrival: Instant::now() };
             _ = self.generators[generator_index as usize % self.generators.len()].send(event);

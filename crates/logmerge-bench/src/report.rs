@@ -9,6 +9,7 @@ use serde::Serialize;
 
 use crate::args::{BenchArgs, Parameters, WorkloadKind};
 use crate::generator::Run;
+use crate::merge_control::DrainReport;
 use crate::monitor::ClusterReport;
 use crate::statistics::{CheckResults, Latencies, Operation, Statistics};
 use crate::workloads::FILES_PER_TASK;
@@ -64,6 +65,8 @@ pub(crate) struct Report {
     #[serde(flatten)]
     pub checks: CheckResults,
     pub latencies: BTreeMap<Operation, LatencySummary>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub drain: Option<DrainReport>,
     pub cluster: Option<ClusterReport>,
 }
 
@@ -78,6 +81,7 @@ impl Report {
             throughput: Throughput::default(),
             checks: CheckResults::default(),
             latencies: BTreeMap::new(),
+            drain: None,
             cluster: None,
         }
     }
@@ -108,11 +112,7 @@ impl Report {
                 .map(|&count| self.count_files(count))
                 .collect(),
         };
-        self.latencies = statistics
-            .latencies
-            .iter()
-            .map(|(&operation, latencies)| (operation, latencies.into()))
-            .collect();
+        self.latencies = summarize_latencies(statistics);
     }
 
     pub fn record_lifecycle(&mut self, statistics: &Statistics, elapsed: Duration) {
@@ -130,6 +130,35 @@ fn write_row(output: &mut fmt::Formatter<'_>, label: &str, value: impl fmt::Disp
     writeln!(output, "{label:<20}{value}")
 }
 
+pub(crate) fn write_checks(output: &mut fmt::Formatter<'_>, checks: &CheckResults) -> fmt::Result {
+    for (label, failures) in [("wrong answers", &checks.wrong_answers), ("errors", &checks.errors)] {
+        write_row(output, label, failures.count)?;
+        failures.examples.iter().try_for_each(|example| writeln!(output, "  {example}"))?;
+    }
+    Ok(())
+}
+
+pub(crate) fn write_latencies(
+    output: &mut fmt::Formatter<'_>,
+    latencies: &BTreeMap<Operation, LatencySummary>,
+) -> fmt::Result {
+    writeln!(
+        output,
+        "\n{:<20}{:>11}{:>11}{:>11}{:>11}{:>11}{:>11}",
+        "latency (ms)", "count", "mean", "p50", "p99", "p99.9", "max"
+    )?;
+    for (operation, row) in latencies {
+        let columns = [row.mean_ms, row.p50_ms, row.p99_ms, row.p999_ms, row.max_ms]
+            .map(|value| format!("{value:>11.3}"));
+        write_row(output, &format_name(operation), format_args!("{:>11}{}", row.count, columns.concat()))?;
+    }
+    Ok(())
+}
+
+pub(crate) fn summarize_latencies(statistics: &Statistics) -> BTreeMap<Operation, LatencySummary> {
+    statistics.latencies.iter().map(|(&operation, latencies)| (operation, latencies.into())).collect()
+}
+
 impl fmt::Display for Report {
     fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self {
@@ -145,29 +174,17 @@ impl fmt::Display for Report {
             format_name(workload)
         )?;
         self.throughput.fmt(output)?;
-        for (label, failures) in
-            [("wrong answers", &self.checks.wrong_answers), ("errors", &self.checks.errors)]
-        {
-            write_row(output, label, failures.count)?;
-            failures.examples.iter().try_for_each(|example| writeln!(output, "  {example}"))?;
+        if let Some(drain) = &self.drain {
+            let DrainReport { trees, files, seconds, files_per_second, main_tree_items, .. } = drain;
+            let backlog = format!("{trees} trees, {files} files, {}", ByteSize(drain.bytes));
+            write_row(output, "backlog", format_args!("{backlog}, over {main_tree_items} main tree items"))?;
+            write_row(output, "merged files/s", format_args!("{files_per_second:.0} ({seconds:.2} s)"))?;
         }
+        write_checks(output, &self.checks)?;
         if self.parameters.keep {
             write_row(output, "kept directory", &self.directory)?;
         }
-        writeln!(
-            output,
-            "\n{:<20}{:>11}{:>11}{:>11}{:>11}{:>11}{:>11}",
-            "latency (ms)", "count", "mean", "p50", "p99", "p99.9", "max"
-        )?;
-        for (operation, row) in &self.latencies {
-            let columns = [row.mean_ms, row.p50_ms, row.p99_ms, row.p999_ms, row.max_ms]
-                .map(|value| format!("{value:>11.3}"));
-            write_row(
-                output,
-                &format_name(operation),
-                format_args!("{:>11}{}", row.count, columns.concat()),
-            )?;
-        }
+        write_latencies(output, &self.latencies)?;
         self.cluster.iter().try_for_each(|cluster| write!(output, "\n{cluster}"))
     }
 }

@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Result, bail, ensure};
-use futures::FutureExt;
 use tokio::task::JoinSet;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::args::{BenchArgs, WorkloadKind};
-use crate::backend::Backend;
+use crate::backend::{Backend, spawn_generator};
 use crate::generator::{Context, Event, Generator, Phase, Run};
 use crate::monitor::Monitor;
 use crate::network::Network;
@@ -24,9 +24,12 @@ pub(crate) async fn run_workload<B: Backend>(
 ) -> Result<Report> {
     use WorkloadKind as Kind;
     let host = match args.parameters.workload {
-        Kind::Churn | Kind::Private | Kind::Fsync => Host::start::<B, Churn>(args, backends).await,
+        Kind::Churn | Kind::Private | Kind::Fsync | Kind::Drain => {
+            Host::start::<B, Churn>(args, backends).await
+        }
         Kind::SharedDirectory => Host::start::<B, SharedDirectory>(args, backends).await,
         Kind::Pipeline => Host::start::<B, Pipeline>(args, backends).await,
+        kind => bail!("workload has no timed phase (workload={kind:?})"),
     };
     let mut host = host?;
     let report = host.run_phases(args, monitor).await?;
@@ -75,15 +78,7 @@ impl Host {
             let future =
                 Generator { context, workload: W::default(), events, results: result_sender.clone() }
                     .run_phases();
-            if B::IS_BLOCKING {
-                let (future, handle) = future.remote_handle();
-                std::thread::Builder::new()
-                    .name(format!("bench-{index}"))
-                    .spawn(|| futures::executor::block_on(future))?;
-                host.generators.spawn(handle);
-            } else {
-                host.generators.spawn(future);
-            }
+            spawn_generator::<B, _>(&mut host.generators, future)?;
         }
         Ok(host)
     }
@@ -118,16 +113,26 @@ impl Host {
         Ok(self.checks.count_failures() == 0)
     }
 
-    async fn run_phases(&mut self, args: &BenchArgs, monitor: Option<Monitor>) -> Result<Report> {
+    async fn run_phases(&mut self, args: &BenchArgs, mut monitor: Option<Monitor>) -> Result<Report> {
         let run = self.run.clone();
         let mut report = Report::new(args, &run);
         if self.run_until_failure(&[Phase::CreateSharedDirectories, Phase::SetUp, Phase::Commit]).await? {
             let start = Instant::now();
+            let cut_count = args.sizes.trees.div_ceil(run.client_count);
+            let drain = monitor.as_mut().and_then(|monitor| monitor.merge_control.take()).map(|control| {
+                let duration = run.parameters.warmup;
+                AbortOnDropHandle::new(tokio::spawn(async move {
+                    control.stall_and_drain(duration, cut_count).await
+                }))
+            });
             let sampler = monitor.map(|monitor| monitor.start_sampling(start));
             let mut statistics = self.run_phase(Phase::GenerateLoad).await?;
             statistics.merge(self.run_phase(Phase::Commit).await?);
             let load_time = start.elapsed();
             report.record_timed_phase(&statistics, load_time - run.parameters.warmup);
+            if let Some(drain) = drain {
+                report.drain = Some(drain.await??.with_file_count(statistics.warmup_units));
+            }
             report.cluster = sampler.map(|sampler| sampler.finish(&run.parameters));
 
             if !run.parameters.keep {

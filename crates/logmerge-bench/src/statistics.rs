@@ -18,6 +18,11 @@ pub(crate) enum Operation {
     FirstLookup,
     /// The same `stat`, from the time that the handoff reached this host.
     FirstLookupQueued,
+    /// A `stat` of a random file of an aged tree.
+    LookupPresent,
+    LookupAbsent,
+    /// A listing, and a `stat` of each name.
+    ListLong,
     Create,
     Write,
     Fsync,
@@ -51,7 +56,7 @@ impl Default for Latencies {
 }
 
 impl Latencies {
-    fn record_samples(&mut self, nanoseconds: u64, count: u32) {
+    pub fn record_samples(&mut self, nanoseconds: u64, count: u32) {
         self.0.record_n(nanoseconds.min(1 << 60), count).expect("the histogram grows to 2^60");
     }
 }
@@ -135,6 +140,10 @@ impl Statistics {
             self.created_units_by_second.resize(second + 1, 0);
         }
         self.created_units_by_second[second] += unit_count;
+    }
+
+    pub fn count_operations(&self, operation: Operation) -> u64 {
+        self.latencies.get(&operation).map_or(0, |latencies| latencies.0.len())
     }
 
     pub fn count_created_units(&self) -> u64 {

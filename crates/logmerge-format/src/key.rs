@@ -3,6 +3,7 @@
 //! A key is `inode_group (6 bytes) | zone | inode_index (2) | kind | suffix`, big-endian, and sorts as a byte
 //! string. Range bounds are arbitrary byte strings and need not parse.
 
+use std::cmp::Ordering;
 use std::fmt;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
@@ -67,8 +68,34 @@ impl<'a> KeyFields<'a> {
     }
 }
 
-#[derive(Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+/// The order of byte strings. Most keys differ in their prefixes, which this compares without calling `memcmp`.
+#[inline]
+pub fn compare_keys(left: &[u8], right: &[u8]) -> Ordering {
+    let load_prefix = |&[a, b, c, d, e, f, g, h, i, j]: &[u8; KEY_PREFIX_BYTES]| {
+        (u64::from_be_bytes([a, b, c, d, e, f, g, h]), u16::from_be_bytes([i, j]))
+    };
+    match (left.first_chunk().map(load_prefix), right.first_chunk().map(load_prefix)) {
+        (Some(left_prefix), Some(right_prefix)) if left_prefix != right_prefix => left_prefix.cmp(&right_prefix),
+        _ => left.cmp(right),
+    }
+}
+
+#[derive(Default, PartialEq, Eq, Hash)]
 pub struct Key(SmallVec<[u8; 24]>);
+
+impl Ord for Key {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        compare_keys(&self.0, &other.0)
+    }
+}
+
+impl PartialOrd for Key {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
 
 impl Clone for Key {
     // The derived implementation copies byte by byte.
@@ -135,6 +162,7 @@ impl Key {
         key
     }
 
+    #[inline]
     pub fn as_bytes(&self) -> &[u8] {
         &self.0
     }
@@ -143,6 +171,7 @@ impl Key {
         KeyFields::parse(&self.0)
     }
 
+    #[inline]
     pub fn kind(&self) -> Option<KeyKind> {
         KeyKind::from_byte(*self.0.get(KEY_PREFIX_BYTES - 1)?)
     }

@@ -2,9 +2,16 @@
 
 use std::io;
 
-use logmerge_fs::{File, FileSystem};
+use logmerge_fs::{AttributeChanges, File, FileSystem, FileType, TimeChange};
+use rand::prelude::*;
+use rand::rngs::Xoshiro256PlusPlus;
 
 use super::Backend;
+
+/// The longest time from an aged file's last write to its rename.
+const MAX_MTIME_AGE_NANOS: u64 = 10_000_000_000;
+/// The longest time from an aged file's creation to its last write.
+const MAX_WRITE_NANOS: u64 = 100_000_000;
 
 pub(crate) struct LibraryBackend(pub FileSystem);
 
@@ -15,6 +22,22 @@ impl Backend for LibraryBackend {
     async fn create_file(&mut self, path: &str) -> io::Result<File> {
         let (parent, name) = self.0.resolve_parent(path.as_ref()).await?;
         Ok(self.0.create(parent, name, 0o644).await?.0)
+    }
+
+    /// Resolves `directory` once, since `populate` measures merging and not path walks. Files that are created
+    /// microseconds apart compress too well, so each gets the three distinct times of a pipeline's file.
+    async fn create_empty_files(&mut self, directory: &str, names: &[String]) -> io::Result<()> {
+        let parent = self.0.resolve_path(directory).await?;
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(parent.0);
+        for name in names {
+            let attributes = self.0.mknod(parent, name, FileType::Regular, 0, 0o644).await?;
+            let ctime = attributes.ctime.to_hybrid_time().unwrap_or_default();
+            let mtime = ctime.saturating_sub(random.random_range(0..MAX_MTIME_AGE_NANOS));
+            let atime = mtime.saturating_sub(random.random_range(0..MAX_WRITE_NANOS));
+            let [atime, mtime] = [atime, mtime].map(|time| Some(TimeChange::At(time.into())));
+            self.0.set_attributes(attributes.inode, AttributeChanges { atime, mtime, ..Default::default() }).await?;
+        }
+        Ok(())
     }
 
     async fn write_file(&mut self, file: &mut File, contents: &[u8]) -> io::Result<()> {

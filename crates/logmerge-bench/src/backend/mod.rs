@@ -5,8 +5,10 @@ mod posix;
 
 use std::io;
 
+use futures::FutureExt;
 pub(crate) use library::LibraryBackend;
 pub(crate) use posix::PosixBackend;
+use tokio::task::JoinSet;
 
 pub(crate) trait IoFuture<T = ()>: Future<Output = io::Result<T>> + Send {}
 impl<T, F: Future<Output = io::Result<T>> + Send> IoFuture<T> for F {}
@@ -35,4 +37,36 @@ pub(crate) trait Backend: Send + 'static {
     fn remove_directory(&mut self, path: &str) -> impl IoFuture;
     /// On logmerge this commits every change of the client.
     fn sync_directory(&mut self, path: &str) -> impl IoFuture;
+
+    fn create_empty_files(&mut self, directory: &str, names: &[String]) -> impl IoFuture {
+        async move {
+            for name in names {
+                let file = self.create_file(&format!("{directory}/{name}")).await?;
+                self.close_file(file).await?;
+            }
+            Ok(())
+        }
+    }
+}
+
+/// Runs `future` on its own thread if `B` blocks, and otherwise as a task.
+pub(crate) fn spawn_generator<B: Backend, T: Send + 'static>(
+    tasks: &mut JoinSet<T>,
+    future: impl Future<Output = T> + Send + 'static,
+) -> io::Result<()> {
+    if B::IS_BLOCKING {
+        let (future, handle) = future.remote_handle();
+        std::thread::Builder::new().name("bench".into()).spawn(|| futures::executor::block_on(future))?;
+        tasks.spawn(handle);
+    } else {
+        tasks.spawn(future);
+    }
+    Ok(())
+}
+
+/// A library operation that hits the cache never yields, and would starve the client's background tasks.
+pub(crate) async fn yield_task<B: Backend>() {
+    if !B::IS_BLOCKING {
+        tokio::task::yield_now().await;
+    }
 }

@@ -75,11 +75,11 @@ fn is_audited(unit: UnitId) -> bool {
 }
 
 /// 30 hexadecimal digits, as in a Nextflow work directory.
-fn generate_task_hash(random: &mut impl Rng) -> String {
+pub(crate) fn generate_task_hash(random: &mut impl Rng) -> String {
     format!("{:030x}", random.random::<u128>() >> 8)
 }
 
-fn format_output_name(sample: u32, output_index: usize) -> String {
+pub(crate) fn format_output_name(sample: u32, output_index: usize) -> String {
     let (lane, extension) = (
         output_index / OUTPUT_EXTENSIONS.len() + 1,
         OUTPUT_EXTENSIONS[output_index % OUTPUT_EXTENSIONS.len()],

@@ -54,6 +54,7 @@ struct ClientState {
     /// Writes that are durable at a majority and still on their way to the other replicas.
     background_writes: Mutex<JoinSet<()>>,
     replica_seed: u64,
+    block_reads: Counter,
     hedged_reads: Counter,
     skipped_writes: Counter,
 }
@@ -73,6 +74,7 @@ impl BlockClient {
             started_refresh_count: AtomicU64::new(0),
             background_writes: Mutex::default(),
             replica_seed: environment.random.generate_u64(),
+            block_reads: register("block_reads", "Blocks requested from stores"),
             hedged_reads: register("block_hedged_reads", "Reads repeated because a replica was slow"),
             skipped_writes: register(
                 "block_skipped_writes",

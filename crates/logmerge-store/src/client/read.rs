@@ -118,6 +118,7 @@ impl BlockClient {
 #[async_trait]
 impl BlockReader for BlockClient {
     async fn read_block(&self, block: BlockRef) -> Result<Bytes, BlockError> {
+        self.0.block_reads.inc();
         let mut placement = self.get_placement().await?;
         loop {
             let failures = match self.read_from_group(&placement, block).await {
