@@ -75,7 +75,9 @@ pub fn compare_keys(left: &[u8], right: &[u8]) -> Ordering {
         (u64::from_be_bytes([a, b, c, d, e, f, g, h]), u16::from_be_bytes([i, j]))
     };
     match (left.first_chunk().map(load_prefix), right.first_chunk().map(load_prefix)) {
-        (Some(left_prefix), Some(right_prefix)) if left_prefix != right_prefix => left_prefix.cmp(&right_prefix),
+        (Some(left_prefix), Some(right_prefix)) if left_prefix != right_prefix => {
+            left_prefix.cmp(&right_prefix)
+        }
         _ => left.cmp(right),
     }
 }

@@ -35,7 +35,9 @@ impl Backend for LibraryBackend {
             let mtime = ctime.saturating_sub(random.random_range(0..MAX_MTIME_AGE_NANOS));
             let atime = mtime.saturating_sub(random.random_range(0..MAX_WRITE_NANOS));
             let [atime, mtime] = [atime, mtime].map(|time| Some(TimeChange::At(time.into())));
-            self.0.set_attributes(attributes.inode, AttributeChanges { atime, mtime, ..Default::default() }).await?;
+            self.0
+                .set_attributes(attributes.inode, AttributeChanges { atime, mtime, ..Default::default() })
+                .await?;
         }
         Ok(())
     }
