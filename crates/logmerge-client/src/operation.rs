@@ -385,6 +385,9 @@ impl<'a> Operation<'a> {
         if writes.is_empty() {
             return;
         }
+        if let Some(cache) = &state.metadata_cache {
+            cache.record_writes(&mut writes.keys());
+        }
         for (key, change) in writes {
             state.items.apply_change(key, change, &mut state.credit.available, shared.settings(), state.tick);
         }

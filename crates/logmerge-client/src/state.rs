@@ -56,6 +56,7 @@ pub(crate) struct State {
 
     // These fields survive a fence.
     pub listener: Option<Weak<dyn ClientListener>>,
+    pub metadata_cache: Option<Arc<dyn crate::MetadataCache>>,
     pub lifecycle: Lifecycle,
     /// A logical clock that orders cache use and provides unique ids.
     pub tick: u64,
@@ -101,6 +102,7 @@ impl State {
             metrics,
             signals,
             listener: None,
+            metadata_cache: None,
             lifecycle: Lifecycle::Running,
             tick: 0,
             time: 0,
@@ -130,6 +132,7 @@ impl State {
     pub fn reset_registration(&mut self) -> Vec<AdvisoryLock> {
         let rejoining = Self {
             listener: self.listener.take(),
+            metadata_cache: self.metadata_cache.take(),
             lifecycle: self.lifecycle,
             tick: self.tick,
             time: self.time,

@@ -28,9 +28,11 @@ impl FileSystem {
         self.run(|operation| Ok(Entry::load(operation, &key, LockMode::Shared)?.inode)).await
     }
 
-    /// Like [`lookup`](Self::lookup), but a directory's mtime and ctime omit changes to its entries, so clients
+    /// Like [`lookup`](Self::lookup), but a directory's mtime and ctime may omit changes to its entries, so clients
     /// that write in it are not disturbed. With `keep_open`, the same operation opens an inode that is not a
     /// directory, which prevents its deletion until the handle is dropped.
+    ///
+    /// Offers complete attributes, and the name of a directory, to the [`MetadataCache`](crate::MetadataCache).
     pub async fn lookup_for_walk(
         &self,
         parent: InodeNumber,
@@ -44,10 +46,44 @@ impl FileSystem {
             if should_open(inode.file_type) {
                 operation.open_inode(inode.number)?;
             }
-            Ok(inode.to_attributes())
+            let (attributes, _) = self.offer_attributes(operation, &inode, false)?;
+            if inode.is_directory() {
+                operation.offer_items(self.caller.id, std::slice::from_ref(&key));
+            }
+            Ok(attributes)
         };
         let attributes = self.run(lookup).await?;
         Ok((attributes, should_open(attributes.file_type).then(|| File::new(self, attributes.inode))))
+    }
+
+    /// Returns the attributes and whether they are complete, in which case they are offered to the
+    /// [`MetadataCache`](crate::MetadataCache). Without `locks_time`, a directory's mtime and ctime may omit
+    /// changes to its entries.
+    pub async fn get_attributes_for_walk(
+        &self,
+        inode: InodeNumber,
+        locks_time: bool,
+    ) -> Result<(Attributes, bool)> {
+        self.run(|operation| {
+            let inode = Inode::load(operation, inode, LockMode::Shared)?;
+            self.offer_attributes(operation, &inode, locks_time)
+        })
+        .await
+    }
+
+    fn offer_attributes(
+        &self,
+        operation: &mut Operation<'_>,
+        inode: &Inode,
+        locks_time: bool,
+    ) -> Result<(Attributes, bool)> {
+        if inode.is_directory() && !locks_time && !operation.is_directory_time_cached(inode.number) {
+            return Ok((inode.to_attributes(), false));
+        }
+        let attributes = inode.read_attributes(operation)?;
+        let keys = [Key::for_inode(inode.number), Key::for_directory_time(inode.number)];
+        operation.offer_items(self.caller.id, if inode.is_directory() { &keys } else { &keys[..1] });
+        Ok((attributes, true))
     }
 
     /// `stat`.

@@ -42,6 +42,7 @@ pub use directory::Directory;
 pub use error::{Error, Result};
 pub use file::{File, MAX_ATOMIC_BYTES, ReadMode, WriteMode};
 pub use file_system::{Caller, FileSystem, Options, PageCache};
+pub use logmerge_client::MetadataCache;
 pub use logmerge_format::{CHUNK_BYTES, InodeNumber, MAX_NAME_BYTES, Sequence, Timestamp};
 pub use logmerge_rpc::messages::SpaceStatus;
 pub use types::*;

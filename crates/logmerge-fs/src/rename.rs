@@ -73,6 +73,7 @@ impl FileSystem {
             }
             ensure(!is_ancestor(operation, source, parent, new_parent)?, libc::EINVAL)?;
 
+            operation.record_rename(self.caller.id, [&source_key, &target_key]);
             let mut cleanup = Cleanup::None;
             match target {
                 Some(target) if mode == RenameMode::Exchange => {

@@ -16,7 +16,9 @@ use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
 use crate::MountOptions;
+use crate::directory_times::DirectoryTimePolicy;
 use crate::handles::HandleTable;
+use crate::metadata_cache::KernelMetadataCache;
 use crate::moved_directories::DirectoryLocations;
 use crate::open::OpenFile;
 use crate::page_cache::KernelPageCache;
@@ -66,6 +68,8 @@ pub struct MountState {
     pub files: HandleTable<OpenFile>,
     pub directories: HandleTable<Arc<Directory>>,
     pub page_cache: Arc<KernelPageCache>,
+    pub metadata_cache: Arc<KernelMetadataCache>,
+    pub directory_time_policy: DirectoryTimePolicy,
     pub mount_point: PathBuf,
     pub directory_locations: DirectoryLocations,
     pub retries: Arc<Retries>,
@@ -82,6 +86,11 @@ impl MountState {
     pub fn new(file_system: FileSystem, mount_point: PathBuf, options: MountOptions) -> Self {
         let metrics = &file_system.environment().metrics;
         Self {
+            metadata_cache: Arc::new(KernelMetadataCache::new(
+                file_system.environment(),
+                options.legacy_kernel,
+            )),
+            directory_time_policy: DirectoryTimePolicy::default(),
             options,
             has_direct_io_mmap: AtomicBool::new(false),
             files: HandleTable::new(),
@@ -140,7 +149,9 @@ impl Context {
 pub struct Adapter(pub Arc<MountState>);
 
 impl Adapter {
-    /// Runs `operation`, and answers with `send` or with the error.
+    /// Runs `operation`, and answers with `send` or with the error. Only for a request that its thread waits for,
+    /// which shows that the thread has applied its previous reply. The kernel sends READ, WRITE and the releases in
+    /// the background too.
     pub fn respond<R: ErrorReply, T: Send, F: Future<Output = Result<T>> + Send + 'static>(
         &self,
         request: &Request,
@@ -148,6 +159,7 @@ impl Adapter {
         send: impl FnOnce(R, T) + Send + 'static,
         operation: impl FnOnce(Context) -> F,
     ) {
+        self.0.metadata_cache.confirm_reply(request.pid());
         self.respond_with_policy(SignalPolicy::AbortIfFatal, request, reply, send, operation);
     }
 

@@ -1,11 +1,13 @@
 //! Mounts a [`FileSystem`] through FUSE.
 //!
-//! Names and attributes have a TTL of 0, so the kernel asks for each one and the client's locks decide every
-//! answer (I10). The only kernel cache in use is the page cache, which `page_cache` invalidates.
+//! The kernel caches only what the client has locked (I10): `metadata_cache` covers names and attributes, and
+//! `page_cache` covers file contents.
 
 mod convert;
+mod directory_times;
 mod dispatch;
 mod handles;
+mod metadata_cache;
 mod moved_directories;
 mod namespace;
 mod negotiate;
@@ -17,12 +19,14 @@ mod requests;
 mod stale;
 
 use std::io;
+use std::os::fd::AsFd;
 use std::path::Path;
 use std::sync::Arc;
 
 use fuser::{Config, MountOption, Session, SessionACL, SessionUnmounter};
 use logmerge_fs::FileSystem;
 use tokio::sync::oneshot;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::dispatch::{Adapter, MountState};
 
@@ -47,6 +51,7 @@ pub struct Mount {
     file_system: FileSystem,
     unmounter: Option<SessionUnmounter>,
     session_result: oneshot::Receiver<io::Result<()>>,
+    _metadata_cache_task: AbortOnDropHandle<()>,
     /// Occupies, without touching it, the request buffer that `fuser` frees after the handshake. The allocator
     /// would otherwise zero that memory for a thread's buffer, which makes all 16 MiB resident.
     _handshake_memory: Vec<u8>,
@@ -81,11 +86,23 @@ pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountO
     let (mut session, handshake_memory) = tokio::task::spawn_blocking(start_session).await??;
     state.page_cache.set_notifier(session.notifier());
     file_system.set_page_cache(Arc::<MountState>::downgrade(&state));
+    let device = session.as_fd().try_clone_to_owned()?;
+    let metadata_cache_task = AbortOnDropHandle::new(tokio::spawn(state.metadata_cache.clone().connect(
+        file_system.clone(),
+        session.notifier(),
+        device,
+    )));
 
     let unmounter = Some(session.unmount_callable());
     let (sender, session_result) = oneshot::channel();
     std::thread::Builder::new().name("fuse-session".into()).spawn(move || sender.send(session.run()))?;
-    Ok(Mount { file_system, unmounter, session_result, _handshake_memory: handshake_memory })
+    Ok(Mount {
+        file_system,
+        unmounter,
+        session_result,
+        _metadata_cache_task: metadata_cache_task,
+        _handshake_memory: handshake_memory,
+    })
 }
 
 impl Mount {

@@ -54,25 +54,34 @@ impl Dentries {
 pub struct DirectoryLocations(Mutex<Dentries>);
 
 impl DirectoryLocations {
-    pub fn record_lookup(&self, thread_id: u32, directory: InodeNumber, parent: InodeNumber, name: &OsStr) {
+    /// Returns whether the kernel has the directory under another parent.
+    pub fn record_lookup(
+        &self,
+        thread_id: u32,
+        directory: InodeNumber,
+        parent: InodeNumber,
+        name: &OsStr,
+    ) -> bool {
         let mut dentries = self.0.lock();
         if dentries.lookup_counts.len() >= MAX_DIRECTORY_COUNT
             && !dentries.lookup_counts.contains_key(&directory)
         {
-            return;
+            return false;
         }
         *dentries.lookup_counts.entry(directory).or_default() += 1;
         if dentries.locations.get(&directory).is_some_and(|known| known.0 == parent && known.1 == name) {
-            return;
+            return false;
         }
         let old_location = dentries.remove_directory(directory);
         dentries.insert_directory(directory, (parent, name.to_owned()));
-        if old_location.is_some_and(|(old_parent, _)| old_parent != parent) {
+        let has_moved = old_location.is_some_and(|(old_parent, _)| old_parent != parent);
+        if has_moved {
             if dentries.moved_by_thread.len() >= MAX_THREAD_COUNT {
                 dentries.moved_by_thread.clear();
             }
             dentries.moved_by_thread.insert(thread_id, directory);
         }
+        has_moved
     }
 
     /// Called at a GETATTR of `inode`. Returns the path, within the mount, of a dentry that may not have moved.

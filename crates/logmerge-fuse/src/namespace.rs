@@ -18,8 +18,11 @@ impl Context {
         if let Some(file) = file {
             self.state.retries.pin_file(self.thread_id(), file);
         }
-        if attributes.file_type == FileType::Directory {
-            self.state.directory_locations.record_lookup(self.thread_id(), attributes.inode, parent, name);
+        if attributes.file_type == FileType::Directory
+            && self.state.directory_locations.record_lookup(self.thread_id(), attributes.inode, parent, name)
+        {
+            // The next GETATTR shows whether the kernel moved the dentry: it is of the directory, or of the parent.
+            self.state.metadata_cache.force_getattr(self.thread_id(), parent);
         }
         Ok(self.retain_attributes(attributes))
     }
@@ -40,7 +43,13 @@ impl Context {
                 (attributes.inode == inode).then_some(Attributes { link_count: 0, ..attributes })
             })
         };
-        match self.file_system.get_attributes(inode).await {
+        let mut result = self.file_system.get_attributes_for_walk(inode, false).await;
+        if matches!(result, Ok((_, false)))
+            && self.state.directory_time_policy.should_lock_time(inode, self.thread_id())
+        {
+            result = self.file_system.get_attributes_for_walk(inode, true).await;
+        }
+        match result.map(|(attributes, _)| attributes) {
             Err(error) if error.errno() == libc::ESTALE => {
                 self.state.retained_attributes.get_attributes(inode).or_else(find_open_directory).ok_or(error)
             }

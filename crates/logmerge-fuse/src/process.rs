@@ -1,7 +1,86 @@
-//! What `/proc` says about the thread that sent a request. Read only on rare paths.
+//! What `/proc` says about the thread that sent a request. Each read costs about 10 µs.
 
 use logmerge_fs::Attributes;
 use rustix::thread::CapabilitySet;
+
+/// Enough for `stat` and for the innermost 64 frames, which is all that `stack` has.
+const SHORT_FILE_BYTES: usize = 4096;
+/// How often a stack is read before the caller is assumed not to be checking a permission.
+const STACK_READ_ATTEMPTS: usize = 3;
+/// In clock ticks. CPU times are rounded down, so a rise of the sum of two by this much is at least one whole tick.
+const MIN_PROGRESS_TICKS: u64 = 3;
+
+/// Returns an empty string if the file cannot be read. This waits while the thread is in `execve`, which may send
+/// a FLUSH: a FUSE thread may call it only for the sender of its current request, if that is not a FLUSH.
+fn read_short_file(thread_id: u32, name: &str) -> String {
+    let mut buffer = [0; SHORT_FILE_BYTES];
+    let length = std::fs::File::open(format!("/proc/{thread_id}/task/{thread_id}/{name}"))
+        .and_then(|mut file| std::io::Read::read(&mut file, &mut buffer));
+    String::from_utf8_lossy(&buffer[..length.unwrap_or(0)]).into_owned()
+}
+
+/// Whether the thread, which is waiting for a GETATTR reply, is known to need it only for a permission check. Only
+/// root can read kernel stacks.
+pub fn is_checking_permission(thread_id: u32) -> bool {
+    for _ in 0..STACK_READ_ATTEMPTS {
+        let stack = read_short_file(thread_id, "stack");
+        // The stack of a thread that is still on a CPU is empty or cut short.
+        if stack.contains("fuse_") {
+            return stack.contains(" fuse_permission+") && !stack.contains(" fuse_getattr+");
+        }
+    }
+    false
+}
+
+/// The fields of `/proc/TID/stat` after the name.
+pub struct ThreadStatistics(String);
+
+impl ThreadStatistics {
+    pub fn read(thread_id: u32) -> Self {
+        Self(read_short_file(thread_id, "stat"))
+    }
+
+    /// `number` is as in `proc_pid_stat(5)`.
+    fn get_field(&self, number: usize) -> Option<&str> {
+        self.0.rsplit_once(") ")?.1.split(' ').nth(number - 3)
+    }
+
+    fn get_cpu_ticks(&self) -> Option<u64> {
+        [14, 15].into_iter().map(|number| self.get_field(number)?.parse::<u64>().ok()).sum()
+    }
+}
+
+/// Finds out whether a thread has applied a reply that was written before the first call.
+pub struct ProgressProbe {
+    pub thread_id: u32,
+    first_cpu_ticks: Option<u64>,
+}
+
+impl ProgressProbe {
+    pub fn new(thread_id: u32) -> Self {
+        Self { thread_id, first_cpu_ticks: None }
+    }
+
+    /// From the reply until it is applied, the thread is runnable or in an uninterruptible sleep within FUSE, and
+    /// it needs only microseconds of CPU time.
+    pub fn has_progressed(&mut self) -> bool {
+        let statistics = ThreadStatistics::read(self.thread_id);
+        let Some(cpu_ticks) = statistics.get_cpu_ticks() else {
+            return !std::fs::exists(format!("/proc/{}", self.thread_id)).unwrap_or(true);
+        };
+        if cpu_ticks >= *self.first_cpu_ticks.get_or_insert(cpu_ticks) + MIN_PROGRESS_TICKS {
+            return true;
+        }
+        match statistics.get_field(3) {
+            Some("R") => false,
+            Some("D") => {
+                let stack = read_short_file(self.thread_id, "stack");
+                !stack.is_empty() && !stack.contains("fuse_")
+            }
+            _ => true,
+        }
+    }
+}
 
 /// The contents of `/proc/TID/status`. Empty if the thread has exited or is in an unrelated PID namespace.
 pub struct ThreadStatus(String);

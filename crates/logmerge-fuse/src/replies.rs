@@ -12,9 +12,10 @@ use logmerge_fs::{Attributes, Bytes, DirectoryEntry, FileLock, MAX_NAME_BYTES, S
 use crate::convert::{PAGE_BYTES, to_fuse_attributes, to_fuse_file_type};
 use crate::open::OpenReply;
 
+/// Replies that the kernel may cache are sent by `metadata_cache`.
 const TTL: Duration = Duration::ZERO;
 /// Inode numbers are never reused (I6).
-const GENERATION: Generation = Generation(0);
+pub const GENERATION: Generation = Generation(0);
 
 /// The encoded sizes of an entry with a name of at most 8 bytes.
 pub const MIN_ENTRY_BYTES: usize = 32;

@@ -70,7 +70,10 @@ impl Filesystem for Adapter {
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let name = name.to_owned();
-        self.respond(request, reply, send_entry, |context| async move {
+        let (cache, thread_id, request_id) =
+            (self.0.metadata_cache.clone(), request.pid(), request.request_id());
+        let send = move |reply, attributes| cache.send_entry(thread_id, request_id, reply, &attributes);
+        self.respond(request, reply, send, |context| async move {
             context.lookup_entry(to_inode(parent), &name).await
         });
     }
@@ -101,9 +104,15 @@ impl Filesystem for Adapter {
     }
 
     fn getattr(&self, request: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        self.respond(request, reply, send_attributes, |context| async move {
-            context.get_attributes(to_inode(inode)).await
-        });
+        let (cache, thread_id, request_id) =
+            (self.0.metadata_cache.clone(), request.pid(), request.request_id());
+        let send = move |reply, attributes| cache.send_attributes(thread_id, request_id, reply, &attributes);
+        self.respond(
+            request,
+            reply,
+            send,
+            |context| async move { context.get_attributes(to_inode(inode)).await },
+        );
     }
 
     fn setattr(
@@ -220,7 +229,9 @@ impl Filesystem for Adapter {
             _ => return reply.error(Errno::EINVAL),
         };
         let (from, to) = ((to_inode(parent), name.to_owned()), (to_inode(new_parent), new_name.to_owned()));
-        self.respond(request, reply, send_empty, |context| async move {
+        let (cache, thread_id) = (self.0.metadata_cache.clone(), request.pid());
+        let send = move |reply: ReplyEmpty, ()| cache.send_reply(thread_id, |_| (), |_| reply.ok());
+        self.respond(request, reply, send, |context| async move {
             let ((parent, name), (new_parent, new_name)) = (&from, &to);
             let rename = |file_system: logmerge_fs::FileSystem| async move {
                 file_system.rename(*parent, name, *new_parent, new_name, mode).await
@@ -296,9 +307,13 @@ impl Filesystem for Adapter {
     ) {
         // Only a direct read names a lock owner.
         let fills_pages = lock_owner.is_none();
-        self.respond(request, reply, send_slices, |context| async move {
-            context.read_file(handle, offset, length as usize, fills_pages).await
-        });
+        self.respond_with_policy(
+            SignalPolicy::AbortIfFatal,
+            request,
+            reply,
+            send_slices,
+            |context| async move { context.read_file(handle, offset, length as usize, fills_pages).await },
+        );
     }
 
     fn write(
@@ -314,9 +329,15 @@ impl Filesystem for Adapter {
         reply: ReplyWrite,
     ) {
         let (length, data) = (data.len() as u32, Bytes::copy_from_slice(data));
-        self.respond(request, reply, ReplyWrite::written, |context| async move {
-            context.write_file(handle, offset, data, write_flags, flags).await.map(|()| length)
-        });
+        self.respond_with_policy(
+            SignalPolicy::AbortIfFatal,
+            request,
+            reply,
+            ReplyWrite::written,
+            |context| async move {
+                context.write_file(handle, offset, data, write_flags, flags).await.map(|()| length)
+            },
+        );
     }
 
     fn flush(&self, request: &Request, _: INodeNo, handle: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
@@ -432,7 +453,7 @@ impl Filesystem for Adapter {
     }
 
     fn releasedir(&self, request: &Request, _: INodeNo, handle: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
-        self.respond(request, reply, send_empty, |context| async move {
+        self.respond_with_policy(SignalPolicy::Ignore, request, reply, send_empty, |context| async move {
             Ok(context.state.directories.remove(handle))
         });
     }

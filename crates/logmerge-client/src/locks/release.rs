@@ -1,6 +1,8 @@
 //! Revocations and releases.
 //!
-//! A pending revocation stops new operations from using its range, and is answered after three steps:
+//! First the kernel's names and attributes in the range are invalidated. That may wait for running requests, so
+//! operations continue, but cache nothing more in the kernel. Then the revocation stops new operations from using
+//! its range, and is answered after three steps:
 //!
 //! 1. The operations that have pinned the range finish. They wait for no lock while they hold a pin.
 //! 2. The listener invalidates the pages that the kernel has cached. The kernel waits for its own reads and
@@ -24,6 +26,13 @@ pub(crate) struct PendingRevocation {
     revocation: Revocation,
     pub received_time: Duration,
     invalidation_deadline: Option<Duration>,
+    is_invalidating_metadata: bool,
+}
+
+impl PendingRevocation {
+    pub fn forbids_reading(&self, key: &logmerge_format::Key) -> bool {
+        !is_permitted(LockMode::Shared, self.revocation.retained) && self.revocation.required.contains(key)
+    }
 }
 
 fn is_permitted(mode: LockMode, retained: Option<LockMode>) -> bool {
@@ -37,6 +46,7 @@ impl State {
         let mut pending = PendingRevocation {
             revocation,
             invalidation_deadline: None,
+            is_invalidating_metadata: false,
             received_time: self.get_monotonic_time(),
         };
         if !self.try_answer_revocation(&mut pending) {
@@ -47,8 +57,9 @@ impl State {
 
     /// The oldest pending revocation that forbids new use of `range` in `mode`.
     pub fn find_blocking_revocation(&self, range: &KeyRange, mode: LockMode) -> Option<&PendingRevocation> {
-        self.revocations.iter().find(|PendingRevocation { revocation, .. }| {
-            !is_permitted(mode, revocation.retained)
+        self.revocations.iter().find(|PendingRevocation { revocation, is_invalidating_metadata, .. }| {
+            !is_invalidating_metadata
+                && !is_permitted(mode, revocation.retained)
                 && revocation.required.overlaps(range)
                 && !self.is_invalidating(&revocation.required)
         })
@@ -87,7 +98,12 @@ impl State {
 
     fn try_answer_revocation(&mut self, pending: &mut PendingRevocation) -> bool {
         let Revocation { revocation_id, ref required, retained, .. } = pending.revocation;
-        if self.is_invalidating(required) || self.is_pinned(required, retained) {
+        pending.is_invalidating_metadata =
+            self.get_affected_cache(retained).is_some_and(|cache| !cache.invalidate_items(required));
+        if pending.is_invalidating_metadata
+            || self.is_invalidating(required)
+            || self.is_pinned(required, retained)
+        {
             return false;
         }
         // A read during an invalidation may cache a page again, so it is repeated. Past this deadline the release
@@ -149,6 +165,7 @@ impl State {
         self.open_inodes.iter_locked(range).next().is_none()
             && !self.items.has_uncommitted_changes(range)
             && !self.is_pinned(range, retained)
+            && !self.get_affected_cache(retained).is_some_and(|cache| cache.contains_items(range))
             && !self.free_inodes.iter_ranges().any(|unallocated| unallocated.overlaps(range))
     }
 

@@ -1,6 +1,7 @@
 //! POSIX behavior across mounts. Each test also runs with only the FUSE features of Linux 5.14.
 
 mod contents;
+mod kernel_cache;
 mod locks;
 mod names;
 

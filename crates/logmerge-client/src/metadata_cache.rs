@@ -1,0 +1,81 @@
+//! Extends the protection of locks to a cache of names and attributes outside the client (I10).
+//!
+//! An operation offers items to the cache while it holds their locks and no revocation is pending. From then on the
+//! client keeps at least the shared lock, until the cache no longer contains them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use logmerge_format::{InodeNumber, Key, KeyRange};
+use logmerge_rpc::messages::LockMode;
+
+use crate::state::State;
+use crate::{Client, Operation};
+
+/// In practice the kernel's dentries and inode attributes. Every method is called under the client's mutex.
+pub trait MetadataCache: Send + Sync {
+    /// The reply to the current request of `caller_id` may cache the items `keys`, until `lease_expiry` (on the
+    /// environment's monotonic clock) at the latest.
+    fn offer_items(&self, caller_id: u32, keys: &[Key], lease_expiry: Duration);
+
+    /// The current request of `caller_id` may move a cached entry from either of `keys` to the other.
+    fn record_rename(&self, caller_id: u32, keys: [&Key; 2]);
+
+    /// An operation of this client changes the items `keys`.
+    fn record_writes(&self, keys: &mut dyn Iterator<Item = &Key>);
+
+    fn contains_items(&self, range: &KeyRange) -> bool;
+
+    /// Returns whether no item of `range` is cached any longer. Otherwise the invalidation continues in the
+    /// background, and then calls [`Client::resume_revocations`].
+    fn invalidate_items(&self, range: &KeyRange) -> bool;
+}
+
+impl Client {
+    pub fn set_metadata_cache(&self, cache: Arc<dyn MetadataCache>) {
+        self.shared.state.lock().metadata_cache = Some(cache);
+    }
+
+    pub fn resume_revocations(&self) {
+        self.shared.state.lock().answer_revocations();
+    }
+}
+
+impl Operation<'_> {
+    /// Offers all of `keys` to the [`MetadataCache`], or none if one of their locks is missing or being revoked.
+    /// Takes effect at once, so call it last, in an operation that writes nothing.
+    pub fn offer_items(&self, caller_id: u32, keys: &[Key]) {
+        if let Some(cache) = &self.state.metadata_cache
+            && keys.iter().all(|key| self.state.remains_readable(key))
+        {
+            cache.offer_items(caller_id, keys, self.state.lease_expiry);
+        }
+    }
+
+    /// See [`MetadataCache::record_rename`]. The operation must have locked both entries.
+    pub fn record_rename(&self, caller_id: u32, keys: [&Key; 2]) {
+        if let Some(cache) = &self.state.metadata_cache {
+            cache.record_rename(caller_id, keys);
+        }
+    }
+
+    /// Whether [`Self::get_directory_time`] needs neither a lock request nor a read.
+    pub fn is_directory_time_cached(&self, directory: InodeNumber) -> bool {
+        let key = Key::for_directory_time(directory);
+        self.state.remains_readable(&key) && self.state.items.get_committed(&key, self.state.tick).is_some()
+    }
+}
+
+impl State {
+    fn remains_readable(&self, key: &Key) -> bool {
+        self.locks.get_mode(key).is_some_and(|mode| mode.includes(LockMode::Shared))
+            && !self.revocations.iter().any(|pending| pending.forbids_reading(key))
+    }
+
+    /// The cache, if a client that keeps only `retained` must invalidate it.
+    pub fn get_affected_cache(&self, retained: Option<LockMode>) -> Option<&dyn MetadataCache> {
+        self.metadata_cache
+            .as_deref()
+            .filter(|_| !retained.is_some_and(|mode| mode.includes(LockMode::Shared)))
+    }
+}

@@ -1,0 +1,35 @@
+//! Decides whether a GETATTR must lock a directory's time.
+//!
+//! That lock revokes the directory's writer and forces its commit. `stat` needs it; the permission check of a path
+//! walk does not, but sends the same request. Only the caller's kernel stack tells them apart. A reply without the
+//! time has a TTL of 0, so no `stat` sees it. See `journal/kernel-metadata-cache.md`.
+
+use logmerge_fs::InodeNumber;
+use logmerge_runtime::HashMap;
+use parking_lot::Mutex;
+
+use crate::process::is_checking_permission;
+
+/// The table is cleared at this size (I12).
+const MAX_DIRECTORY_COUNT: usize = 1 << 14;
+/// The time is locked once in this many GETATTR requests, which cost about as much as one transfer of the lock. If
+/// nobody writes the directory, the lock stays and the kernel caches its attributes.
+const REQUESTS_PER_LOCK: u32 = 256;
+
+/// For each directory, the GETATTR requests that found its time unlocked.
+#[derive(Default)]
+pub struct DirectoryTimePolicy(Mutex<HashMap<InodeNumber, u32>>);
+
+impl DirectoryTimePolicy {
+    pub fn should_lock_time(&self, directory: InodeNumber, thread_id: u32) -> bool {
+        self.count_request(directory).is_multiple_of(REQUESTS_PER_LOCK) || !is_checking_permission(thread_id)
+    }
+
+    fn count_request(&self, directory: InodeNumber) -> u32 {
+        let mut counts = self.0.lock();
+        if counts.len() >= MAX_DIRECTORY_COUNT {
+            counts.clear();
+        }
+        *counts.entry(directory).and_modify(|count| *count = count.wrapping_add(1)).or_insert(1)
+    }
+}

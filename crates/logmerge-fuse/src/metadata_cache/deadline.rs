@@ -1,0 +1,184 @@
+//! Keeps a paused daemon from starting a TTL after its lease has ended.
+//!
+//! A thread can be stopped between reading the clock and writing a reply. So it has a timer, whose signal it
+//! receives before it executes any instruction past the deadline. The handler answers the request with a TTL of 0,
+//! and the kernel then refuses the thread's own reply as a duplicate.
+
+use std::cell::RefCell;
+use std::os::fd::BorrowedFd;
+use std::sync::Once;
+use std::sync::atomic::{AtomicPtr, Ordering};
+use std::time::Duration;
+use std::{mem, ptr};
+
+use fuser::RequestId;
+use logmerge_fs::Attributes;
+use rustix::time::{ClockId, clock_gettime};
+use smallvec::SmallVec;
+
+use crate::convert::to_fuse_attributes;
+
+const HEADER_BYTES: usize = 16;
+const ATTRIBUTE_BYTES: usize = 88;
+const LOOKUP_REPLY_BYTES: usize = 144;
+
+/// An encoded reply whose TTLs are 0. `fuser` cannot send one from a signal handler.
+pub struct UncachedReply(SmallVec<[u8; LOOKUP_REPLY_BYTES.next_power_of_two()]>);
+
+impl UncachedReply {
+    /// `fuse_entry_out`
+    pub fn for_lookup(request_id: RequestId, attributes: &Attributes) -> Self {
+        Self::encode(request_id, &[attributes.inode.0, 0, 0, 0, 0], attributes)
+    }
+
+    /// `fuse_attr_out`
+    pub fn for_getattr(request_id: RequestId, attributes: &Attributes) -> Self {
+        Self::encode(request_id, &[0, 0], attributes)
+    }
+
+    /// Encodes `fuse_out_header`, `prefix` and `fuse_attr`.
+    fn encode(request_id: RequestId, prefix: &[u64], attributes: &Attributes) -> Self {
+        let fuser::FileAttr { ino, size, blocks, nlink, uid, gid, rdev, blksize, .. } =
+            to_fuse_attributes(attributes);
+        let mode = (attributes.file_type as u32) << 12 | attributes.permissions;
+        let times = [attributes.atime, attributes.mtime, attributes.ctime];
+        let length = HEADER_BYTES + size_of_val(prefix) + ATTRIBUTE_BYTES;
+
+        let mut bytes = SmallVec::from_slice([length as u32, 0].map(u32::to_ne_bytes).as_flattened());
+        [request_id.0].iter().chain(prefix).for_each(|word| bytes.extend_from_slice(&word.to_ne_bytes()));
+        bytes.extend_from_slice([ino.0, size, blocks].map(u64::to_ne_bytes).as_flattened());
+        bytes.extend_from_slice(times.map(|time| time.seconds.to_ne_bytes()).as_flattened());
+        bytes.extend_from_slice(times.map(|time| time.nanoseconds.to_ne_bytes()).as_flattened());
+        bytes.extend_from_slice(
+            [mode, nlink, uid, gid, rdev, blksize, 0].map(u32::to_ne_bytes).as_flattened(),
+        );
+        Self(bytes)
+    }
+}
+
+type Fallback<'a> = (BorrowedFd<'a>, &'a [u8]);
+
+thread_local! {
+    /// Null, or a `Fallback` on this thread's stack. It has no destructor, so a signal handler may access it.
+    static FALLBACK: AtomicPtr<()> = const { AtomicPtr::new(ptr::null_mut()) };
+    static TIMER: RefCell<Option<ThreadTimer>> = RefCell::new(ThreadTimer::create());
+}
+
+extern "C" fn send_fallback(_signal: libc::c_int) {
+    let fallback = FALLBACK.with(|pointer| pointer.swap(ptr::null_mut(), Ordering::SeqCst));
+    // SAFETY: `send_before_deadline`, which this handler has interrupted, clears the pointer before it returns.
+    if let Some((device, bytes)) = unsafe { fallback.cast::<Fallback<'_>>().as_ref() } {
+        // A plain system call that leaves `errno` alone. It fails if the thread's own reply came first.
+        let _ = rustix::io::write(device, bytes);
+    }
+}
+
+/// A `CLOCK_BOOTTIME` timer that signals the thread that created it.
+struct ThreadTimer {
+    id: libc::timer_t,
+    deadline: Duration,
+}
+
+impl ThreadTimer {
+    fn create() -> Option<Self> {
+        static HANDLER: Once = Once::new();
+        // SAFETY: zeros are valid values of both C structures, and the handler is async-signal-safe.
+        unsafe {
+            HANDLER.call_once(|| {
+                let mut action: libc::sigaction = mem::zeroed();
+                action.sa_sigaction = send_fallback as *const () as usize;
+                action.sa_flags = libc::SA_RESTART;
+                assert_eq!(libc::sigaction(libc::SIGRTMIN(), &action, ptr::null_mut()), 0);
+            });
+            let mut event: libc::sigevent = mem::zeroed();
+            event.sigev_notify = libc::SIGEV_THREAD_ID;
+            event.sigev_signo = libc::SIGRTMIN();
+            event.sigev_notify_thread_id = libc::gettid();
+            let mut id = ptr::null_mut();
+            (libc::timer_create(libc::CLOCK_BOOTTIME, &mut event, &mut id) == 0)
+                .then(|| Self { id, deadline: Duration::ZERO })
+        }
+    }
+
+    /// Returns whether the timer is set. The deadline changes only once for each lease renewal.
+    fn set_deadline(&mut self, deadline: Duration) -> bool {
+        let setting = libc::itimerspec {
+            it_interval: libc::timespec { tv_sec: 0, tv_nsec: 0 },
+            it_value: libc::timespec {
+                tv_sec: deadline.as_secs() as _,
+                tv_nsec: deadline.subsec_nanos().into(),
+            },
+        };
+        if self.deadline != deadline
+            // SAFETY: `id` is a live timer.
+            && unsafe { libc::timer_settime(self.id, libc::TIMER_ABSTIME, &setting, ptr::null_mut()) } == 0
+        {
+            self.deadline = deadline;
+        }
+        self.deadline == deadline
+    }
+}
+
+impl Drop for ThreadTimer {
+    fn drop(&mut self) {
+        // SAFETY: `id` is a live timer, and is not used again.
+        unsafe { libc::timer_delete(self.id) };
+    }
+}
+
+struct FallbackGuard;
+
+impl Drop for FallbackGuard {
+    fn drop(&mut self) {
+        FALLBACK.with(|pointer| pointer.store(ptr::null_mut(), Ordering::SeqCst));
+    }
+}
+
+/// Calls `send`. If its argument is true, then either it writes its reply before `deadline` (on `CLOCK_BOOTTIME`),
+/// or `fallback` is written to `device` first.
+pub fn send_before_deadline(
+    deadline: Duration,
+    device: BorrowedFd<'_>,
+    fallback: &UncachedReply,
+    send: impl FnOnce(bool),
+) {
+    let mut fallback: Fallback<'_> = (device, &fallback.0);
+    let is_set =
+        TIMER.with_borrow_mut(|timer| timer.as_mut().is_some_and(|timer| timer.set_deadline(deadline)));
+    let _guard = FallbackGuard;
+    FALLBACK.with(|pointer| pointer.store((&raw mut fallback).cast(), Ordering::SeqCst));
+    // The timer may have fired before the fallback was published.
+    send(is_set && Duration::try_from(clock_gettime(ClockId::Boottime)).is_ok_and(|now| now < deadline));
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+    use std::os::fd::AsFd;
+
+    use super::*;
+
+    #[test]
+    fn sender_that_is_delayed_past_the_deadline_is_preceded_by_the_fallback() {
+        let (mut reader, writer) = std::io::pipe().unwrap();
+        let fallback = UncachedReply(SmallVec::from_slice(b"fallback "));
+        let now = Duration::try_from(clock_gettime(ClockId::Boottime)).unwrap();
+        send_before_deadline(now, std::io::pipe().unwrap().1.as_fd(), &fallback, |is_timely| {
+            assert!(!is_timely)
+        });
+        send_before_deadline(now * 2 + Duration::from_secs(3600), writer.as_fd(), &fallback, |is_timely| {
+            assert!(is_timely)
+        });
+
+        let delay = Duration::from_secs(1);
+        let deadline = Duration::try_from(clock_gettime(ClockId::Boottime)).unwrap() + delay;
+        send_before_deadline(deadline, writer.as_fd(), &fallback, |is_timely| {
+            std::thread::sleep(delay);
+            rustix::io::write(&writer, if is_timely { b"cached" } else { b"uncached" }).unwrap();
+        });
+        drop(writer);
+        let mut output = String::new();
+        reader.read_to_string(&mut output).unwrap();
+        assert!(output == "fallback cached" || output.ends_with("uncached"), "output={output:?}");
+    }
+}

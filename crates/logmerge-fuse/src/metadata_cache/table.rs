@@ -1,0 +1,132 @@
+//! The items that the kernel may have cached, and the replies that it may not have applied yet. No I/O.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use logmerge_format::{Key, KeyRange};
+use logmerge_runtime::HashMap;
+use smallvec::SmallVec;
+
+/// Beyond this many items (I12), replies get a TTL of 0.
+const MAX_ITEM_COUNT: usize = 1 << 16;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CachedItem {
+    /// The unconfirmed replies that contain the item.
+    pub reply_count: u32,
+    /// When the TTLs of all confirmed replies have ended.
+    pub expiry: Duration,
+    pub is_invalidating: bool,
+    /// Changes whenever a reply is added.
+    last_reply_id: u64,
+}
+
+impl CachedItem {
+    pub fn is_cached(&self, now: Duration) -> bool {
+        self.reply_count > 0 || self.expiry > now
+    }
+}
+
+#[derive(Default)]
+pub struct UnconfirmedReply {
+    pub id: u64,
+    pub keys: SmallVec<[Key; 3]>,
+    pub lease_expiry: Duration,
+    pub is_sent: bool,
+}
+
+#[derive(Default)]
+pub struct CacheTable {
+    pub items: BTreeMap<Key, CachedItem>,
+    /// By thread id. A thread has one synchronous request at a time.
+    pub replies: HashMap<u32, UnconfirmedReply>,
+    /// Items that get no TTL until the given time.
+    pub suspensions: HashMap<Key, Duration>,
+    last_reply_id: u64,
+}
+
+impl CacheTable {
+    pub fn accepts_items(&self, keys: &[Key]) -> bool {
+        self.items.len() + self.replies.len() + self.suspensions.len() < MAX_ITEM_COUNT
+            && !keys.iter().any(|key| self.suspensions.contains_key(key))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.items.is_empty() && self.replies.is_empty() && self.suspensions.is_empty()
+    }
+
+    /// Adds `key` to the reply to the thread's current request.
+    pub fn add_item(&mut self, thread_id: u32, key: &Key) -> &mut UnconfirmedReply {
+        let reply = self.replies.entry(thread_id).or_insert_with(|| {
+            self.last_reply_id += 1;
+            UnconfirmedReply { id: self.last_reply_id, ..UnconfirmedReply::default() }
+        });
+        if !reply.keys.contains(key) {
+            reply.keys.push(key.clone());
+            let item = self.items.entry(key.clone()).or_default();
+            item.reply_count += 1;
+            item.last_reply_id = reply.id;
+        }
+        reply
+    }
+
+    /// A dentry keeps its TTL when it is renamed, and an unconfirmed reply applies to it under its new name.
+    pub fn record_rename(&mut self, thread_id: u32, old_key: &Key, new_key: &Key) {
+        if self.items.contains_key(old_key) {
+            let replies = self.replies.iter().filter(|(_, reply)| reply.keys.contains(old_key));
+            for thread_id in replies.map(|(thread_id, _)| *thread_id).chain([thread_id]).collect::<Vec<_>>() {
+                self.add_item(thread_id, new_key);
+            }
+        }
+    }
+
+    /// Records that the kernel has applied the thread's last reply, whose TTLs therefore end by `expiry`.
+    pub fn confirm_reply(&mut self, thread_id: u32, get_expiry: impl FnOnce() -> Duration) {
+        let Some(reply) = self.replies.remove(&thread_id) else { return };
+        let expiry = get_expiry();
+        for key in &reply.keys {
+            let item = self.items.get_mut(key).expect("an item stays while a reply contains it");
+            item.reply_count -= 1;
+            item.expiry = expiry;
+        }
+    }
+
+    pub fn iter_cached(
+        &mut self,
+        range: &KeyRange,
+        now: Duration,
+    ) -> impl Iterator<Item = (&Key, &mut CachedItem)> {
+        self.items.range_mut::<Key, _>(&range.start..&range.end).filter(move |(_, item)| item.is_cached(now))
+    }
+
+    pub fn remove_expired(&mut self, now: Duration) {
+        self.items.retain(|_, item| item.is_cached(now) || item.is_invalidating);
+        self.suspensions.retain(|_, expiry| *expiry > now);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use logmerge_format::InodeNumber;
+
+    use super::*;
+
+    fn is_cached(table: &mut CacheTable, key: &Key, seconds: u64) -> bool {
+        table.remove_expired(Duration::from_secs(seconds));
+        table.iter_cached(&KeyRange::for_key(key.clone()), Duration::from_secs(seconds)).next().is_some()
+    }
+
+    #[test]
+    fn unconfirmed_reply_follows_a_rename_and_does_not_expire() {
+        let [old_key, new_key] = [b"old", b"new"].map(|name| Key::for_entry(InodeNumber::ROOT, name));
+        let mut table = CacheTable::default();
+        table.add_item(1, &old_key);
+        table.record_rename(2, &old_key, &new_key);
+        table.confirm_reply(2, || Duration::from_secs(1));
+        assert!(is_cached(&mut table, &new_key, 100));
+        table.confirm_reply(1, || Duration::from_secs(102));
+        assert!(is_cached(&mut table, &new_key, 101));
+        assert!(!is_cached(&mut table, &new_key, 102));
+        assert!(table.items.is_empty());
+    }
+}

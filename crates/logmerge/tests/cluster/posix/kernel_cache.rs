@@ -1,0 +1,190 @@
+//! The kernel's cached names and attributes. A long lease makes their TTL long, so that a missing invalidation shows.
+
+use std::fs::{self, File, Permissions};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::Path;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
+
+use rustix::fs::{Mode, OFlags};
+use rustix::process::Signal;
+
+use super::{run_in_each_kernel_mode, run_threads};
+use crate::fixture::Cluster;
+
+/// Sends no request if the name is cached, and otherwise only a LOOKUP.
+fn is_name_present(path: &Path) -> bool {
+    rustix::fs::open(path, OFlags::PATH, Mode::empty()).is_ok()
+}
+
+/// Calls `change` with the numbers `1..=round_count`. Meanwhile two threads call `check` with the last number whose
+/// change has completed.
+fn check_during_changes(round_count: u32, change: impl Fn(u32) + Sync, check: impl Fn(u32) + Sync) {
+    let completed_round = AtomicU32::new(0);
+    std::thread::scope(|scope| {
+        let changer = scope.spawn(|| {
+            for round in 1..=round_count {
+                change(round);
+                completed_round.store(round, Ordering::SeqCst);
+                check(round);
+            }
+        });
+        run_threads(2, |_| {
+            while !changer.is_finished() {
+                check(completed_round.load(Ordering::SeqCst));
+                std::thread::yield_now();
+            }
+        });
+    });
+}
+
+#[test]
+fn cached_walk_needs_no_daemon() {
+    let cluster = Cluster::start("--mounts 1 --set lease=120s");
+    cluster.run_script("mkdir -p mnt/0/a/b/c/d; stat mnt/0");
+    let count_reads = || -> u64 {
+        let path = format!("/proc/{}/io", cluster.get_process_id("mount-0").as_raw_pid());
+        let text = fs::read_to_string(path).unwrap();
+        text.lines().find_map(|line| line.strip_prefix("syscr: ")).unwrap().parse().unwrap()
+    };
+    let first_count = count_reads();
+    (0..1000).for_each(|_| assert!(cluster.get_path("mnt/0/a/b/c/d").is_dir()));
+    // With a TTL of 0, each walk is 9 requests.
+    assert!(count_reads() - first_count < 1000);
+}
+
+#[test]
+fn remote_changes_to_cached_items_are_visible_at_once() {
+    run_in_each_kernel_mode("--set lease=60s", |_, [reader, writer, _]| {
+        let [cached, changed] = [reader, writer].map(|mount| mount.join("directory"));
+        let assert_equal_attributes = |name: &str| {
+            let [actual, expected] = [reader, writer].map(|mount| {
+                let metadata = mount.join(name).metadata().ok()?;
+                Some((
+                    metadata.ino(),
+                    metadata.mode(),
+                    metadata.nlink(),
+                    metadata.len(),
+                    metadata.modified().ok(),
+                    metadata.ctime_nsec(),
+                ))
+            });
+            assert_eq!(actual, expected, "name={name}");
+        };
+        let changes: [&dyn Fn() -> std::io::Result<()>; 10] = [
+            &|| fs::create_dir(&changed),
+            &|| fs::set_permissions(&changed, Permissions::from_mode(0o700)),
+            &|| fs::write(changed.join("file"), "short"),
+            &|| fs::write(changed.join("file"), "much longer"),
+            &|| fs::hard_link(changed.join("file"), writer.join("link")),
+            &|| fs::remove_file(changed.join("file")),
+            &|| fs::rename(&changed, writer.join("renamed")).and_then(|()| fs::create_dir(&changed)),
+            &|| fs::remove_dir(&changed),
+            // The dentry keeps its TTL under the new name.
+            &|| {
+                fs::rename(reader.join("renamed"), &cached)
+                    .and_then(|()| fs::rename(&changed, writer.join("renamed")))
+            },
+            &|| File::open(writer.join("renamed"))?.set_modified(std::time::UNIX_EPOCH),
+        ];
+        for change in changes {
+            change().unwrap();
+            ["directory/file", "directory", "renamed", "."]
+                .repeat(2)
+                .into_iter()
+                .for_each(assert_equal_attributes);
+        }
+    });
+}
+
+#[test]
+fn name_under_constant_revalidation_disappears_with_its_rename() {
+    run_in_each_kernel_mode("--set lease=4s", |_, [reader, writer, _]| {
+        fs::create_dir(writer.join("1")).unwrap();
+        let rename = |round: u32| {
+            assert!(is_name_present(&reader.join(round.to_string())));
+            fs::rename(writer.join(round.to_string()), writer.join((round + 1).to_string())).unwrap();
+        };
+        check_during_changes(60, rename, |round| {
+            assert!(!is_name_present(&reader.join(round.to_string())), "round={round}");
+            is_name_present(&reader.join((round + 1).to_string()));
+        });
+    });
+}
+
+#[test]
+fn attributes_under_constant_stat_follow_local_and_remote_changes() {
+    run_in_each_kernel_mode("", |_, mounts| {
+        let files = [0, 1].map(|index| File::create(mounts[index].join("file")).unwrap());
+        let change = |round: u32| {
+            let previous_time = mounts[0].metadata().unwrap().modified().unwrap();
+            let mount_index = round as usize / 4 % 2;
+            let created = File::create(mounts[mount_index].join(round.to_string())).unwrap();
+            // Once several nodes keep writing a directory, its time waits for the commit (P6).
+            if mount_index != 0 && round > 32 {
+                created.sync_all().unwrap();
+            }
+            assert!(mounts[0].metadata().unwrap().modified().unwrap() > previous_time, "round={round}");
+            files[round as usize % 2].set_len(round.into()).unwrap();
+        };
+        check_during_changes(200, change, |round| {
+            assert!(mounts[0].is_dir());
+            assert!(mounts[0].join("file").metadata().unwrap().len() >= round.into(), "round={round}");
+        });
+    });
+}
+
+#[test]
+fn nodes_that_remove_each_others_cached_directories_do_not_deadlock() {
+    run_in_each_kernel_mode("", |_, mounts| {
+        for _ in 0..10 {
+            for (index, mount) in mounts.iter().enumerate() {
+                fs::create_dir(mount.join(index.to_string())).unwrap();
+            }
+            mounts
+                .iter()
+                .for_each(|mount| assert!((0..3).all(|index| mount.join(index.to_string()).is_dir())));
+            run_threads(3, |index| {
+                fs::remove_dir(mounts[index].join(((index + 1) % 3).to_string())).unwrap()
+            });
+        }
+    });
+}
+
+#[test]
+fn revocation_of_an_unchanged_name_keeps_getcwd_and_bind_mounts() {
+    run_in_each_kernel_mode("--set lease=60s", |cluster, _| {
+        cluster.run_script(
+            r#"mkdir -p mnt/0/a/target source; touch source/marker
+            if [[ $EUID == 0 ]]; then isolate='unshare --mount'; else isolate=; fi
+            $isolate bash -euc '
+                top=$PWD
+                if [[ $EUID == 0 ]]; then mount --bind source mnt/0/a/target; else touch mnt/0/a/target/marker; fi
+                cd mnt/0/a
+                if rmdir "$top/mnt/1/a" 2>/dev/null; then exit 1; fi
+                [[ $(readlink /proc/self/cwd) == */mnt/0/a && -e target/marker ]]'"#,
+        );
+    });
+}
+
+#[test]
+fn paused_daemon_leaves_nothing_cached_past_its_lease() {
+    let cluster = Cluster::start("--mounts 2 --set lease=2s");
+    let [reader, writer] = ["mnt/0", "mnt/1"].map(|path| cluster.get_path(path));
+    fs::create_dir(writer.join("1")).unwrap();
+    std::thread::scope(|scope| {
+        let rename_during_pause = |round: u32| {
+            assert!(reader.join(round.to_string()).is_dir());
+            cluster.send_signal("mount-0", Signal::STOP);
+            fs::rename(writer.join(round.to_string()), writer.join((round + 1).to_string())).unwrap();
+            scope.spawn(|| {
+                std::thread::sleep(Duration::from_millis(100));
+                cluster.send_signal("mount-0", Signal::CONT);
+            });
+        };
+        check_during_changes(3, rename_during_pause, |round| {
+            assert!(!is_name_present(&reader.join(round.to_string())), "round={round}");
+            is_name_present(&reader.join((round + 1).to_string()));
+        });
+    });
+}
