@@ -2,6 +2,7 @@
 
 mod commands;
 mod local_cluster;
+mod metrics_endpoint;
 mod mount_table;
 mod options;
 mod process;

@@ -7,6 +7,8 @@ use clap::Args;
 use logmerge_rpc::{Role, Transport};
 use logmerge_runtime::{ClusterConfig, StoreConfig};
 
+use crate::metrics_endpoint::start_metrics_endpoint;
+
 #[derive(Args)]
 #[command(next_help_heading = "Global options")]
 pub struct GlobalOptions {
@@ -27,12 +29,17 @@ impl GlobalOptions {
         Ok(ClusterConfig::load(self.get_config_path()?, &overrides.assignments)?)
     }
 
-    pub fn create_transport(&self, role: Role, overrides: &SettingOverrides) -> anyhow::Result<Transport> {
-        Ok(Transport::for_system(self.load_config(overrides)?, role)?)
+    /// Also starts the metrics endpoint, if `daemon` names an address.
+    pub async fn create_transport(&self, role: Role, daemon: &DaemonOptions) -> anyhow::Result<Transport> {
+        let transport = Transport::for_system(self.load_config(&daemon.overrides)?, role)?;
+        if let Some(address) = &daemon.metrics_address {
+            start_metrics_endpoint(address, transport.environment().metrics.clone()).await?;
+        }
+        Ok(transport)
     }
 
     pub fn create_admin_transport(&self) -> anyhow::Result<Transport> {
-        self.create_transport(Role::Admin, &SettingOverrides::default())
+        Ok(Transport::for_system(self.load_config(&SettingOverrides::default())?, Role::Admin)?)
     }
 }
 
@@ -41,6 +48,16 @@ pub struct SettingOverrides {
     /// A value for the [settings] table, such as lease=5s or item_cache_size=256MiB; repeatable
     #[arg(long = "set", value_name = "KEY=VALUE")]
     pub assignments: Vec<String>,
+}
+
+// The options of a server, a store, a worker and a mount.
+#[derive(Args)]
+pub struct DaemonOptions {
+    /// Serve Prometheus metrics at http://HOST:PORT/metrics, without authentication [default: off]
+    #[arg(long, env = "LOGMERGE_METRICS_ADDRESS", value_name = "HOST:PORT")]
+    metrics_address: Option<String>,
+    #[command(flatten)]
+    overrides: SettingOverrides,
 }
 
 // Identifies a server or a store.

@@ -11,7 +11,7 @@ use logmerge_merge::Worker;
 use logmerge_rpc::{Role, Transport};
 
 use crate::mount_table::{is_mounted, resolve_mount_point};
-use crate::options::{GlobalOptions, SettingOverrides};
+use crate::options::{DaemonOptions, GlobalOptions};
 use crate::process::{format_node_name, watch_termination};
 
 /// On a busy core the worker gets a tenth of the time, so a task that it has pulled still finishes.
@@ -38,12 +38,12 @@ pub struct Arguments {
     #[arg(long)]
     legacy_kernel: bool,
     #[command(flatten)]
-    overrides: SettingOverrides,
+    daemon: DaemonOptions,
 }
 
 pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> {
-    let Arguments { mount_point, fuse_thread_count, local_posix_locks, legacy_kernel, overrides } = arguments;
-    let transport = options.create_transport(Role::Client, &overrides)?;
+    let Arguments { mount_point, fuse_thread_count, local_posix_locks, legacy_kernel, daemon } = arguments;
+    let transport = options.create_transport(Role::Client, &daemon).await?;
     let mount_point = resolve_mount_point(&mount_point)?;
     let path = mount_point.display();
     ensure!(!is_mounted(&mount_point)?, "a logmerge file system is already mounted (mount_point={path})");

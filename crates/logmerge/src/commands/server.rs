@@ -6,7 +6,7 @@ use logmerge_rpc::Role;
 use logmerge_runtime::SystemDisk;
 use logmerge_server::Server;
 
-use crate::options::{GlobalOptions, NodeOptions, SettingOverrides};
+use crate::options::{DaemonOptions, GlobalOptions, NodeOptions};
 use crate::process::watch_termination;
 
 const EXAMPLES: &str = "Examples:
@@ -18,11 +18,11 @@ pub struct Arguments {
     #[command(flatten)]
     node: NodeOptions,
     #[command(flatten)]
-    overrides: SettingOverrides,
+    daemon: DaemonOptions,
 }
 
-pub async fn run(Arguments { node, overrides }: Arguments, options: &GlobalOptions) -> anyhow::Result<()> {
-    let transport = options.create_transport(Role::Server, &overrides)?;
+pub async fn run(Arguments { node, daemon }: Arguments, options: &GlobalOptions) -> anyhow::Result<()> {
+    let transport = options.create_transport(Role::Server, &daemon).await?;
     let server =
         Server::start(transport, Arc::new(SystemDisk::open(&node.data_directory)?), node.index).await?;
     tracing::info!(server_index = node.index, "server started");

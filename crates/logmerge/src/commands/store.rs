@@ -7,7 +7,7 @@ use logmerge_rpc::Role;
 use logmerge_runtime::{StoreConfig, SystemDisk};
 use logmerge_store::{StoreNode, StoreOptions};
 
-use crate::options::{GlobalOptions, NodeOptions, SettingOverrides};
+use crate::options::{DaemonOptions, GlobalOptions, NodeOptions};
 use crate::process::watch_termination;
 
 const EXAMPLES: &str = "Examples:
@@ -19,11 +19,11 @@ pub struct Arguments {
     #[command(flatten)]
     node: NodeOptions,
     #[command(flatten)]
-    overrides: SettingOverrides,
+    daemon: DaemonOptions,
 }
 
-pub async fn run(Arguments { node, overrides }: Arguments, options: &GlobalOptions) -> anyhow::Result<()> {
-    let transport = options.create_transport(Role::Store, &overrides)?;
+pub async fn run(Arguments { node, daemon }: Arguments, options: &GlobalOptions) -> anyhow::Result<()> {
+    let transport = options.create_transport(Role::Store, &daemon).await?;
     let StoreConfig { address, capacity } = node.get_store_config(transport.config())?.clone();
     let store_options =
         StoreOptions { store_id: StoreId(node.index), address, capacity_bytes: capacity.as_u64() };

@@ -3,7 +3,7 @@
 use logmerge_merge::Worker;
 use logmerge_rpc::Role;
 
-use crate::options::{GlobalOptions, SettingOverrides};
+use crate::options::{DaemonOptions, GlobalOptions};
 use crate::process::{format_node_name, watch_termination};
 
 const EXAMPLES: &str = "Examples:
@@ -13,11 +13,11 @@ const EXAMPLES: &str = "Examples:
 #[command(after_help = EXAMPLES)]
 pub struct Arguments {
     #[command(flatten)]
-    overrides: SettingOverrides,
+    daemon: DaemonOptions,
 }
 
 pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> {
-    let transport = options.create_transport(Role::Worker, &arguments.overrides)?;
+    let transport = options.create_transport(Role::Worker, &arguments.daemon).await?;
     let name = format_node_name(format_args!("worker-{}", std::process::id()));
     tracing::info!(name, "worker started");
     let _worker = Worker::start(transport, name);
