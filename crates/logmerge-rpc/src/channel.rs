@@ -5,7 +5,7 @@
 
 use std::io;
 use std::marker::PhantomData;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -31,6 +31,8 @@ const WRITE_CHUNK_BYTES: usize = 128 << 10;
 struct ChannelState {
     peer_address: String,
     queue: Mutex<Vec<u8>>,
+    /// Whether the messages in `queue` are all deferred. Changed while `queue` is locked.
+    needs_wakeup: AtomicBool,
     /// Why no more messages can be sent. Set while `queue` is locked.
     error: OnceLock<RpcError>,
     /// `queue` is no longer empty, or `error` is set.
@@ -85,6 +87,7 @@ pub(crate) fn create_channel<Tx, Rx>(
     let state = Arc::new(ChannelState {
         peer_address,
         queue: Mutex::default(),
+        needs_wakeup: AtomicBool::new(true),
         error: OnceLock::new(),
         writer_wakeup: Notify::new(),
         capacity_available: Notify::new(),
@@ -100,10 +103,11 @@ pub(crate) fn create_channel<Tx, Rx>(
         sent_bytes: metrics.register_metric("rpc_sent_bytes", "Bytes of messages sent"),
         batch_count: metrics.register_metric("rpc_sent_batches", "Batches of messages sent"),
     };
+    let batch_count = metrics.register_metric("rpc_received_batches", "Batches of messages received");
     tokio::spawn(writer.run(environment.settings.lease));
     (
         Sender { guard: Arc::new(SenderGuard(state.clone())), message_type: PhantomData },
-        Receiver { state, stream: read_half, decoder, message_type: PhantomData },
+        Receiver { state, stream: read_half, decoder, batch_count, message_type: PhantomData },
     )
 }
 
@@ -195,6 +199,11 @@ impl<T: Serialize> Sender<T> {
         self.queue_message(message)
     }
 
+    /// Like `send`, but the message may stay queued until the next `send`, and then needs no packet of its own.
+    pub fn send_deferred(&self, message: &T) -> Result<(), RpcError> {
+        self.append_message(message, true)
+    }
+
     /// Waits until the queue is short, then queues `message`. Concurrent calls queue in the order of their start.
     pub async fn send_with_backpressure(&self, message: &T) -> Result<(), RpcError> {
         let _order_guard = self.wait_for_capacity().await;
@@ -219,6 +228,10 @@ impl<T> Sender<T> {
 
     /// Like `send`, for any type that has the encoding of `T`.
     pub(crate) fn queue_message(&self, message: &impl Serialize) -> Result<(), RpcError> {
+        self.append_message(message, false)
+    }
+
+    fn append_message(&self, message: &impl Serialize, is_deferred: bool) -> Result<(), RpcError> {
         let state = &self.guard.0;
         let mut queue = state.queue.lock();
         if let Some(error) = state.error.get() {
@@ -233,8 +246,10 @@ impl<T> Sender<T> {
             )))
         };
         let result = result.map_err(|error| state.record_error(&queue, error));
+        let needs_wakeup = queued_bytes == 0 || state.needs_wakeup.load(Ordering::Relaxed);
+        state.needs_wakeup.store(needs_wakeup && is_deferred, Ordering::Relaxed);
         drop(queue);
-        if queued_bytes == 0 {
+        if needs_wakeup && !is_deferred {
             state.writer_wakeup.notify_one();
         }
         result.map_err(|error| state.close(error))
@@ -258,14 +273,19 @@ pub struct Receiver<T> {
     state: Arc<ChannelState>,
     stream: ReadHalf<Box<TlsStream>>,
     decoder: FrameDecoder,
+    batch_count: Counter,
     message_type: PhantomData<fn() -> T>,
 }
 
 impl<T: DeserializeOwned> Receiver<T> {
     /// Cancel-safe. Every error is final, and closes the [`Sender`] too.
     pub async fn receive(&mut self) -> Result<T, RpcError> {
+        let read_count = self.decoder.get_read_count();
         let message = self.decoder.read_message(&mut self.stream);
         let result = self.state.receiving_stopped.run_until_cancelled(message).await;
+        if self.decoder.get_read_count() != read_count {
+            self.batch_count.inc();
+        }
         result.unwrap_or_else(|| Err(create_closed_error())).map_err(|error| self.state.close(error))
     }
 

@@ -1,0 +1,141 @@
+//! What the sharing workloads cost in messages, commits and block I/O. Run with `--nocapture` for the counts and for
+//! the simulated latencies, with a 2 ms round trip and a 2 ms `fdatasync`.
+
+mod harness;
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use harness::{CLIENT_COUNT, Harness};
+use rand::prelude::*;
+use tokio::time::sleep;
+
+fn choose_peer(random: &mut StdRng, client_index: usize) -> usize {
+    (client_index + random.random_range(1..CLIENT_COUNT)) % CLIENT_COUNT
+}
+
+#[tokio::test(start_paused = true)]
+async fn churn_stays_within_its_costs() {
+    const FILE_COUNT: u64 = 20;
+    const FILE_INTERVAL: Duration = Duration::from_millis(15);
+    let shared_directories = (0..8).map(|index| format!("results/project-{index}"));
+    let harness = &Harness::start(shared_directories).await;
+    let run_file = async |creator: usize, directory: &str, seed: u64| {
+        let mut random = StdRng::seed_from_u64(seed);
+        let (mount, name) = (harness.get_mount(creator), format!("{:016x}.bam", random.random::<u64>()));
+        sleep(FILE_INTERVAL * (seed % FILE_COUNT) as u32).await;
+        let temporary_path = format!("{directory}/{name}.tmp");
+        harness.time_call("create", mount.write_file(&temporary_path, 1024)).await;
+        let (label, path) = match random.random_range(0..80) {
+            index @ 0..8 => ("rename_shared", format!("results/project-{index}/{name}")),
+            _ => ("rename", format!("{directory}/{name}")),
+        };
+        harness.time_call(label, mount.rename_file(&temporary_path, &path)).await;
+        if random.random_bool(0.1) {
+            let reader = harness.get_mount(choose_peer(&mut random, creator));
+            assert!(harness.time_call("first_lookup", reader.is_present(&path)).await);
+            harness.time_call("read", reader.check_file(&path, 1024)).await;
+        }
+        sleep(Duration::from_millis(random.random_range(5_000..25_000))).await;
+        if random.random_bool(0.1) {
+            let remover = harness.get_mount(choose_peer(&mut random, creator));
+            harness.time_call("unlink_remote", remover.remove_entry(&path, false)).await;
+        } else {
+            harness.time_call("unlink", mount.remove_entry(&path, false)).await;
+        }
+    };
+    let run_directory = async |creator: usize, seed: u64| {
+        let (mount, directory) = (harness.get_mount(creator), format!("node-{creator}/work/{seed:x}"));
+        harness.time_call("mkdir", mount.create_directory(&directory)).await;
+        join_all((0..FILE_COUNT).map(|index| run_file(creator, &directory, seed * FILE_COUNT + index))).await;
+        harness.time_call("rmdir", mount.remove_entry(&directory, true)).await;
+    };
+    let costs = harness.measure_units("churn", 12, FILE_INTERVAL * 20, FILE_COUNT, run_directory).await;
+    costs.assert_at_most(&[("leader_packets", 99.0)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn shared_directory_stays_within_its_costs() {
+    let harness = &Harness::start(["results/incoming".to_owned()]).await;
+    let run_file = async |creator: usize, seed: u64| {
+        let mut random = StdRng::seed_from_u64(seed);
+        let path = format!("results/incoming/{:032x}", random.random::<u128>());
+        harness.time_call("create", harness.get_mount(creator).write_file(&path, 3901)).await;
+        let reader = harness.get_mount(choose_peer(&mut random, creator));
+        assert!(harness.time_call("first_lookup", reader.is_present(&path)).await);
+        harness.time_call("read", reader.check_file(&path, 3901)).await;
+        harness.time_call("unlink_remote", reader.remove_entry(&path, false)).await;
+    };
+    let costs = harness.measure_units("shared-directory", 60, Duration::from_millis(60), 1, run_file).await;
+    costs.assert_at_most(&[("leader_packets", 99.0)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn fsync_stays_within_its_costs() {
+    let harness = &Harness::start([]).await;
+    let run_file = async |creator: usize, seed: u64| {
+        let (mount, path) = (harness.get_mount(creator), format!("node-{creator}/work/{seed:x}"));
+        let temporary_path = format!("{path}.tmp");
+        mount.write_file(&temporary_path, 1024).await;
+        harness.time_call("fsync", mount.file_system.commit()).await.unwrap();
+        mount.rename_file(&temporary_path, &path).await;
+        sleep(Duration::from_millis(StdRng::seed_from_u64(seed).random_range(100..1_000))).await;
+        mount.remove_entry(&path, false).await;
+    };
+    let costs = harness.measure_units("fsync", 60, Duration::from_millis(60), 1, run_file).await;
+    costs.assert_at_most(&[("leader_packets", 99.0)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn pipeline_stays_within_its_costs() {
+    let harness = &Harness::start((0..4).map(|index| format!("work/{index}"))).await;
+    let run_task = async |creator: usize, seed: u64| {
+        let mut random = StdRng::seed_from_u64(seed);
+        let directory = format!("work/{}/{:032x}", seed % 4, random.random::<u128>());
+        let head = harness.get_mount(creator);
+        let [compute, reader, remover] = [(); 3].map(|()| harness.get_mount(choose_peer(&mut random, creator)));
+        let files: Vec<_> = (0..13).map(|index| (format!("{directory}/file-{index}"), 8 << index)).collect();
+        let ((scripts, outputs), exit_code) = (files.split_at(2), format!("{directory}/.exitcode"));
+        let submit = async {
+            head.create_directory(&directory).await;
+            for (path, size_bytes) in scripts {
+                head.write_file(path, *size_bytes).await;
+            }
+        };
+        harness.time_call("submit", submit).await;
+        let execute = async {
+            for (path, size_bytes) in scripts {
+                compute.check_file(path, *size_bytes).await;
+            }
+            for (path, size_bytes) in outputs {
+                compute.write_file(path, *size_bytes).await;
+            }
+            compute.write_file(&format!("{exit_code}.tmp"), 1).await;
+            compute.rename_file(&format!("{exit_code}.tmp"), &exit_code).await;
+        };
+        let poll = async {
+            sleep(Duration::from_millis(100)).await;
+            while !harness.time_call("poll", head.is_present(&exit_code)).await {
+                sleep(Duration::from_millis(100)).await;
+            }
+            head.check_file(&exit_code, 1).await;
+        };
+        tokio::join!(harness.time_call("execute", execute), poll);
+        let read_outputs = async {
+            assert_eq!(reader.list_directory(&directory).await.len(), files.len() + 1);
+            for (path, size_bytes) in outputs {
+                reader.check_file(path, *size_bytes).await;
+            }
+        };
+        harness.time_call("read_outputs", read_outputs).await;
+        let remove_task = async {
+            for path in remover.list_directory(&directory).await {
+                remover.remove_entry(&path, false).await;
+            }
+            remover.remove_entry(&directory, true).await;
+        };
+        harness.time_call("remove_task", remove_task).await;
+    };
+    let costs = harness.measure_units("pipeline", 8, Duration::from_millis(600), 1, run_task).await;
+    costs.assert_at_most(&[("leader_packets", 999.0)]);
+}
