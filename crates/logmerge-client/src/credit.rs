@@ -35,6 +35,8 @@ pub(crate) struct CreditAccount {
     /// Received and not spent.
     pub available: Credit,
     kinds: [KindState; 3],
+    /// The leader has asked for all credit since its last grant, so returns are not deferred.
+    is_revoked: bool,
 }
 
 impl CreditAccount {
@@ -48,6 +50,7 @@ impl CreditAccount {
         state.is_refused = result.is_err();
         if let Ok(granted_bytes) = result {
             self.available[kind as usize] += granted_bytes;
+            self.is_revoked = false;
             // A reduced grant lowers the level at which the next one is prefetched.
             state.desired_bytes = state.desired_bytes.min(granted_bytes);
         }
@@ -108,14 +111,13 @@ impl State {
     }
 
     pub fn return_credit(&self, credit: Credit) {
-        if credit != Credit::default() {
-            self.send(&ClientMessage::ReturnCredit(credit));
-        }
+        self.queue_message(&ClientMessage::ReturnCredit(credit), !self.credit.is_revoked);
     }
 
     /// Returns the unspent credit now, and starts the commit that returns the rest.
     pub fn return_all_credit(&mut self) {
         let available = std::mem::take(&mut self.credit.available);
+        self.credit.is_revoked = true;
         self.return_credit(available);
         self.request_commit();
     }

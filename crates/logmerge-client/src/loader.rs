@@ -57,7 +57,7 @@ impl State {
 }
 
 /// Checks the values that the client itself decodes.
-fn validate_value(key: &Key, value: &Bytes) -> Result<(), ClientError> {
+pub(crate) fn validate_value(key: &Key, value: &Bytes) -> Result<(), ClientError> {
     let result = match key.kind() {
         Some(KeyKind::Data) => DataValue::decode(value).map(drop),
         Some(KeyKind::DirectoryTime) => DirectoryTimeValue::decode(value).map(drop),

@@ -159,9 +159,9 @@ async fn run_stream(shared: &Shared, connection: LeaderConnection) -> StreamEnd 
                 unanswered_renewal_count += 1;
                 if is_open {
                     let mut state = shared.state.lock();
-                    state.send(&ClientMessage::RenewLease { sent_at: clock.get_monotonic_time() });
                     state.credit.decay_request_sizes();
                     state.release_idle_locks();
+                    state.send(&ClientMessage::RenewLease { sent_at: clock.get_monotonic_time() });
                 }
             }
             message = receiver.receive() => {

@@ -16,7 +16,7 @@ use crate::data_cache::SequentialReads;
 use crate::inodes::{FreeInodes, OpenInodes};
 use crate::items::Items;
 use crate::listener::{ClientListener, Invalidation};
-use crate::locks::{LockCache, LockUsage, PendingRevocation};
+use crate::locks::{LockCache, Loans, LockUsage, PendingRevocation, TransferHistory};
 use crate::metrics::ClientMetrics;
 use crate::runner::{OperationContext, OperationId};
 use crate::stream::Stream;
@@ -75,6 +75,8 @@ pub(crate) struct State {
     pub lease_expiry: Duration,
     pub locks: LockCache,
     pub lock_usage: LockUsage,
+    pub loans: Loans,
+    pub transfer_history: TransferHistory,
     pub items: Items,
     pub credit: CreditAccount,
     pub free_inodes: FreeInodes,
@@ -114,6 +116,8 @@ impl State {
             lease_expiry: Duration::ZERO,
             locks: LockCache::default(),
             lock_usage: LockUsage::default(),
+            loans: Loans::default(),
+            transfer_history: TransferHistory::default(),
             credit: CreditAccount::default(),
             free_inodes: FreeInodes::default(),
             free_segments: VecDeque::new(),

@@ -33,13 +33,15 @@ pub(crate) struct Stream {
     sender: Sender<ClientMessage>,
     pub requests: HashMap<RequestId, PendingRequest>,
     pub grant_count: u64,
+    /// The `grant_count` of the last release.
+    pub reported_grant_count: u64,
 }
 
 impl State {
     /// Makes `sender` the current stream, and sends the report on it.
     pub fn open_stream(&mut self, sender: Sender<ClientMessage>, name: String) {
         self.metrics.streams.inc();
-        self.stream = Some(Stream { sender, requests: HashMap::default(), grant_count: 0 });
+        self.stream = Some(Stream { sender, requests: HashMap::default(), grant_count: 0, reported_grant_count: 0 });
         let report = ClientReport {
             locks: self.locks.iter_held(&KeyRange::for_all_keys()).collect(),
             open_inodes: self.open_inodes.to_vec(),
@@ -70,9 +72,14 @@ impl State {
 
     /// A message that cannot be sent is dropped: its stream has ended, and the next report supersedes it.
     pub fn send(&self, message: &ClientMessage) {
-        if let Some(stream) = &self.stream
-            && let Err(error) = stream.sender.send(message)
-        {
+        self.queue_message(message, false);
+    }
+
+    /// A deferred message shares the packet of the next other one, which is at the latest a lease renewal.
+    pub fn queue_message(&self, message: &ClientMessage, is_deferred: bool) {
+        let Some(stream) = &self.stream else { return };
+        let result = if is_deferred { stream.sender.send_deferred(message) } else { stream.sender.send(message) };
+        if let Err(error) = result {
             tracing::debug!(%error, "send to the leader failed");
             stream.sender.close();
         }

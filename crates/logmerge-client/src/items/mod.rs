@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use committed::CommittedCache;
-use logmerge_format::{BlockRef, DataValue, DirectoryTimeValue, FixedValue, Item, Key, KeyKind, KeyRange};
-use logmerge_rpc::messages::Credit;
+use logmerge_format::{BlockRef, DataValue, DirectoryTimeValue, FixedValue, Item, Key, KeyKind, KeyRange, MAX_KEY_BYTES};
+use logmerge_rpc::messages::{Credit, ItemRange};
 use logmerge_runtime::Settings;
 use smallvec::SmallVec;
 pub(crate) use transaction::{Change, Changes, FrozenTransaction, OpenTransaction};
@@ -124,6 +124,28 @@ impl Items {
             items.extend(value.map(|value| (key.clone(), value)));
         }
         Ok(items)
+    }
+
+    /// The committed items of the longest cached prefix of `keys` that fits in `limit_bytes`.
+    pub fn copy_committed_prefix(&self, keys: &KeyRange, limit_bytes: usize, tick: u64) -> Option<ItemRange> {
+        let mut remaining_bytes = limit_bytes.checked_sub(size_of::<ItemRange>())?;
+        self.committed.get(&keys.start, tick)?;
+        let mut prefix = ItemRange { keys: keys.clone(), items: Vec::new() };
+        for item in self.committed.iter_range(keys, tick) {
+            prefix.keys.end = match item {
+                Ok((key, value)) if key.as_bytes().len() + value.len() <= remaining_bytes => {
+                    remaining_bytes -= key.as_bytes().len() + value.len();
+                    prefix.items.push((key.clone(), value.clone()));
+                    continue;
+                }
+                Err(key) if self.committed.get(key, tick).is_some() && key.as_bytes().len() < MAX_KEY_BYTES => {
+                    key.to_successor()
+                }
+                Ok((key, _)) | Err(key) => key.clone(),
+            };
+            break;
+        }
+        (!prefix.keys.is_empty()).then_some(prefix)
     }
 
     /// Whether the open transaction changes an item that the lock range `range` protects.

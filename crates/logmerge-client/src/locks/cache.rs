@@ -6,6 +6,9 @@ use rangemap::RangeMap;
 
 use super::to_std_range;
 
+/// Enough to pass over the other transferred parts of one directory.
+const ADJACENT_RANGE_COUNT: usize = 16;
+
 #[derive(Default)]
 pub(crate) struct LockCache {
     modes: RangeMap<Key, LockMode>,
@@ -37,6 +40,14 @@ impl LockCache {
     /// Whether restricting `range` to `retained` would change anything.
     pub fn exceeds_mode(&self, range: &KeyRange, retained: Option<LockMode>) -> bool {
         self.modes.overlapping(to_std_range(range)).any(|(_, mode)| mode.restrict_to(retained) != Some(*mode))
+    }
+
+    /// Whether one of the first held ranges after `range`, in the same inode group, is exclusive and has inodes.
+    pub fn is_next_to_exclusive_range(&self, range: &KeyRange) -> bool {
+        let following = self.modes.overlapping(range.end.clone()..Key::maximum()).take(ADJACENT_RANGE_COUNT);
+        following.filter(|(held, mode)| **mode == LockMode::Exclusive && held.start.group() == range.start.group()).any(
+            |(held, _)| KeyRange::new(held.start.clone(), held.end.clone()).get_locked_inodes().is_some(),
+        )
     }
 
     /// Extends `range`, which is readable, over the held ranges at its two ends, but not beyond `bounds`.

@@ -21,6 +21,7 @@ impl State {
         mut locks: Vec<(KeyRange, LockMode)>,
     ) -> Option<oneshot::Receiver<()>> {
         locks.sort_by(|first, second| first.0.cmp(&second.0));
+        tracing::trace!(missing = ?Vec::from_iter(locks.iter().filter(|lock| !self.locks.is_held(&lock.0, lock.1))), "requesting locks");
         let to_spec = |(required, mode)| LockSpec {
             desired: self.choose_desired_range(&required, mode),
             required,
@@ -32,6 +33,13 @@ impl State {
         self.send_request(pending, |request_id| ClientMessage::RequestLocks { request_id, ticket, locks })?;
         self.metrics.lock_requests.inc();
         Some(receiver)
+    }
+
+    pub(super) fn add_granted_lock(&mut self, range: &KeyRange, mode: LockMode) {
+        if !self.locks.is_held(range, mode) {
+            self.locks.add_lock(range, mode);
+            self.lock_usage.record_grant(range, mode);
+        }
     }
 
     /// The grant's view includes every commit that this stream has acknowledged, so it satisfies I4.
@@ -50,9 +58,13 @@ impl State {
                 });
                 self.items.views.insert(range, slot.clone());
             }
-            self.locks.add_lock(range, *mode);
-            self.lock_usage.record_grant(range, *mode);
+            self.add_granted_lock(range, *mode);
         }
+        if grant.request_id != 0 {
+            self.loans.record_borrowed_ranges(&grant.transfers);
+        }
+        let range_count = grant.locks.len() + grant.transfers.len();
+        grant.transfers.into_iter().for_each(|transfer| self.apply_transfer(transfer));
         self.open_elsewhere.extend(grant.open_elsewhere);
 
         if let Some(context) = operation_id.and_then(|id| self.operations.get_mut(&id)) {
@@ -68,7 +80,7 @@ impl State {
                     .insert(directory, UnlockedTime::Unread { view: view.clone(), written });
             }
         }
-        self.release_excess_locks(grant.locks.len());
+        self.release_excess_locks(range_count);
         self.evict_cache_entries();
     }
 }

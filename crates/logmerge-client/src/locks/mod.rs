@@ -2,11 +2,15 @@
 
 mod cache;
 mod grant;
+mod loans;
 mod policy;
 mod ranges;
 mod release;
+mod transfer;
 
 pub(crate) use cache::LockCache;
+pub(crate) use loans::Loans;
 pub(crate) use policy::{LockUsage, get_view_bounds};
 pub(crate) use ranges::*;
 pub(crate) use release::PendingRevocation;
+pub(crate) use transfer::TransferHistory;

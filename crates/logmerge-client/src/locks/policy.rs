@@ -1,31 +1,28 @@
 //! How much the client requests beyond what it needs, and releases beyond what it must. No choice made here
 //! affects correctness: `State::is_releasable` guards every voluntary release.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use logmerge_format::{EntryValue, FixedValue, InodeNumber, Key, KeyFields, KeyKind, KeyRange};
 use logmerge_rpc::messages::{LockMode, Revocation};
 use logmerge_runtime::HashMap;
 
-use super::release::Restriction;
 use super::{get_spanned_inodes, is_single_name, parse_item_key};
 use crate::items::Changes;
 use crate::state::State;
 
 /// Neighbouring inodes are locked, and their views requested, in aligned blocks of this many.
-const BLOCK_INODE_COUNT: u64 = u64::BITS as u64;
+pub(super) const BLOCK_INODE_COUNT: u64 = u64::BITS as u64;
 /// Lock misses on distinct inodes of one block, within one period, at which the whole block is requested.
 const BLOCK_MISS_THRESHOLD: u32 = 8;
-/// Revocations of absent names in one directory, within one period, at which all its names are released.
+/// Revocations of absent names in one directory, within `ABSENT_NAME_PERIODS`, at which all its names are released.
 const ABSENT_NAME_THRESHOLD: u32 = 4;
+const ABSENT_NAME_PERIODS: u64 = 8;
 const MAX_TRACKED_INODES: usize = 1 << 16;
-/// The most inodes that are released together with their names.
-const MAX_RELEASED_CHILDREN: usize = 256;
+const MAX_CREATED_NAMES: usize = 2048;
 /// Held ranges examined for each range that a grant adds while the lock cache is over its limit.
 const RELEASE_STEPS_PER_RANGE: usize = 32;
-/// `EntryValue::file_type` of a directory.
-const DIRECTORY_FILE_TYPE: u8 = 4;
 
 /// Recent use of locks. A period is the interval between lease renewals.
 #[derive(Default)]
@@ -34,6 +31,9 @@ pub(crate) struct LockUsage {
     used_inodes: [BTreeMap<InodeNumber, bool>; 2],
     /// For this period and the previous one: the names that were granted alone and exclusively.
     single_names: [Vec<Key>; 2],
+    /// The single names that are kept after their commit.
+    created_names: BTreeSet<Key>,
+    period_count: u64,
     /// For each block, a bit for each inode whose lock was missing in this period.
     missed_inodes: HashMap<u64, u64>,
     /// For each directory, the number of its absent names that were revoked in this period.
@@ -59,14 +59,21 @@ impl LockUsage {
     fn start_period(&mut self) {
         self.used_inodes[1] = std::mem::take(&mut self.used_inodes[0]);
         self.missed_inodes = HashMap::default();
-        self.revoked_absent_names = HashMap::default();
+        self.period_count += 1;
+        if self.period_count.is_multiple_of(ABSENT_NAME_PERIODS) {
+            self.revoked_absent_names = HashMap::default();
+        }
     }
 
-    fn is_recently_used(&self, inodes: RangeInclusive<InodeNumber>) -> bool {
+    pub(super) fn is_used_in_period(&self, inodes: RangeInclusive<InodeNumber>) -> bool {
+        self.used_inodes[0].range(inodes).next().is_some()
+    }
+
+    pub(super) fn is_recently_used(&self, inodes: RangeInclusive<InodeNumber>) -> bool {
         self.used_inodes.iter().any(|used| used.range(inodes.clone()).next().is_some())
     }
 
-    fn is_recently_written(&self, inode: InodeNumber) -> bool {
+    pub(super) fn is_recently_written(&self, inode: InodeNumber) -> bool {
         self.used_inodes.iter().any(|used| used.get(&inode) == Some(&true))
     }
 }
@@ -126,103 +133,59 @@ impl State {
             *revoked_count += 1;
             if *revoked_count >= ABSENT_NAME_THRESHOLD {
                 (revocation.required, revocation.retained) = (KeyRange::for_kind(inode, kind), None);
+                revocation.requester = None;
                 *revoked_count = 0;
             }
         }
     }
 
-    /// Chooses what to release together with the required range of `revocation`.
-    pub(super) fn choose_extra_releases(&self, revocation: &Revocation) -> Vec<Restriction> {
-        let Revocation { required, desired, .. } = revocation;
-        let retained = revocation.retained.filter(|mode| *mode == LockMode::Shared);
-        let mut ranges = match required.start.parse_fields() {
-            Some(KeyFields { inode, kind: KeyKind::DirectoryEntry | KeyKind::DirectoryTime, .. }) => {
-                let is_idle = !self.lock_usage.is_recently_written(inode);
-                let mut ranges = Vec::new();
-                if is_idle || is_single_name(required) {
-                    ranges = self.find_child_ranges(required);
-                }
-                // A reader that kept the rest of a directory would get a revocation for every name created in it.
-                // Names that it holds one by one conflict with nobody, and stay.
-                if is_idle && self.locks.get_mode(&required.end).is_some() {
-                    ranges.push(desired.clone());
-                }
-                ranges
-            }
-            Some(KeyFields { kind: KeyKind::Inode, .. }) => {
-                let (first, last) = get_spanned_inodes(desired).into_inner();
-                let inodes = (first.0..=last.0).take(BLOCK_INODE_COUNT as usize).map(InodeNumber);
-                let is_idle = |&inode: &InodeNumber| match retained {
-                    Some(_) => !self.lock_usage.is_recently_written(inode),
-                    None => !self.lock_usage.is_recently_used(inode..=inode),
-                };
-                inodes
-                    .filter(|inode| {
-                        is_idle(inode)
-                            || required.start == Key::for_inode(*inode) && self.is_childless(*inode)
-                    })
-                    .filter_map(|inode| KeyRange::for_inodes(inode, inode).intersect(desired))
-                    .collect()
-            }
-            _ => Vec::new(),
-        };
-        ranges
-            .retain(|range| self.locks.exceeds_mode(range, retained) && self.is_releasable(range, retained));
-        ranges.sort();
-        ranges.dedup_by(|next, previous| {
-            let is_adjacent = previous.end == next.start;
-            if is_adjacent {
-                previous.end = next.end.clone();
-            }
-            is_adjacent
-        });
-        ranges.into_iter().map(|range| (range, retained)).collect()
-    }
-
-    /// Whether `inode` is known to be deleted or not to be a directory, so that nobody needs its name range.
-    fn is_childless(&self, inode: InodeNumber) -> bool {
-        self.items.get(&Changes::new(), &Key::for_inode(inode), self.tick).is_some_and(|value| {
-            let value = value.and_then(|value| logmerge_format::InodeValue::decode(&value.bytes).ok());
-            value.is_none_or(|value| value.mode >> 12 != u32::from(DIRECTORY_FILE_TYPE))
-        })
-    }
-
-    /// The lock ranges of the files that the cached entries of `names` refer to. Whoever asks for a name asks
-    /// for its inode next.
-    fn find_child_ranges(&self, names: &KeyRange) -> Vec<KeyRange> {
-        let values = if is_single_name(names) {
-            Vec::from_iter(self.items.get(&Changes::new(), &names.start, self.tick).flatten())
-        } else {
-            let entries = self.items.scan(&Changes::new(), names, MAX_RELEASED_CHILDREN, self.tick);
-            entries.into_iter().flatten().map(|(_, value)| value).collect()
-        };
-        let entries = values.iter().filter_map(|value| EntryValue::decode(&value.bytes).ok());
-        entries
-            .filter(|entry| entry.file_type != DIRECTORY_FILE_TYPE)
-            .map(|entry| KeyRange::for_inodes(InodeNumber(entry.inode), InodeNumber(entry.inode)))
-            .collect()
-    }
-
-    /// Releases the single names that a commit wrote, so that their first reader needs no revocation.
+    /// Releases the single names that a commit deleted.
     pub fn release_committed_names(&mut self, changes: &Changes) {
-        let periods = self.lock_usage.single_names.iter_mut();
-        let names =
+        let LockUsage { single_names, created_names, .. } = &mut self.lock_usage;
+        let periods = single_names.iter_mut();
+        let mut names: Vec<_> =
             periods.flat_map(|names| names.extract_if(.., |name| changes.contains_key(name))).collect();
+        if !created_names.is_empty() {
+            let deleted = changes.iter().filter(|(key, change)| {
+                change.value.is_none() && key.kind() == Some(KeyKind::DirectoryEntry)
+            });
+            names.extend(deleted.filter_map(|(key, _)| created_names.take(key)));
+        }
         self.release_single_names(names);
     }
 
     /// Ends a period of lock usage.
     pub fn release_idle_locks(&mut self) {
+        self.release_borrowed_locks();
+        self.reclaim_lent_locks();
+        self.transfer_history.start_period();
         self.lock_usage.start_period();
         self.lock_usage.single_names.swap(0, 1);
         let names = std::mem::take(&mut self.lock_usage.single_names[0]);
         self.release_single_names(names);
         self.release_excess_locks(RELEASE_STEPS_PER_RANGE);
+        self.report_grant_count();
     }
 
+    /// Keeps the names of inodes that this client holds exclusively. Their first reader must revoke a lock in any
+    /// case, and gets the inode with the name.
     fn release_single_names(&mut self, names: Vec<Key>) {
-        let mut restrictions = Vec::new();
-        for range in names.into_iter().map(KeyRange::for_key) {
+        let mut released = Vec::new();
+        for mut name in names {
+            let entry = self.items.get_committed(&name, self.tick).flatten();
+            let child = entry.and_then(|entry| EntryValue::decode(&entry).ok());
+            let child_mode = child.and_then(|child| self.locks.get_mode(&Key::for_inode(InodeNumber(child.inode))));
+            if child_mode == Some(LockMode::Exclusive) {
+                let created_names = &mut self.lock_usage.created_names;
+                created_names.insert(name.clone());
+                if created_names.len() <= MAX_CREATED_NAMES {
+                    continue;
+                }
+                let evicted = created_names.range::<Key, _>(..&name).next_back().or(created_names.last());
+                name = evicted.expect("created_names is not empty").clone();
+                created_names.remove(&name);
+            }
+            let range = KeyRange::for_key(name);
             // Releasing a name inside a larger held range would split that range.
             if self.locks.get_mode(&range.start) != Some(LockMode::Exclusive)
                 || self.locks.get_mode(&range.end).is_some()
@@ -230,12 +193,12 @@ impl State {
                 continue;
             }
             if self.is_releasable(&range, None) {
-                restrictions.push((range, None));
+                released.push(range);
             } else {
                 self.lock_usage.single_names[0].push(range.start);
             }
         }
-        self.release_locks(None, restrictions);
+        self.release_voluntarily(released);
     }
 
     /// Releases a few idle ranges if the lock cache is over its limit.
@@ -257,6 +220,6 @@ impl State {
                 range.start.kind() == Some(KeyKind::DirectoryEntry) && inodes.start() == inodes.end();
             (is_names || !self.lock_usage.is_recently_used(inodes)) && self.is_releasable(range, None)
         });
-        self.release_locks(None, ranges.into_iter().map(|range| (range, None)).collect());
+        self.release_voluntarily(ranges);
     }
 }

@@ -63,3 +63,15 @@ pub(crate) fn get_spanned_inodes(keys: &KeyRange) -> RangeInclusive<InodeNumber>
 pub(crate) fn is_single_name(range: &KeyRange) -> bool {
     range.end.as_bytes().strip_suffix(&[0]) == Some(range.start.as_bytes())
 }
+
+/// Sorts `ranges`, and joins those that overlap or are adjacent.
+pub(crate) fn join_ranges(ranges: &mut Vec<KeyRange>) {
+    ranges.sort();
+    ranges.dedup_by(|next, previous| {
+        let is_joined = previous.end >= next.start;
+        if is_joined && next.end > previous.end {
+            previous.end = next.end.clone();
+        }
+        is_joined
+    });
+}

@@ -14,13 +14,14 @@
 use std::time::Duration;
 
 use logmerge_format::{InodeNumber, KeyKind, KeyRange};
-use logmerge_rpc::messages::{ClientMessage, LockMode, Release, Revocation};
+use logmerge_rpc::messages::{ClientMessage, LockMode, Release, Revocation, Transfer};
 
+use super::transfer::get_retained_mode;
 use crate::state::State;
 use crate::stream::PendingRequest;
 
 /// A lock range and the strongest mode that the client keeps on it.
-pub(super) type Restriction = (KeyRange, Option<LockMode>);
+type Restriction = (KeyRange, Option<LockMode>);
 
 pub(crate) struct PendingRevocation {
     revocation: Revocation,
@@ -42,6 +43,7 @@ fn is_permitted(mode: LockMode, retained: Option<LockMode>) -> bool {
 impl State {
     pub fn add_revocation(&mut self, mut revocation: Revocation) {
         self.metrics.revocations.inc();
+        tracing::trace!(required = ?revocation.required, retained = ?revocation.retained, "lock revoked");
         self.widen_revocation(&mut revocation);
         let mut pending = PendingRevocation {
             revocation,
@@ -117,19 +119,23 @@ impl State {
                 return false;
             }
         }
-        let remains_writable = retained == Some(LockMode::ConcurrentWrite)
-            && required.start.kind() == Some(KeyKind::DirectoryTime);
-        if !remains_writable && self.items.has_uncommitted_changes(required) {
+        if self.needs_commit(required, retained) {
             if self.items.has_open_changes(required) {
                 self.request_commit();
             }
             return false;
         }
-        let mut restrictions = self.choose_extra_releases(&pending.revocation);
-        if !restrictions.iter().any(|(range, _)| range.contains_range(required)) {
-            restrictions.push((required.clone(), retained));
+        let mut offers = self.choose_offers(&pending.revocation);
+        offers.insert(0, (required.clone(), retained.unwrap_or(LockMode::Exclusive)));
+        let mut transfers = Vec::new();
+        if pending.revocation.requester.is_some() {
+            transfers = self.build_transfers(&offers);
+            for (range, mode) in offers.iter().filter(|offer| self.locks.is_held(&offer.0, LockMode::Exclusive)) {
+                self.loans.record_lent_range(range, *mode);
+            }
         }
-        self.release_locks(Some(revocation_id), restrictions);
+        let restrictions = offers.into_iter().map(|(range, mode)| (range, get_retained_mode(mode)));
+        self.release_locks(Some(revocation_id), restrictions.collect(), transfers);
         let inodes = self.open_inodes.take_cached_inodes(required);
         self.start_invalidation(inodes);
         true
@@ -153,6 +159,12 @@ impl State {
         }
     }
 
+    fn needs_commit(&self, range: &KeyRange, retained: Option<LockMode>) -> bool {
+        let remains_writable =
+            retained == Some(LockMode::ConcurrentWrite) && range.start.kind() == Some(KeyKind::DirectoryTime);
+        !remains_writable && self.items.has_uncommitted_changes(range)
+    }
+
     fn is_pinned(&self, range: &KeyRange, retained: Option<LockMode>) -> bool {
         let pinning = self.operations.values().filter(|context| context.pinned_tick.is_some());
         pinning
@@ -163,28 +175,35 @@ impl State {
     /// Whether `range` can be restricted to `retained` at once, and contains no unallocated inode.
     pub(super) fn is_releasable(&self, range: &KeyRange, retained: Option<LockMode>) -> bool {
         self.open_inodes.iter_locked(range).next().is_none()
-            && !self.items.has_uncommitted_changes(range)
+            && !self.needs_commit(range, retained)
             && !self.is_pinned(range, retained)
             && !self.get_affected_cache(retained).is_some_and(|cache| cache.contains_items(range))
             && !self.free_inodes.iter_ranges().any(|unallocated| unallocated.overlaps(range))
     }
 
-    pub(super) fn release_locks(&mut self, revocation_id: Option<u64>, ranges: Vec<Restriction>) {
-        if ranges.is_empty() {
-            return;
+    /// Releases `ranges`, which must be releasable. The leader learns of it with the next message.
+    pub(super) fn release_voluntarily(&mut self, ranges: Vec<KeyRange>) {
+        if !ranges.is_empty() {
+            self.release_locks(None, ranges.into_iter().map(|range| (range, None)).collect(), Vec::new());
         }
+    }
+
+    /// Lets the leader forget the grants that have arrived.
+    pub(super) fn report_grant_count(&mut self) {
+        if self.stream.as_ref().is_some_and(|stream| stream.reported_grant_count < stream.grant_count) {
+            self.release_locks(None, Vec::new(), Vec::new());
+        }
+    }
+
+    fn release_locks(&mut self, revocation_id: Option<u64>, ranges: Vec<Restriction>, transfers: Vec<Transfer>) {
         let open_inodes =
             ranges.iter().flat_map(|(range, _)| self.open_inodes.iter_locked(range)).collect::<Vec<_>>();
         self.open_inodes.mark_reported(&open_inodes);
-        if let Some(stream) = &self.stream {
-            let (grant_count, ranges) = (stream.grant_count, ranges.clone());
-            self.send(&ClientMessage::Release(Release {
-                revocation_id,
-                grant_count,
-                ranges,
-                open_inodes,
-                time: self.time,
-            }));
+        if let Some(stream) = &mut self.stream {
+            let (grant_count, ranges, time) = (stream.grant_count, ranges.clone(), self.time);
+            stream.reported_grant_count = grant_count;
+            let release = Release { revocation_id, grant_count, ranges, transfers, open_inodes, time };
+            self.queue_message(&ClientMessage::Release(release), revocation_id.is_none());
         }
         for (range, retained) in ranges {
             self.locks.restrict_locks(&range, retained);

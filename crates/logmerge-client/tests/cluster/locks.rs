@@ -76,6 +76,7 @@ async fn file_moves_with_its_name_in_one_revocation() {
     assert!(get_item(&reader, &create_name("first")).await.is_some());
     assert!(get_item(&reader, &Key::for_inode(inode)).await.is_some());
     assert_eq!(get_counter(&writer, "client_revocations"), 1);
+    assert_eq!(["client_lock_requests", "client_lookups"].map(|name| get_counter(&reader, name)), [1, 0]);
 
     let request_count = get_counter(&writer, "client_lock_requests");
     create_file(&writer, &create_name("second")).await;
@@ -116,8 +117,10 @@ async fn creates_in_a_contended_directory_cause_no_revocations() {
     for round in 2..10 {
         create_files(round).await;
     }
-    assert!(get_item(&clients[0], &create_name("8-1")).await.is_some());
     assert_eq!(count_revocations(), revocation_count);
+    let entry = EntryValue::decode(&get_item(&clients[0], &create_name("8-1")).await.unwrap()).unwrap();
+    assert!(get_item(&clients[0], &Key::for_inode(InodeNumber(entry.inode))).await.is_some());
+    assert_eq!(count_revocations(), revocation_count + 1);
 }
 
 /// Hazard 36.

@@ -7,7 +7,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 
 use futures::future::join_all;
-use logmerge_format::{HybridTime, KeyKind, KeyRange};
+use logmerge_format::{EntryValue, FixedValue, HybridTime, KeyKind, KeyRange};
 use logmerge_runtime::ByteSize;
 use logmerge_testkit::NodeId;
 use rand::prelude::*;
@@ -104,7 +104,12 @@ impl Model {
         let entries_end = KeyRange::for_kind(directory, KeyKind::DirectoryEntry).end;
         match random.random_range(0..100) {
             0..30 => Step::Get(key),
-            30..58 => Step::Write(
+            // A real entry makes the holder transfer the inode together with the name.
+            30..40 => {
+                let entry = EntryValue { inode: inode.0, file_type: *[4, 8, 8].choose(random).unwrap() };
+                Step::Write(entry_key, Some(entry.encode()))
+            }
+            40..58 => Step::Write(
                 key,
                 Some(random.random::<u32>().to_string().repeat(random.random_range(1..8)).into()),
             ),

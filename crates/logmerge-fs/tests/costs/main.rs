@@ -51,7 +51,7 @@ async fn churn_stays_within_its_costs() {
         harness.time_call("rmdir", mount.remove_entry(&directory, true)).await;
     };
     let costs = harness.measure_units("churn", 12, FILE_INTERVAL * 20, FILE_COUNT, run_directory).await;
-    costs.assert_at_most(&[("leader_packets", 99.0)]);
+    costs.assert_at_most(&[("leader_packets", 4.0), ("client_commits", 0.2), ("store_read_blocks", 1.0)]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -67,7 +67,7 @@ async fn shared_directory_stays_within_its_costs() {
         harness.time_call("unlink_remote", reader.remove_entry(&path, false)).await;
     };
     let costs = harness.measure_units("shared-directory", 60, Duration::from_millis(60), 1, run_file).await;
-    costs.assert_at_most(&[("leader_packets", 99.0)]);
+    costs.assert_at_most(&[("leader_packets", 11.0), ("client_lock_requests", 2.3), ("store_read_blocks", 0.2)]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -83,7 +83,7 @@ async fn fsync_stays_within_its_costs() {
         mount.remove_entry(&path, false).await;
     };
     let costs = harness.measure_units("fsync", 60, Duration::from_millis(60), 1, run_file).await;
-    costs.assert_at_most(&[("leader_packets", 99.0)]);
+    costs.assert_at_most(&[("leader_packets", 2.6), ("store_written_blocks", 15.0)]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -137,5 +137,5 @@ async fn pipeline_stays_within_its_costs() {
         harness.time_call("remove_task", remove_task).await;
     };
     let costs = harness.measure_units("pipeline", 8, Duration::from_millis(600), 1, run_task).await;
-    costs.assert_at_most(&[("leader_packets", 999.0)]);
+    costs.assert_at_most(&[("leader_packets", 90.0), ("client_commits", 2.5), ("store_read_blocks", 10.0)]);
 }

@@ -13,7 +13,8 @@
 
 use std::time::Duration;
 
-use logmerge_format::{ClientId, HybridTime, InodeGroup, InodeNumber, KeyRange, Sequence, TreeId};
+use bytes::Bytes;
+use logmerge_format::{ClientId, HybridTime, InodeGroup, InodeNumber, Key, KeyRange, Sequence, TreeId};
 use serde::{Deserialize, Serialize};
 
 use super::{CommitOutcome, CommitRecord, SegmentBatch, View};
@@ -67,20 +68,49 @@ pub struct LockSpec {
     pub mode: LockMode,
 }
 
+/// The limit on the sum of [`ItemRange::size_bytes`] in one release.
+pub const MAX_TRANSFER_BYTES: usize = 32 << 10;
+
+/// Every committed item of `keys`, in key order.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ItemRange {
+    pub keys: KeyRange,
+    pub items: Vec<(Key, Bytes)>,
+}
+
+impl ItemRange {
+    pub fn size_bytes(&self) -> usize {
+        let item_bytes = self.items.iter().map(|(key, value)| key.as_bytes().len() + value.len());
+        size_of::<Self>() + item_bytes.sum::<usize>()
+    }
+}
+
+/// A lock that a release offers to the next holder, with what the previous one has cached under it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Transfer {
+    pub range: KeyRange,
+    pub mode: LockMode,
+    /// Within the keys that `range` protects. Empty unless `mode` permits reading.
+    pub contents: Vec<ItemRange>,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Grant {
+    /// 0 in the answer to `ReclaimLocks`.
     pub request_id: RequestId,
     pub ticket: Ticket,
     /// The client's mode on each range becomes the union of this mode and the one it holds. Required ranges
     /// that it already holds, by the leader's table, are omitted: if it has released one meanwhile, it repeats
     /// the request under `ticket`.
     pub locks: Vec<(KeyRange, LockMode)>,
+    /// Further locks, which `view` need not cover. Their contents are current.
+    pub transfers: Vec<Transfer>,
     /// Directories with several writers, whose time was requested shared and is not locked. The operation
     /// reads it once from `view`, which is then linearizable.
     pub unlocked_times: Vec<InodeNumber>,
     /// Covers `locks` and `unlocked_times`.
     pub view: View,
-    /// Inodes in the exclusive `locks` that other clients have reported open.
+    /// Inodes in the exclusive `locks` and `transfers` that other clients have reported open.
     pub open_elsewhere: Vec<InodeNumber>,
     /// The highest committed sequence. The client stamps above it.
     pub max_sequence: Sequence,
@@ -95,18 +125,22 @@ pub struct Revocation {
     pub desired: KeyRange,
     /// The strongest mode that the holder may keep.
     pub retained: Option<LockMode>,
+    /// The client to which the holder may offer transfers. `None` if the range has many holders.
+    pub requester: Option<ClientId>,
 }
 
 /// Every revocation is answered by one release, also if the client no longer holds the range.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Release {
     /// `None` for a voluntary release.
     pub revocation_id: Option<u64>,
     /// The number of grants that the client had received on this stream. The release has no effect on what
-    /// later grants, still in transit, gave it.
+    /// later grants, still in transit, gave it. A client reports a new count with its next lease renewal at the latest.
     pub grant_count: u64,
     /// The client's mode on each range is restricted to the given one ([`LockMode::restrict_to`]).
     pub ranges: Vec<(KeyRange, Option<LockMode>)>,
+    /// Only in the answer to a revocation.
+    pub transfers: Vec<Transfer>,
     /// Inodes in `ranges` that are still open on this client.
     pub open_inodes: Vec<InodeNumber>,
     pub time: HybridTime,
@@ -218,6 +252,9 @@ pub enum ClientMessage {
         ticket: Option<Ticket>,
         locks: Vec<LockSpec>,
     },
+    /// Asks for exclusive locks on those of `ranges` that nobody else holds or waits for. Answered by a `Grant`
+    /// that lists them as transfers without contents, and that may be delayed until the next message.
+    ReclaimLocks(Vec<KeyRange>),
     Release(Release),
     /// Withdraws inodes that were reported open.
     CloseInodes(Vec<InodeNumber>),

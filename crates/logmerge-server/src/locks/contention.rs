@@ -10,6 +10,8 @@ use logmerge_runtime::HashMap;
 
 /// Changes of writer, each within the window of the previous one, that make a directory contended.
 pub(super) const CONTENDED_WRITER_CHANGES: u64 = 16;
+/// Changes of writer at which a directory is locked name by name.
+const SHARED_WRITER_CHANGES: u64 = 3;
 const MAX_TRACKED_DIRECTORIES: usize = 1 << 18;
 
 struct WriterHistory {
@@ -34,6 +36,11 @@ impl Contention {
         self.directories
             .get(&directory)
             .is_some_and(|history| history.change_count >= CONTENDED_WRITER_CHANGES)
+    }
+
+    /// Whether the writer has changed repeatedly, so that the next name is probably another client's.
+    pub fn has_several_writers(&self, directory: InodeNumber) -> bool {
+        self.directories.get(&directory).is_some_and(|history| history.change_count >= SHARED_WRITER_CHANGES)
     }
 
     pub fn record_write_request(&mut self, directory: InodeNumber, writer: ClientId, now: Duration) {

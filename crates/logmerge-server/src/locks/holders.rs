@@ -2,31 +2,32 @@
 //!
 //! Invariant: the modes that different clients hold on one key are compatible.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 
 use logmerge_format::{ClientId, Key, KeyRange};
 use logmerge_rpc::messages::LockMode;
 use logmerge_runtime::HashMap;
-use rangemap::RangeMap;
+use rangemap::{RangeMap, RangeSet};
 use smallvec::SmallVec;
 
 /// Sorted by client id, and never empty in the map.
 pub(super) type HolderList = SmallVec<[(ClientId, LockMode); 1]>;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-struct HeldLock {
-    mode: LockMode,
-    /// The 1-based position on the client's stream of the grant that gave this lock; 0 for a reported lock.
-    grant_number: u64,
+#[derive(Default)]
+struct ClientLocks {
+    modes: RangeMap<Key, LockMode>,
+    /// The ranges of the grants that no release has counted yet, each with its 1-based position on the stream.
+    recent_grants: VecDeque<(u64, KeyRange)>,
 }
 
 #[derive(Default)]
 pub(super) struct Holders {
     by_key: RangeMap<Key, HolderList>,
-    by_client: HashMap<ClientId, RangeMap<Key, HeldLock>>,
+    by_client: HashMap<ClientId, ClientLocks>,
 }
 
-fn to_std_range(range: &KeyRange) -> Range<Key> {
+pub(super) fn to_std_range(range: &KeyRange) -> Range<Key> {
     range.start.clone()..range.end.clone()
 }
 
@@ -79,56 +80,52 @@ impl Holders {
         let Some(locks) = self.by_client.get(&client_id) else { return false };
         let mut position = &range.start;
         while *position < range.end {
-            match locks.get_key_value(position) {
-                Some((part, lock)) if lock.mode.includes(mode) => position = &part.end,
+            match locks.modes.get_key_value(position) {
+                Some((part, held)) if held.includes(mode) => position = &part.end,
                 _ => return false,
             }
         }
         true
     }
 
-    /// Adds `mode` to what the client holds on `range`, and appends the resulting modes to `granted`.
-    pub fn add_lock(
-        &mut self,
-        client_id: ClientId,
-        range: &KeyRange,
-        mode: LockMode,
-        grant_number: u64,
-        granted: &mut Vec<(KeyRange, LockMode)>,
-    ) {
-        let first_index = granted.len();
-        for (part, held) in split_range(self.by_client.entry(client_id).or_default(), range) {
-            let mode = held.map_or(mode, |held| held.mode.union(mode));
-            match granted[first_index..].last_mut() {
+    /// Adds `mode` to what the client holds on `range`, and returns the resulting modes. `grant_number` is
+    /// `None` for a reported lock.
+    pub fn add_lock(&mut self, client_id: ClientId, range: &KeyRange, mode: LockMode, grant_number: Option<u64>) -> SmallVec<[(KeyRange, LockMode); 1]> {
+        let mut granted = SmallVec::<[(KeyRange, LockMode); 1]>::new();
+        let locks = self.by_client.entry(client_id).or_default();
+        locks.recent_grants.extend(grant_number.map(|grant_number| (grant_number, range.clone())));
+        for (part, held) in split_range(&locks.modes, range) {
+            let mode = held.map_or(mode, |held| held.union(mode));
+            if Some(mode) != held {
+                self.set_lock(client_id, &part, Some(mode));
+            }
+            match granted.last_mut() {
                 Some((previous, previous_mode)) if *previous_mode == mode => previous.end = part.end,
                 _ => granted.push((part, mode)),
             }
         }
-        for (part, mode) in &granted[first_index..] {
-            self.set_lock(client_id, part, Some(HeldLock { mode: *mode, grant_number }));
-        }
+        granted
     }
 
-    /// Restricts to `retained` the locks in `range` that the client's first `grant_count` grants gave it.
-    pub fn restrict_locks(
-        &mut self,
-        client_id: ClientId,
-        range: &KeyRange,
-        retained: Option<LockMode>,
-        grant_count: u64,
-    ) {
-        let Some(locks) = self.by_client.get(&client_id) else { return };
-        for (part, held) in split_range(locks, range) {
-            let Some(held) = held.filter(|held| held.grant_number <= grant_count) else { continue };
-            let mode = held.mode.restrict_to(retained);
-            if mode != Some(held.mode) {
-                self.set_lock(client_id, &part, mode.map(|mode| HeldLock { mode, ..held }));
+    /// Restricts the client's locks, except for those of grants after its first `grant_count`.
+    pub fn restrict_locks(&mut self, client_id: ClientId, ranges: &[(KeyRange, Option<LockMode>)], grant_count: u64) {
+        let Some(locks) = self.by_client.get_mut(&client_id) else { return };
+        locks.recent_grants.drain(..locks.recent_grants.partition_point(|grant| grant.0 <= grant_count));
+        let in_transit: RangeSet<Key> = locks.recent_grants.iter().map(|grant| to_std_range(&grant.1)).collect();
+        for (range, retained) in ranges {
+            for gap in in_transit.gaps(&to_std_range(range)) {
+                for (part, held) in split_range(&self.by_client[&client_id].modes, &KeyRange::new(gap.start, gap.end)) {
+                    let mode = held.and_then(|held| held.restrict_to(*retained));
+                    if mode != held {
+                        self.set_lock(client_id, &part, mode);
+                    }
+                }
             }
         }
     }
 
     pub fn remove_client(&mut self, client_id: ClientId) {
-        for (range, _) in self.by_client.remove(&client_id).into_iter().flatten() {
+        for (range, _) in self.by_client.remove(&client_id).unwrap_or_default().modes {
             self.set_holder(client_id, &KeyRange::new(range.start, range.end), None);
         }
     }
@@ -137,13 +134,13 @@ impl Holders {
         self.by_key.len()
     }
 
-    fn set_lock(&mut self, client_id: ClientId, range: &KeyRange, lock: Option<HeldLock>) {
-        let locks = self.by_client.entry(client_id).or_default();
-        match lock {
-            Some(lock) => locks.insert(to_std_range(range), lock),
-            None => locks.remove(to_std_range(range)),
+    fn set_lock(&mut self, client_id: ClientId, range: &KeyRange, mode: Option<LockMode>) {
+        let modes = &mut self.by_client.entry(client_id).or_default().modes;
+        match mode {
+            Some(mode) => modes.insert(to_std_range(range), mode),
+            None => modes.remove(to_std_range(range)),
         }
-        self.set_holder(client_id, range, lock.map(|lock| lock.mode));
+        self.set_holder(client_id, range, mode);
     }
 
     fn set_holder(&mut self, client_id: ClientId, range: &KeyRange, mode: Option<LockMode>) {

@@ -9,6 +9,7 @@ mod queue;
 mod table;
 #[cfg(test)]
 mod tests;
+mod transfers;
 
 pub(crate) use advisory::AdvisoryTable;
 pub(crate) use table::{LockEvent, LockRequest, LockTable};

@@ -1,7 +1,7 @@
 //! How much a grant gives beyond the required range and mode. No choice made here affects correctness.
 
 use logmerge_format::{ClientId, KeyFields, KeyKind, KeyRange};
-use logmerge_rpc::messages::{LockMode, LockSpec};
+use logmerge_rpc::messages::{LockMode, LockSpec, Transfer};
 
 use super::contention::Contention;
 use super::holders::{Holders, find_conflicts};
@@ -33,7 +33,7 @@ impl GrantPolicy<'_> {
         else {
             return (self.extend_range(lock), *mode);
         };
-        if self.contention.is_contended(inode) {
+        if self.contention.has_several_writers(inode) {
             // The kernel looks a name up before it creates it; an exclusive lock saves the second round trip.
             let is_one_name = kind == KeyKind::DirectoryEntry
                 && !suffix.is_empty()
@@ -44,8 +44,24 @@ impl GrantPolicy<'_> {
             // A single writer can then read the time that it wrote.
             return upgrade_if_free();
         }
-        // Names are unordered in use, so part of a directory would only have to be revoked again.
-        (if self.is_free(desired, *mode) { desired } else { required }.clone(), *mode)
+        let names = KeyRange::for_kind(inode, kind);
+        if *mode == LockMode::Exclusive && self.holders.is_held(self.client_id, &names, LockMode::Shared) {
+            // After a listing, names are removed in order.
+            return (self.extend_range(lock), *mode);
+        }
+        // Otherwise names are unordered in use, so part of a directory would only have to be revoked again.
+        let mut candidates = [desired, &names].into_iter().filter(|range| desired.contains_range(range));
+        let range = candidates.find(|range| range.contains_range(required) && self.is_free(range, *mode));
+        (range.unwrap_or(required).clone(), *mode)
+    }
+
+    /// Never accepts a transfer that conflicts with another client's lock.
+    pub fn accepts_transfer(&self, Transfer { range, mode, .. }: &Transfer) -> bool {
+        let is_shared_directory = range.start.parse_fields().is_some_and(|fields| {
+            range.contains_range(&KeyRange::for_kind(fields.inode, KeyKind::DirectoryEntry))
+                && self.contention.is_contended(fields.inode)
+        });
+        self.holders.is_held(self.client_id, range, *mode) || !is_shared_directory && self.is_free(range, *mode)
     }
 
     fn is_free(&self, range: &KeyRange, mode: LockMode) -> bool {

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use logmerge_format::{ClientId, InodeNumber, KeyKind, KeyRange};
 use logmerge_rpc::messages::{
-    ClientReport, Grant, LockMode, LockSpec, Release, RequestId, Revocation, Ticket,
+    ClientReport, Grant, LockMode, LockSpec, Release, RequestId, Revocation, Ticket, Transfer,
 };
 use logmerge_runtime::{HashMap, Settings};
 
@@ -19,6 +19,10 @@ use super::holders::{Holders, find_conflicts};
 use super::open_inodes::OpenInodes;
 use super::policy::GrantPolicy;
 use super::queue::{WaitQueue, Waiter, WaiterId};
+use super::transfers::TransferCache;
+
+/// The holders of a range that has more than this many offer no transfers.
+const MAX_TRANSFERRING_HOLDERS: usize = 4;
 
 pub(crate) struct LockRequest {
     pub request_id: RequestId,
@@ -37,6 +41,7 @@ pub(crate) enum LockEvent {
 struct PendingRevocation {
     required: KeyRange,
     retained: Option<LockMode>,
+    requester: ClientId,
     sent_at: Duration,
     dependents: Vec<WaiterId>,
 }
@@ -54,6 +59,7 @@ pub(crate) struct LockTable {
     holders: Holders,
     queue: WaitQueue,
     contention: Contention,
+    transfers: TransferCache,
     pub open_inodes: OpenInodes,
     streams: HashMap<ClientId, Stream>,
     /// Requests whose blockers have all ended.
@@ -63,6 +69,7 @@ pub(crate) struct LockTable {
     last_number: u64,
     /// Age of a revocation at which the requests that wait for it stop delaying other requests.
     stall_timeout: Duration,
+    transfer_lifetime: Duration,
     now: Duration,
 }
 
@@ -78,12 +85,14 @@ impl LockTable {
             holders: Holders::default(),
             queue: WaitQueue::default(),
             contention: Contention::new(settings.commit_interval),
+            transfers: TransferCache::default(),
             open_inodes: OpenInodes::default(),
             streams: HashMap::default(),
             unblocked: BTreeSet::new(),
             events: Vec::new(),
             last_number: 0,
             stall_timeout: settings.lease / 20,
+            transfer_lifetime: settings.lease,
             now,
         }
     }
@@ -140,16 +149,31 @@ impl LockTable {
         self.evaluate_request(id, waiter);
     }
 
-    pub fn release_locks(&mut self, client_id: ClientId, release: &Release) {
-        self.open_inodes.add_inodes(client_id, &release.open_inodes);
-        for (range, retained) in &release.ranges {
-            self.holders.restrict_locks(client_id, range, *retained, release.grant_count);
-        }
+    /// Grants exclusively those of `ranges` that no other client holds or waits for.
+    pub fn reclaim_locks(&mut self, client_id: ClientId, ranges: Vec<KeyRange>) {
+        self.streams.entry(client_id).or_default().grant_count += 1;
+        let to_transfer = |range| Transfer { range, mode: LockMode::Exclusive, contents: Vec::new() };
+        self.finish_grant(client_id, Box::default(), ranges.into_iter().map(to_transfer).collect());
+    }
+
+    pub fn release_locks(&mut self, client_id: ClientId, release: Release) {
+        let Release { revocation_id, grant_count, ranges, mut transfers, open_inodes, .. } = release;
+        self.open_inodes.add_inodes(client_id, &open_inodes);
+        self.holders.restrict_locks(client_id, &ranges, grant_count);
         let stream = self.streams.entry(client_id).or_default();
-        if let Some(revocation) = release.revocation_id.and_then(|id| stream.revocations.remove(&id)) {
-            self.remove_blocker(revocation.dependents);
-            self.evaluate_unblocked();
+        let Some((revocation_id, revocation)) = revocation_id.and_then(|id| stream.revocations.remove_entry(&id))
+        else {
+            return;
+        };
+        let PendingRevocation { required, requester, dependents, .. } = revocation;
+        transfers.retain(|Transfer { range, contents, .. }| {
+            contents.is_empty() || !self.holders.has_conflict(requester, range, LockMode::Shared)
+        });
+        if !transfers.is_empty() {
+            self.transfers.insert_offer(required, revocation_id, requester, transfers);
         }
+        self.remove_blocker(dependents);
+        self.evaluate_unblocked();
     }
 
     /// Replaces all state of the client by `report`. Fails, changing nothing, with a reported range on which
@@ -163,7 +187,8 @@ impl LockTable {
         let oldest_revocation_time = self.get_oldest_revocation_time(client_id);
         self.clear_client(client_id);
         for (range, mode) in &report.locks {
-            self.holders.add_lock(client_id, range, *mode, 0, &mut Vec::new());
+            self.holders.add_lock(client_id, range, *mode, None);
+            self.transfers.invalidate_range(range);
         }
         self.open_inodes.add_inodes(client_id, &report.open_inodes);
         self.evaluate_unblocked();
@@ -189,6 +214,7 @@ impl LockTable {
     pub fn advance_time(&mut self, now: Duration) {
         self.now = now;
         self.contention.remove_expired(now);
+        self.transfers.remove_expired(now, self.transfer_lifetime);
         let mut dependents = Vec::new();
         for stream in self.streams.values() {
             let overdue =
@@ -276,6 +302,7 @@ impl LockTable {
             .flat_map(|(_, holders)| find_conflicts(holders, client_id, lock.mode))
             .collect();
         let retained = (lock.mode != LockMode::Exclusive).then_some(lock.mode);
+        let requester = (holder_ids.len() <= MAX_TRANSFERRING_HOLDERS).then_some(client_id);
         for &holder_id in &holder_ids {
             let revocations = &mut self.streams.entry(holder_id).or_default().revocations;
             let sufficient = revocations.values_mut().find(|pending| {
@@ -292,52 +319,77 @@ impl LockTable {
             let pending = PendingRevocation {
                 required: required.clone(),
                 retained,
+                requester: client_id,
                 sent_at: self.now,
                 dependents: vec![id],
             };
             revocations.insert(revocation_id, pending);
             self.events.push((
                 holder_id,
-                LockEvent::Revoke(Revocation { revocation_id, required, desired, retained }),
+                LockEvent::Revoke(Revocation { revocation_id, required, desired, retained, requester }),
             ));
         }
         holder_ids.len()
     }
 
+    fn get_policy(&self, client_id: ClientId) -> GrantPolicy<'_> {
+        GrantPolicy { client_id, holders: &self.holders, queue: &self.queue, contention: &self.contention }
+    }
+
     fn grant_request(&mut self, id: WaiterId, waiter: Waiter) {
-        let Waiter { client_id, request_id, locks, unlocked_times, dependents, .. } = waiter;
+        let Waiter { client_id, request_id, mut locks, unlocked_times, dependents, .. } = waiter;
         let stream = self.streams.entry(client_id).or_default();
         stream.waiters.remove(&id);
         stream.grant_count += 1;
+        let grant_number = Some(stream.grant_count);
+        locks.retain(|lock| {
+            // The release that answers a revocation may be in transit, so such a range is granted again.
+            stream.revocations.values().any(|pending| pending.required.overlaps(&lock.required))
+                || !self.holders.is_held(client_id, &lock.required, lock.mode)
+        });
+        let mut transfers = Vec::new();
+        for lock in &locks {
+            self.transfers.take_transfers(client_id, &lock.required, &mut transfers);
+        }
         let mut grant = Box::new(Grant { request_id, ticket: id.ticket, unlocked_times, ..Grant::default() });
         for lock in &locks {
-            // The release that answers a revocation may be in transit, so such a range is granted again.
-            let is_revoked =
-                stream.revocations.values().any(|pending| pending.required.overlaps(&lock.required));
-            if !is_revoked && self.holders.is_held(client_id, &lock.required, lock.mode) {
-                continue;
-            }
             if let Some(directory) = get_time_directory(lock).filter(|_| lock.mode == LockMode::Exclusive) {
                 // Readers must see the time that `utimensat` sets, without waiting for its commit.
                 self.contention.remove_directory(directory);
             }
-            let policy = GrantPolicy {
-                client_id,
-                holders: &self.holders,
-                queue: &self.queue,
-                contention: &self.contention,
-            };
-            let (range, mode) = policy.choose_lock(lock);
-            self.holders.add_lock(client_id, &range, mode, stream.grant_count, &mut grant.locks);
+            if !grant.locks.last().is_some_and(|(range, mode)| mode.includes(lock.mode) && range.contains_range(&lock.required)) {
+                let (range, mode) = self.get_policy(client_id).choose_lock(lock);
+                grant.locks.extend(self.holders.add_lock(client_id, &range, mode, grant_number));
+            }
         }
-        let exclusive = grant.locks.iter().filter(|(_, mode)| *mode == LockMode::Exclusive);
-        for (first, last) in exclusive.filter_map(|(range, _)| range.get_locked_inodes()) {
-            grant
-                .open_elsewhere
-                .extend(self.open_inodes.iter_other_opens(client_id, first..=last).map(|open| open.0));
+        self.finish_grant(client_id, grant, transfers);
+        self.remove_blocker(dependents);
+    }
+
+    /// Adds those of `transfers` that are available to `grant`, the client's latest, and sends it.
+    fn finish_grant(&mut self, client_id: ClientId, mut grant: Box<Grant>, transfers: Vec<Transfer>) {
+        let grant_number = Some(self.streams[&client_id].grant_count);
+        for mut transfer in transfers {
+            if self.get_policy(client_id).accepts_transfer(&transfer) {
+                match self.holders.add_lock(client_id, &transfer.range, transfer.mode, grant_number)[..] {
+                    [(_, mode)] => transfer.mode = mode,
+                    ref parts => grant.locks.extend_from_slice(parts),
+                }
+                grant.transfers.push(transfer);
+            }
+        }
+        let transferred = grant.transfers.iter().map(|transfer| (&transfer.range, transfer.mode));
+        for (range, mode) in grant.locks.iter().map(|(range, mode)| (range, *mode)).chain(transferred) {
+            if mode != LockMode::Shared {
+                self.transfers.invalidate_range(range);
+            }
+            if let Some((first, last)) = range.get_locked_inodes().filter(|_| mode == LockMode::Exclusive) {
+                grant
+                    .open_elsewhere
+                    .extend(self.open_inodes.iter_other_opens(client_id, first..=last).map(|open| open.0));
+            }
         }
         grant.open_elsewhere.dedup();
         self.events.push((client_id, LockEvent::Grant(grant)));
-        self.remove_blocker(dependents);
     }
 }

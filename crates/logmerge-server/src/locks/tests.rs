@@ -4,7 +4,7 @@ use std::time::Duration;
 use logmerge_format::{ClientId, InodeNumber, Key, KeyKind, KeyRange};
 use logmerge_rpc::messages::LockMode::{ConcurrentWrite, Exclusive, Shared};
 use logmerge_rpc::messages::{
-    AdvisoryAction, AdvisoryLock, ClientReport, Grant, LockMode, LockSpec, Release, Revocation,
+    AdvisoryAction, AdvisoryLock, ClientReport, Grant, ItemRange, LockMode, LockSpec, Release, Revocation, Transfer,
 };
 use logmerge_runtime::Settings;
 use rand::rngs::StdRng;
@@ -71,14 +71,14 @@ fn create_release(
     range: KeyRange,
     retained: Option<LockMode>,
 ) -> Release {
-    Release { revocation_id, grant_count, ranges: vec![(range, retained)], open_inodes: Vec::new(), time: 0 }
+    Release { revocation_id, grant_count, ranges: vec![(range, retained)], ..Release::default() }
 }
 
 fn answer_revocations(table: &mut LockTable, events: Events) -> Events {
     for (client, Revocation { revocation_id, required, retained, .. }) in events.revocations {
         table.release_locks(
             ClientId(client),
-            &create_release(Some(revocation_id), u64::MAX, required, retained),
+            create_release(Some(revocation_id), u64::MAX, required, retained),
         );
     }
     take_events(table)
@@ -159,6 +159,50 @@ fn reconnecting_keeps_the_revocation_deadline_and_the_open_inodes() {
     assert_eq!(table.get_oldest_revocation_time(ClientId(1)), Some(Duration::ZERO));
     let resent = take_events(&mut table);
     assert_eq!(answer_revocations(&mut table, resent).grants[0].1.open_elsewhere, [FILE]);
+}
+
+/// Client 1 answers client 2's lookup of a name, and offers the file with it.
+fn transfer_file(table: &mut LockTable, retained_file_mode: LockMode) -> Events {
+    request_locks(table, 1, None, vec![specify_name("a", Exclusive), specify_file(Exclusive)]);
+    let (_, revocation) = request_locks(table, 2, None, vec![specify_name("a", Shared)]).revocations.remove(0);
+    let mut release = create_release(Some(revocation.revocation_id), 1, revocation.required, Some(Shared));
+    let range = KeyRange::for_attributes(FILE);
+    release.ranges.push((range.clone(), Some(retained_file_mode)));
+    let contents = vec![ItemRange { keys: range.clone(), items: Vec::new() }];
+    release.transfers.push(Transfer { range, mode: Shared, contents });
+    table.release_locks(ClientId(1), release);
+    take_events(table)
+}
+
+#[test]
+fn transfer_reaches_later_readers_only_until_a_writable_grant() {
+    let mut table = create_table();
+    assert_eq!(transfer_file(&mut table, Shared).grants[0].1.transfers.len(), 1);
+    assert_eq!(request_locks(&mut table, 3, None, vec![specify_name("a", Shared)]).grants[0].1.transfers.len(), 1);
+    let writer = request_locks(&mut table, 4, None, vec![specify_file(Exclusive)]);
+    assert_eq!(writer.revocations.len(), 3);
+    answer_revocations(&mut table, writer);
+    table.remove_client(ClientId(4));
+    assert_eq!(request_locks(&mut table, 5, None, vec![specify_name("a", Shared)]).grants[0].1.transfers, []);
+}
+
+#[test]
+fn transfer_of_a_range_that_stays_writable_is_dropped() {
+    let mut table = create_table();
+    assert_eq!(transfer_file(&mut table, Exclusive).grants[0].1.transfers, []);
+    table.remove_client(ClientId(1));
+    assert_eq!(request_locks(&mut table, 3, None, vec![specify_name("a", Shared)]).grants[0].1.transfers, []);
+}
+
+#[test]
+fn reclaim_grants_only_free_ranges_and_revokes_nothing() {
+    let mut table = create_table();
+    request_locks(&mut table, 1, None, vec![specify_file(Shared)]);
+    let name = specify_name("a", Shared).required;
+    table.reclaim_locks(ClientId(2), vec![KeyRange::for_attributes(FILE), name.clone()]);
+    let events = take_events(&mut table);
+    assert_eq!(events.grants[0].1.transfers, [Transfer { range: name, mode: Exclusive, contents: Vec::new() }]);
+    assert!(events.revocations.is_empty());
 }
 
 #[test]
@@ -273,7 +317,7 @@ fn delayed_messages_never_give_conflicting_locks_and_every_request_is_granted() 
                 0..40 => client.receive_event(),
                 40..80 => match client.sent.pop_front() {
                     Some(ModelMessage::Request(request)) => table.request_locks(client_id, request),
-                    Some(ModelMessage::Release(release)) => table.release_locks(client_id, &release),
+                    Some(ModelMessage::Release(release)) => table.release_locks(client_id, release),
                     None => {}
                 },
                 _ if is_draining => {}

@@ -208,7 +208,7 @@ impl SoftState {
         match message {
             ClientMessage::Release(release) => {
                 self.time = self.time.max(release.time);
-                self.locks.release_locks(client_id, &release);
+                self.locks.release_locks(client_id, release);
             }
             ClientMessage::CloseInodes(inodes) => self.locks.open_inodes.remove_inodes(client_id, &inodes),
             ClientMessage::ReturnCredit(credit) => self.admission.return_credit(client_id, credit),
@@ -232,6 +232,7 @@ impl SoftState {
             ClientMessage::RequestLocks { request_id, ticket, locks } => {
                 return self.locks.request_locks(client_id, LockRequest { request_id, ticket, locks });
             }
+            ClientMessage::ReclaimLocks(ranges) => return self.locks.reclaim_locks(client_id, ranges),
             ClientMessage::CheckOpenElsewhere { request_id, inode } => {
                 let holder_id = self
                     .locks

@@ -128,6 +128,9 @@ impl<'a> Stream<'a> {
     fn send_message(&mut self, mut message: ServerMessage) -> Result<(), StreamError> {
         if let ServerMessage::Grant(grant) = &mut message {
             self.context.leadership.read(|state| complete_grant(grant, state));
+            if grant.request_id == 0 {
+                return Ok(self.sender.send_deferred(&message)?);
+            }
             self.context.grant_count.inc();
         } else if let ServerMessage::Revoke(_) = message {
             self.context.revocation_count.inc();

@@ -1,7 +1,7 @@
 //! Checks that a client's message is well formed, before it reaches the soft state.
 
 use logmerge_format::KeyRange;
-use logmerge_rpc::messages::{AdvisoryLock, ClientMessage, LockSpec};
+use logmerge_rpc::messages::{AdvisoryLock, ClientMessage, ItemRange, LockMode, LockSpec, MAX_TRANSFER_BYTES, Transfer};
 
 use super::admission::MAX_CREDIT_BYTES;
 
@@ -19,6 +19,31 @@ fn check_lock(LockSpec { required, desired, .. }: &LockSpec) -> Result<(), Strin
         ));
     }
     check_range(desired)
+}
+
+fn check_transfers(transfers: &[Transfer]) -> Result<(), String> {
+    let mut size_bytes = 0;
+    for Transfer { range, mode, contents } in transfers {
+        check_range(range)?;
+        for item_range @ ItemRange { keys, items } in contents {
+            size_bytes += item_range.size_bytes();
+            let is_protected = range.contains_range(keys)
+                || range.get_locked_data_range().is_some_and(|data_keys| data_keys.contains_range(keys));
+            if !is_protected
+                || !mode.includes(LockMode::Shared)
+                || keys.is_empty()
+                || !items.iter().all(|(key, _)| keys.contains(key))
+            {
+                return Err(format!(
+                    "transferred items are outside their lock (range={range:?}, mode={mode:?}, keys={keys:?})"
+                ));
+            }
+        }
+    }
+    if size_bytes > MAX_TRANSFER_BYTES {
+        return Err(format!("transfers are too large (size_bytes={size_bytes}, limit={MAX_TRANSFER_BYTES})"));
+    }
+    Ok(())
 }
 
 fn check_credit(credit_bytes: &u64) -> Result<(), String> {
@@ -47,8 +72,10 @@ pub(super) fn validate_message(message: &ClientMessage) -> Result<(), String> {
         }
         ClientMessage::RequestLocks { locks, .. } => locks.iter().try_for_each(check_lock),
         ClientMessage::Release(release) => {
-            release.ranges.iter().try_for_each(|(range, _)| check_range(range))
+            release.ranges.iter().try_for_each(|(range, _)| check_range(range))?;
+            check_transfers(&release.transfers)
         }
+        ClientMessage::ReclaimLocks(ranges) => ranges.iter().try_for_each(check_range),
         ClientMessage::GetView { range, .. } => check_range(range),
         ClientMessage::RequestCredit { required_bytes, .. } => check_credit(required_bytes),
         ClientMessage::Advisory { lock, .. } => check_advisory_lock(lock),

@@ -1,0 +1,79 @@
+//! Moves transferred locks back to the client that holds the range around them.
+//!
+//! Most transfers serve one operation, and the previous holder needs the lock next. So the **borrower** releases a
+//! transferred lock that it has not used for a period, and the **lender** then reclaims it if it is free. Both
+//! messages travel with lease renewals. Nothing here affects correctness.
+
+use std::collections::VecDeque;
+
+use logmerge_format::KeyRange;
+use logmerge_rpc::messages::{ClientMessage, LockMode, Transfer};
+
+use super::{get_spanned_inodes, is_single_name, join_ranges};
+use crate::state::State;
+
+/// Ranges that one period records, of each direction.
+const MAX_PERIOD_RANGES: usize = 4096;
+/// Periods that end before a lock is reclaimed. A borrower that changes something must commit it first.
+const SHARED_LOAN_PERIODS: usize = 3;
+const WRITABLE_LOAN_PERIODS: usize = 4;
+/// The second attempt, for a lock that another client borrowed meanwhile.
+const LAST_ATTEMPT_PERIODS: usize = 8;
+
+#[derive(Default)]
+pub(crate) struct Loans {
+    /// For this period and the previous one: the ranges that each grant transferred to this client.
+    borrowed: [Vec<Vec<KeyRange>>; 2],
+    /// The ranges to reclaim at the end of this period, and of each following one.
+    lent: VecDeque<Vec<KeyRange>>,
+}
+
+impl Loans {
+    pub fn record_borrowed_ranges(&mut self, transfers: &[Transfer]) {
+        if !transfers.is_empty() && self.borrowed[0].len() < MAX_PERIOD_RANGES {
+            self.borrowed[0].push(transfers.iter().map(|transfer| transfer.range.clone()).collect());
+        }
+    }
+
+    pub fn record_lent_range(&mut self, range: &KeyRange, mode: LockMode) {
+        self.lent.resize_with(LAST_ATTEMPT_PERIODS, Vec::new);
+        let period_count = if mode == LockMode::Shared { SHARED_LOAN_PERIODS } else { WRITABLE_LOAN_PERIODS };
+        for index in [period_count - 1, LAST_ATTEMPT_PERIODS - 1] {
+            if self.lent[index].len() < MAX_PERIOD_RANGES {
+                self.lent[index].push(range.clone());
+            }
+        }
+    }
+}
+
+impl State {
+    /// Call it at the end of each period.
+    pub(super) fn release_borrowed_locks(&mut self) {
+        self.loans.borrowed.swap(0, 1);
+        // Use is tracked by directory, so it says nothing about one of its names.
+        let is_used = |range: &KeyRange| {
+            !is_single_name(range) && self.lock_usage.is_used_in_period(get_spanned_inodes(range))
+        };
+        let grants = std::mem::take(&mut self.loans.borrowed[0]).into_iter();
+        let mut ranges = grants.filter(|ranges| !ranges.iter().any(is_used)).flatten().collect();
+        join_ranges(&mut ranges);
+        // Releasing part of a larger held range would split that range.
+        ranges.retain(|range| {
+            self.locks.get_mode(&range.end).is_none() && self.locks.exceeds_mode(range, None)
+        });
+        let (idle, busy): (Vec<_>, Vec<_>) = ranges.into_iter().partition(|range| self.is_releasable(range, None));
+        self.loans.borrowed[1].extend(busy.into_iter().take(MAX_PERIOD_RANGES).map(|range| vec![range]));
+        self.release_voluntarily(idle);
+    }
+
+    /// Call it at the end of each period.
+    pub(super) fn reclaim_lent_locks(&mut self) {
+        let mut ranges = self.loans.lent.pop_front().unwrap_or_default();
+        ranges.retain(|range| {
+            !self.locks.is_held(range, LockMode::Exclusive) && self.locks.is_next_to_exclusive_range(range)
+        });
+        if !ranges.is_empty() {
+            self.queue_message(&ClientMessage::ReclaimLocks(ranges), true);
+        }
+    }
+}
