@@ -116,19 +116,20 @@ impl State {
                 mode = LockMode::Exclusive;
                 offers.push((name.clone(), mode));
                 let time = KeyRange::for_kind(directory, KeyKind::DirectoryTime);
-                offers.extend(self.locks.is_held(&time, mode).then_some((time, LockMode::ConcurrentWrite)));
+                offers.extend((adjacent_mode == Some(mode)).then_some((time, LockMode::ConcurrentWrite)));
             } else {
                 revoked.score_index = Some(score_index);
             }
         }
         history.revoked_names.insert((directory, requester), revoked);
 
-        if is_reader || is_repeated && adjacent_mode.is_some() {
+        // A path walk needs only the attributes of a directory.
+        let is_walk = entry.file_type == DIRECTORY_FILE_TYPE && mode == LockMode::Shared;
+        let is_moving = is_repeated && !(is_walk && self.lock_usage.is_recently_written(directory));
+        if is_reader || is_moving && adjacent_mode.is_some() {
             offers.extend(self.find_child_offers(&names, mode));
             offers.insert(0, (names, mode));
         }
-        // A path walk needs only the attributes of a directory.
-        let is_walk = entry.file_type == DIRECTORY_FILE_TYPE && mode == LockMode::Shared;
         let child_range = if is_walk { KeyRange::for_attributes(child) } else { get_inode_range(child) };
         offers.retain(|offer| offer.0 != child_range);
         offers.insert(0, (child_range, mode));
