@@ -16,7 +16,7 @@ use crate::data_cache::SequentialReads;
 use crate::inodes::{FreeInodes, OpenInodes};
 use crate::items::Items;
 use crate::listener::{ClientListener, Invalidation};
-use crate::locks::{LockCache, Loans, LockUsage, PendingRevocation, TransferHistory};
+use crate::locks::{Loans, LockCache, LockUsage, PendingRevocation, TransferHistory};
 use crate::metrics::ClientMetrics;
 use crate::runner::{OperationContext, OperationId};
 use crate::stream::Stream;

@@ -41,7 +41,8 @@ impl State {
     /// Makes `sender` the current stream, and sends the report on it.
     pub fn open_stream(&mut self, sender: Sender<ClientMessage>, name: String) {
         self.metrics.streams.inc();
-        self.stream = Some(Stream { sender, requests: HashMap::default(), grant_count: 0, reported_grant_count: 0 });
+        self.stream =
+            Some(Stream { sender, requests: HashMap::default(), grant_count: 0, reported_grant_count: 0 });
         let report = ClientReport {
             locks: self.locks.iter_held(&KeyRange::for_all_keys()).collect(),
             open_inodes: self.open_inodes.to_vec(),
@@ -78,7 +79,8 @@ impl State {
     /// A deferred message shares the packet of the next other one, which is at the latest a lease renewal.
     pub fn queue_message(&self, message: &ClientMessage, is_deferred: bool) {
         let Some(stream) = &self.stream else { return };
-        let result = if is_deferred { stream.sender.send_deferred(message) } else { stream.sender.send(message) };
+        let result =
+            if is_deferred { stream.sender.send_deferred(message) } else { stream.sender.send(message) };
         if let Err(error) = result {
             tracing::debug!(%error, "send to the leader failed");
             stream.sender.close();

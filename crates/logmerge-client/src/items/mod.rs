@@ -9,7 +9,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use committed::CommittedCache;
-use logmerge_format::{BlockRef, DataValue, DirectoryTimeValue, FixedValue, Item, Key, KeyKind, KeyRange, MAX_KEY_BYTES};
+use logmerge_format::{
+    BlockRef, DataValue, DirectoryTimeValue, FixedValue, Item, Key, KeyKind, KeyRange, MAX_KEY_BYTES,
+};
 use logmerge_rpc::messages::{Credit, ItemRange};
 use logmerge_runtime::Settings;
 use smallvec::SmallVec;
@@ -138,7 +140,9 @@ impl Items {
                     prefix.items.push((key.clone(), value.clone()));
                     continue;
                 }
-                Err(key) if self.committed.get(key, tick).is_some() && key.as_bytes().len() < MAX_KEY_BYTES => {
+                Err(key)
+                    if self.committed.get(key, tick).is_some() && key.as_bytes().len() < MAX_KEY_BYTES =>
+                {
                     key.to_successor()
                 }
                 Ok((key, _)) | Err(key) => key.clone(),

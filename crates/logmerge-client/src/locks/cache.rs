@@ -45,9 +45,11 @@ impl LockCache {
     /// Whether one of the first held ranges after `range`, in the same inode group, is exclusive and has inodes.
     pub fn is_next_to_exclusive_range(&self, range: &KeyRange) -> bool {
         let following = self.modes.overlapping(range.end.clone()..Key::maximum()).take(ADJACENT_RANGE_COUNT);
-        following.filter(|(held, mode)| **mode == LockMode::Exclusive && held.start.group() == range.start.group()).any(
-            |(held, _)| KeyRange::new(held.start.clone(), held.end.clone()).get_locked_inodes().is_some(),
-        )
+        following
+            .filter(|(held, mode)| **mode == LockMode::Exclusive && held.start.group() == range.start.group())
+            .any(|(held, _)| {
+                KeyRange::new(held.start.clone(), held.end.clone()).get_locked_inodes().is_some()
+            })
     }
 
     /// Extends `range`, which is readable, over the held ranges at its two ends, but not beyond `bounds`.

@@ -61,7 +61,8 @@ impl State {
         ranges.retain(|range| {
             self.locks.get_mode(&range.end).is_none() && self.locks.exceeds_mode(range, None)
         });
-        let (idle, busy): (Vec<_>, Vec<_>) = ranges.into_iter().partition(|range| self.is_releasable(range, None));
+        let (idle, busy): (Vec<_>, Vec<_>) =
+            ranges.into_iter().partition(|range| self.is_releasable(range, None));
         self.loans.borrowed[1].extend(busy.into_iter().take(MAX_PERIOD_RANGES).map(|range| vec![range]));
         self.release_voluntarily(idle);
     }

@@ -174,7 +174,8 @@ impl State {
         for mut name in names {
             let entry = self.items.get_committed(&name, self.tick).flatten();
             let child = entry.and_then(|entry| EntryValue::decode(&entry).ok());
-            let child_mode = child.and_then(|child| self.locks.get_mode(&Key::for_inode(InodeNumber(child.inode))));
+            let child_mode =
+                child.and_then(|child| self.locks.get_mode(&Key::for_inode(InodeNumber(child.inode))));
             if child_mode == Some(LockMode::Exclusive) {
                 let created_names = &mut self.lock_usage.created_names;
                 created_names.insert(name.clone());

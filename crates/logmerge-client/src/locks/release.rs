@@ -130,7 +130,9 @@ impl State {
         let mut transfers = Vec::new();
         if pending.revocation.requester.is_some() {
             transfers = self.build_transfers(&offers);
-            for (range, mode) in offers.iter().filter(|offer| self.locks.is_held(&offer.0, LockMode::Exclusive)) {
+            for (range, mode) in
+                offers.iter().filter(|offer| self.locks.is_held(&offer.0, LockMode::Exclusive))
+            {
                 self.loans.record_lent_range(range, *mode);
             }
         }
@@ -195,7 +197,12 @@ impl State {
         }
     }
 
-    fn release_locks(&mut self, revocation_id: Option<u64>, ranges: Vec<Restriction>, transfers: Vec<Transfer>) {
+    fn release_locks(
+        &mut self,
+        revocation_id: Option<u64>,
+        ranges: Vec<Restriction>,
+        transfers: Vec<Transfer>,
+    ) {
         let open_inodes =
             ranges.iter().flat_map(|(range, _)| self.open_inodes.iter_locked(range)).collect::<Vec<_>>();
         self.open_inodes.mark_reported(&open_inodes);

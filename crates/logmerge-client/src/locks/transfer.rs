@@ -76,11 +76,14 @@ impl State {
             Some(KeyFields { kind: KeyKind::DirectoryEntry, .. }) if requester.is_some() => {
                 self.find_child_offers(required, mode)
             }
-            Some(KeyFields { inode, kind: KeyKind::Inode, .. }) => self.choose_inode_offers(inode, desired, mode),
+            Some(KeyFields { inode, kind: KeyKind::Inode, .. }) => {
+                self.choose_inode_offers(inode, desired, mode)
+            }
             _ => Vec::new(),
         };
         offers.retain(|(range, mode)| {
-            self.locks.iter_held(range).next().is_some() && self.is_releasable(range, get_retained_mode(*mode))
+            self.locks.iter_held(range).next().is_some()
+                && self.is_releasable(range, get_retained_mode(*mode))
         });
         offers
     }
@@ -98,7 +101,8 @@ impl State {
         let adjacent_mode = self.locks.get_mode(&name.end);
         let is_reader = adjacent_mode == Some(LockMode::Shared) && mode == LockMode::Exclusive;
         let value = self.items.get_committed(&name.start, self.tick).flatten();
-        let Some((entry, requester)) = value.and_then(|value| EntryValue::decode(&value).ok()).zip(requester) else {
+        let Some((entry, requester)) = value.and_then(|value| EntryValue::decode(&value).ok()).zip(requester)
+        else {
             return Vec::from_iter(is_reader.then_some((names, mode)));
         };
 
@@ -138,7 +142,8 @@ impl State {
 
     /// The files that the cached entries of `names` refer to.
     fn find_child_offers(&self, names: &KeyRange, mode: LockMode) -> Vec<Offer> {
-        let entries = self.items.scan(&Changes::new(), names, MAX_OFFERED_CHILDREN, self.tick).unwrap_or_default();
+        let entries =
+            self.items.scan(&Changes::new(), names, MAX_OFFERED_CHILDREN, self.tick).unwrap_or_default();
         let entries = entries.iter().filter_map(|(_, value)| EntryValue::decode(&value.bytes).ok());
         entries
             .filter(|entry| entry.file_type != DIRECTORY_FILE_TYPE)
@@ -146,7 +151,12 @@ impl State {
             .collect()
     }
 
-    fn choose_inode_offers(&self, required_inode: InodeNumber, desired: &KeyRange, mode: LockMode) -> Vec<Offer> {
+    fn choose_inode_offers(
+        &self,
+        required_inode: InodeNumber,
+        desired: &KeyRange,
+        mode: LockMode,
+    ) -> Vec<Offer> {
         let (first, last) = get_spanned_inodes(desired).into_inner();
         let inodes = (first.0..=last.0).take(BLOCK_INODE_COUNT as usize).map(InodeNumber);
         let is_idle = |inode| match mode {
@@ -155,7 +165,11 @@ impl State {
         };
         let retained = get_retained_mode(mode);
         let mut ranges = inodes
-            .filter(|&inode| if inode == required_inode { !self.is_cached_directory(inode) } else { is_idle(inode) })
+            .filter(
+                |&inode| {
+                    if inode == required_inode { !self.is_cached_directory(inode) } else { is_idle(inode) }
+                },
+            )
             .filter_map(|inode| get_inode_range(inode).intersect(desired))
             .filter(|range| self.locks.exceeds_mode(range, retained) && self.is_releasable(range, retained))
             .collect();

@@ -101,7 +101,11 @@ pub struct Costs(BTreeMap<&'static str, f64>);
 impl Costs {
     pub fn assert_at_most(&self, limits: &[(&str, f64)]) {
         for (name, limit) in limits {
-            assert!(self.0[name] <= *limit, "{name} is over its limit (actual={}, limit={limit})", self.0[name]);
+            assert!(
+                self.0[name] <= *limit,
+                "{name} is over its limit (actual={}, limit={limit})",
+                self.0[name]
+            );
         }
     }
 }
@@ -141,7 +145,10 @@ impl Harness {
         }
         let millis = Duration::from_millis;
         cluster.network().set_latency(millis(1)..=millis(1));
-        cluster.list_nodes().into_iter().for_each(|node| cluster.get_disk(node).set_latency(millis(2)..=millis(2)));
+        cluster
+            .list_nodes()
+            .into_iter()
+            .for_each(|node| cluster.get_disk(node).set_latency(millis(2)..=millis(2)));
         Self { cluster, mounts, latencies: RefCell::default() }
     }
 
@@ -159,15 +166,19 @@ impl Harness {
     async fn read_counters(&self) -> BTreeMap<&'static str, f64> {
         let nodes = self.cluster.list_nodes();
         let transports = nodes.iter().map(|node| self.cluster.get_transport(*node));
-        let transports: Vec<_> = transports.chain(self.mounts.iter().map(|mount| mount.transport.clone())).collect();
-        let sum_counter = |name| (name, transports.iter().map(|transport| get_counter(transport, name)).sum());
+        let transports: Vec<_> =
+            transports.chain(self.mounts.iter().map(|mount| mount.transport.clone())).collect();
+        let sum_counter =
+            |name| (name, transports.iter().map(|transport| get_counter(transport, name)).sum());
         let mut counters = BTreeMap::from(COUNTER_NAMES.map(sum_counter));
         // Subtracting the followers' traffic leaves out Raft, whose batches grow with the load.
         let leader = self.cluster.wait_for_leader().await;
         for node in nodes.into_iter().filter(|node| matches!(node, NodeId::Server(_))) {
-            let (transport, sign) = (self.cluster.get_transport(node), if node == leader { 1.0 } else { -1.0 });
-            *counters.entry("leader_packets").or_default() +=
-                sign * (get_counter(&transport, "rpc_sent_batches") + get_counter(&transport, "rpc_received_batches"));
+            let (transport, sign) =
+                (self.cluster.get_transport(node), if node == leader { 1.0 } else { -1.0 });
+            *counters.entry("leader_packets").or_default() += sign
+                * (get_counter(&transport, "rpc_sent_batches")
+                    + get_counter(&transport, "rpc_received_batches"));
         }
         counters
     }

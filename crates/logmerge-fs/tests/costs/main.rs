@@ -67,7 +67,11 @@ async fn shared_directory_stays_within_its_costs() {
         harness.time_call("unlink_remote", reader.remove_entry(&path, false)).await;
     };
     let costs = harness.measure_units("shared-directory", 60, Duration::from_millis(60), 1, run_file).await;
-    costs.assert_at_most(&[("leader_packets", 11.0), ("client_lock_requests", 2.3), ("store_read_blocks", 0.2)]);
+    costs.assert_at_most(&[
+        ("leader_packets", 11.0),
+        ("client_lock_requests", 2.3),
+        ("store_read_blocks", 0.2),
+    ]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -93,7 +97,8 @@ async fn pipeline_stays_within_its_costs() {
         let mut random = StdRng::seed_from_u64(seed);
         let directory = format!("work/{}/{:032x}", seed % 4, random.random::<u128>());
         let head = harness.get_mount(creator);
-        let [compute, reader, remover] = [(); 3].map(|()| harness.get_mount(choose_peer(&mut random, creator)));
+        let [compute, reader, remover] =
+            [(); 3].map(|()| harness.get_mount(choose_peer(&mut random, creator)));
         let files: Vec<_> = (0..13).map(|index| (format!("{directory}/file-{index}"), 8 << index)).collect();
         let ((scripts, outputs), exit_code) = (files.split_at(2), format!("{directory}/.exitcode"));
         let submit = async {

@@ -90,7 +90,13 @@ impl Holders {
 
     /// Adds `mode` to what the client holds on `range`, and returns the resulting modes. `grant_number` is
     /// `None` for a reported lock.
-    pub fn add_lock(&mut self, client_id: ClientId, range: &KeyRange, mode: LockMode, grant_number: Option<u64>) -> SmallVec<[(KeyRange, LockMode); 1]> {
+    pub fn add_lock(
+        &mut self,
+        client_id: ClientId,
+        range: &KeyRange,
+        mode: LockMode,
+        grant_number: Option<u64>,
+    ) -> SmallVec<[(KeyRange, LockMode); 1]> {
         let mut granted = SmallVec::<[(KeyRange, LockMode); 1]>::new();
         let locks = self.by_client.entry(client_id).or_default();
         locks.recent_grants.extend(grant_number.map(|grant_number| (grant_number, range.clone())));
@@ -108,13 +114,21 @@ impl Holders {
     }
 
     /// Restricts the client's locks, except for those of grants after its first `grant_count`.
-    pub fn restrict_locks(&mut self, client_id: ClientId, ranges: &[(KeyRange, Option<LockMode>)], grant_count: u64) {
+    pub fn restrict_locks(
+        &mut self,
+        client_id: ClientId,
+        ranges: &[(KeyRange, Option<LockMode>)],
+        grant_count: u64,
+    ) {
         let Some(locks) = self.by_client.get_mut(&client_id) else { return };
         locks.recent_grants.drain(..locks.recent_grants.partition_point(|grant| grant.0 <= grant_count));
-        let in_transit: RangeSet<Key> = locks.recent_grants.iter().map(|grant| to_std_range(&grant.1)).collect();
+        let in_transit: RangeSet<Key> =
+            locks.recent_grants.iter().map(|grant| to_std_range(&grant.1)).collect();
         for (range, retained) in ranges {
             for gap in in_transit.gaps(&to_std_range(range)) {
-                for (part, held) in split_range(&self.by_client[&client_id].modes, &KeyRange::new(gap.start, gap.end)) {
+                for (part, held) in
+                    split_range(&self.by_client[&client_id].modes, &KeyRange::new(gap.start, gap.end))
+                {
                     let mode = held.and_then(|held| held.restrict_to(*retained));
                     if mode != held {
                         self.set_lock(client_id, &part, mode);

@@ -61,7 +61,8 @@ impl GrantPolicy<'_> {
             range.contains_range(&KeyRange::for_kind(fields.inode, KeyKind::DirectoryEntry))
                 && self.contention.is_contended(fields.inode)
         });
-        self.holders.is_held(self.client_id, range, *mode) || !is_shared_directory && self.is_free(range, *mode)
+        self.holders.is_held(self.client_id, range, *mode)
+            || !is_shared_directory && self.is_free(range, *mode)
     }
 
     fn is_free(&self, range: &KeyRange, mode: LockMode) -> bool {

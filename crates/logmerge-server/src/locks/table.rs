@@ -161,7 +161,8 @@ impl LockTable {
         self.open_inodes.add_inodes(client_id, &open_inodes);
         self.holders.restrict_locks(client_id, &ranges, grant_count);
         let stream = self.streams.entry(client_id).or_default();
-        let Some((revocation_id, revocation)) = revocation_id.and_then(|id| stream.revocations.remove_entry(&id))
+        let Some((revocation_id, revocation)) =
+            revocation_id.and_then(|id| stream.revocations.remove_entry(&id))
         else {
             return;
         };
@@ -357,7 +358,11 @@ impl LockTable {
                 // Readers must see the time that `utimensat` sets, without waiting for its commit.
                 self.contention.remove_directory(directory);
             }
-            if !grant.locks.last().is_some_and(|(range, mode)| mode.includes(lock.mode) && range.contains_range(&lock.required)) {
+            if !grant
+                .locks
+                .last()
+                .is_some_and(|(range, mode)| mode.includes(lock.mode) && range.contains_range(&lock.required))
+            {
                 let (range, mode) = self.get_policy(client_id).choose_lock(lock);
                 grant.locks.extend(self.holders.add_lock(client_id, &range, mode, grant_number));
             }

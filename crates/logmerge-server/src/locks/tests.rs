@@ -4,7 +4,8 @@ use std::time::Duration;
 use logmerge_format::{ClientId, InodeNumber, Key, KeyKind, KeyRange};
 use logmerge_rpc::messages::LockMode::{ConcurrentWrite, Exclusive, Shared};
 use logmerge_rpc::messages::{
-    AdvisoryAction, AdvisoryLock, ClientReport, Grant, ItemRange, LockMode, LockSpec, Release, Revocation, Transfer,
+    AdvisoryAction, AdvisoryLock, ClientReport, Grant, ItemRange, LockMode, LockSpec, Release, Revocation,
+    Transfer,
 };
 use logmerge_runtime::Settings;
 use rand::rngs::StdRng;
@@ -164,7 +165,8 @@ fn reconnecting_keeps_the_revocation_deadline_and_the_open_inodes() {
 /// Client 1 answers client 2's lookup of a name, and offers the file with it.
 fn transfer_file(table: &mut LockTable, retained_file_mode: LockMode) -> Events {
     request_locks(table, 1, None, vec![specify_name("a", Exclusive), specify_file(Exclusive)]);
-    let (_, revocation) = request_locks(table, 2, None, vec![specify_name("a", Shared)]).revocations.remove(0);
+    let (_, revocation) =
+        request_locks(table, 2, None, vec![specify_name("a", Shared)]).revocations.remove(0);
     let mut release = create_release(Some(revocation.revocation_id), 1, revocation.required, Some(Shared));
     let range = KeyRange::for_attributes(FILE);
     release.ranges.push((range.clone(), Some(retained_file_mode)));
@@ -178,7 +180,10 @@ fn transfer_file(table: &mut LockTable, retained_file_mode: LockMode) -> Events 
 fn transfer_reaches_later_readers_only_until_a_writable_grant() {
     let mut table = create_table();
     assert_eq!(transfer_file(&mut table, Shared).grants[0].1.transfers.len(), 1);
-    assert_eq!(request_locks(&mut table, 3, None, vec![specify_name("a", Shared)]).grants[0].1.transfers.len(), 1);
+    assert_eq!(
+        request_locks(&mut table, 3, None, vec![specify_name("a", Shared)]).grants[0].1.transfers.len(),
+        1
+    );
     let writer = request_locks(&mut table, 4, None, vec![specify_file(Exclusive)]);
     assert_eq!(writer.revocations.len(), 3);
     answer_revocations(&mut table, writer);
@@ -201,7 +206,10 @@ fn reclaim_grants_only_free_ranges_and_revokes_nothing() {
     let name = specify_name("a", Shared).required;
     table.reclaim_locks(ClientId(2), vec![KeyRange::for_attributes(FILE), name.clone()]);
     let events = take_events(&mut table);
-    assert_eq!(events.grants[0].1.transfers, [Transfer { range: name, mode: Exclusive, contents: Vec::new() }]);
+    assert_eq!(
+        events.grants[0].1.transfers,
+        [Transfer { range: name, mode: Exclusive, contents: Vec::new() }]
+    );
     assert!(events.revocations.is_empty());
 }
 

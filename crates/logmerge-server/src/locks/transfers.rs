@@ -75,7 +75,8 @@ impl TransferCache {
             if offer.requester == client_id {
                 output.extend(offer.transfers.extract_if(.., |transfer| transfer.mode != LockMode::Shared));
             }
-            output.extend(offer.transfers.iter().filter(|transfer| transfer.mode == LockMode::Shared).cloned());
+            output
+                .extend(offer.transfers.iter().filter(|transfer| transfer.mode == LockMode::Shared).cloned());
             for transfer in &mut offer.transfers {
                 let data = transfer.contents.extract_if(.., |contents| !contents.keys.is_lock_range());
                 generation.size_bytes -= data.map(|contents| contents.size_bytes()).sum::<usize>();

@@ -1,7 +1,9 @@
 //! Checks that a client's message is well formed, before it reaches the soft state.
 
 use logmerge_format::KeyRange;
-use logmerge_rpc::messages::{AdvisoryLock, ClientMessage, ItemRange, LockMode, LockSpec, MAX_TRANSFER_BYTES, Transfer};
+use logmerge_rpc::messages::{
+    AdvisoryLock, ClientMessage, ItemRange, LockMode, LockSpec, MAX_TRANSFER_BYTES, Transfer,
+};
 
 use super::admission::MAX_CREDIT_BYTES;
 
