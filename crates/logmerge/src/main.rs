@@ -1,6 +1,7 @@
 //! The `logmerge` command: every node process and every administrative tool.
 
 mod commands;
+mod faults;
 mod local_cluster;
 mod metrics_endpoint;
 mod mount_table;
@@ -55,6 +56,8 @@ enum Command {
     Fsck(fsck::Arguments),
     /// Run a workload through mounts or library clients, and check every answer
     Bench(logmerge_bench::BenchArgs),
+    /// Check the promises while nodes crash, pause, lose their disks or are cut off
+    Faults(commands::faults::Arguments),
     /// Control merging
     Merge(merge::Arguments),
     /// Elect a leader without servers that are lost for good
@@ -76,9 +79,7 @@ impl Command {
     /// Tools report their own errors, and log only if `RUST_LOG` is set.
     fn get_log_filter(&self) -> &'static str {
         match self {
-            Self::Server(_) | Self::Store(_) | Self::Worker(_) | Self::Mount(_) => {
-                "info,fuser=error,openraft=off"
-            }
+            Self::Server(_) | Self::Store(_) | Self::Worker(_) | Self::Mount(_) => process::NODE_LOG_FILTER,
             _ => "off",
         }
     }
@@ -95,6 +96,7 @@ impl Command {
             Self::Status(arguments) => status::run(arguments, options).await,
             Self::Fsck(arguments) => fsck::run(arguments, options).await,
             Self::Bench(arguments) => logmerge_bench::run_benchmark(arguments, options.config.clone()).await,
+            Self::Faults(arguments) => commands::faults::run(arguments).await,
             Self::Merge(arguments) => merge::run(arguments, options).await,
             Self::Recover(arguments) => recover::run(arguments, options).await,
         }

@@ -1,12 +1,14 @@
 //! Options that several commands share.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::Context;
 use clap::Args;
-use logmerge_rpc::{Role, Transport};
-use logmerge_runtime::{ClusterConfig, StoreConfig};
+use logmerge_rpc::{Credentials, Role, Transport};
+use logmerge_runtime::{ClusterConfig, Disk, Environment, StoreConfig, SystemDisk};
 
+use crate::faults::hooks::FaultFile;
 use crate::metrics_endpoint::start_metrics_endpoint;
 
 #[derive(Args)]
@@ -18,6 +20,9 @@ pub struct GlobalOptions {
     /// Runtime threads [default: one per core, up to 16 for a server, 8 for a store, 2 for a mount, 1 for a worker]
     #[arg(long = "runtime-threads", global = true, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=1024))]
     pub runtime_thread_count: Option<u16>,
+    /// For `faults run` only: inject the clock and disk faults that this file describes
+    #[arg(long, global = true, hide = true, value_name = "FILE")]
+    fault_file: Option<PathBuf>,
 }
 
 impl GlobalOptions {
@@ -31,11 +36,25 @@ impl GlobalOptions {
 
     /// Also starts the metrics endpoint, if `daemon` names an address.
     pub async fn create_transport(&self, role: Role, daemon: &DaemonOptions) -> anyhow::Result<Transport> {
-        let transport = Transport::for_system(self.load_config(&daemon.overrides)?, role)?;
+        let config = self.load_config(&daemon.overrides)?;
+        let credentials = Credentials::load(&config.credentials_directory, config.cluster_id, role)?;
+        let mut environment = Environment::for_system(config.settings.clone());
+        if let Some(path) = &self.fault_file {
+            environment.clock = FaultFile::open(path)?.wrap_clock(environment.clock);
+        }
+let transport = Transport::new(environment, Arc::new(config), credentials);
         if let Some(address) = &daemon.metrics_address {
             start_metrics_endpoint(address, transport.environment().metrics.clone()).await?;
         }
         Ok(transport)
+    }
+
+    pub fn open_disk(&self, data_directory: &Path) -> anyhow::Result<Arc<dyn Disk>> {
+        let disk = Arc::new(SystemDisk::open(data_directory)?);
+        Ok(match &self.fault_file {
+            Some(path) => FaultFile::open(path)?.wrap_disk(disk),
+            None => disk,
+        })
     }
 
     pub fn create_admin_transport(&self) -> anyhow::Result<Transport> {

@@ -8,6 +8,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 /// Starts the message of a command that fails.
 pub const ERROR_PREFIX: &str = "error: ";
+pub const NODE_LOG_FILTER: &str = "info,fuser=error,openraft=off";
 
 /// `default_log_filter` applies unless `RUST_LOG` is set.
 pub fn initialize_process(default_log_filter: &str) -> io::Result<()> {

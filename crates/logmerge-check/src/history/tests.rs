@@ -1,1 +1,207 @@
-//! Shows that each checker can fail.
+//! Shows that each checker accepts what the promises allow, and fails on the nearest history that they forbid.
+
+use serde_json::json;
+
+use super::Change::{Append, Create, Remove, Write};
+use super::Request::Commit;
+use super::Response::{Done, Failed, Unchanged, Value};
+use super::ViolationKind::*;
+use super::*;
+
+const FILE: Object = Object { group_id: 0, slot: 0 };
+const OTHER_FILE: Object = Object { group_id: 0, slot: 1 };
+const READ: Request = Request::Read(FILE);
+
+/// A process, a request and its response. Call number N, from 1, lasts from time 10 N to 10 N + 1.
+type Call = (ProcessId, Request, Response);
+
+fn change_file(change: Change) -> Request {
+    Request::Change(FILE, change)
+}
+
+fn create_records(calls: &[Call]) -> Vec<Record> {
+    let starts = (1..=3).map(|process_id| Record::Start { process_id, client_name: process_id.to_string() });
+    let calls = (1..).zip(calls.iter().cloned()).flat_map(|(number, (process_id, request, response))| {
+        let (thread_id, time) = (ThreadId { process_id, thread_index: 0 }, 10 * number);
+        [Record::Invoke { thread_id, time, request }, Record::Return { thread_id, time: time + 1, response }]
+    });
+    starts.chain(calls).collect()
+}
+
+fn list_violations(records: &[Record], events: &[Event], max_clock_skew: u64) -> Vec<ViolationKind> {
+    check_history(records, events, max_clock_skew).violations.iter().map(|violation| violation.kind).collect()
+}
+
+/// Process 1 is fenced at `fence_time`.
+fn check_calls(calls: &[Call], fence_time: Option<u64>) -> Vec<ViolationKind> {
+    let registrations =
+        (1..=3).map(|client_id| (0, EventKind::Register { client_id, name: client_id.to_string() }));
+    let fence = fence_time.map(|time| (time, EventKind::Fence { client_id: 1, last_applied_transaction: 0 }));
+    let events = (1..).zip(registrations.chain(fence));
+    let events: Vec<_> =
+        events.map(|(index, (time, kind))| Event { time, raft_index: Some(index), kind }).collect();
+    list_violations(&create_records(calls), &events, 0)
+}
+
+#[test]
+fn change_is_lost_only_by_a_fence_between_it_and_the_read() {
+    for reader in [1, 2] {
+        let calls = [(1, change_file(Write(7)), Done), (reader, READ, Value(ABSENT))];
+        assert_eq!(check_calls(&calls, Some(15)), []);
+        for fence_time in [None, Some(5), Some(25)] {
+            assert_eq!(check_calls(&calls, fence_time), [NotLinearizable]);
+        }
+    }
+}
+
+#[test]
+fn committed_change_is_never_lost() {
+    let create_calls =
+        |response| [(1, change_file(Write(7)), Done), (1, Commit, response), (2, READ, Value(ABSENT))];
+    assert_eq!(check_calls(&create_calls(Failed { errno: libc::EIO }), Some(15)), []);
+    assert_eq!(check_calls(&create_calls(Done), Some(15)), [NotLinearizable]);
+    assert_eq!(check_calls(&create_calls(Done), Some(25)), [NotLinearizable]);
+}
+
+#[test]
+fn change_that_another_client_has_seen_is_never_lost() {
+    for (request, response) in
+        [(READ, Value(7)), (Request::ListGroup(0), Response::Slots(1)), (change_file(Create(8)), Unchanged)]
+    {
+        let create_calls = |reader| {
+            [(1, change_file(Write(7)), Done), (reader, request, response.clone()), (3, READ, Value(ABSENT))]
+        };
+        assert_eq!(check_calls(&create_calls(1), Some(25)), []);
+        assert_eq!(check_calls(&create_calls(2), Some(25)), [NotLinearizable]);
+    }
+}
+
+#[test]
+fn lost_change_is_not_read_from_a_stale_cache() {
+    let calls = [(1, change_file(Write(7)), Done), (2, READ, Value(ABSENT)), (1, READ, Value(7))];
+    assert_eq!(check_calls(&calls, Some(15)), [NotLinearizable]);
+}
+
+#[test]
+fn change_is_not_lost_while_a_later_one_of_its_client_survives() {
+    let calls = [
+        (1, change_file(Write(7)), Done),
+        (1, Request::Change(OTHER_FILE, Write(8)), Done),
+        (2, Request::Read(OTHER_FILE), Value(8)),
+        (2, READ, Value(ABSENT)),
+    ];
+    assert_eq!(check_calls(&calls, Some(15)), []);
+    assert_eq!(check_calls(&calls, Some(35)), [NotLinearizable]);
+}
+
+#[test]
+fn wrong_answers_after_a_change_are_detected() {
+    let cases = [
+        ((change_file(Remove), Done), (READ, Value(ABSENT), Value(7))),
+        ((change_file(Append(1)), Done), (READ, Value(8), Value(9))),
+        ((change_file(Write(8)), Failed { errno: libc::EAGAIN }), (READ, Value(7), Value(8))),
+        ((READ, Value(7)), (change_file(Create(8)), Unchanged, Done)),
+        ((READ, Value(7)), (change_file(Remove), Done, Unchanged)),
+        ((READ, Value(7)), (Request::ListGroup(0), Response::Slots(1), Response::Slots(0))),
+        ((READ, Value(7)), (Request::ListGroups, Response::Groups(vec![0]), Response::Groups(vec![]))),
+    ];
+    for ((request, response), (last_request, valid_response, invalid_response)) in cases {
+        let mut calls =
+            [(1, change_file(Write(7)), Done), (2, request, response), (3, last_request, valid_response)];
+        assert_eq!(check_calls(&calls, None), [], "{calls:?}");
+        calls[2].2 = invalid_response;
+        assert_eq!(check_calls(&calls, None), [NotLinearizable], "{calls:?}");
+    }
+}
+
+#[test]
+fn unfinished_change_takes_effect_at_most_once() {
+    for (first, second, expected_count) in [(0, 0, 0), (0, 7, 0), (7, 7, 0), (7, 0, 1), (7, 14, 1)] {
+        let mut records = create_records(&[
+            (1, change_file(Append(7)), Done),
+            (2, READ, Value(first)),
+            (2, READ, Value(second)),
+        ]);
+        records.retain(|record| !matches!(record, Record::Return { response: Done, .. }));
+        assert_eq!(list_violations(&records, &[], 0).len(), expected_count, "{records:?}");
+    }
+}
+
+#[test]
+fn clock_skew_excuses_only_reads_within_it() {
+    let records = create_records(&[(2, READ, Value(7)), (1, change_file(Write(7)), Done)]);
+    assert_eq!(list_violations(&records, &[], 9), []);
+    assert_eq!(list_violations(&records, &[], 8), [NotLinearizable]);
+}
+
+#[test]
+fn errors_need_a_cause() {
+    let calls = [(1, READ, Failed { errno: libc::EIO })];
+    assert_eq!(check_calls(&calls, Some(10)), []);
+    assert_eq!(check_calls(&calls, Some(5)), [UnexpectedError]);
+    assert_eq!(check_calls(&[(1, Commit, Failed { errno: libc::ENOSPC })], Some(10)), [UnexpectedError]);
+    assert_eq!(check_calls(&[(1, READ, Response::Corrupt(String::new()))], Some(10)), [CorruptData]);
+}
+
+#[test]
+fn repeated_history_is_refused() {
+    let records = [create_records(&[]), create_records(&[])].concat();
+    assert_eq!(list_violations(&records, &[], 0), [MalformedHistory; 3]);
+}
+
+fn create_valid_log() -> Vec<serde_json::Value> {
+    let mut log = vec![
+        json!({"event": "register", "client_id": 1, "name": "a"}),
+        json!({"event": "commit", "client_id": 1, "transaction_number": 1, "tree_id": 1, "sequence": 1,
+            "log_segment_ids": "[5]"}),
+        json!({"event": "cut", "cut_number": 1, "first_tree_id": 1, "last_tree_id": 1}),
+        json!({"event": "commit", "client_id": 1, "transaction_number": 2, "tree_id": 2, "sequence": 2,
+            "log_segment_ids": "[6]"}),
+        json!({"event": "plan", "cut_number": 1, "task_count": 2}),
+        json!({"event": "attempt_abandoned", "attempt_id": 3}),
+        json!({"event": "splice", "cut_number": 1, "attempt_ids": "[1]", "old_root": "none", "new_root": "7:0"}),
+        json!({"event": "splice", "cut_number": 1, "attempt_ids": "[2]", "old_root": "7:0", "new_root": "8:0"}),
+        json!({"event": "retire", "cut_number": 1, "first_tree_id": 1, "last_tree_id": 1}),
+        json!({"event": "free", "segment_ids": "[5, 7]"}),
+        json!({"event": "fence", "client_id": 1, "last_applied_transaction": 2}),
+    ];
+    for (index, line) in log.iter_mut().enumerate() {
+        line["raft_index"] = json!(10 * index);
+        line["target"] = json!("logmerge::event");
+    }
+    log
+}
+
+fn check_log(log: &[serde_json::Value]) -> Vec<ViolationKind> {
+    let events: Vec<_> = log.iter().map(|line| parse_event(&line.to_string(), 0).unwrap().unwrap()).collect();
+    let mut violations = list_violations(&[], &events, 0);
+    violations.dedup();
+    violations
+}
+
+#[test]
+fn each_invalid_event_is_detected() {
+    assert_eq!(check_log(&[create_valid_log(), create_valid_log()].concat()), []);
+    for (index, field, value, expected) in [
+        (3, "sequence", json!(1), CommitOrder),
+        (3, "tree_id", json!(1), CommitOrder),
+        (3, "raft_index", json!(105), CommitOrder),
+        (8, "first_tree_id", json!(2), CommitOrder),
+        (7, "attempt_ids", json!("[1]"), MergeAttempt),
+        (7, "attempt_ids", json!("[3]"), MergeAttempt),
+        (7, "old_root", json!("none"), MergeAttempt),
+        (4, "task_count", json!(3), EarlyFree),
+        (8, "last_tree_id", json!(2), EarlyFree),
+        (9, "raft_index", json!(65), EarlyFree),
+        (9, "segment_ids", json!("[6]"), EarlyFree),
+        (9, "segment_ids", json!("[7, 7]"), EarlyFree),
+        (3, "log_segment_ids", json!("[5]"), EarlyFree),
+    ] {
+        let mut log = create_valid_log();
+        log[index][field] = value;
+        assert_eq!(check_log(&log), [expected], "{}", log[index]);
+        if field != "raft_index" {
+            assert!(check_log(&[log, create_valid_log()].concat()).contains(&ServersDiverged));
+        }
+    }
+}

@@ -140,7 +140,7 @@ fn find_free_addresses() -> impl Iterator<Item = String> {
         .map(move |port| format!("{host}:{port}"))
 }
 
-fn format_cluster(cluster: &LocalCluster, config_text: &str) -> anyhow::Result<()> {
+pub fn format_cluster(cluster: &LocalCluster, config_text: &str) -> anyhow::Result<()> {
     let config_path = cluster.get_config_path();
     ensure!(
         cluster.list_all_nodes()?.is_empty(),

@@ -1,6 +1,7 @@
 //! One module for each command: its `Arguments` and its `run` function.
 
 pub mod cluster;
+pub mod faults;
 pub mod format;
 pub mod fsck;
 pub mod merge;

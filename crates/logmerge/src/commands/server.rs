@@ -1,9 +1,6 @@
 //! `logmerge server`
 
-use std::sync::Arc;
-
 use logmerge_rpc::Role;
-use logmerge_runtime::SystemDisk;
 use logmerge_server::Server;
 
 use crate::options::{DaemonOptions, GlobalOptions, NodeOptions};
@@ -24,7 +21,7 @@ pub struct Arguments {
 pub async fn run(Arguments { node, daemon }: Arguments, options: &GlobalOptions) -> anyhow::Result<()> {
     let transport = options.create_transport(Role::Server, &daemon).await?;
     let server =
-        Server::start(transport, Arc::new(SystemDisk::open(&node.data_directory)?), node.index).await?;
+        Server::start(transport, options.open_disk(&node.data_directory)?, node.index).await?;
     tracing::info!(server_index = node.index, "server started");
     tokio::select! {
         failure = server.wait_for_failure() => return Err(failure.into()),

@@ -1,10 +1,8 @@
 //! `logmerge store`
 
-use std::sync::Arc;
-
 use logmerge_format::StoreId;
 use logmerge_rpc::Role;
-use logmerge_runtime::{StoreConfig, SystemDisk};
+use logmerge_runtime::StoreConfig;
 use logmerge_store::{StoreNode, StoreOptions};
 
 use crate::options::{DaemonOptions, GlobalOptions, NodeOptions};
@@ -27,8 +25,7 @@ pub async fn run(Arguments { node, daemon }: Arguments, options: &GlobalOptions)
     let StoreConfig { address, capacity } = node.get_store_config(transport.config())?.clone();
     let store_options =
         StoreOptions { store_id: StoreId(node.index), address, capacity_bytes: capacity.as_u64() };
-    let _store =
-        StoreNode::start(transport, Arc::new(SystemDisk::open(&node.data_directory)?), store_options).await?;
+    let _store = StoreNode::start(transport, options.open_disk(&node.data_directory)?, store_options).await?;
     tracing::info!(store_id = node.index, "store started");
     watch_termination()?.await;
     Ok(())

@@ -23,7 +23,7 @@ use crate::mount_table::{is_mounted, unmount_file_system};
 
 const LOG_TAIL_BYTES: usize = 4096;
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum NodeRole {
     Server,
     Store,
@@ -58,7 +58,7 @@ impl fmt::Display for Node<'_> {
 }
 
 impl Node<'_> {
-    fn get_path(&self, name: &str) -> PathBuf {
+    pub fn get_path(&self, name: &str) -> PathBuf {
         self.cluster.directory.join(self.to_string()).join(name)
     }
 
@@ -89,7 +89,7 @@ impl Node<'_> {
     }
 
     /// The node's previous process must have exited.
-    pub(super) fn start_process(&self, mount_options: &[String]) -> anyhow::Result<Child> {
+    pub fn start_process(&self, configure_command: impl FnOnce(&mut Command)) -> anyhow::Result<Child> {
         self.create_directories()?;
         let mut command = Command::new(std::env::current_exe()?);
         command.arg(self.role.get_command_name()).arg("--config").arg(self.cluster.get_config_path());
@@ -103,9 +103,10 @@ impl Node<'_> {
             NodeRole::Mount => {
                 self.detach_dead_mount()?;
                 fs::create_dir_all(self.get_mount_point())?;
-                command.arg(self.get_mount_point()).args(mount_options);
+                command.arg(self.get_mount_point());
             }
         }
+        configure_command(&mut command);
 
         let mut pid_file =
             OpenOptions::new().read(true).append(true).create(true).open(self.get_path("pid"))?;
@@ -146,7 +147,7 @@ impl Node<'_> {
         }
     }
 
-    pub(super) fn read_last_log_line(&self) -> io::Result<String> {
+    pub fn read_last_log_line(&self) -> io::Result<String> {
         let file = File::open(self.get_log_path())?;
         let mut tail = [0; LOG_TAIL_BYTES];
         let length = file.read_at(&mut tail, file.metadata()?.len().saturating_sub(LOG_TAIL_BYTES as u64))?;

@@ -35,7 +35,8 @@ impl LocalCluster {
                         .context("its killed process has not exited")??,
                     None => {}
                 }
-                node.start_process(mount_options).map(|child| Some((node, child)))
+                let options = if node.role == NodeRole::Mount { mount_options } else { &[] };
+                node.start_process(|command| _ = command.args(options)).map(|child| Some((node, child)))
             };
             children.extend(start_node.await.with_context(|| format!("start {node} failed"))?);
         }

@@ -2,6 +2,7 @@
 
 mod bench;
 mod crashes;
+mod faults;
 mod files;
 mod fixture;
 mod invalid_input;

@@ -1,0 +1,14 @@
+//! Checks the promises of docs/guarantees.md from outside, on real processes and mounts.
+
+mod disks;
+mod final_checks;
+mod harness;
+pub mod history_file;
+pub mod hooks;
+mod injection;
+pub mod load;
+pub mod network;
+mod nodes;
+mod schedule;
+
+pub use self::harness::{HarnessOptions, run_harness};

@@ -1,0 +1,151 @@
+//! Draws *episodes*: sets of faults that overlap in time. The cluster recovers fully between two episodes.
+
+use clap::ValueEnum;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+
+use super::network::PacketDrop;
+use super::nodes::NodeId;
+use crate::local_cluster::NodeRole;
+
+const MAX_EPISODE_FAULTS: usize = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
+pub enum FaultKind {
+    /// SIGKILL, which also loses the node's unsynced writes
+    Kill,
+    /// The same for every node of one role
+    KillRole,
+    /// The same for every node
+    KillAll,
+    /// SIGTERM
+    Terminate,
+    /// SIGSTOP
+    Pause,
+    /// Packets between two sets of nodes are lost
+    Partition,
+    /// The same in one direction
+    OneWayPartition,
+    /// Requests arrive, and their replies are lost
+    LostReplies,
+    /// A node's wall clock jumps by up to five days
+    ClockJump,
+    /// Writes to a data directory fail with ENOSPC
+    FullDisk,
+    /// Bytes of blocks, Raft entries or snapshots change
+    Corruption,
+    /// A node restarts on an earlier copy of its data directory
+    OldDisk,
+    /// A node restarts on an empty data directory
+    EmptyDisk,
+    /// Merging is paused, so that the backlog grows to its limits
+    MergePause,
+}
+
+impl FaultKind {
+    fn destroys_data(self) -> bool {
+        matches!(self, Self::Corruption | Self::OldDisk | Self::EmptyDisk)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Fault {
+    pub kind: FaultKind,
+    pub nodes: Vec<NodeId>,
+    pub packet_drops: Vec<PacketDrop>,
+}
+
+impl std::fmt::Display for Fault {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self.packet_drops.first() {
+            Some(drop) => {
+                write!(formatter, "{:?} from {:?} to {:?}", self.kind, drop.sources, drop.destinations)
+            }
+            None => write!(formatter, "{:?} {:?}", self.kind, self.nodes),
+        }
+    }
+}
+
+pub struct Schedule {
+    random: SmallRng,
+    nodes: Vec<NodeId>,
+    kinds: Vec<FaultKind>,
+}
+
+impl Schedule {
+    /// Empty `kinds` means all.
+    pub fn new(seed: u64, nodes: Vec<NodeId>, kinds: &[FaultKind]) -> Self {
+        let kinds = if kinds.is_empty() { FaultKind::value_variants() } else { kinds };
+        Self { random: SmallRng::seed_from_u64(seed), nodes, kinds: kinds.to_vec() }
+    }
+
+    /// At most one server and one store lose data, which is what a cluster tolerates.
+    pub fn draw_episode(&mut self, leader_index: u32, max_fault_count: usize) -> Vec<Fault> {
+        let mut faults: Vec<Fault> = Vec::new();
+        for _ in 0..self.random.random_range(1..=MAX_EPISODE_FAULTS).min(max_fault_count) {
+            let fault = self.draw_fault(leader_index);
+            let get_damaged_role = |fault: &Fault| fault.kind.destroys_data().then(|| fault.nodes[0].role);
+            if get_damaged_role(&fault)
+                .is_none_or(|role| faults.iter().all(|other| get_damaged_role(other) != Some(role)))
+            {
+                faults.push(fault);
+            }
+        }
+        // This request needs a leader.
+        faults.sort_by_key(|fault| fault.kind != FaultKind::MergePause);
+        faults
+    }
+
+    fn list_nodes(&self, predicate: impl FnMut(&NodeId) -> bool) -> Vec<NodeId> {
+        self.nodes.iter().copied().filter(predicate).collect()
+    }
+
+    fn draw_fault(&mut self, leader_index: u32) -> Fault {
+        let kind = *self.kinds.choose(&mut self.random).expect("kinds is not empty");
+        let needs_service =
+            kind.destroys_data() || matches!(kind, FaultKind::FullDisk | FaultKind::LostReplies);
+        let candidates =
+            self.list_nodes(|node| !needs_service || matches!(node.role, NodeRole::Server | NodeRole::Store));
+        let mut node = *candidates.choose(&mut self.random).expect("a cluster has servers");
+        if node.role == NodeRole::Server && self.random.random_bool(0.4) {
+            node.index = leader_index;
+        }
+        let (nodes, packet_drops) = match kind {
+            FaultKind::KillAll => (self.nodes.clone(), Vec::new()),
+            FaultKind::KillRole => (self.list_nodes(|other| other.role == node.role), Vec::new()),
+            FaultKind::MergePause => (Vec::new(), Vec::new()),
+            FaultKind::Partition | FaultKind::OneWayPartition | FaultKind::LostReplies => {
+                (Vec::new(), self.draw_packet_drops(kind, node))
+            }
+            _ => (vec![node], Vec::new()),
+        };
+        Fault { kind, nodes, packet_drops }
+    }
+
+    fn draw_packet_drops(&mut self, kind: FaultKind, node: NodeId) -> Vec<PacketDrop> {
+        let mut sources = vec![node];
+        let mut destinations = self.list_nodes(|other| *other != node);
+        match self.random.random_range(0..6) {
+            0 => destinations.retain(|other| other.role == NodeRole::Server),
+            1 => destinations.retain(|other| other.role == NodeRole::Store),
+            2 | 3 => {
+                let count = self.random.random_range(1..destinations.len());
+                sources.extend(destinations.sample(&mut self.random, count));
+                destinations.retain(|other| !sources.contains(other));
+            }
+            _ => {}
+        }
+        let is_replies_only = kind == FaultKind::LostReplies;
+        let mut drops = vec![
+            PacketDrop { sources: sources.clone(), destinations: destinations.clone(), is_replies_only },
+            PacketDrop { sources: destinations, destinations: sources, is_replies_only },
+        ];
+        match kind {
+            FaultKind::LostReplies => drops.truncate(1),
+            FaultKind::OneWayPartition => drop(drops.remove(self.random.random_range(0..2))),
+            _ => {}
+        }
+        drops
+    }
+}

@@ -1,0 +1,45 @@
+//! `logmerge faults`.
+
+use crate::fixture::Cluster;
+
+fn run_harness(options: &str) {
+    if !rustix::process::geteuid().is_root() {
+        return Cluster::create_directory().assert_command_fails("faults run faults", "needs root");
+    }
+    let output = Cluster::create_directory().run_command(&format!("faults run faults --rate 100 {options}"));
+    assert!(output.contains("violations  0") && output.contains("no block is leaked"), "{output}");
+}
+
+#[test]
+fn promises_hold_under_process_faults() {
+    run_harness("--seed 1 --fault-count 8 --kinds kill,kill-role,kill-all,terminate,pause,clock-jump,merge-pause");
+}
+
+#[test]
+fn promises_hold_under_network_faults() {
+    run_harness("--seed 2 --fault-count 8 --kinds partition,one-way-partition,lost-replies");
+}
+
+#[test]
+fn promises_hold_under_disk_faults() {
+    run_harness("--seed 3 --fault-count 8 --kinds full-disk,corruption,old-disk,empty-disk");
+}
+
+#[test]
+fn check_fails_if_committed_files_are_missing_at_the_end() {
+    let cluster = Cluster::start("");
+    let check_arguments = "faults check --server-logs server-0/log server-1/log server-2/log --max-clock-skew 1ms";
+    cluster.run_command("faults workload mnt/0 mnt/1 --history first --duration 2s --rate 500");
+    cluster.run_command("faults workload mnt/1 --history intact --read-all");
+    cluster.run_command(&format!("{check_arguments} first intact"));
+
+    cluster.run_script("rm -r mnt/0/faults; head --bytes -1 first > truncated");
+    cluster.run_command(&format!("{check_arguments} truncated intact"));
+    cluster.run_command("faults workload mnt/1 --history removed --read-all");
+    cluster.assert_command_fails(&format!("{check_arguments} first removed"), "violates a promise");
+
+    cluster.assert_command_fails("faults workload mnt/0 --history first", "File exists");
+    cluster.assert_command_fails("faults workload . --history unused", "no logmerge file system is mounted");
+    cluster.assert_command_fails("faults check cluster.toml", "not a history file");
+    cluster.assert_command_fails("faults check first --server-logs cluster.toml", "hold no events");
+}
