@@ -42,7 +42,7 @@ impl GlobalOptions {
         if let Some(path) = &self.fault_file {
             environment.clock = FaultFile::open(path)?.wrap_clock(environment.clock);
         }
-let transport = Transport::new(environment, Arc::new(config), credentials);
+        let transport = Transport::new(environment, Arc::new(config), credentials);
         if let Some(address) = &daemon.metrics_address {
             start_metrics_endpoint(address, transport.environment().metrics.clone()).await?;
         }

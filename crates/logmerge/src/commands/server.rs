@@ -20,8 +20,7 @@ pub struct Arguments {
 
 pub async fn run(Arguments { node, daemon }: Arguments, options: &GlobalOptions) -> anyhow::Result<()> {
     let transport = options.create_transport(Role::Server, &daemon).await?;
-    let server =
-        Server::start(transport, options.open_disk(&node.data_directory)?, node.index).await?;
+    let server = Server::start(transport, options.open_disk(&node.data_directory)?, node.index).await?;
     tracing::info!(server_index = node.index, "server started");
     tokio::select! {
         failure = server.wait_for_failure() => return Err(failure.into()),

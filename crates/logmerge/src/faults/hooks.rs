@@ -91,7 +91,8 @@ impl Disk for FaultyDisk {
             return Ok(file);
         }
         let file = self.disk.open_file(name)?;
-        let file = Arc::new(VolatileFile { file, faults: self.faults.clone(), unsynced_writes: RwLock::default() });
+        let file =
+            Arc::new(VolatileFile { file, faults: self.faults.clone(), unsynced_writes: RwLock::default() });
         open_files.insert(name.into(), Arc::downgrade(&file));
         Ok(file)
     }

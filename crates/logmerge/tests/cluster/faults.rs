@@ -12,7 +12,9 @@ fn run_harness(options: &str) {
 
 #[test]
 fn promises_hold_under_process_faults() {
-    run_harness("--seed 1 --fault-count 8 --kinds kill,kill-role,kill-all,terminate,pause,clock-jump,merge-pause");
+    run_harness(
+        "--seed 1 --fault-count 8 --kinds kill,kill-role,kill-all,terminate,pause,clock-jump,merge-pause",
+    );
 }
 
 #[test]
@@ -28,7 +30,8 @@ fn promises_hold_under_disk_faults() {
 #[test]
 fn check_fails_if_committed_files_are_missing_at_the_end() {
     let cluster = Cluster::start("");
-    let check_arguments = "faults check --server-logs server-0/log server-1/log server-2/log --max-clock-skew 1ms";
+    let check_arguments =
+        "faults check --server-logs server-0/log server-1/log server-2/log --max-clock-skew 1ms";
     cluster.run_command("faults workload mnt/0 mnt/1 --history first --duration 2s --rate 500");
     cluster.run_command("faults workload mnt/1 --history intact --read-all");
     cluster.run_command(&format!("{check_arguments} first intact"));
