@@ -48,6 +48,29 @@ impl AdminClient {
         }
     }
 
+    /// Waits until the cuts up to `cut_number` are retired, and the stores that are up have freed their trees. Fails
+    /// if a block is lost, since that stops either the round or the stores' progress.
+    pub async fn wait_for_merge(&self, cut_number: u64) -> anyhow::Result<()> {
+        let mut retired_version = None;
+        let is_finished = |status: &ClusterStatus| {
+            if status.merge.retired_cut_number >= cut_number {
+                retired_version.get_or_insert(status.ledger_version);
+            }
+            // A new leader counts every store as down until its first report.
+            let versions = status.stores.iter().filter(|store| store.up).map(|store| store.reconciled_version);
+            (retired_version.is_some() && versions.min() >= retired_version)
+                || status.stores.iter().any(|store| store.lost_blocks > 0)
+        };
+        if let Some(store) = self.wait_for_status(is_finished).await?.stores.iter().find(|store| store.lost_blocks > 0) {
+            bail!(
+                "blocks are lost on every replica; run `logmerge fsck --read-data` (store={}, lost_blocks={})",
+                store.index,
+                store.lost_blocks
+            );
+        }
+        Ok(())
+    }
+
     pub async fn set_merge_paused(&self, is_paused: bool) -> anyhow::Result<()> {
         self.call_leader(ServerRequest::SetMergePaused(is_paused)).await.map(drop)
     }

@@ -52,6 +52,13 @@ pub(crate) struct Shared {
     pub state: Mutex<State>,
 }
 
+impl Drop for Shared {
+    /// Fails the transaction handles that outlive the client.
+    fn drop(&mut self) {
+        self.state.get_mut().reset_registration();
+    }
+}
+
 impl Shared {
     pub fn settings(&self) -> &Settings {
         &self.transport.environment().settings

@@ -26,6 +26,8 @@ use crate::stream::PendingRequest;
 
 /// More segment ids are requested when fewer than this remain.
 const PREFETCH_SEGMENT_COUNT: usize = 2;
+/// More than a client can use without a stream to the leader.
+const MAX_UNSEALED_SEGMENTS: usize = 256;
 /// Items moved to the cache in one hold of the state mutex.
 const CACHE_BATCH_ITEMS: usize = 256;
 
@@ -216,7 +218,7 @@ impl Committer {
                 Ok((CommitOutcome::TreeFinalized, _)) => {}
                 failure => {
                     data = WrittenData::default();
-                    self.data_writer.abandon_writes();
+                    self.abandon_segments();
                     let error = match failure {
                         Ok(_) => self.shared.blocks.refresh_map().await.err(),
                         Err(error) => Some(error),
@@ -237,6 +239,19 @@ impl Committer {
             self.shared.metrics.commit_retries.inc();
             self.abandon_tree();
         }
+    }
+
+    /// Lets the stores drop the blocks of a failed attempt. They could otherwise fill before a record applies.
+    fn abandon_segments(&mut self) {
+        for writer in [&mut self.log_writer, &mut self.data_writer] {
+            writer.abandon_writes();
+            self.unsealed_segments.extend(writer.take_finished_segments());
+        }
+        // Segments are used in id order. If the message is lost, the next record seals the recent ones.
+        if let Some(last_id) = self.unsealed_segments.iter().max() {
+            self.shared.state.lock().send(&ClientMessage::SealSegments { end_id: SegmentId(last_id.0 + 1) });
+        }
+        self.unsealed_segments.drain(..self.unsealed_segments.len().saturating_sub(MAX_UNSEALED_SEGMENTS));
     }
 
     /// Makes the next attempt write an empty tree, in segments of its own (I8).

@@ -80,14 +80,13 @@ enum Process {
     Worker { _worker: Worker },
 }
 
-async fn start_process(node: NodeId, transport: Transport, disk: Option<SimulatedDisk>) -> Process {
+async fn start_process(node: NodeId, transport: Transport, disk: Option<SimulatedDisk>, capacity_bytes: u64) -> Process {
     let open_disk = || Arc::new(disk.expect("servers and stores have disks"));
     match node {
         NodeId::Server(index) => {
             Process::Server(Server::start(transport, open_disk(), index).await.expect("start server"))
         }
         NodeId::Store(index) => {
-            let capacity_bytes = transport.config().stores[index as usize].capacity.as_u64();
             let options =
                 StoreOptions { store_id: StoreId(index), address: node.to_address(), capacity_bytes };
             Process::Store(StoreNode::start(transport, open_disk(), options).await.expect("start store"))
@@ -115,6 +114,7 @@ pub struct TestCluster {
     admin_client: ServerClient,
     disks: BTreeMap<NodeId, SimulatedDisk>,
     processes: Mutex<BTreeMap<NodeId, (Process, Transport)>>,
+    store_capacity: Mutex<ByteSize>,
     client_count: AtomicU32,
 }
 
@@ -168,6 +168,7 @@ impl TestCluster {
             scheduler,
             disks: servers.chain(stores).chain(workers).zip(disks).collect(),
             processes: Mutex::default(),
+            store_capacity: Mutex::new(options.store_capacity),
             client_count: AtomicU32::new(0),
         };
         for node in cluster.list_nodes() {
@@ -216,6 +217,11 @@ impl TestCluster {
         )
     }
 
+    /// Applies to each store from its next start.
+    pub fn set_store_capacity(&self, capacity: ByteSize) {
+        *self.store_capacity.lock() = capacity;
+    }
+
     pub fn is_running(&self, node: NodeId) -> bool {
         self.processes.lock().contains_key(&node)
     }
@@ -229,7 +235,7 @@ impl TestCluster {
             NodeId::Worker(_) => Role::Worker,
         };
         let transport = self.create_transport(&node.to_host(), role);
-        let start = start_process(node, transport.clone(), self.disks.get(&node).cloned());
+        let start = start_process(node, transport.clone(), self.disks.get(&node).cloned(), self.store_capacity.lock().as_u64());
         let process = match &self.scheduler {
             Some(scheduler) => scheduler.run_task(&node.to_host(), start).await,
             None => start.await,
@@ -239,19 +245,19 @@ impl TestCluster {
 
     /// Kills the node: its connections are reset and its disk loses a random part of the unsynced writes.
     pub async fn stop_node(&self, node: NodeId) {
-        self.kill_node(node, SimulatedDisk::lose_power).await;
-    }
-
-    /// Resets the node's connections, ends its process, and then calls `close_disk`.
-    pub async fn kill_node(&self, node: NodeId, close_disk: fn(&SimulatedDisk)) {
-        let process = self.processes.lock().remove(&node);
-        assert!(process.is_some(), "node is not running (node={node:?})");
         self.network().reset_connections(&node.to_host());
-        drop(process);
-        self.scheduler.iter().for_each(|scheduler| scheduler.kill_process(&node.to_host()));
-        self.disks.get(&node).map(close_disk);
+        self.kill_node(node);
+        self.disks.get(&node).inspect(|disk| disk.lose_power());
         // The runtime drops the aborted tasks, which releases the node's address.
         sleep(self.config().settings.lease / 1000).await;
+    }
+
+    /// Ends the node's process, and loses no write and no byte in transit. The node can start again after a sleep.
+    pub fn kill_node(&self, node: NodeId) {
+        self.disks.get(&node).inspect(|disk| disk.close_files());
+        let process = self.processes.lock().remove(&node);
+        assert!(process.is_some(), "node is not running (node={node:?})");
+        self.scheduler.as_ref().inspect(|scheduler| scheduler.kill_process(&node.to_host()));
     }
 
     pub async fn restart_node(&self, node: NodeId) {
@@ -336,6 +342,22 @@ impl TestCluster {
 
     pub async fn set_merge_paused(&self, is_paused: bool) {
         self.call_leader(ServerRequest::SetMergePaused(is_paused)).await;
+    }
+
+    /// Returns once every client that is registered now has been fenced.
+    pub async fn evict_clients(&self) {
+        let client_ids: Vec<_> = self.get_leader_state().await.get_clients().map(|client| client.0).collect();
+        loop {
+            let state = self.get_leader_state().await;
+            let mut remaining_ids = client_ids.iter().filter(|client_id| state.is_registered(**client_id)).peekable();
+            if remaining_ids.peek().is_none() {
+                return;
+            }
+            for client_id in remaining_ids {
+                self.call_leader(ServerRequest::EvictClient(*client_id)).await;
+            }
+            sleep(self.config().settings.lease / 20).await;
+        }
     }
 
     /// Makes a cut, and returns its number.

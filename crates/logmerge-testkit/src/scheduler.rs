@@ -5,9 +5,10 @@
 //! advances only when no process is runnable. Each process has its own origin for `tokio::time::Instant`, so
 //! processes must not exchange instants.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Once, mpsc};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -17,12 +18,29 @@ use parking_lot::Mutex;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use tokio::runtime::event_loop::LocalEventLoop;
-use tokio::runtime::{Builder, LocalOptions, RngSeed, UnhandledPanic};
+use tokio::runtime::{Builder, LocalOptions, RngSeed};
 use tokio::sync::oneshot;
 
 /// More polls than this without an advance of the time are a livelock.
 const MAX_POLLS_PER_INSTANT: u64 = 5_000_000;
 const MAX_POLLS_PER_TURN: usize = 8;
+
+thread_local! {
+    /// The message of the first panic since this thread's simulation started. tokio catches the panics of tasks.
+    static FIRST_PANIC: RefCell<Option<String>> = const { RefCell::new(None) };
+}
+
+fn start_recording_panics() {
+    static HOOK: Once = Once::new();
+    HOOK.call_once(|| {
+        let previous_hook = std::panic::take_hook();
+        std::panic::set_hook(Box::new(move |panic| {
+            FIRST_PANIC.with_borrow_mut(|first| _ = first.get_or_insert_with(|| panic.to_string()));
+            previous_hook(panic);
+        }));
+    });
+    FIRST_PANIC.take();
+}
 
 enum Request {
     Spawn(BoxFuture<'static, ()>),
@@ -47,6 +65,7 @@ pub struct Scheduler(Arc<SharedState>);
 impl Scheduler {
     /// Runs `main` to its end. Panics if a task of any process panics, or on a deadlock or livelock.
     pub fn run_main<T: 'static>(seed: u64, main: impl AsyncFnOnce(Self) -> T + 'static) -> T {
+        start_recording_panics();
         let scheduler = Self(Arc::default());
         let mut executor = Executor {
             scheduler: scheduler.clone(),
@@ -163,7 +182,6 @@ impl Executor {
             .enable_time()
             .start_paused(true)
             .rng_seed(RngSeed::from_bytes(&self.random.random::<[u8; 8]>()))
-            .unhandled_panic(UnhandledPanic::ShutdownRuntime)
             .on_work_available(move || wake_flag.store(true, Ordering::Relaxed))
             .build_local_event_loop(LocalOptions::default())
             .expect("an event loop without I/O needs no system resource");
@@ -224,6 +242,9 @@ impl Executor {
             };
             let process = &mut self.processes[index];
             let poll_count = process.run_turn(now, self.random.random_range(1..=MAX_POLLS_PER_TURN)) as u64;
+            if let Some(message) = FIRST_PANIC.take() {
+                std::panic::resume_unwind(Box::new(message));
+            }
             instant_poll_count += poll_count.max(1);
             assert!(
                 instant_poll_count < MAX_POLLS_PER_INSTANT,

@@ -113,3 +113,12 @@ async fn connect_with_other_credentials_fails() {
     let result = timeout(OPERATION_TIMEOUT, Client::connect(transport, ClientOptions::default())).await;
     assert!(matches!(result, Ok(Err(ClientError::Refused(_)))));
 }
+
+#[tokio::test(start_paused = true)]
+async fn transaction_of_a_dropped_client_is_lost() {
+    let (_cluster, [client]) = start_cluster(Settings::default()).await;
+    create_inode(&client).await;
+    let handle = get_open_transaction(&client).await;
+    drop(client);
+    assert_eq!(timeout(OPERATION_TIMEOUT, handle.wait_for_commit()).await, Ok(Err(ClientError::Fenced)));
+}

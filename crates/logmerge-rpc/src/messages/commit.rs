@@ -37,6 +37,7 @@ pub enum CommitOutcome {
     },
     /// Refused: a cut froze `base_tree`.
     TreeFinalized,
-    /// Refused: a write was acknowledged under an old placement group epoch.
+    /// Refused: a write was acknowledged under an old placement group epoch, or the limit on open batches sealed its
+    /// segment.
     StaleEpoch,
 }

@@ -81,4 +81,6 @@ pub struct StoreReport {
     pub reconciled_epoch: u64,
     /// The store has fetched and dropped blocks up to this ledger version.
     pub reconciled_version: u64,
+    /// Live blocks that neither this store nor any other replica has intact.
+    pub lost_blocks: u64,
 }

@@ -14,7 +14,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use logmerge_format::{ClientId, HybridTime, InodeGroup, InodeNumber, Key, KeyRange, Sequence, TreeId};
+use logmerge_format::{ClientId, HybridTime, InodeGroup, InodeNumber, Key, KeyRange, SegmentId, Sequence, TreeId};
 use serde::{Deserialize, Serialize};
 
 use super::{CommitOutcome, CommitRecord, SegmentBatch, View};
@@ -271,6 +271,10 @@ pub enum ClientMessage {
     Commit(Box<CommitRecord>),
     AllocateSegments {
         request_id: RequestId,
+    },
+    /// The client will publish nothing more in its segments below `end_id`. Not answered.
+    SealSegments {
+        end_id: SegmentId,
     },
     /// The client then requests the group's lock as usual, and knows that the group is empty.
     AllocateInodeGroup {

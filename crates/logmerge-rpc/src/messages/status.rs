@@ -95,4 +95,6 @@ pub struct StoreStatus {
     pub used_bytes: u64,
     pub capacity_bytes: u64,
     pub reconciled_version: u64,
+    /// Live blocks that neither this store nor any other replica has intact.
+    pub lost_blocks: u64,
 }

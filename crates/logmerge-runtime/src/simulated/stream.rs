@@ -147,7 +147,8 @@ pub(super) struct SimulatedStream {
     network: Arc<Mutex<NetworkState>>,
     connection_id: u64,
     side: usize,
-    read_timer: Pin<Box<Sleep>>,
+    /// Created by the reader, since a timer belongs to one runtime.
+    read_timer: Option<Pin<Box<Sleep>>>,
 }
 
 impl SimulatedStream {
@@ -156,8 +157,7 @@ impl SimulatedStream {
         connection_id: u64,
     ) -> [Box<dyn ByteStream>; 2] {
         std::array::from_fn(|side| {
-            let read_timer = Box::pin(tokio::time::sleep(Duration::ZERO));
-            Box::new(Self { network: network.clone(), connection_id, side, read_timer }) as _
+            Box::new(Self { network: network.clone(), connection_id, side, read_timer: None }) as _
         })
     }
 
@@ -187,8 +187,9 @@ impl AsyncRead for SimulatedStream {
                 ReadOutcome::Done => break,
                 ReadOutcome::Blocked(None) => return Poll::Pending,
                 ReadOutcome::Blocked(Some(delay)) => {
-                    self.read_timer.as_mut().reset(Instant::now() + delay);
-                    ready!(self.read_timer.as_mut().poll(context));
+                    let timer = self.read_timer.get_or_insert_with(|| Box::pin(tokio::time::sleep(delay)));
+                    timer.as_mut().reset(Instant::now() + delay);
+                    ready!(timer.as_mut().poll(context));
                 }
             }
         }

@@ -80,6 +80,17 @@ impl Leader {
             .is_some_and(|(_, arrival_time)| arrival_time.elapsed() < self.lease() / 2)
     }
 
+    /// Returns the usage of the fullest store that is up, scaled to the cluster's capacity.
+    pub fn compute_stored_bytes(&self, state: &ClusterState) -> u64 {
+        let store_ids = state.cluster_map().store_addresses.keys().filter(|store_id| self.is_store_up(**store_id));
+        let scaled_sizes = store_ids.filter_map(|store_id| {
+            let used_bytes = self.store_reports.lock().get(store_id)?.0.used_bytes;
+            (u128::from(used_bytes) * u128::from(state.get_capacity_bytes()))
+                .checked_div(state.get_store_capacity_bytes(*store_id).ok()?.into())
+        });
+        scaled_sizes.max().map_or(0, |size_bytes| size_bytes.min(state.get_capacity_bytes().into()) as u64)
+    }
+
     /// Proposes one step at a time, so that commits are applied between the steps.
     pub async fn sweep_log_index(&self) -> Result<(), NotLeader> {
         loop {

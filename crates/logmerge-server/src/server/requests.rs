@@ -88,8 +88,10 @@ impl Leader {
             ServerRequest::ReportStore(report) => {
                 let state = self.leadership.read(ClusterState::clone);
                 check_store(&state, report.store_id)?;
-                self.held_snapshots.lock().handle_store_report(&report, &state);
                 self.store_reports.lock().insert(report.store_id, (report, Instant::now()));
+                if self.sessions.update_stored_bytes(self.compute_stored_bytes(&state)) {
+                    self.held_snapshots.lock().release_outdated_snapshots(&state);
+                }
                 ServerResponse::MapEpoch(self.leadership.read(|state| state.cluster_map().epoch))
             }
             ServerRequest::ReadLedger { store_id, first_segment_id } => {

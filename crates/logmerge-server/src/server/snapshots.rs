@@ -10,7 +10,7 @@ use std::time::Duration;
 use logmerge_format::{SegmentId, StoreId};
 use logmerge_rpc::messages::{
     ClusterMap, LedgerChanges, LedgerPage, SegmentState, ServerError, SnapshotRequest, SnapshotResponse,
-    SnapshotRoots, StoreReport,
+    SnapshotRoots,
 };
 use tokio::time::Instant;
 
@@ -19,8 +19,6 @@ use crate::ClusterState;
 const MAX_SNAPSHOT_COUNT: usize = 8;
 /// At most 8 KiB each.
 const MAX_RESPONSE_SEGMENTS: usize = 4096;
-/// Admission does not count the blocks that only a snapshot keeps, so they must not fill a store.
-const MAX_STORE_USAGE_PERCENT: u64 = 90;
 
 struct HeldSnapshot {
     state: ClusterState,
@@ -76,12 +74,9 @@ impl HeldSnapshots {
         })
     }
 
-    /// Releases the snapshots that may keep dead blocks on a store that is nearly full.
-    pub fn handle_store_report(&mut self, report: &StoreReport, state: &ClusterState) {
-        let capacity_bytes = state.get_store_capacity_bytes(report.store_id).unwrap_or_default();
-        if report.used_bytes > capacity_bytes / 100 * MAX_STORE_USAGE_PERCENT {
-            self.release_snapshots(|_, snapshot| snapshot.state.ledger.version() < state.ledger.version());
-        }
+    /// Releases the snapshots that may keep dead blocks on the stores.
+    pub fn release_outdated_snapshots(&mut self, state: &ClusterState) {
+        self.release_snapshots(|_, snapshot| snapshot.state.ledger.version() < state.ledger.version());
     }
 
     pub fn extend_page(&mut self, mut page: LedgerPage, map: &ClusterMap, store_id: StoreId) -> LedgerPage {

@@ -31,11 +31,14 @@ pub(crate) fn compute_merge_reserve(capacity_bytes: u64) -> u64 {
     (capacity_bytes / 100 * MERGE_RESERVE_PERCENT).max(MIN_MERGE_RESERVE_BYTES)
 }
 
-/// The figures of the replicated state that admission depends on.
+/// The figures that admission depends on.
 #[derive(Clone, Default)]
 pub(super) struct ClusterLoad {
     pub backlog: BacklogStatus,
     pub used_bytes: u64,
+    /// The usage that the fullest store reports, scaled to `capacity_bytes`. It exceeds `used_bytes` if the stores
+    /// are filled unevenly, or hold blocks that are unpublished, freed but not yet dropped, or kept for `fsck`.
+    pub stored_bytes: u64,
     pub capacity_bytes: u64,
     pub is_merge_paused: bool,
 }
@@ -55,7 +58,7 @@ impl ClusterLoad {
             CreditKind::Data => delete_reserve + self.get_unmerged_bytes() + ITEM_HEADROOM_BYTES,
         };
         self.capacity_bytes
-            .saturating_sub(self.used_bytes + compute_merge_reserve(self.capacity_bytes) + reserved_bytes)
+            .saturating_sub(self.used_bytes.max(self.stored_bytes) + compute_merge_reserve(self.capacity_bytes) + reserved_bytes)
     }
 
     /// 0 up to the soft limits, and 1 from the first hard limit.
@@ -108,6 +111,8 @@ pub(super) struct Admission {
     pub messages: Vec<(ClientId, ServerMessage)>,
     /// Set when an immediate merge round would let requests through.
     pub is_merge_requested: bool,
+    /// Set when the stores should drop the dead blocks that they keep for `fsck`.
+    pub is_space_requested: bool,
     pub throttled_count: u64,
 }
 
@@ -120,6 +125,7 @@ impl Admission {
             pending: Vec::new(),
             messages: Vec::new(),
             is_merge_requested: false,
+            is_space_requested: false,
             throttled_count: 0,
         }
     }
@@ -159,6 +165,8 @@ impl Admission {
         if pressure >= 1.0 || is_overcommitted {
             self.revoke_all_credit();
         }
+        // Merge rounds add dead blocks also while no client asks for credit.
+        self.is_space_requested |= load.get_available_bytes(CreditKind::Deletes) == 0;
         self.is_merge_requested |= pressure > 0.0 && !load.is_merge_paused;
         let mut pending = std::mem::take(&mut self.pending);
         pending.retain(|request| !self.try_answer(request, load, now));
@@ -219,7 +227,8 @@ impl Admission {
             return Some(Ok(request.required_bytes.max((limit_bytes as f64 * (1.0 - pressure)) as u64)));
         }
 
-        // Idle credit, uncommitted deletes and unmerged trees may each give space back.
+        // Idle credit, uncommitted deletes, unmerged trees and dead blocks may each give space back.
+        self.is_space_requested = true;
         self.revoke_all_credit();
         let can_merge = load.get_unmerged_bytes() > 0 && !load.is_merge_paused;
         self.is_merge_requested |= can_merge;
@@ -235,7 +244,7 @@ impl Admission {
         }
         let reclaimable_bytes = available_bytes + if can_merge { 2 * load.get_unmerged_bytes() } else { 0 };
         let timeout = if request.required_bytes * cost <= reclaimable_bytes { lease * 3 } else { lease };
-        let is_settled = self.outstanding_bytes == 0 && !can_merge;
+        let is_settled = self.outstanding_bytes == 0 && !can_merge && load.stored_bytes <= load.used_bytes;
         (is_settled || waited >= timeout).then_some(Err(CreditRefusal::NoSpace))
     }
 
@@ -255,7 +264,7 @@ mod tests {
 
     fn create_load(used_bytes: u64, trees: u64) -> ClusterLoad {
         let backlog = BacklogStatus { trees, ..BacklogStatus::default() };
-        ClusterLoad { backlog, used_bytes, capacity_bytes: 1000 * MIB, is_merge_paused: false }
+        ClusterLoad { backlog, used_bytes, capacity_bytes: 1000 * MIB, ..ClusterLoad::default() }
     }
 
     fn create_request(client: u64, kind: CreditKind, required_bytes: u64) -> CreditRequest {

@@ -7,6 +7,7 @@ mod stream;
 mod validation;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -32,6 +33,8 @@ struct Context {
     environment: Environment,
     leadership: Leadership<ClusterState>,
     state: Mutex<SoftState>,
+    /// [`ClusterLoad::stored_bytes`].
+    stored_bytes: AtomicU64,
     message_count: Counter,
     grant_count: Counter,
     revocation_count: Counter,
@@ -46,6 +49,7 @@ impl Context {
         self.leadership.read(|state| ClusterLoad {
             backlog: state.get_backlog_status(),
             used_bytes: state.get_used_bytes(),
+            stored_bytes: self.stored_bytes.load(Ordering::Relaxed),
             capacity_bytes: state.get_capacity_bytes(),
             is_merge_paused: state.is_merge_paused(),
         })
@@ -118,6 +122,7 @@ impl SessionService {
         let metrics = &environment.metrics;
         let context = Arc::new(Context {
             state: Mutex::new(state),
+            stored_bytes: AtomicU64::new(0),
             message_count: metrics.register_metric("session_messages", "Messages received from clients"),
             grant_count: metrics.register_metric("lock_grants", "Lock requests granted"),
             revocation_count: metrics.register_metric("lock_revocations", "Lock revocations sent"),
@@ -136,6 +141,12 @@ impl SessionService {
     /// Stops the client's renewals, so that it is fenced at expiry. Returns whether it is registered.
     pub fn evict_client(&self, client_id: ClientId) -> bool {
         self.context.update_state(|state| state.get_lease(client_id).map(Lease::stop_renewals)).is_some()
+    }
+
+    /// Returns whether space has been short since the last call.
+    pub fn update_stored_bytes(&self, stored_bytes: u64) -> bool {
+        self.context.stored_bytes.store(stored_bytes, Ordering::Relaxed);
+        std::mem::take(&mut self.context.state.lock().admission.is_space_requested)
     }
 
     pub fn get_throttled_count(&self) -> u64 {

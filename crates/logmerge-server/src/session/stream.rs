@@ -183,6 +183,9 @@ impl<'a> Stream<'a> {
                     output => Err(output),
                 });
             }
+            ClientMessage::SealSegments { end_id } => {
+                context.leadership.propose(Command::SealSegments { client_id, end_id }).await?;
+            }
             ClientMessage::AllocateInodeGroup { request_id } => {
                 self.propose_command(Command::AllocateInodeGroup, move |output| match output {
                     Output::InodeGroup(group) => Ok(ServerMessage::InodeGroup { request_id, group }),

@@ -6,14 +6,16 @@
 use std::sync::Arc;
 
 use imbl::{OrdMap, Vector};
-use logmerge_format::{ClientId, HybridTime, InodeGroup, Sequence, TreeId};
-use logmerge_rpc::messages::{CommitOutcome, CommitRecord};
+use logmerge_format::{ClientId, HybridTime, InodeGroup, SegmentId, Sequence, TreeId};
+use logmerge_rpc::messages::{CommitOutcome, CommitRecord, SegmentBatch};
 use logmerge_runtime::HashSet;
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterState, EVENT_TARGET, Output, SegmentKind, WriteError, Writer, log_index};
+use super::{BATCH_SEGMENTS, ClusterState, EVENT_TARGET, Output, SegmentKind, WriteError, Writer, log_index};
 
 const MAX_CLIENTS: usize = 1 << 16;
+/// A commit needs at most 4: 1 GiB of 256-byte nodes. The others are batches whose reply was lost.
+pub(super) const MAX_OPEN_BATCHES: usize = 64;
 /// A longer name is truncated.
 const MAX_CLIENT_NAME_BYTES: usize = 256;
 pub(super) const MAX_FENCED_CLIENTS: usize = if cfg!(test) { 64 } else { 1 << 16 };
@@ -25,6 +27,8 @@ struct Client {
     /// The transaction number and outcome of the last record, applied or refused.
     last_outcome: Option<(u64, CommitOutcome)>,
     last_applied_transaction: u64,
+    /// The client's segments below this id are sealed.
+    sealed_end_id: SegmentId,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -102,7 +106,7 @@ impl ClusterState {
         let (client_id, name) =
             (self.clients.last_client_id, &name[..name.floor_char_boundary(MAX_CLIENT_NAME_BYTES)]);
         let client =
-            Client { name: name.into(), active_tree: None, last_outcome: None, last_applied_transaction: 0 };
+            Client { name: name.into(), active_tree: None, last_outcome: None, last_applied_transaction: 0, sealed_end_id: SegmentId(0) };
         self.clients.registered.insert(client_id, client);
         let raft_index = self.applied_index;
         tracing::info!(target: EVENT_TARGET, event = "register", raft_index, client_id = client_id.0, name);
@@ -128,6 +132,22 @@ impl ClusterState {
         let (raft_index, client_id) = (self.applied_index, client_id.0);
         tracing::info!(target: EVENT_TARGET, event = "fence", raft_index, client_id, last_applied_transaction);
         Output::Fenced { last_applied_transaction }
+    }
+
+    /// `client_id` is registered. At the limit on its open batches, the oldest is sealed.
+    pub(super) fn allocate_client_segments(&mut self, client_id: ClientId) -> SegmentBatch {
+        let first_ids = self.ledger.list_open_batches(Writer::Client(client_id));
+        if first_ids.len() >= MAX_OPEN_BATCHES {
+            self.seal_client_segments(client_id, first_ids[1]);
+        }
+        self.ledger.allocate_segments(Writer::Client(client_id), BATCH_SEGMENTS)
+    }
+
+    /// `client_id` is registered.
+    pub(super) fn seal_client_segments(&mut self, client_id: ClientId, end_id: SegmentId) {
+        let client = &mut self.clients.registered[&client_id];
+        client.sealed_end_id = client.sealed_end_id.max(end_id);
+        self.ledger.seal_segments_below(Writer::Client(client_id), end_id);
     }
 
     /// `client_id` is registered. An error changes nothing.
@@ -192,6 +212,9 @@ impl ClusterState {
         for (kind, writes) in
             [(SegmentKind::Log(tree_id), &record.log_writes), (SegmentKind::Data, &record.data_writes)]
         {
+            if writes.iter().any(|write| write.segment_id < self.clients.registered[&client_id].sealed_end_id) {
+                return Ok(CommitOutcome::StaleEpoch);
+            }
             match self.ledger.check_writes(self.cluster_map(), Writer::Client(client_id), kind, writes) {
                 Ok(()) => {}
                 Err(WriteError::StaleEpoch) => return Ok(CommitOutcome::StaleEpoch),

@@ -238,11 +238,20 @@ impl Ledger {
 
     /// Seals every open segment of `writer`. Its unpublished blocks are dead from then on.
     pub fn seal_writer(&mut self, writer: Writer) {
-        while let Some(&(batch_writer, batch_index)) = self.batches_by_writer.get_next(&(writer, 0))
-            && batch_writer == writer
-        {
-            self.seal_in_batch((batch_index, SegmentMask::MAX));
+        self.seal_segments_below(writer, SegmentId(u64::MAX));
+    }
+
+    pub fn seal_segments_below(&mut self, writer: Writer, end_id: SegmentId) {
+        for first_id in self.list_open_batches(writer).into_iter().filter(|first_id| *first_id < end_id) {
+            let retained_count = (first_id.0 + BATCH_SEGMENTS).saturating_sub(end_id.0);
+            self.seal_in_batch((first_id.0 / BATCH_SEGMENTS, SegmentMask::MAX >> retained_count));
         }
+    }
+
+    /// Returns the first id of each batch in which `writer` has an open segment, oldest first.
+    pub fn list_open_batches(&self, writer: Writer) -> Vec<SegmentId> {
+        let batches = self.batches_by_writer.range((writer, 0)..(writer, u64::MAX));
+        batches.map(|(_, batch_index)| SegmentId(batch_index * BATCH_SEGMENTS)).collect()
     }
 
     /// Returns the published segments that have been dropped since the last call.

@@ -17,7 +17,7 @@ mod trees;
 
 use std::sync::Arc;
 
-use logmerge_format::{ClientId, InodeGroup, KeyRange, NodeRef, StoreId};
+use logmerge_format::{ClientId, InodeGroup, KeyRange, NodeRef, SegmentId, StoreId};
 use logmerge_raft::StateMachine;
 use logmerge_rpc::messages::{ClusterMap, CommitOutcome, CommitRecord, SegmentBatch, View};
 use serde::{Deserialize, Serialize};
@@ -46,6 +46,8 @@ pub enum Command {
     Commit { client_id: ClientId, record: Box<CommitRecord> },
     /// Output: `Segments`.
     AllocateSegments { client_id: ClientId },
+    /// Seals the client's segments below `end_id`. Output: `Done`.
+    SealSegments { client_id: ClientId, end_id: SegmentId },
     /// Output: `InodeGroup`.
     AllocateInodeGroup,
     /// Output: `Cut`.
@@ -112,6 +114,7 @@ impl ClusterState {
             Command::FenceClient { client_id }
             | Command::Commit { client_id, .. }
             | Command::AllocateSegments { client_id }
+            | Command::SealSegments { client_id, .. }
                 if !self.is_registered(client_id) =>
             {
                 return Ok(Output::Fenced {
@@ -124,10 +127,9 @@ impl ClusterState {
                 return self.apply_commit(client_id, &record).map(Output::Committed);
             }
             Command::AllocateSegments { client_id } => {
-                return Ok(Output::Segments(
-                    self.ledger.allocate_segments(Writer::Client(client_id), BATCH_SEGMENTS),
-                ));
+                return Ok(Output::Segments(self.allocate_client_segments(client_id)));
             }
+            Command::SealSegments { client_id, end_id } => self.seal_client_segments(client_id, end_id),
             Command::AllocateInodeGroup => {
                 return Ok(Output::InodeGroup(self.clients.allocate_inode_group()));
             }

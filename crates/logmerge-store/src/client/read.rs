@@ -47,7 +47,8 @@ impl ReadFailures {
 
     fn into_error(self, block: BlockRef) -> BlockError {
         let Self { absent_count, corrupt_count, errors, .. } = self;
-        if absent_count > 0 {
+        // A replica that has not answered may hold the only copy.
+        if errors.is_empty() && absent_count > 0 {
             BlockError::NotFound(block.id)
         } else if errors.is_empty() && corrupt_count > 0 {
             let detail = format!("checksum mismatch on every replica (expected={:#x})", block.checksum);

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use futures::StreamExt;
 use logmerge_format::{BlockId, SegmentId};
 use logmerge_runtime::Counter;
+use roaring::RoaringBitmap;
 use tokio::time::Instant;
 
 use super::NodeState;
@@ -51,29 +52,32 @@ impl Fetcher {
         let missing_indexes = &task.block_indexes - state.storage.list_intact_blocks(segment_id);
         let ids: Vec<_> =
             missing_indexes.iter().map(|block_index| BlockId { segment_id, block_index }).collect();
-        let mut result = Ok(());
+        let (mut result, mut absent_indexes) = (Ok(()), RoaringBitmap::new());
         for chunk in ids.chunks(MAX_READ_BLOCKS) {
             // A block that no peer has must not keep the others from being fetched.
-            result = self.fetch_blocks(segment_id, chunk.to_vec()).await.and(result);
+            result = self.fetch_blocks(segment_id, chunk.to_vec(), &mut absent_indexes).await.and(result);
             if let Err(RequestError::Full { .. } | RequestError::Disk(_)) = result {
                 break;
             }
         }
         let mut missing_blocks = state.missing_blocks.lock();
         let retry_time = Instant::now() + state.get_lease() / 10;
-        missing_blocks.finish_task(&task, &state.storage.list_intact_blocks(segment_id), retry_time);
+        missing_blocks.finish_task(&task, &state.storage.list_intact_blocks(segment_id), absent_indexes, retry_time);
         result
     }
 
-    async fn fetch_blocks(&self, segment_id: SegmentId, mut ids: Vec<BlockId>) -> Result<(), RequestError> {
+    /// Adds to `absent_indexes` the blocks that no peer has, if every peer answers.
+    async fn fetch_blocks(&self, segment_id: SegmentId, mut ids: Vec<BlockId>, absent_indexes: &mut RoaringBitmap) -> Result<(), RequestError> {
         let state = &self.state;
         let placement = state.block_client.get_cached_placement().expect("the map is read before the ledger");
         let mut peers = placement.order_replicas(segment_id, state.store_id.0.into());
         peers.retain(|peer| peer.store_id != state.store_id);
+        let mut has_silent_peer = false;
         for peer in peers {
             let Ok(StoreResponse::Blocks { results, .. }) = peer.call(&StoreRequest::Read(ids.clone())).await
             else {
                 peer.mark_slow();
+                has_silent_peer = true;
                 continue;
             };
             let blocks: Vec<Block> = std::iter::zip(results, &ids)
@@ -90,6 +94,7 @@ impl Fetcher {
                 return Ok(());
             }
         }
+        absent_indexes.extend(ids.iter().filter(|_| !has_silent_peer).map(|id| id.block_index));
         Err(RequestError::Unavailable(format!(
             "no peer returned the blocks (segment_id={segment_id}, block_count={})",
             ids.len()

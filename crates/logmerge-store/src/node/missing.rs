@@ -20,6 +20,8 @@ struct MissingSegment {
     /// The store is known to be complete for this segment only up to here.
     progress: Progress,
     fetch_time: Instant,
+    /// The blocks that every peer lacked at the last fetch. They are lost, unless they had been freed.
+    absent_indexes: RoaringBitmap,
 }
 
 pub struct FetchTask {
@@ -34,6 +36,7 @@ pub struct MissingBlocks {
     segments: BTreeMap<SegmentId, MissingSegment>,
     /// Every block that was live at this point is present, listed in `segments`, or dead by now.
     pub examined: Progress,
+    pub lost_block_count: u64,
 }
 
 impl MissingBlocks {
@@ -50,7 +53,7 @@ impl MissingBlocks {
         }
         let segment = match previous.filter(|previous| !previous.block_indexes.is_disjoint(&block_indexes)) {
             Some(previous) => MissingSegment { block_indexes, ..previous },
-            None => MissingSegment { block_indexes, progress: self.examined, fetch_time },
+            None => MissingSegment { block_indexes, progress: self.examined, fetch_time, absent_indexes: RoaringBitmap::new() },
         };
         self.segments.insert(segment_id, segment);
     }
@@ -71,9 +74,10 @@ impl MissingBlocks {
         Some(FetchTask { segment_id, block_indexes: segment.block_indexes.clone(), progress: self.examined })
     }
 
-    pub fn finish_task(&mut self, task: &FetchTask, present_indexes: &RoaringBitmap, retry_time: Instant) {
+    pub fn finish_task(&mut self, task: &FetchTask, present_indexes: &RoaringBitmap, absent_indexes: RoaringBitmap, retry_time: Instant) {
         let Some(segment) = self.segments.get_mut(&task.segment_id) else { return };
         segment.block_indexes -= present_indexes;
+        segment.absent_indexes = absent_indexes;
         segment.fetch_time = retry_time;
         if segment.block_indexes.is_empty() {
             self.segments.remove(&task.segment_id);
@@ -84,6 +88,20 @@ impl MissingBlocks {
 
     pub fn count_blocks(&self) -> u64 {
         self.segments.values().map(|segment| segment.block_indexes.len()).sum()
+    }
+
+    pub fn list_absent_blocks(&self) -> Vec<(SegmentId, RoaringBitmap)> {
+        let segments = self.segments.iter().filter(|(_, segment)| !segment.absent_indexes.is_empty());
+        segments.map(|(&segment_id, segment)| (segment_id, segment.absent_indexes.clone())).collect()
+    }
+
+    /// Counts as lost those `absent_blocks` that are still missing. The ledger must have been read since they were
+    /// listed.
+    pub fn confirm_lost_blocks(&mut self, absent_blocks: &[(SegmentId, RoaringBitmap)]) {
+        let counts = absent_blocks.iter().filter_map(|(segment_id, absent_indexes)| {
+            Some(self.segments.get(segment_id)?.block_indexes.intersection_len(absent_indexes))
+        });
+        self.lost_block_count = counts.sum();
     }
 
     /// The point up to which no live block is missing.

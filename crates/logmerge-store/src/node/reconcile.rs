@@ -75,16 +75,19 @@ pub(super) async fn run_reconciliation(state: Arc<NodeState>, address: String) {
 
 impl Reconciler {
     async fn read_ledger(&mut self) -> Result<(), ReconcileError> {
+        let absent_blocks = self.state.missing_blocks.lock().list_absent_blocks();
         let has_new_corruption = self.state.storage.take_corruption_flag();
-        if let Some(pass) = &self.full_pass
-            && !has_new_corruption
-            && Instant::now() < pass.expiry_time
-            && self.apply_changes(&pass.map).await?
-        {
-            return Ok(());
+        let is_current = match &self.full_pass {
+            Some(pass) if !has_new_corruption && Instant::now() < pass.expiry_time => self.apply_changes(&pass.map).await?,
+            _ => false,
+        };
+        if !is_current {
+            self.full_pass = None;
+            self.full_pass = self.run_full_pass().await?;
         }
-        self.full_pass = None;
-        self.full_pass = self.run_full_pass().await?;
+        if self.full_pass.is_some() {
+            self.state.missing_blocks.lock().confirm_lost_blocks(&absent_blocks);
+        }
         Ok(())
     }
 
@@ -179,6 +182,7 @@ impl Reconciler {
             used_bytes: state.storage.get_used_bytes(),
             reconciled_epoch: progress.map_epoch,
             reconciled_version: progress.version,
+            lost_blocks: state.missing_blocks.lock().lost_block_count,
         };
         self.used_bytes.set(report.used_bytes as i64);
         self.missing_block_count.set(state.missing_blocks.lock().count_blocks() as i64);

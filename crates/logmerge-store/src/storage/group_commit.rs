@@ -102,6 +102,7 @@ impl BlockStorage {
             if blocks.is_empty() {
                 let _ = result_sender.send(Ok(()));
             } else if used_bytes + size_bytes > self.get_capacity_bytes() {
+                self.metrics.refused_writes.inc();
                 let _ = result_sender.send(Err(self.create_full_error()));
             } else {
                 used_bytes += size_bytes;

@@ -51,6 +51,7 @@ struct StorageMetrics {
     compacted_bytes: Counter,
     corrupt_blocks: Counter,
     disk_errors: Counter,
+    refused_writes: Counter,
 }
 
 impl StorageMetrics {
@@ -64,6 +65,7 @@ impl StorageMetrics {
             dropped_blocks: register("store_dropped_blocks", "Dead blocks dropped"),
             compacted_bytes: register("store_compacted_bytes", "Bytes copied to reclaim zones"),
             corrupt_blocks: register("store_corrupt_blocks", "Blocks found corrupt or unreadable"),
+            refused_writes: register("store_refused_writes", "Writes refused because the store was full"),
             disk_errors: register("store_disk_errors", "Write batches that failed with a disk error"),
         }
     }

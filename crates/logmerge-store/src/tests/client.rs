@@ -93,10 +93,7 @@ async fn silent_store_delays_one_read_and_no_write() {
     let start_time = Instant::now();
     cluster.assert_readable(live_blocks).await;
     assert_eq!(cluster.get_client_counter("block_hedged_reads"), 1);
-    assert_eq!(
-        cluster.client.read_block(freed_blocks[0]).await,
-        Err(BlockError::NotFound(freed_blocks[0].id))
-    );
+    assert!(matches!(cluster.client.read_block(freed_blocks[0]).await, Err(BlockError::Unavailable(_))));
     let mut writer = cluster.create_writer();
     let large_blocks = write_blocks(&mut writer, 128, MAX_BLOCK_BYTES).await;
     let writes = writer.flush().await.unwrap();

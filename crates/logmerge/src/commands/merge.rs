@@ -58,14 +58,5 @@ async fn wait_for_merge(admin: &AdminClient) -> anyhow::Result<()> {
     if merge.paused && merge.retired_cut_number < cut_number {
         eprintln!("merging is paused; waiting for `logmerge merge resume`");
     }
-    let retired = admin.wait_for_status(|status| status.merge.retired_cut_number >= cut_number).await?;
-    admin
-        .wait_for_status(|status| {
-            // A new leader counts every store as down until its first report.
-            let versions =
-                status.stores.iter().filter(|store| store.up).map(|store| store.reconciled_version);
-            versions.min().is_some_and(|version| version >= retired.ledger_version)
-        })
-        .await?;
-    Ok(())
+    admin.wait_for_merge(cut_number).await
 }

@@ -1,7 +1,7 @@
 use logmerge_format::InodeRun;
 
 use super::*;
-use crate::state::clients::MAX_FENCED_CLIENTS;
+use crate::state::clients::{MAX_FENCED_CLIENTS, MAX_OPEN_BATCHES};
 
 /// Has the segments 0 to 15.
 const CLIENT: ClientId = ClientId(1);
@@ -57,6 +57,21 @@ fn repeated_record_applies_once() {
 
     state.apply_next_command(Command::MakeCut);
     assert_eq!(commit_record(&mut state, record), build_applied_output(1));
+}
+
+#[test]
+fn oldest_batch_is_sealed_at_the_limit_and_a_write_to_it_is_refused() {
+    let (mut state, record) = create_state();
+    for _ in 0..MAX_OPEN_BATCHES {
+        state.apply_next_command(Command::AllocateSegments { client_id: CLIENT });
+    }
+    assert_eq!(state.ledger.list_open_batches(Writer::Client(CLIENT)).len(), MAX_OPEN_BATCHES);
+    assert_deduplicated(&mut state, record, Output::Committed(CommitOutcome::StaleEpoch));
+
+    state.apply_next_command(Command::SealSegments { client_id: CLIENT, end_id: SegmentId(35) });
+    assert_eq!([16, 34, 35].map(|id| state.ledger.get_writer(SegmentId(id)).is_some()), [true, false, true]);
+    let rewrite = state.build_record(3, None, build_root(SegmentId(35), 0));
+    assert_eq!(commit_record(&mut state, rewrite), build_applied_output(2));
 }
 
 #[test]

@@ -1,0 +1,85 @@
+//! What must hold once the faults have ended. Every function panics on a violation.
+
+use std::path::Path;
+
+use futures::TryFutureExt;
+use logmerge_check::fsck::{FsckOptions, FsckTotals, check_cluster};
+use logmerge_fs::{FileSystem, FileType, Options};
+use logmerge_rpc::Role;
+use logmerge_testkit::{NodeId, TestCluster};
+use tokio::time::sleep;
+
+/// The root directory's inode and time.
+const EMPTY_FILE_SYSTEM_ITEMS: u64 = 2;
+
+/// Connects a client on a new host. It runs in the caller's process.
+pub async fn connect_client(cluster: &TestCluster) -> FileSystem {
+    let options = Options { wait_for_admission: true, ..Options::default() };
+    FileSystem::connect(cluster.create_client_transport(), options).await.expect("connect")
+}
+
+pub async fn assert_fsck_clean(cluster: &TestCluster) -> FsckTotals {
+    let options = FsckOptions { read_data: true, ..FsckOptions::default() };
+    let report = check_cluster(cluster.create_transport("fsck", Role::Admin), &options, &|_| {}).await.expect("fsck");
+    assert!(report.is_clean(), "fsck found problems:\n{report}");
+    report.totals
+}
+
+/// Removes the contents of `directory`.
+pub async fn remove_contents(client: &FileSystem, directory: &Path) -> logmerge_fs::Result<()> {
+    let entries = client.read_dir(directory).await?;
+    let removals = entries.iter().map(async |entry| {
+        let path = directory.join(&entry.name);
+        if entry.file_type != FileType::Directory {
+            return client.remove_file(path).await;
+        }
+        Box::pin(remove_contents(client, &path)).await?;
+        client.remove_dir(path).await
+    });
+    futures::future::try_join_all(removals).await.map(drop)
+}
+
+/// Runs `fsck` and deletes every file. The backlog must then drain, and each store must drop every block but the
+/// root directory's. All clients must be closed or dead.
+pub async fn assert_clean_and_reclaimable(cluster: &TestCluster) {
+    cluster.wait_until_healthy().await;
+    assert_fsck_clean(cluster).await;
+    let client = connect_client(cluster).await;
+    remove_contents(&client, Path::new("/")).await.expect("remove every file");
+    client.create_dir("last").and_then(|_| client.remove_dir("last")).await.expect("use the freed space");
+    // Dead clients keep their files open until they are fenced, which takes long if nobody waits for them.
+    client.close().await.expect("close");
+    cluster.evict_clients().await;
+    let client = connect_client(cluster).await;
+    client.sweep_orphans().await.expect("sweep orphans");
+    client.close().await.expect("close");
+
+    let status = cluster.merge_and_wait().await;
+    assert_eq!(status.backlog.trees + status.backlog.active_trees, 0, "trees remain in the backlog");
+    assert_eq!(assert_fsck_clean(cluster).await.item_count, EMPTY_FILE_SYSTEM_ITEMS, "items remain");
+    assert_eq!(status.main_tree.items, EMPTY_FILE_SYSTEM_ITEMS, "deleted items remain in the main tree");
+    let live_bytes = cluster.get_leader_state().await.ledger.live_bytes();
+    assert_eq!(live_bytes, status.main_tree.bytes, "blocks outside the main tree are live");
+    let replica_count = status.stores.len().min(3) as u64;
+    cluster
+        .wait_for_status(|status| {
+            let stored_bytes: u64 = status.stores.iter().map(|store| store.used_bytes).sum();
+            status.backlog.index_bytes == 0 && stored_bytes == replica_count * status.space.used_bytes
+        })
+        .await;
+    assert_server_states_equal(cluster).await;
+}
+
+/// I5.
+async fn assert_server_states_equal(cluster: &TestCluster) {
+    let servers = (0..cluster.config().servers.len() as u32).map(NodeId::Server);
+    for _ in 0..100 {
+        let states: Vec<_> = servers.clone().map(|node| cluster.get_server_state(node)).collect();
+        if states.iter().all(|state| state.applied_index() == states[0].applied_index()) {
+            let encodings: Vec<_> = states.iter().map(|state| postcard::to_vec(state).expect("encode")).collect();
+            return assert!(encodings.iter().all(|bytes| *bytes == encodings[0]), "the servers' states differ");
+        }
+        sleep(cluster.config().settings.lease / 20).await;
+    }
+    panic!("the servers' applied indexes differ");
+}

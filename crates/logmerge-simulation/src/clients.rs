@@ -1,0 +1,155 @@
+//! The client processes. The first runs the model workload. Each of the others runs threads of the history workload,
+//! on contended names and on private files. In some seeds `fsck` runs as well.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use futures::future::{BoxFuture, join_all};
+use logmerge_check::fsck::{FsckOptions, ProblemKind, check_cluster};
+use logmerge_check::history::{ProcessId, Record, ThreadId};
+use logmerge_check::workload::{LibraryBackend, Recorder, WorkloadOptions, WorkloadThread};
+use logmerge_fs::{FileSystem, Options};
+use logmerge_merge::Worker;
+use logmerge_rpc::{Role, Transport};
+use rand::prelude::*;
+use tokio::time::{sleep, timeout};
+
+use crate::model_workload::run_models;
+use crate::options::choose_value;
+use crate::{History, LEASE, Random, Simulation, connect_client};
+
+const WORKLOAD_DIRECTORY: &str = "/history";
+/// An operation that has not finished this long after the cluster became healthy is stuck.
+const STUCK_LEASES: u32 = 10;
+
+#[derive(Clone)]
+struct Workload {
+    history: History,
+    options: WorkloadOptions,
+    is_stopped: Arc<AtomicBool>,
+}
+
+impl Workload {
+    async fn connect_client(&self, transport: Transport, name: String, process_id: ProcessId) -> FileSystem {
+        self.history.append_record(Record::Start { process_id, client_name: name.clone() });
+        let options = Options { name, wait_for_admission: process_id.is_multiple_of(2), ..Options::default() };
+        FileSystem::connect(transport, options).await.expect("connect")
+    }
+
+    fn create_thread(&self, client: &FileSystem, process_id: ProcessId, thread_index: u32) -> WorkloadThread {
+        let backend = Box::new(LibraryBackend::new(client, WORKLOAD_DIRECTORY, thread_index));
+        WorkloadThread::new(backend, Arc::new(self.history.clone()), ThreadId { process_id, thread_index }, self.options)
+    }
+
+    async fn run_client(self, transport: Transport, name: String, process_id: ProcessId, thread_count: u32) {
+        let _worker = transport.config().settings.mount_worker.then(|| Worker::start(transport.clone(), &name));
+        let client = self.connect_client(transport, name, process_id).await;
+        let run_thread = async |index| self.create_thread(&client, process_id, index).run_until(&self.is_stopped).await;
+        join_all((0..thread_count).map(run_thread)).await;
+        // The history check decides whether a fence may have discarded the last changes.
+        client.close().await.ok();
+    }
+}
+
+/// Every snapshot must be consistent, also in the middle of a round. Stores may be down or behind.
+async fn run_fsck_until_stopped(transport: Transport, is_stopped: Arc<AtomicBool>) {
+    use ProblemKind::{MissingReplica, UnreachableStore, UnreadableNode};
+    while !is_stopped.load(Ordering::Relaxed) {
+        if let Ok(report) = check_cluster(transport.clone(), &FsckOptions::default(), &|_| {}).await
+            && !report.problem_counts.contains_key(&UnreadableNode)
+        {
+            let is_consistent = report.problem_counts.keys().all(|kind| matches!(kind, MissingReplica | UnreachableStore));
+            assert!(is_consistent, "fsck found problems under load:\n{report}");
+        }
+        sleep(LEASE).await;
+    }
+}
+
+pub(crate) struct Clients<'a> {
+    simulation: &'a Simulation,
+    workload: Workload,
+    client_count: usize,
+    thread_count: u32,
+    last_process_id: Cell<ProcessId>,
+    /// The end of each running process, by host.
+    exits: RefCell<BTreeMap<String, BoxFuture<'static, ()>>>,
+}
+
+impl<'a> Clients<'a> {
+    pub async fn start(simulation: &'a Simulation, random: &mut Random) -> Self {
+        let client = connect_client(&simulation.cluster).await;
+        client.create_dir(WORKLOAD_DIRECTORY).await.expect("create the workload's directory");
+        client.close().await.expect("close");
+
+        let (history_client_count, thread_count) = (random.random_range(2..=4), random.random_range(1..=3));
+        let total_thread_count = history_client_count * thread_count;
+        let options = WorkloadOptions {
+            seed: random.random(),
+            shared_group_count: u64::from(total_thread_count).div_ceil(4),
+            max_file_bytes: choose_value(random, &[200, 10_000, 10_000, 300_000]),
+            request_interval: LEASE * total_thread_count / choose_value(random, &[50, 150]),
+        };
+        let clients = Self {
+            simulation,
+            workload: Workload { history: simulation.history.clone(), options, is_stopped: Arc::default() },
+            client_count: history_client_count as usize + 1,
+            thread_count,
+            last_process_id: Cell::new(0),
+            exits: RefCell::default(),
+        };
+        (0..clients.client_count).for_each(|index| clients.start_client(index));
+        if random.random_bool(0.3) {
+            let transport = simulation.cluster.create_transport("fsck", Role::Admin);
+            clients.start_process("fsck".to_owned(), run_fsck_until_stopped(transport, clients.workload.is_stopped.clone()));
+        }
+        clients
+    }
+
+    pub fn format_host(index: usize) -> String {
+        format!("mount-{index}")
+    }
+
+    pub fn get_count(&self) -> usize {
+        self.client_count
+    }
+
+    pub fn kill_client(&self, index: usize) {
+        self.simulation.scheduler.kill_process(&Self::format_host(index));
+    }
+
+    pub fn start_client(&self, index: usize) {
+        self.last_process_id.update(|process_id| process_id + 1);
+        let (host, process_id, workload) = (Self::format_host(index), self.last_process_id.get(), self.workload.clone());
+        let (transport, name) = (self.simulation.cluster.create_transport(&host, Role::Client), format!("{host}/{process_id}"));
+        if index == 0 {
+            let random = Random::seed_from_u64(workload.options.seed ^ process_id);
+            self.start_process(host, run_models(transport, name, random, workload.is_stopped));
+        } else {
+            self.start_process(host, workload.run_client(transport, name, process_id, self.thread_count));
+        }
+    }
+
+    fn start_process(&self, host: String, task: impl Future<Output = ()> + Send + 'static) {
+        let exit = self.simulation.scheduler.run_task(&host, task);
+        self.exits.borrow_mut().insert(host, exit);
+    }
+
+    /// Ends the workloads, and adds a read of every object by a new client to the history.
+    pub async fn stop_and_read_all(self) {
+        self.workload.is_stopped.store(true, Ordering::Relaxed);
+        for (host, exit) in self.exits.into_inner() {
+            assert!(timeout(LEASE * STUCK_LEASES, exit).await.is_ok(), "an operation is stuck (host={host})");
+        }
+        let transport = self.simulation.cluster.create_client_transport();
+        let client = self.workload.connect_client(transport, "reader".to_owned(), 0).await;
+        const PART_COUNT: u32 = 8;
+        let read_part = async |index| {
+            self.workload.create_thread(&client, 0, index).read_all_objects(index.into(), PART_COUNT.into()).await
+        };
+        // The history check reports the failed reads.
+        join_all((0..PART_COUNT).map(read_part)).await;
+        client.close().await.expect("close");
+    }
+}

@@ -1,0 +1,408 @@
+//! Injects faults that overlap each other and end by themselves.
+//!
+//! Any number of nodes may be down, paused or partitioned. Stored data is damaged only within the tolerated limits:
+//! on a minority of the servers and on one store, until the status shows that the node has caught up.
+//!
+//! Most faults start a random number of task polls after a server event, and target a node that takes part in it.
+//! Over many seeds that puts a fault between any two steps of a commit, cut, task, splice, retirement and free.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::join_all;
+use logmerge_rpc::messages::ClusterStatus;
+use logmerge_runtime::Disk;
+use logmerge_runtime::simulated::{DiskSnapshot, SimulatedDisk};
+use logmerge_testkit::{NodeId, Scheduler, TestCluster};
+use rand::prelude::*;
+use tokio::time::{sleep, timeout};
+
+use crate::clients::Clients;
+use crate::options::choose_value;
+use crate::{History, LEASE, Random};
+
+const TRIGGER_EVENTS: [&str; 9] =
+    ["commit", "commit", "cut", "plan", "attempt", "attempt_completed", "splice", "retire", "free"];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum FaultKind {
+    /// `SIGKILL`: peers see resets, and unsynced writes survive.
+    Kill,
+    /// The host falls silent, and unsynced writes are lost.
+    PowerLoss,
+    /// A power loss of every host.
+    ClusterPowerLoss,
+    Pause,
+    Isolation,
+    /// Between the target and some other hosts.
+    Partition,
+    OneWayPartition,
+    /// The target's requests arrive, and its connections are reset before the replies do.
+    LostReplies,
+    ClockJump,
+    SlowDisk,
+    /// The disk fails from one of its next operations on, such as the sync of a write. A power loss follows.
+    FailingDisk,
+    FullDisk,
+    Corruption,
+    OldDisk,
+    EmptyDisk,
+}
+
+impl FaultKind {
+    /// A repeated kind is more frequent.
+    const CHOICES: [Self; 18] = [
+        Self::Kill,
+        Self::Kill,
+        Self::PowerLoss,
+        Self::PowerLoss,
+        Self::ClusterPowerLoss,
+        Self::Pause,
+        Self::Pause,
+        Self::Isolation,
+        Self::Partition,
+        Self::OneWayPartition,
+        Self::LostReplies,
+        Self::ClockJump,
+        Self::SlowDisk,
+        Self::FailingDisk,
+        Self::FullDisk,
+        Self::Corruption,
+        Self::OldDisk,
+        Self::EmptyDisk,
+    ];
+
+    fn needs_disk(self) -> bool {
+        self >= Self::SlowDisk
+    }
+
+    fn damages_data(self) -> bool {
+        self >= Self::Corruption
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Target {
+    Node(NodeId),
+    Client(usize),
+}
+
+impl Target {
+    fn to_host(self) -> String {
+        match self {
+            Self::Node(node) => node.to_host(),
+            Self::Client(index) => Clients::format_host(index),
+        }
+    }
+
+    fn has_disk(self) -> bool {
+        matches!(self, Self::Node(NodeId::Server(_) | NodeId::Store(_)))
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Fault {
+    kind: FaultKind,
+    target: Target,
+    duration: Duration,
+}
+
+pub(crate) struct FaultInjector<'a> {
+    scheduler: &'a Scheduler,
+    cluster: &'a TestCluster,
+    clients: &'a Clients<'a>,
+    history: &'a History,
+    targets: Vec<Target>,
+    /// Stopped or paused, or about to be.
+    reserved_targets: RefCell<BTreeSet<Target>>,
+    damaged_nodes: RefCell<BTreeSet<NodeId>>,
+    old_disks: RefCell<BTreeMap<NodeId, DiskSnapshot>>,
+    fault_counts: RefCell<BTreeMap<FaultKind, u64>>,
+}
+
+fn has_caught_up(status: &ClusterStatus, node: NodeId) -> bool {
+    match node {
+        NodeId::Server(index) => status.servers[index as usize].caught_up,
+        NodeId::Store(index) => status.stores[index as usize].caught_up,
+        NodeId::Worker(_) => true,
+    }
+}
+
+/// Inverts a few nonzero bytes of the largest file, or of any file if `is_any_file`.
+fn corrupt_disk(disk: &SimulatedDisk, is_any_file: bool, random: &mut Random) -> std::io::Result<()> {
+    let mut files = Vec::new();
+    for name in disk.list_files()? {
+        files.push((disk.open_file(&name)?.get_length()?, name));
+    }
+    let file = if is_any_file { files.choose(random) } else { files.iter().max() };
+    let Some((length_bytes @ 1.., name)) = file else { return Ok(()) };
+    let (file, mut remaining_count) = (disk.open_file(name)?, choose_value(random, &[1, 30]));
+    for _ in 0..1000 {
+        let (offset, mut byte) = (random.random_range(0..*length_bytes), [0]);
+        file.read_exact_at(&mut byte, offset)?;
+        if byte != [0] && remaining_count > 0 {
+            disk.corrupt_byte(name, offset)?;
+            remaining_count -= 1;
+        }
+    }
+    Ok(())
+}
+
+impl<'a> FaultInjector<'a> {
+    pub fn new(scheduler: &'a Scheduler, cluster: &'a TestCluster, clients: &'a Clients<'a>, history: &'a History) -> Self {
+        let nodes = cluster.list_nodes().into_iter();
+        Self {
+            scheduler,
+            cluster,
+            clients,
+            history,
+            targets: nodes.clone().map(Target::Node).chain((0..clients.get_count()).map(Target::Client)).collect(),
+            reserved_targets: RefCell::default(),
+            damaged_nodes: RefCell::default(),
+            old_disks: RefCell::new(nodes.map(|node| (node, cluster.get_disk(node).take_snapshot())).collect()),
+            fault_counts: RefCell::default(),
+        }
+    }
+
+    /// Starts faults for `duration`. Returns their numbers when all have ended.
+    pub async fn inject_faults(self, duration: Duration, random: &mut Random) -> BTreeMap<FaultKind, u64> {
+        // A seed that uses few kinds repeats and combines them more often.
+        let kind_count = choose_value(random, &[3, 6, FaultKind::CHOICES.len()]);
+        let kinds: Vec<_> = FaultKind::CHOICES.sample(random, kind_count).copied().collect();
+        let max_interval = LEASE / choose_value(random, &[2, 4, 8]);
+        let end_time = self.scheduler.get_time() + duration;
+        let faults = futures::stream::unfold(random, async |random| {
+            let fault = self.wait_for_next_fault(choose_value(random, &kinds), max_interval, random).await;
+            (self.scheduler.get_time() < end_time).then(|| ((fault, Random::from_rng(random)), random))
+        });
+        faults.for_each_concurrent(None, async |(fault, mut random)| self.inject_fault(fault, &mut random).await).await;
+        self.fault_counts.into_inner()
+    }
+
+    async fn wait_for_next_fault(&self, kind: FaultKind, max_interval: Duration, random: &mut Random) -> Fault {
+        let mut event_line = String::new();
+        if random.random_bool(0.85) {
+            sleep(random.random_range(Duration::ZERO..max_interval)).await;
+            if random.random_bool(0.75) {
+                let event = self.history.wait_for_event(choose_value(random, &TRIGGER_EVENTS));
+                event_line = timeout(LEASE / 2, event).await.unwrap_or_default();
+            }
+            let max_poll_count = 1 << random.random_range(0..10);
+            self.scheduler.wait_for_polls(random.random_range(0..max_poll_count)).await;
+        }
+        let mut targets = self.targets.clone();
+        targets.retain(|target| target.has_disk() || !kind.needs_disk());
+        let named_target = targets.iter().copied().find(|target| event_line.contains(&target.to_host()));
+        let target = (named_target.filter(|_| random.random_bool(0.7)))
+            .or(self.cluster.find_leader().map(Target::Node).filter(|_| random.random_bool(0.25)))
+            .unwrap_or(choose_value(random, &targets));
+        let max_duration = choose_value(random, &[LEASE / 20, LEASE / 2, LEASE / 2, LEASE * 2]);
+        Fault { kind, target, duration: random.random_range(max_duration / 2..max_duration) }
+    }
+
+    fn record_fault(&self, fault: Fault) {
+        tracing::info!(?fault, "injecting a fault");
+        *self.fault_counts.borrow_mut().entry(fault.kind).or_default() += 1;
+    }
+
+    async fn inject_fault(&self, fault: Fault, random: &mut Random) {
+        use FaultKind::*;
+        let Fault { kind, target, duration } = fault;
+        if let Target::Node(node) = choose_value(random, &self.targets)
+            && !self.damaged_nodes.borrow().contains(&node)
+        {
+            self.old_disks.borrow_mut().insert(node, self.cluster.get_disk(node).take_snapshot());
+        }
+        match (kind, target) {
+            (Isolation | Partition | OneWayPartition | LostReplies, _) => {
+                self.record_fault(fault);
+                self.partition_network(fault, random).await;
+            }
+            (ClockJump, _) => {
+                self.record_fault(fault);
+                let clock = self.cluster.network().get_clock(&target.to_host());
+                clock.jump_wall_time(choose_value(random, &[-86_400, -2, 2, 86_400]) * 1_000_000_000);
+                // A client's host may be suspended. A server's monotonic clock must keep its rate.
+                if matches!(target, Target::Client(_)) {
+                    clock.jump_monotonic_time(duration);
+                }
+            }
+            (SlowDisk, Target::Node(node)) => {
+                self.record_fault(fault);
+                self.cluster.get_disk(node).set_latency(Duration::ZERO..=duration / 4);
+                sleep(duration).await;
+                self.cluster.get_disk(node).set_latency(Duration::ZERO..=Duration::from_millis(2));
+            }
+            (ClusterPowerLoss, _) => {
+                self.record_fault(fault);
+                let restarts = self.targets.iter().map(async |&target| {
+                    if self.reserved_targets.borrow_mut().insert(target) {
+                        self.restart_process(Fault { target, ..fault }, |_| {}).await;
+                        self.reserved_targets.borrow_mut().remove(&target);
+                    }
+                });
+                join_all(restarts).await;
+            }
+            _ if self.reserved_targets.borrow().contains(&target) => {}
+            (_, Target::Node(node)) if kind.damages_data() && !self.try_mark_damaged(node) => {}
+            _ => {
+                self.record_fault(fault);
+                self.reserved_targets.borrow_mut().insert(target);
+                self.interrupt_process(fault, random).await;
+                self.reserved_targets.borrow_mut().remove(&target);
+                match (kind, target) {
+                    // The status does not show corrupt blocks that scrubbing has yet to find.
+                    (Corruption, Target::Node(NodeId::Store(_))) => {}
+                    (_, Target::Node(node)) if kind.damages_data() => {
+                        timeout(LEASE * 2, self.wait_for_repair(node)).await.ok();
+                    }
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    async fn partition_network(&self, Fault { kind, target, duration }: Fault, random: &mut Random) {
+        let host = Some(target.to_host());
+        let peers = match (kind, random.random_range(0..3)) {
+            (FaultKind::Isolation | FaultKind::LostReplies, _) => vec![None],
+            (_, selection) => {
+                let peers = self.targets.iter().filter(|peer| match selection {
+                    0 => matches!(peer, Target::Node(NodeId::Store(_))),
+                    1 => matches!(peer, Target::Node(NodeId::Server(_))),
+                    _ => random.random_bool(0.4),
+                });
+                peers.map(|peer| Some(peer.to_host())).collect()
+            }
+        };
+        let mut links = Vec::new();
+        let (is_inbound, is_outbound) = match kind {
+            FaultKind::LostReplies => (true, false),
+            FaultKind::OneWayPartition => choose_value(random, &[(true, false), (false, true)]),
+            _ => (true, true),
+        };
+        for peer in &peers {
+            links.extend(is_inbound.then_some((peer.as_deref(), host.as_deref())));
+            links.extend(is_outbound.then_some((host.as_deref(), peer.as_deref())));
+        }
+        tracing::info!(?links, "partitioning");
+        let network = self.cluster.network();
+        links.iter().for_each(|&(source, destination)| network.add_partition(source, destination));
+        sleep(duration).await;
+        if kind == FaultKind::LostReplies {
+            network.reset_connections(&target.to_host());
+        }
+        links.iter().for_each(|&(source, destination)| network.remove_partition(source, destination));
+    }
+
+    async fn interrupt_process(&self, fault: Fault, random: &mut Random) {
+        let Fault { kind, target, duration } = fault;
+        match (kind, target) {
+            (FaultKind::Pause, _) => {
+                self.scheduler.set_paused(&target.to_host(), true);
+                sleep(duration).await;
+                self.scheduler.set_paused(&target.to_host(), false);
+            }
+            (FaultKind::FailingDisk, Target::Node(node)) => {
+                self.cluster.get_disk(node).inject_errors(random.random_range(0..20), u64::MAX);
+                self.wait_for_server_failure(node, duration).await;
+                self.restart_process(Fault { duration: duration / 4, ..fault }, |disk| disk.inject_errors(0, 0)).await;
+            }
+            (FaultKind::FullDisk, Target::Node(node)) => {
+                let disk = self.cluster.get_disk(node);
+                disk.set_capacity(Some(disk.get_allocated_bytes()));
+                self.wait_for_server_failure(node, duration).await;
+                disk.set_capacity(None);
+                // A server exits after a failed write, and a store continues.
+                if matches!(node, NodeId::Server(_)) {
+                    self.restart_process(Fault { duration: duration / 4, ..fault }, |_| {}).await;
+                }
+            }
+            (FaultKind::Corruption, Target::Node(node)) => {
+                // A store refuses to start with a corrupt identity file.
+                let is_server = matches!(node, NodeId::Server(_));
+                let is_restarted = is_server || random.random();
+                let mut corrupt = |disk: &SimulatedDisk| corrupt_disk(disk, is_server, random).expect("corrupt disk");
+                if is_restarted {
+                    self.restart_process(fault, corrupt).await;
+                } else {
+                    corrupt(self.cluster.get_disk(node));
+                }
+            }
+            (FaultKind::OldDisk, Target::Node(node)) => {
+                self.restart_process(fault, |disk| disk.restore_snapshot(&self.old_disks.borrow()[&node])).await;
+            }
+            (FaultKind::EmptyDisk, _) => {
+                self.restart_process(fault, |disk| disk.restore_snapshot(&DiskSnapshot::default())).await;
+            }
+            _ => self.restart_process(fault, |_| {}).await,
+        }
+    }
+
+    /// Stops the target for the fault's duration, and calls `modify_disk` before it starts again.
+    async fn restart_process(&self, Fault { kind, target, duration }: Fault, modify_disk: impl FnOnce(&SimulatedDisk)) {
+        let (host, network) = (target.to_host(), self.cluster.network());
+        let is_power_loss = !matches!(kind, FaultKind::Kill | FaultKind::FullDisk);
+        if is_power_loss {
+            network.isolate_host(&host);
+        } else {
+            network.reset_connections(&host);
+        }
+        match target {
+            Target::Client(index) => self.clients.kill_client(index),
+            Target::Node(node) => {
+                if !matches!(kind, FaultKind::FailingDisk | FaultKind::FullDisk) {
+                    let failure = self.cluster.find_server_failure(node);
+                    assert!(failure.is_none(), "server failed without a disk error (node={node:?}): {failure:?}");
+                }
+                self.cluster.kill_node(node);
+                if is_power_loss {
+                    self.cluster.get_disk(node).lose_power();
+                }
+            }
+        }
+        sleep(duration).await;
+        if is_power_loss {
+            network.reset_connections(&host);
+            network.remove_partition(Some(&host), None);
+            network.remove_partition(None, Some(&host));
+        }
+        tracing::info!(host, "restarting");
+        match target {
+            Target::Client(index) => self.clients.start_client(index),
+            Target::Node(node) => {
+                modify_disk(self.cluster.get_disk(node));
+                self.cluster.start_node(node).await;
+            }
+        }
+    }
+
+    async fn wait_for_server_failure(&self, node: NodeId, max_duration: Duration) {
+        let end_time = self.scheduler.get_time() + max_duration;
+        while self.scheduler.get_time() < end_time && self.cluster.find_server_failure(node).is_none() {
+            sleep(LEASE / 100).await;
+        }
+    }
+
+    /// Returns false if damage to `node` would exceed the tolerated limits.
+    fn try_mark_damaged(&self, node: NodeId) -> bool {
+        let mut damaged_nodes = self.damaged_nodes.borrow_mut();
+        let is_server = |node: &NodeId| matches!(node, NodeId::Server(_));
+        let limit = if is_server(&node) { (self.cluster.config().servers.len() - 1) / 2 } else { 1 };
+        damaged_nodes.iter().filter(|other| is_server(other) == is_server(&node)).count() < limit
+            && damaged_nodes.insert(node)
+    }
+
+    /// One status may still describe the node's previous process, so two must agree.
+    async fn wait_for_repair(&self, node: NodeId) {
+        let mut confirmation_count = 0;
+        while confirmation_count < 2 {
+            sleep(LEASE / 3).await;
+            let is_repaired = has_caught_up(&self.cluster.get_status().await, node);
+            confirmation_count = if is_repaired { confirmation_count + 1 } else { 0 };
+        }
+        self.damaged_nodes.borrow_mut().remove(&node);
+    }
+}

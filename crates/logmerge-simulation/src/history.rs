@@ -1,0 +1,95 @@
+//! Records the clients' requests and the servers' events, and prints the log lines that `RUST_LOG` selects.
+
+use std::io;
+use std::sync::Arc;
+
+use logmerge_check::history::{HistoryReport, Record, check_history, parse_event};
+use logmerge_check::workload::Recorder;
+use logmerge_server::state::EVENT_TARGET;
+use logmerge_testkit::Scheduler;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tracing::Level;
+use tracing::subscriber::DefaultGuard;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::fmt::format::Writer;
+use tracing_subscriber::fmt::time::FormatTime;
+use tracing_subscriber::prelude::*;
+use tracing_subscriber::{EnvFilter, fmt};
+
+#[derive(Clone)]
+pub struct History {
+    scheduler: Scheduler,
+    last_time: Arc<Mutex<u64>>,
+    records: Arc<Mutex<Vec<Record>>>,
+    /// The time and the JSON log line of each event.
+    events: watch::Sender<Vec<(u64, String)>>,
+}
+
+impl History {
+    /// Records the events of this thread until the guard is dropped.
+    pub(crate) fn start_recording(scheduler: Scheduler) -> (Self, DefaultGuard) {
+        let (last_time, records, events) = Default::default();
+        let history = Self { scheduler, last_time, records, events };
+        let writer = history.clone();
+        let events = fmt::layer().json().flatten_event(true).without_time().with_writer(move || writer.clone());
+        let output = fmt::layer().with_ansi(false).with_timer(history.clone()).with_test_writer();
+        let subscriber = tracing_subscriber::registry()
+            .with(events.with_filter(Targets::new().with_target(EVENT_TARGET, Level::DEBUG)))
+            .with(output.with_filter(EnvFilter::builder().from_env_lossy()));
+        (history, tracing::subscriber::set_default(subscriber))
+    }
+
+    pub(crate) fn get_records(&self) -> Vec<Record> {
+        self.records.lock().clone()
+    }
+
+    pub(crate) fn check_promises(&self) -> HistoryReport {
+        let lines = self.events.borrow();
+        let events = lines.iter().map(|(time, line)| parse_event(line, *time).ok().flatten().expect(line));
+        check_history(&self.records.lock(), &events.collect::<Vec<_>>(), 0)
+    }
+
+    /// Returns the line of the next event called `name`.
+    pub async fn wait_for_event(&self, name: &str) -> String {
+        let (mut receiver, pattern) = (self.events.subscribe(), format!(r#""event":{name:?}"#));
+        loop {
+            let seen_count = receiver.borrow_and_update().len();
+            receiver.changed().await.expect("self holds the sender");
+            if let Some((_, line)) = receiver.borrow()[seen_count..].iter().find(|(_, line)| line.contains(&pattern)) {
+                return line.clone();
+            }
+        }
+    }
+}
+
+impl Recorder for History {
+    /// Simulated nanoseconds, made distinct.
+    fn get_time(&self) -> u64 {
+        let mut last_time = self.last_time.lock();
+        *last_time = (*last_time + 1).max(self.scheduler.get_time().as_nanos() as u64);
+        *last_time
+    }
+
+    fn append_record(&self, record: Record) {
+        tracing::debug!(?record);
+        self.records.lock().push(record);
+    }
+}
+
+impl io::Write for History {
+    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+        self.events.send_modify(|events| events.push((self.get_time(), String::from_utf8_lossy(line).into())));
+        Ok(line.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl FormatTime for History {
+    fn format_time(&self, writer: &mut Writer<'_>) -> std::fmt::Result {
+        write!(writer, "{:.3}", self.scheduler.get_time().as_secs_f64())
+    }
+}

@@ -1,0 +1,132 @@
+//! A deterministic simulation of the real server, store, worker and client code. One seed decides the cluster's
+//! size and settings, the workload, the faults and the order in which tasks run.
+//!
+//! 1. Clients run their workloads while faults are injected.
+//! 2. The faults end. Every operation must finish, and the cluster must become healthy.
+//! 3. A new client reads everything, and the history is checked against P1 to P6.
+//! 4. `fsck` must be clean. After every file is deleted, the backlog must drain and all space must return.
+
+mod checks;
+mod clients;
+mod history;
+mod faults;
+mod model_workload;
+mod options;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::LocalBoxFuture;
+use logmerge_check::history::Record;
+use logmerge_testkit::{ClusterOptions, Scheduler, TestCluster};
+use rand::prelude::*;
+use tokio::time::{sleep, timeout};
+
+pub use self::checks::{assert_clean_and_reclaimable, assert_fsck_clean, connect_client, remove_contents};
+use self::clients::Clients;
+pub use self::history::History;
+use self::faults::FaultInjector;
+use self::options::{choose_value, generate_options};
+
+/// The shortest lease with which every timeout has its default proportion.
+pub const LEASE: Duration = Duration::from_secs(3);
+/// A simulation that runs longer has hung.
+const TIMEOUT_LEASES: u32 = 200;
+
+pub type Random = rand::rngs::Xoshiro256PlusPlus;
+
+pub struct Simulation {
+    pub scheduler: Scheduler,
+    pub cluster: TestCluster,
+    pub history: History,
+}
+
+impl Simulation {
+    /// Starts a cluster and runs `main` in the main process.
+    pub fn run<T: 'static>(options: ClusterOptions, main: impl AsyncFnOnce(&Self) -> T + 'static) -> T {
+        Scheduler::run_main(options.seed, async |scheduler| {
+            let (history, _recording) = History::start_recording(scheduler.clone());
+            let simulation = Self { cluster: start_cluster(options, scheduler.clone()).await, scheduler, history };
+            timeout(LEASE * TIMEOUT_LEASES, main(&simulation)).await.expect("the simulation timed out")
+        })
+    }
+}
+
+// Boxed, so that it is compiled in this crate and not again in each caller's.
+fn start_cluster(options: ClusterOptions, scheduler: Scheduler) -> LocalBoxFuture<'static, TestCluster> {
+    Box::pin(TestCluster::start_with_scheduler(options, scheduler))
+}
+
+/// Equal for every run of one seed.
+#[derive(PartialEq)]
+pub struct SeedReport {
+    /// How much the seed exercised: operations, faults, commits and so on.
+    pub counts: BTreeMap<String, u64>,
+    pub records: Vec<Record>,
+}
+
+/// Without faults, only a lost wake-up or starvation makes a request take several leases.
+fn assert_no_request_stalled(records: &[Record]) {
+    let mut invoke_times = BTreeMap::new();
+    for record in records {
+        match record {
+            Record::Start { .. } => {}
+            Record::Invoke { thread_id, time, .. } => _ = invoke_times.insert(thread_id, time),
+            Record::Return { thread_id, time, .. } => {
+                let latency = Duration::from_nanos(time - invoke_times[thread_id]);
+                assert!(latency < LEASE * 2, "request stalled without a fault (latency={latency:?}, record={record:?})");
+            }
+        }
+    }
+}
+
+/// Panics on any violation.
+pub fn run_seed(seed: u64) -> SeedReport {
+    let mut random = Random::seed_from_u64(seed);
+    Simulation::run(generate_options(seed, &mut random), async move |simulation| {
+        let Simulation { scheduler, cluster, history } = simulation;
+        tracing::info!(config = ?cluster.config(), "cluster started");
+        let max_latency = Duration::from_millis(choose_value(&mut random, &[1, 3, 10]));
+        cluster.network().set_latency(Duration::ZERO..=max_latency);
+
+        let clients = Clients::start(simulation, &mut random).await;
+        let load_duration = LEASE * choose_value(&mut random, &[1, 1, 1, 2, 2, 6]);
+        let mut counts = BTreeMap::new();
+        // A fault can end the wait of a stuck operation, so some seeds have none.
+        let has_faults = random.random_bool(0.95);
+        if has_faults {
+            let injector = FaultInjector::new(scheduler, cluster, &clients, history);
+            let fault_counts = injector.inject_faults(load_duration, &mut random).await;
+            counts.extend(fault_counts.into_iter().map(|(kind, count)| (format!("faults.{kind:?}"), count)));
+        } else {
+            sleep(load_duration).await;
+        }
+        tracing::info!(poll_count = scheduler.get_poll_count(), "faults ended");
+        // Scrubbing finds the corrupt blocks that no read has.
+        let scrub_end = sleep(cluster.config().settings.scrub_interval * 3 / 2);
+        cluster.wait_until_healthy().await;
+        clients.stop_and_read_all().await;
+        let report = history.check_promises();
+        assert!(report.is_clean(), "the history breaks a promise:\n{report}");
+        if !has_faults {
+            assert_no_request_stalled(&history.get_records());
+        }
+        if counts.contains_key("faults.Corruption") {
+            scrub_end.await;
+        }
+        assert_clean_and_reclaimable(cluster).await;
+
+        let status = cluster.get_status().await;
+        let totals = [
+            ("operations", report.operation_count as u64),
+            ("losable_changes", report.losable_change_count as u64),
+            ("commits", status.commit_count),
+            ("merge_rounds", status.merge.progress.retired_rounds),
+            ("merge_tasks", status.merge.progress.tasks),
+            ("simulated_milliseconds", scheduler.get_time().as_millis() as u64),
+            ("task_polls", scheduler.get_poll_count()),
+        ];
+        counts.extend(totals.map(|(name, count)| (name.to_owned(), count)));
+        SeedReport { counts, records: history.get_records() }
+    })
+}

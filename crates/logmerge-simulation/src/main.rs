@@ -1,0 +1,52 @@
+//! Runs a range of seeds in parallel, and prints each one that fails.
+
+use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
+use std::process::ExitCode;
+
+use clap::Parser;
+use logmerge_simulation::run_seed;
+use parking_lot::Mutex;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Simulate a cluster under load and faults, and check its promises. RUST_LOG=info prints the nodes' logs.
+#[derive(Parser)]
+struct Arguments {
+    #[arg(long, default_value_t = 0)]
+    first_seed: u64,
+    #[arg(long, default_value_t = 1)]
+    seed_count: u64,
+    /// Seeds that run at once [default: the number of cores]
+    #[arg(long)]
+    jobs: Option<NonZeroUsize>,
+}
+
+fn main() -> ExitCode {
+    let Arguments { first_seed, seed_count, jobs } = Arguments::parse();
+    let job_count = jobs.or(std::thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get);
+    // Each failure is printed with its seed instead.
+    std::panic::set_hook(Box::new(|_| {}));
+    let seeds = Mutex::new(first_seed..first_seed.saturating_add(seed_count));
+    let (totals, failed_seeds) = (Mutex::new(BTreeMap::<String, u64>::new()), Mutex::new(Vec::new()));
+    let run_seeds = || {
+        for seed in std::iter::from_fn(|| seeds.lock().next()) {
+            match std::panic::catch_unwind(|| run_seed(seed)) {
+                Ok(report) => {
+                    report.counts.into_iter().for_each(|(name, count)| *totals.lock().entry(name).or_default() += count);
+                }
+                Err(panic) => {
+                    println!("FAILED seed={seed}: {}", panic.downcast::<String>().unwrap_or_default());
+                    failed_seeds.lock().push(seed);
+                }
+            }
+        }
+    };
+    std::thread::scope(|scope| (0..job_count).for_each(|_| drop(scope.spawn(run_seeds))));
+    totals.into_inner().iter().for_each(|(name, count)| println!("{name}={count}"));
+    let mut failed_seeds = failed_seeds.into_inner();
+    failed_seeds.sort_unstable();
+    println!("seed_count={seed_count} failed_seeds={failed_seeds:?}");
+    if failed_seeds.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}

@@ -1,0 +1,43 @@
+//! Compares every kind of file operation with the reference model, one operation at a time on alternating clients.
+//!
+//! The model cannot tell which changes a fence discarded. After a mismatch that a fence explains, a new model starts
+//! in a new directory.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use futures::future::{join_all, try_join_all};
+use logmerge_fs::{FileSystem, Options};
+use logmerge_rpc::Transport;
+use logmerge_model::{LibraryTarget, ModelRun};
+use rand::prelude::*;
+use tokio::time::sleep;
+
+use crate::{LEASE, Random};
+
+pub(crate) async fn run_models(transport: Transport, name: String, mut random: Random, is_stopped: Arc<AtomicBool>) {
+    let options = Options { name, wait_for_admission: true, ..Options::default() };
+    let connect = |_| FileSystem::connect(transport.clone(), options.clone());
+    let clients = try_join_all((0..2).map(connect)).await.expect("connect");
+    let count_fences = || clients.iter().map(FileSystem::fence_count).sum::<u64>();
+    while !is_stopped.load(Ordering::Relaxed) {
+        let (seed, fence_count) = (random.random(), count_fences());
+        let directory = format!("/model-{seed:x}");
+        clients[0].create_dir(&directory).await.expect("create the model's directory");
+        let (mut run, mut target) = (ModelRun::new(seed), LibraryTarget::new(clients.to_vec(), directory));
+        let result = async {
+            while !is_stopped.load(Ordering::Relaxed) {
+                run.run_steps(&mut target, random.random_range(1..12)).await?;
+                sleep(LEASE / random.random_range(2..10)).await;
+            }
+            run.verify_tree(&mut target).await
+        };
+        if let Err(mismatch) = result.await {
+            // A client with uncommitted changes has learned of its fence when its commit returns.
+            join_all(clients.iter().map(FileSystem::commit)).await;
+            sleep(LEASE / 100).await;
+            assert!(count_fences() > fence_count, "result differs from the model: {mismatch:?}");
+        }
+    }
+    join_all(clients.iter().map(FileSystem::close)).await;
+}

@@ -1,0 +1,57 @@
+//! The random simulation itself.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use logmerge_simulation::{LEASE, run_seed};
+use logmerge_testkit::Scheduler;
+use tokio::time::sleep;
+
+#[test]
+fn first_seeds_keep_every_promise() {
+    let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_logmerge-simulation"));
+    let output = command.args(["--seed-count", "64"]).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
+}
+
+#[test]
+fn seed_replays_identically() {
+    let reports = [0, 1, 2].map(run_seed);
+    assert!(reports[0] != reports[1]);
+    for (seed, expected) in (0..).zip(reports) {
+        let actual = std::thread::spawn(move || run_seed(seed)).join().unwrap();
+        assert_eq!(actual.counts, expected.counts, "seed={seed}");
+        assert!(actual == expected, "the histories differ (seed={seed})");
+    }
+}
+
+#[test]
+fn paused_process_runs_no_task_until_it_resumes_and_a_killed_one_never_does() {
+    Scheduler::run_main(0, async |scheduler| {
+        let tick_count = Arc::new(AtomicU32::new(0));
+        let counter = tick_count.clone();
+        scheduler.spawn_task("ticker", async move {
+            loop {
+                sleep(LEASE * 2).await;
+                counter.fetch_add(1, Ordering::Relaxed);
+            }
+        });
+        for (is_paused, expected_count) in [(false, 2), (true, 2), (false, 5)] {
+            scheduler.set_paused("ticker", is_paused);
+            sleep(LEASE * 5).await;
+            assert_eq!(tick_count.load(Ordering::Relaxed), expected_count);
+        }
+        scheduler.kill_process("ticker");
+        sleep(LEASE * 5).await;
+        assert_eq!(Arc::into_inner(tick_count).unwrap().into_inner(), 5);
+    });
+}
+
+#[test]
+#[should_panic(expected = "injected")]
+fn panic_of_a_detached_task_fails_the_simulation() {
+    Scheduler::run_main(0, async |scheduler| {
+        scheduler.spawn_task("node", async { drop(tokio::spawn(async { panic!("injected") })) });
+        sleep(LEASE).await;
+    });
+}
