@@ -57,11 +57,14 @@ impl AdminClient {
                 retired_version.get_or_insert(status.ledger_version);
             }
             // A new leader counts every store as down until its first report.
-            let versions = status.stores.iter().filter(|store| store.up).map(|store| store.reconciled_version);
+            let versions =
+                status.stores.iter().filter(|store| store.up).map(|store| store.reconciled_version);
             (retired_version.is_some() && versions.min() >= retired_version)
                 || status.stores.iter().any(|store| store.lost_blocks > 0)
         };
-        if let Some(store) = self.wait_for_status(is_finished).await?.stores.iter().find(|store| store.lost_blocks > 0) {
+        if let Some(store) =
+            self.wait_for_status(is_finished).await?.stores.iter().find(|store| store.lost_blocks > 0)
+        {
             bail!(
                 "blocks are lost on every replica; run `logmerge fsck --read-data` (store={}, lost_blocks={})",
                 store.index,

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use futures::TryFutureExt;
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use logmerge_check::fsck::{FsckOptions, FsckTotals, check_cluster};
 use logmerge_fs::{FileSystem, FileType, Options};
 use logmerge_rpc::Role;
@@ -20,7 +20,8 @@ pub async fn connect_client(cluster: &TestCluster) -> FileSystem {
 
 pub async fn assert_fsck_clean(cluster: &TestCluster) -> FsckTotals {
     let options = FsckOptions { read_data: true, ..FsckOptions::default() };
-    let report = check_cluster(cluster.create_transport("fsck", Role::Admin), &options, &|_| {}).await.expect("fsck");
+    let report =
+        check_cluster(cluster.create_transport("fsck", Role::Admin), &options, &|_| {}).await.expect("fsck");
     assert!(report.is_clean(), "fsck found problems:\n{report}");
     report.totals
 }
@@ -36,7 +37,7 @@ pub async fn remove_contents(client: &FileSystem, directory: &Path) -> logmerge_
         Box::pin(remove_contents(client, &path)).await?;
         client.remove_dir(path).await
     });
-    futures::future::try_join_all(removals).await.map(drop)
+    futures::stream::iter(removals).buffer_unordered(8).try_collect().await
 }
 
 /// Runs `fsck` and deletes every file. The backlog must then drain, and each store must drop every block but the
@@ -76,8 +77,12 @@ async fn assert_server_states_equal(cluster: &TestCluster) {
     for _ in 0..100 {
         let states: Vec<_> = servers.clone().map(|node| cluster.get_server_state(node)).collect();
         if states.iter().all(|state| state.applied_index() == states[0].applied_index()) {
-            let encodings: Vec<_> = states.iter().map(|state| postcard::to_vec(state).expect("encode")).collect();
-            return assert!(encodings.iter().all(|bytes| *bytes == encodings[0]), "the servers' states differ");
+            let encodings: Vec<_> =
+                states.iter().map(|state| postcard::to_vec(state).expect("encode")).collect();
+            return assert!(
+                encodings.iter().all(|bytes| *bytes == encodings[0]),
+                "the servers' states differ"
+            );
         }
         sleep(cluster.config().settings.lease / 20).await;
     }

@@ -34,19 +34,27 @@ struct Workload {
 impl Workload {
     async fn connect_client(&self, transport: Transport, name: String, process_id: ProcessId) -> FileSystem {
         self.history.append_record(Record::Start { process_id, client_name: name.clone() });
-        let options = Options { name, wait_for_admission: process_id.is_multiple_of(2), ..Options::default() };
+        let options =
+            Options { name, wait_for_admission: process_id.is_multiple_of(2), ..Options::default() };
         FileSystem::connect(transport, options).await.expect("connect")
     }
 
     fn create_thread(&self, client: &FileSystem, process_id: ProcessId, thread_index: u32) -> WorkloadThread {
         let backend = Box::new(LibraryBackend::new(client, WORKLOAD_DIRECTORY, thread_index));
-        WorkloadThread::new(backend, Arc::new(self.history.clone()), ThreadId { process_id, thread_index }, self.options)
+        WorkloadThread::new(
+            backend,
+            Arc::new(self.history.clone()),
+            ThreadId { process_id, thread_index },
+            self.options,
+        )
     }
 
     async fn run_client(self, transport: Transport, name: String, process_id: ProcessId, thread_count: u32) {
-        let _worker = transport.config().settings.mount_worker.then(|| Worker::start(transport.clone(), &name));
+        let _worker =
+            transport.config().settings.mount_worker.then(|| Worker::start(transport.clone(), &name));
         let client = self.connect_client(transport, name, process_id).await;
-        let run_thread = async |index| self.create_thread(&client, process_id, index).run_until(&self.is_stopped).await;
+        let run_thread =
+            async |index| self.create_thread(&client, process_id, index).run_until(&self.is_stopped).await;
         join_all((0..thread_count).map(run_thread)).await;
         // The history check decides whether a fence may have discarded the last changes.
         client.close().await.ok();
@@ -60,7 +68,8 @@ async fn run_fsck_until_stopped(transport: Transport, is_stopped: Arc<AtomicBool
         if let Ok(report) = check_cluster(transport.clone(), &FsckOptions::default(), &|_| {}).await
             && !report.problem_counts.contains_key(&UnreadableNode)
         {
-            let is_consistent = report.problem_counts.keys().all(|kind| matches!(kind, MissingReplica | UnreachableStore));
+            let is_consistent =
+                report.problem_counts.keys().all(|kind| matches!(kind, MissingReplica | UnreachableStore));
             assert!(is_consistent, "fsck found problems under load:\n{report}");
         }
         sleep(LEASE).await;
@@ -102,7 +111,10 @@ impl<'a> Clients<'a> {
         (0..clients.client_count).for_each(|index| clients.start_client(index));
         if random.random_bool(0.3) {
             let transport = simulation.cluster.create_transport("fsck", Role::Admin);
-            clients.start_process("fsck".to_owned(), run_fsck_until_stopped(transport, clients.workload.is_stopped.clone()));
+            clients.start_process(
+                "fsck".to_owned(),
+                run_fsck_until_stopped(transport, clients.workload.is_stopped.clone()),
+            );
         }
         clients
     }
@@ -121,8 +133,10 @@ impl<'a> Clients<'a> {
 
     pub fn start_client(&self, index: usize) {
         self.last_process_id.update(|process_id| process_id + 1);
-        let (host, process_id, workload) = (Self::format_host(index), self.last_process_id.get(), self.workload.clone());
-        let (transport, name) = (self.simulation.cluster.create_transport(&host, Role::Client), format!("{host}/{process_id}"));
+        let (host, process_id, workload) =
+            (Self::format_host(index), self.last_process_id.get(), self.workload.clone());
+        let (transport, name) =
+            (self.simulation.cluster.create_transport(&host, Role::Client), format!("{host}/{process_id}"));
         if index == 0 {
             let random = Random::seed_from_u64(workload.options.seed ^ process_id);
             self.start_process(host, run_models(transport, name, random, workload.is_stopped));
@@ -146,7 +160,10 @@ impl<'a> Clients<'a> {
         let client = self.workload.connect_client(transport, "reader".to_owned(), 0).await;
         const PART_COUNT: u32 = 8;
         let read_part = async |index| {
-            self.workload.create_thread(&client, 0, index).read_all_objects(index.into(), PART_COUNT.into()).await
+            self.workload
+                .create_thread(&client, 0, index)
+                .read_all_objects(index.into(), PART_COUNT.into())
+                .await
         };
         // The history check reports the failed reads.
         join_all((0..PART_COUNT).map(read_part)).await;

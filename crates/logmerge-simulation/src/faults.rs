@@ -151,17 +151,28 @@ fn corrupt_disk(disk: &SimulatedDisk, is_any_file: bool, random: &mut Random) ->
 }
 
 impl<'a> FaultInjector<'a> {
-    pub fn new(scheduler: &'a Scheduler, cluster: &'a TestCluster, clients: &'a Clients<'a>, history: &'a History) -> Self {
+    pub fn new(
+        scheduler: &'a Scheduler,
+        cluster: &'a TestCluster,
+        clients: &'a Clients<'a>,
+        history: &'a History,
+    ) -> Self {
         let nodes = cluster.list_nodes().into_iter();
         Self {
             scheduler,
             cluster,
             clients,
             history,
-            targets: nodes.clone().map(Target::Node).chain((0..clients.get_count()).map(Target::Client)).collect(),
+            targets: nodes
+                .clone()
+                .map(Target::Node)
+                .chain((0..clients.get_count()).map(Target::Client))
+                .collect(),
             reserved_targets: RefCell::default(),
             damaged_nodes: RefCell::default(),
-            old_disks: RefCell::new(nodes.map(|node| (node, cluster.get_disk(node).take_snapshot())).collect()),
+            old_disks: RefCell::new(
+                nodes.map(|node| (node, cluster.get_disk(node).take_snapshot())).collect(),
+            ),
             fault_counts: RefCell::default(),
         }
     }
@@ -177,11 +188,20 @@ impl<'a> FaultInjector<'a> {
             let fault = self.wait_for_next_fault(choose_value(random, &kinds), max_interval, random).await;
             (self.scheduler.get_time() < end_time).then(|| ((fault, Random::from_rng(random)), random))
         });
-        faults.for_each_concurrent(None, async |(fault, mut random)| self.inject_fault(fault, &mut random).await).await;
+        faults
+            .for_each_concurrent(None, async |(fault, mut random)| {
+                self.inject_fault(fault, &mut random).await
+            })
+            .await;
         self.fault_counts.into_inner()
     }
 
-    async fn wait_for_next_fault(&self, kind: FaultKind, max_interval: Duration, random: &mut Random) -> Fault {
+    async fn wait_for_next_fault(
+        &self,
+        kind: FaultKind,
+        max_interval: Duration,
+        random: &mut Random,
+    ) -> Fault {
         let mut event_line = String::new();
         if random.random_bool(0.85) {
             sleep(random.random_range(Duration::ZERO..max_interval)).await;
@@ -308,7 +328,10 @@ impl<'a> FaultInjector<'a> {
             (FaultKind::FailingDisk, Target::Node(node)) => {
                 self.cluster.get_disk(node).inject_errors(random.random_range(0..20), u64::MAX);
                 self.wait_for_server_failure(node, duration).await;
-                self.restart_process(Fault { duration: duration / 4, ..fault }, |disk| disk.inject_errors(0, 0)).await;
+                self.restart_process(Fault { duration: duration / 4, ..fault }, |disk| {
+                    disk.inject_errors(0, 0)
+                })
+                .await;
             }
             (FaultKind::FullDisk, Target::Node(node)) => {
                 let disk = self.cluster.get_disk(node);
@@ -324,7 +347,8 @@ impl<'a> FaultInjector<'a> {
                 // A store refuses to start with a corrupt identity file.
                 let is_server = matches!(node, NodeId::Server(_));
                 let is_restarted = is_server || random.random();
-                let mut corrupt = |disk: &SimulatedDisk| corrupt_disk(disk, is_server, random).expect("corrupt disk");
+                let mut corrupt =
+                    |disk: &SimulatedDisk| corrupt_disk(disk, is_server, random).expect("corrupt disk");
                 if is_restarted {
                     self.restart_process(fault, corrupt).await;
                 } else {
@@ -332,7 +356,8 @@ impl<'a> FaultInjector<'a> {
                 }
             }
             (FaultKind::OldDisk, Target::Node(node)) => {
-                self.restart_process(fault, |disk| disk.restore_snapshot(&self.old_disks.borrow()[&node])).await;
+                self.restart_process(fault, |disk| disk.restore_snapshot(&self.old_disks.borrow()[&node]))
+                    .await;
             }
             (FaultKind::EmptyDisk, _) => {
                 self.restart_process(fault, |disk| disk.restore_snapshot(&DiskSnapshot::default())).await;
@@ -342,7 +367,11 @@ impl<'a> FaultInjector<'a> {
     }
 
     /// Stops the target for the fault's duration, and calls `modify_disk` before it starts again.
-    async fn restart_process(&self, Fault { kind, target, duration }: Fault, modify_disk: impl FnOnce(&SimulatedDisk)) {
+    async fn restart_process(
+        &self,
+        Fault { kind, target, duration }: Fault,
+        modify_disk: impl FnOnce(&SimulatedDisk),
+    ) {
         let (host, network) = (target.to_host(), self.cluster.network());
         let is_power_loss = !matches!(kind, FaultKind::Kill | FaultKind::FullDisk);
         if is_power_loss {
@@ -355,7 +384,10 @@ impl<'a> FaultInjector<'a> {
             Target::Node(node) => {
                 if !matches!(kind, FaultKind::FailingDisk | FaultKind::FullDisk) {
                     let failure = self.cluster.find_server_failure(node);
-                    assert!(failure.is_none(), "server failed without a disk error (node={node:?}): {failure:?}");
+                    assert!(
+                        failure.is_none(),
+                        "server failed without a disk error (node={node:?}): {failure:?}"
+                    );
                 }
                 self.cluster.kill_node(node);
                 if is_power_loss {

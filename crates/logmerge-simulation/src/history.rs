@@ -32,7 +32,8 @@ impl History {
         let (last_time, records, events) = Default::default();
         let history = Self { scheduler, last_time, records, events };
         let writer = history.clone();
-        let events = fmt::layer().json().flatten_event(true).without_time().with_writer(move || writer.clone());
+        let events =
+            fmt::layer().json().flatten_event(true).without_time().with_writer(move || writer.clone());
         let output = fmt::layer().with_ansi(false).with_timer(history.clone()).with_test_writer();
         let subscriber = tracing_subscriber::registry()
             .with(events.with_filter(Targets::new().with_target(EVENT_TARGET, Level::DEBUG)))
@@ -56,7 +57,9 @@ impl History {
         loop {
             let seen_count = receiver.borrow_and_update().len();
             receiver.changed().await.expect("self holds the sender");
-            if let Some((_, line)) = receiver.borrow()[seen_count..].iter().find(|(_, line)| line.contains(&pattern)) {
+            if let Some((_, line)) =
+                receiver.borrow()[seen_count..].iter().find(|(_, line)| line.contains(&pattern))
+            {
                 return line.clone();
             }
         }
@@ -79,7 +82,8 @@ impl Recorder for History {
 
 impl io::Write for History {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
-        self.events.send_modify(|events| events.push((self.get_time(), String::from_utf8_lossy(line).into())));
+        self.events
+            .send_modify(|events| events.push((self.get_time(), String::from_utf8_lossy(line).into())));
         Ok(line.len())
     }
 

@@ -8,8 +8,8 @@
 
 mod checks;
 mod clients;
-mod history;
 mod faults;
+mod history;
 mod model_workload;
 mod options;
 
@@ -24,8 +24,8 @@ use tokio::time::{sleep, timeout};
 
 pub use self::checks::{assert_clean_and_reclaimable, assert_fsck_clean, connect_client, remove_contents};
 use self::clients::Clients;
-pub use self::history::History;
 use self::faults::FaultInjector;
+pub use self::history::History;
 use self::options::{choose_value, generate_options};
 
 /// The shortest lease with which every timeout has its default proportion.
@@ -46,7 +46,8 @@ impl Simulation {
     pub fn run<T: 'static>(options: ClusterOptions, main: impl AsyncFnOnce(&Self) -> T + 'static) -> T {
         Scheduler::run_main(options.seed, async |scheduler| {
             let (history, _recording) = History::start_recording(scheduler.clone());
-            let simulation = Self { cluster: start_cluster(options, scheduler.clone()).await, scheduler, history };
+            let simulation =
+                Self { cluster: start_cluster(options, scheduler.clone()).await, scheduler, history };
             timeout(LEASE * TIMEOUT_LEASES, main(&simulation)).await.expect("the simulation timed out")
         })
     }
@@ -74,7 +75,10 @@ fn assert_no_request_stalled(records: &[Record]) {
             Record::Invoke { thread_id, time, .. } => _ = invoke_times.insert(thread_id, time),
             Record::Return { thread_id, time, .. } => {
                 let latency = Duration::from_nanos(time - invoke_times[thread_id]);
-                assert!(latency < LEASE * 2, "request stalled without a fault (latency={latency:?}, record={record:?})");
+                assert!(
+                    latency < LEASE * 2,
+                    "request stalled without a fault (latency={latency:?}, record={record:?})"
+                );
             }
         }
     }

@@ -34,7 +34,10 @@ fn main() -> ExitCode {
         for seed in std::iter::from_fn(|| seeds.lock().next()) {
             match std::panic::catch_unwind(|| run_seed(seed)) {
                 Ok(report) => {
-                    report.counts.into_iter().for_each(|(name, count)| *totals.lock().entry(name).or_default() += count);
+                    report
+                        .counts
+                        .into_iter()
+                        .for_each(|(name, count)| *totals.lock().entry(name).or_default() += count);
                 }
                 Err(panic) => {
                     println!("FAILED seed={seed}: {}", panic.downcast::<String>().unwrap_or_default());

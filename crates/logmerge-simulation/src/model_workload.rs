@@ -8,14 +8,19 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::future::{join_all, try_join_all};
 use logmerge_fs::{FileSystem, Options};
-use logmerge_rpc::Transport;
 use logmerge_model::{LibraryTarget, ModelRun};
+use logmerge_rpc::Transport;
 use rand::prelude::*;
 use tokio::time::sleep;
 
 use crate::{LEASE, Random};
 
-pub(crate) async fn run_models(transport: Transport, name: String, mut random: Random, is_stopped: Arc<AtomicBool>) {
+pub(crate) async fn run_models(
+    transport: Transport,
+    name: String,
+    mut random: Random,
+    is_stopped: Arc<AtomicBool>,
+) {
     let options = Options { name, wait_for_admission: true, ..Options::default() };
     let connect = |_| FileSystem::connect(transport.clone(), options.clone());
     let clients = try_join_all((0..2).map(connect)).await.expect("connect");

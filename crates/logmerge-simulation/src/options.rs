@@ -14,7 +14,8 @@ pub(crate) fn choose_value<T: Copy>(random: &mut Random, values: &[T]) -> T {
 
 pub(crate) fn generate_options(seed: u64, random: &mut Random) -> ClusterOptions {
     let choose_size = |random: &mut Random, sizes: &[u64]| ByteSize(choose_value(random, sizes));
-    let choose_millis = |random: &mut Random, millis: &[u64]| Duration::from_millis(choose_value(random, millis));
+    let choose_millis =
+        |random: &mut Random, millis: &[u64]| Duration::from_millis(choose_value(random, millis));
     let backlog_hard_trees = choose_value(random, &[12, 60, 12_000, 12_000]);
     let settings = Settings {
         lease: LEASE,

@@ -80,7 +80,12 @@ enum Process {
     Worker { _worker: Worker },
 }
 
-async fn start_process(node: NodeId, transport: Transport, disk: Option<SimulatedDisk>, capacity_bytes: u64) -> Process {
+async fn start_process(
+    node: NodeId,
+    transport: Transport,
+    disk: Option<SimulatedDisk>,
+    capacity_bytes: u64,
+) -> Process {
     let open_disk = || Arc::new(disk.expect("servers and stores have disks"));
     match node {
         NodeId::Server(index) => {
@@ -235,7 +240,13 @@ impl TestCluster {
             NodeId::Worker(_) => Role::Worker,
         };
         let transport = self.create_transport(&node.to_host(), role);
-        let start = start_process(node, transport.clone(), self.disks.get(&node).cloned(), self.store_capacity.lock().as_u64());
+        let start = start_process(
+            node,
+            transport.clone(),
+            self.disks.get(&node).cloned(),
+            self.store_capacity.lock().as_u64(),
+        )
+        .boxed();
         let process = match &self.scheduler {
             Some(scheduler) => scheduler.run_task(&node.to_host(), start).await,
             None => start.await,
@@ -349,7 +360,8 @@ impl TestCluster {
         let client_ids: Vec<_> = self.get_leader_state().await.get_clients().map(|client| client.0).collect();
         loop {
             let state = self.get_leader_state().await;
-            let mut remaining_ids = client_ids.iter().filter(|client_id| state.is_registered(**client_id)).peekable();
+            let mut remaining_ids =
+                client_ids.iter().filter(|client_id| state.is_registered(**client_id)).peekable();
             if remaining_ids.peek().is_none() {
                 return;
             }

@@ -14,7 +14,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use logmerge_format::{ClientId, HybridTime, InodeGroup, InodeNumber, Key, KeyRange, SegmentId, Sequence, TreeId};
+use logmerge_format::{
+    ClientId, HybridTime, InodeGroup, InodeNumber, Key, KeyRange, SegmentId, Sequence, TreeId,
+};
 use serde::{Deserialize, Serialize};
 
 use super::{CommitOutcome, CommitRecord, SegmentBatch, View};

@@ -21,9 +21,14 @@ pub(super) fn select_round(state: &ClusterState) -> Option<u64> {
     if state.is_merge_paused() {
         return None;
     }
-    let (mut tree_count, mut item_bytes) = (0, 0u64);
+    // Trees are freed only when their round ends, so their main tree copies must fit beside them.
+    let max_stored_bytes = state.get_capacity_bytes().saturating_sub(state.get_used_bytes()) / 2;
+    let (mut tree_count, mut item_bytes, mut stored_bytes) = (0, 0u64, 0u64);
     let cuts = state.get_cuts().take_while(|cut| {
-        let has_capacity = tree_count < MAX_ROUND_TREES && item_bytes < MAX_ROUND_ITEM_BYTES;
+        stored_bytes = stored_bytes.saturating_add(cut.totals.stored_bytes);
+        let has_capacity = tree_count < MAX_ROUND_TREES
+            && item_bytes < MAX_ROUND_ITEM_BYTES
+            && (tree_count == 0 || stored_bytes <= max_stored_bytes);
         tree_count += cut.totals.tree_count;
         item_bytes = item_bytes.saturating_add(cut.totals.item_bytes);
         has_capacity

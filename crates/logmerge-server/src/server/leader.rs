@@ -82,7 +82,8 @@ impl Leader {
 
     /// Returns the usage of the fullest store that is up, scaled to the cluster's capacity.
     pub fn compute_stored_bytes(&self, state: &ClusterState) -> u64 {
-        let store_ids = state.cluster_map().store_addresses.keys().filter(|store_id| self.is_store_up(**store_id));
+        let store_ids =
+            state.cluster_map().store_addresses.keys().filter(|store_id| self.is_store_up(**store_id));
         let scaled_sizes = store_ids.filter_map(|store_id| {
             let used_bytes = self.store_reports.lock().get(store_id)?.0.used_bytes;
             (u128::from(used_bytes) * u128::from(state.get_capacity_bytes()))

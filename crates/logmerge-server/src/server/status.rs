@@ -82,7 +82,9 @@ impl Leader {
                 index: store_id,
                 address: address.clone(),
                 up,
-                caught_up: up && report.lost_blocks == 0 && groups.all(|group| group.epoch <= report.reconciled_epoch),
+                caught_up: up
+                    && report.lost_blocks == 0
+                    && groups.all(|group| group.epoch <= report.reconciled_epoch),
                 used_bytes: report.used_bytes,
                 capacity_bytes: state.get_store_capacity_bytes(store_id).unwrap_or_default(),
                 reconciled_version: report.reconciled_version,

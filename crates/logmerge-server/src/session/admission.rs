@@ -57,8 +57,11 @@ impl ClusterLoad {
             CreditKind::Items => delete_reserve + self.get_unmerged_bytes(),
             CreditKind::Data => delete_reserve + self.get_unmerged_bytes() + ITEM_HEADROOM_BYTES,
         };
-        self.capacity_bytes
-            .saturating_sub(self.used_bytes.max(self.stored_bytes) + compute_merge_reserve(self.capacity_bytes) + reserved_bytes)
+        self.capacity_bytes.saturating_sub(
+            self.used_bytes.max(self.stored_bytes)
+                + compute_merge_reserve(self.capacity_bytes)
+                + reserved_bytes,
+        )
     }
 
     /// 0 up to the soft limits, and 1 from the first hard limit.

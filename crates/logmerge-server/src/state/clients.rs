@@ -105,8 +105,13 @@ impl ClusterState {
         self.clients.last_client_id.0 += 1;
         let (client_id, name) =
             (self.clients.last_client_id, &name[..name.floor_char_boundary(MAX_CLIENT_NAME_BYTES)]);
-        let client =
-            Client { name: name.into(), active_tree: None, last_outcome: None, last_applied_transaction: 0, sealed_end_id: SegmentId(0) };
+        let client = Client {
+            name: name.into(),
+            active_tree: None,
+            last_outcome: None,
+            last_applied_transaction: 0,
+            sealed_end_id: SegmentId(0),
+        };
         self.clients.registered.insert(client_id, client);
         let raft_index = self.applied_index;
         tracing::info!(target: EVENT_TARGET, event = "register", raft_index, client_id = client_id.0, name);
@@ -212,7 +217,8 @@ impl ClusterState {
         for (kind, writes) in
             [(SegmentKind::Log(tree_id), &record.log_writes), (SegmentKind::Data, &record.data_writes)]
         {
-            if writes.iter().any(|write| write.segment_id < self.clients.registered[&client_id].sealed_end_id) {
+            if writes.iter().any(|write| write.segment_id < self.clients.registered[&client_id].sealed_end_id)
+            {
                 return Ok(CommitOutcome::StaleEpoch);
             }
             match self.ledger.check_writes(self.cluster_map(), Writer::Client(client_id), kind, writes) {

@@ -21,7 +21,9 @@ fn create_options_with_capacity(capacity_mib: u64) -> ClusterOptions {
 /// Writes files until `ENOSPC`, and returns their total size.
 async fn fill_file_system(client: &FileSystem, prefix: &str, file_bytes: usize) -> u64 {
     for number in 0.. {
-        if let Err(error) = client.write(format!("{prefix}-{number}"), generate_contents(number, file_bytes)).await {
+        if let Err(error) =
+            client.write(format!("{prefix}-{number}"), generate_contents(number, file_bytes)).await
+        {
             assert_eq!(error.errno(), libc::ENOSPC, "{error}");
             client.commit().await.expect("an admitted commit succeeds");
             return number * file_bytes as u64;
@@ -33,7 +35,8 @@ async fn fill_file_system(client: &FileSystem, prefix: &str, file_bytes: usize) 
 /// Asserts that admission has kept each store from filling since its last start.
 fn assert_no_write_refused(cluster: &TestCluster) {
     for store in (0..cluster.config().stores.len() as u32).map(NodeId::Store) {
-        let counter: Counter = cluster.get_transport(store).environment().metrics.register_metric("store_refused_writes", "");
+        let counter: Counter =
+            cluster.get_transport(store).environment().metrics.register_metric("store_refused_writes", "");
         assert_eq!(counter.get(), 0, "store was full (store={store:?})");
     }
 }
@@ -69,7 +72,10 @@ fn file_system_full_of_inline_files_deletes_and_fills_as_far_again() {
     run_scenario(create_options_with_capacity(64), async |Simulation { cluster, .. }| {
         let available_bytes = cluster.get_status().await.space.available_bytes;
         let data_bytes = fill_and_empty_twice(cluster, 4000).await;
-        assert!(data_bytes >= available_bytes / 10 * 9, "data_bytes={data_bytes}, available_bytes={available_bytes}");
+        assert!(
+            data_bytes >= available_bytes / 10 * 9,
+            "data_bytes={data_bytes}, available_bytes={available_bytes}"
+        );
     });
 }
 
@@ -109,7 +115,8 @@ fn credit_of_599_idle_clients_causes_no_early_enospc() {
     run_scenario(create_options_with_capacity(128), async |Simulation { cluster, .. }| {
         let mut idle_clients = Vec::new();
         for number in 0..599 {
-            commit_files(idle_clients.push_mut(connect_client(cluster).await), number..number + 1, 5000).await;
+            commit_files(idle_clients.push_mut(connect_client(cluster).await), number..number + 1, 5000)
+                .await;
         }
         fill_file_system(&connect_client(cluster).await, "large", 128 << 10).await;
         let available_bytes = cluster.get_status().await.space.available_bytes;
@@ -127,7 +134,10 @@ fn blocks_held_for_fsck_are_released_before_a_store_fills() {
         let send_request = |request| cluster.call_leader(ServerRequest::Snapshot { snapshot_id: 1, request });
         send_request(SnapshotRequest::Create).await;
         let hold_snapshot = async {
-            while !matches!(send_request(SnapshotRequest::Renew).await, ServerResponse::Snapshot(SnapshotResponse::Lost)) {
+            while !matches!(
+                send_request(SnapshotRequest::Renew).await,
+                ServerResponse::Snapshot(SnapshotResponse::Lost)
+            ) {
                 sleep(LEASE / 5).await;
             }
         };
@@ -157,7 +167,10 @@ fn freeing_3000_trees_on_stores_that_are_95_percent_full_fails_no_admitted_commi
             });
             join_all(commits).await;
         };
-        commit_trees(0, 3000).await;
+        for first_number in (0..3000).step_by(600) {
+            commit_trees(first_number, 600).await;
+            cluster.finalize_trees().await;
+        }
 
         // Admission stops below 90%, so the stores get smaller. The clients keep the credit that they hold.
         for (number, client) in (3000..).zip(&clients) {
@@ -172,7 +185,7 @@ fn freeing_3000_trees_on_stores_that_are_95_percent_full_fails_no_admitted_commi
             sleep(LEASE / 20).await;
         }
         let status = cluster.get_status().await;
-        assert!(status.backlog.trees >= 2970 && status.backlog.trees + status.backlog.active_trees >= 3000, "{status:?}");
+        assert!(status.backlog.trees >= 3000, "{status:?}");
 
         cluster.set_merge_paused(false).await;
         let remove_files = (10_000..).zip(&clients).map(async |(number, client)| {
@@ -192,7 +205,10 @@ fn freeing_3000_trees_on_stores_that_are_95_percent_full_fails_no_admitted_commi
 fn at_each_hard_limit_mounts_wait_the_library_retries_reads_continue_and_all_resumes() {
     let limit_setters: [fn(&mut Settings); 3] = [
         |settings| (settings.backlog_soft_trees, settings.backlog_hard_trees) = (10, 20),
-        |settings| (settings.backlog_soft_bytes, settings.backlog_hard_bytes) = (ByteSize::kib(128), ByteSize::kib(256)),
+        |settings| {
+            (settings.backlog_soft_bytes, settings.backlog_hard_bytes) =
+                (ByteSize::kib(128), ByteSize::kib(256))
+        },
         |settings| settings.log_index_limit = ByteSize::kib(64),
     ];
     for set_limit in limit_setters {
@@ -201,7 +217,8 @@ fn at_each_hard_limit_mounts_wait_the_library_retries_reads_continue_and_all_res
         set_limit(&mut options.settings);
         run_scenario(options, async |Simulation { cluster, .. }| {
             let mount = connect_client(cluster).await;
-            let library = FileSystem::connect(cluster.create_client_transport(), Options::default()).await.unwrap();
+            let library =
+                FileSystem::connect(cluster.create_client_transport(), Options::default()).await.unwrap();
             let mut file_count = 0;
             let error = loop {
                 match library.write(format!("file-{file_count}"), generate_contents(file_count, 500)).await {

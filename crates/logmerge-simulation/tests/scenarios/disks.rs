@@ -88,7 +88,10 @@ fn repeated_commit_attempts_do_not_fill_the_only_writable_store() {
         let ledger = cluster.get_leader_state().await.ledger;
         let open_count = (0..100_000).filter_map(|id| ledger.get_writer(SegmentId(id))).count();
         let stored_bytes = cluster.get_store_used_bytes(STORES[0]);
-        assert!(open_count <= 32 && stored_bytes <= 4 << 20, "open_count={open_count}, stored_bytes={stored_bytes}");
+        assert!(
+            open_count <= 32 && stored_bytes <= 4 << 20,
+            "open_count={open_count}, stored_bytes={stored_bytes}"
+        );
 
         STORES.iter().for_each(|store| cluster.get_disk(*store).inject_errors(0, 0));
         client.close().await.unwrap();
@@ -120,7 +123,10 @@ fn block_lost_on_every_replica_fails_reads_and_merge_wait() {
             assert_eq!(reader.read("file-0").await.unwrap_err().errno(), libc::EIO);
 
             let admin = AdminClient::new(cluster.create_transport("admin", Role::Admin), LEASE);
-            let error = timeout(LEASE * 2, admin.wait_for_merge(admin.make_cut().await.unwrap())).await.unwrap().unwrap_err();
+            let error = timeout(LEASE * 2, admin.wait_for_merge(admin.make_cut().await.unwrap()))
+                .await
+                .unwrap()
+                .unwrap_err();
             assert!(error.to_string().contains("lost on every replica"), "{error}");
             assert!(!cluster.get_status().await.healthy);
             if length_bytes == 10_000 {

@@ -43,7 +43,10 @@ fn run_scenario(options: ClusterOptions, scenario: impl AsyncFnOnce(&Simulation)
 
 /// Connects a client whose background tasks run in the process `host`.
 async fn start_client_process(simulation: &Simulation, host: &str) -> FileSystem {
-    let connect = FileSystem::connect(simulation.cluster.create_transport(host, Role::Client), Options::for_mount(host));
+    let connect = FileSystem::connect(
+        simulation.cluster.create_transport(host, Role::Client),
+        Options::for_mount(host),
+    );
     simulation.scheduler.run_task(host, connect).await.unwrap()
 }
 

@@ -117,13 +117,17 @@ fn backlog_stays_bounded_while_one_client_is_always_paused() {
             let client = start_client_process(simulation, &host).await;
             clients.push((client.create_dir(&host).await.unwrap(), client, host));
         }
-        for (step_index, (paused_directory, paused_client, paused_host)) in clients.iter().take(10).enumerate() {
+        for (step_index, (paused_directory, paused_client, paused_host)) in
+            clients.iter().take(10).enumerate()
+        {
             paused_client.mkdir(*paused_directory, "uncommitted", 0o755).await.unwrap();
             simulation.scheduler.set_paused(paused_host, true);
-            let commits = clients.iter().filter(|(.., host)| host != paused_host).map(async |(directory, client, _)| {
-                client.mkdir(*directory, step_index.to_string(), 0o755).await.unwrap();
-                client.commit().await.unwrap();
-            });
+            let commits = clients.iter().filter(|(.., host)| host != paused_host).map(
+                async |(directory, client, _)| {
+                    client.mkdir(*directory, step_index.to_string(), 0o755).await.unwrap();
+                    client.commit().await.unwrap();
+                },
+            );
             join_all(commits).await;
             sleep(LEASE / 2).await;
             let backlog = simulation.cluster.get_status().await.backlog;
@@ -203,7 +207,11 @@ fn listing_reads_no_deleted_entry_once_the_deletes_are_merged() {
 
         let count_reads = || -> u64 {
             let transports = (0..3).map(|index| cluster.get_transport(NodeId::Store(index)));
-            transports.map(|store| store.environment().metrics.register_metric::<Counter>("store_read_blocks", "").get()).sum()
+            transports
+                .map(|store| {
+                    store.environment().metrics.register_metric::<Counter>("store_read_blocks", "").get()
+                })
+                .sum()
         };
         let initial_count = count_reads();
         assert_eq!(connect_client(cluster).await.read_dir("/").await.unwrap().len(), 1);

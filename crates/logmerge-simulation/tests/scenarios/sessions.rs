@@ -23,7 +23,8 @@ fn paused_client_returns_after_its_file_was_deleted_and_the_delete_marker_droppe
     for poll_count in (0..100).step_by(10) {
         run_scenario(create_options(), async move |simulation| {
             let Simulation { cluster, scheduler, .. } = simulation;
-            let (paused, other) = (start_client_process(simulation, "mount").await, connect_client(cluster).await);
+            let (paused, other) =
+                (start_client_process(simulation, "mount").await, connect_client(cluster).await);
             commit_files(&paused, 0..1, 10_000).await;
             paused.write("file-0", generate_contents(1, 10_000)).await.unwrap();
             let committer = paused.clone();
@@ -90,16 +91,27 @@ fn death_of_the_leader_and_100_clients_causes_one_failover() {
     run_scenario(create_options(), async |Simulation { cluster, .. }| {
         let survivor = connect_client(cluster).await;
         let clients = join_all((0..100).map(|_| connect_client(cluster))).await;
-        join_all((0..).zip(&clients).map(|(number, client)| commit_files(client, number..number + 1, 10))).await;
+        join_all((0..).zip(&clients).map(|(number, client)| commit_files(client, number..number + 1, 10)))
+            .await;
         survivor.write("uncommitted", "kept").await.unwrap();
         drop(clients);
         cluster.stop_node(cluster.find_leader().unwrap()).await;
 
         let leader = cluster.wait_for_leader().await;
-        tokio::join!(assert_leader_unchanged(cluster, leader, LEASE * 2), assert_files_intact(&survivor, 0..100, 10));
+        tokio::join!(
+            assert_leader_unchanged(cluster, leader, LEASE * 2),
+            assert_files_intact(&survivor, 0..100, 10)
+        );
         assert_eq!((cluster.get_status().await.clients, survivor.fence_count()), (1, 0));
         survivor.close().await.unwrap();
-        join_all(cluster.list_nodes().into_iter().filter(|node| !cluster.is_running(*node)).map(|node| cluster.start_node(node))).await;
+        join_all(
+            cluster
+                .list_nodes()
+                .into_iter()
+                .filter(|node| !cluster.is_running(*node))
+                .map(|node| cluster.start_node(node)),
+        )
+        .await;
     });
 }
 
@@ -120,7 +132,8 @@ fn paused_follower_does_not_depose_the_leader() {
 fn lock_moves_only_after_the_commit_when_the_leader_dies_twice_during_a_revocation() {
     run_scenario(create_options(), async |simulation| {
         let cluster = &simulation.cluster;
-        let (writer, reader) = (start_client_process(simulation, "writer").await, connect_client(cluster).await);
+        let (writer, reader) =
+            (start_client_process(simulation, "writer").await, connect_client(cluster).await);
         writer.write("file", "dirty").await.unwrap();
         (0..3).for_each(|index| cluster.network().partition_hosts("writer", &NodeId::Store(index).to_host()));
         let mut read = std::pin::pin!(reader.read("file"));
@@ -144,7 +157,8 @@ fn clients_that_connect_and_close_during_failovers_leave_no_lock() {
         let append_records = async |_| {
             for _ in 0..25 {
                 let client = connect_client(cluster).await;
-                let (file, ..) = client.open_or_create(logmerge_fs::InodeNumber::ROOT, "records", 0o644).await.unwrap();
+                let (file, ..) =
+                    client.open_or_create(logmerge_fs::InodeNumber::ROOT, "records", 0o644).await.unwrap();
                 file.append(b"x").await.unwrap();
                 client.close().await.unwrap();
             }
@@ -182,7 +196,9 @@ fn creates_renames_and_removals_of_32_clients_in_nested_directories_do_not_deadl
                     _ => client.remove_dir(path).await.map(|()| -1),
                 };
                 let race_errnos = [libc::ENOENT, libc::ESTALE, libc::EEXIST, libc::ENOTEMPTY, libc::EINVAL];
-                directory_count += result.inspect_err(|error| assert!(race_errnos.contains(&error.errno()), "{error}")).unwrap_or(0);
+                directory_count += result
+                    .inspect_err(|error| assert!(race_errnos.contains(&error.errno()), "{error}"))
+                    .unwrap_or(0);
             }
             assert_eq!(client.fence_count(), 0);
             client.close().await.unwrap();

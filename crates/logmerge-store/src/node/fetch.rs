@@ -62,12 +62,22 @@ impl Fetcher {
         }
         let mut missing_blocks = state.missing_blocks.lock();
         let retry_time = Instant::now() + state.get_lease() / 10;
-        missing_blocks.finish_task(&task, &state.storage.list_intact_blocks(segment_id), absent_indexes, retry_time);
+        missing_blocks.finish_task(
+            &task,
+            &state.storage.list_intact_blocks(segment_id),
+            absent_indexes,
+            retry_time,
+        );
         result
     }
 
     /// Adds to `absent_indexes` the blocks that no peer has, if every peer answers.
-    async fn fetch_blocks(&self, segment_id: SegmentId, mut ids: Vec<BlockId>, absent_indexes: &mut RoaringBitmap) -> Result<(), RequestError> {
+    async fn fetch_blocks(
+        &self,
+        segment_id: SegmentId,
+        mut ids: Vec<BlockId>,
+        absent_indexes: &mut RoaringBitmap,
+    ) -> Result<(), RequestError> {
         let state = &self.state;
         let placement = state.block_client.get_cached_placement().expect("the map is read before the ledger");
         let mut peers = placement.order_replicas(segment_id, state.store_id.0.into());

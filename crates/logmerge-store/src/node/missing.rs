@@ -53,7 +53,12 @@ impl MissingBlocks {
         }
         let segment = match previous.filter(|previous| !previous.block_indexes.is_disjoint(&block_indexes)) {
             Some(previous) => MissingSegment { block_indexes, ..previous },
-            None => MissingSegment { block_indexes, progress: self.examined, fetch_time, absent_indexes: RoaringBitmap::new() },
+            None => MissingSegment {
+                block_indexes,
+                progress: self.examined,
+                fetch_time,
+                absent_indexes: RoaringBitmap::new(),
+            },
         };
         self.segments.insert(segment_id, segment);
     }
@@ -74,7 +79,13 @@ impl MissingBlocks {
         Some(FetchTask { segment_id, block_indexes: segment.block_indexes.clone(), progress: self.examined })
     }
 
-    pub fn finish_task(&mut self, task: &FetchTask, present_indexes: &RoaringBitmap, absent_indexes: RoaringBitmap, retry_time: Instant) {
+    pub fn finish_task(
+        &mut self,
+        task: &FetchTask,
+        present_indexes: &RoaringBitmap,
+        absent_indexes: RoaringBitmap,
+        retry_time: Instant,
+    ) {
         let Some(segment) = self.segments.get_mut(&task.segment_id) else { return };
         segment.block_indexes -= present_indexes;
         segment.absent_indexes = absent_indexes;

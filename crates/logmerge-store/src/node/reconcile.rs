@@ -78,7 +78,9 @@ impl Reconciler {
         let absent_blocks = self.state.missing_blocks.lock().list_absent_blocks();
         let has_new_corruption = self.state.storage.take_corruption_flag();
         let is_current = match &self.full_pass {
-            Some(pass) if !has_new_corruption && Instant::now() < pass.expiry_time => self.apply_changes(&pass.map).await?,
+            Some(pass) if !has_new_corruption && Instant::now() < pass.expiry_time => {
+                self.apply_changes(&pass.map).await?
+            }
             _ => false,
         };
         if !is_current {
