@@ -1,35 +1,11 @@
 //! Round trips of generated nodes, and decoding of mutated blocks.
 
-use std::alloc::{GlobalAlloc, Layout, System};
-use std::cell::Cell;
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use logmerge_format::*;
+use logmerge_fuzz::{limit_allocations, mutate_bytes, run_cases};
 use rand::prelude::*;
-
-thread_local! {
-    static LARGEST_ALLOCATION_BYTES: Cell<usize> = const { Cell::new(0) };
-}
-
-struct RecordingAllocator;
-
-// SAFETY: every call is forwarded unchanged to the system allocator.
-unsafe impl GlobalAlloc for RecordingAllocator {
-    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        LARGEST_ALLOCATION_BYTES.set(LARGEST_ALLOCATION_BYTES.get().max(layout.size()));
-        // SAFETY: the caller meets the same contract.
-        unsafe { System.alloc(layout) }
-    }
-
-    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
-        // SAFETY: the caller meets the same contract.
-        unsafe { System.dealloc(pointer, layout) }
-    }
-}
-
-#[global_allocator]
-static ALLOCATOR: RecordingAllocator = RecordingAllocator;
 
 fn generate_integer(random: &mut StdRng) -> u64 {
     let any_magnitude = random.random::<u64>() >> random.random_range(0..64);
@@ -190,44 +166,18 @@ fn other_format_version_is_reported() {
     assert!(error.0.contains(&format!("version (expected={FORMAT_VERSION}, actual={})", FORMAT_VERSION + 1)));
 }
 
-fn mutate_block(random: &mut StdRng, block: &mut Vec<u8>) {
-    // Half of the mutations are in the length fields at the start.
-    let end = if random.random() { block.len() } else { block.len().min(16) };
-    let offset = random.random_range(0..=end);
-    let end = block.len().min(offset + 1);
-    match random.random_range(0..8) {
-        0 => block.truncate(offset),
-        1 => block.insert(offset, random.random()),
-        2 => drop(block.drain(offset..end)),
-        3 => drop(block.splice(offset..offset, vec![0xff; random.random_range(1..12)])),
-        _ => block[offset..end].iter_mut().for_each(|byte| *byte ^= 1 << random.random_range(0..8)),
-    }
-}
-
 #[test]
 fn mutated_block_gives_an_error_or_a_valid_node_without_a_large_allocation() {
-    let (mut accepted_count, mut rejected_count) = (0, 0);
-    for seed in 0..2_000 {
-        let random = &mut StdRng::seed_from_u64(seed);
-        let original = generate_node(random).encode();
-        for _ in 0..100 {
-            let mut block = original.to_vec();
-            (0..random.random_range(1..4)).for_each(|_| mutate_block(random, &mut block));
-            LARGEST_ALLOCATION_BYTES.set(0);
-            let result =
-                std::panic::catch_unwind(|| Node::decode(&block)).unwrap_or_else(|_| panic!("seed={seed}"));
-            assert!((1..=MAX_BLOCK_BYTES).contains(&LARGEST_ALLOCATION_BYTES.get()), "seed={seed}");
-            match result {
-                Ok(node) => {
-                    if let Node::Leaf(leaf) = &node {
-                        assert!(leaf.iter().is_sorted_by(|left, right| left.key < right.key), "seed={seed}");
-                    }
-                    assert_eq!(Node::decode(&node.encode()), Ok(node), "seed={seed}");
-                    accepted_count += 1;
-                }
-                Err(_) => rejected_count += 1,
-            }
+    let originals: Vec<_> =
+        (0..2_000).map(|seed| generate_node(&mut StdRng::seed_from_u64(seed)).encode()).collect();
+    run_cases(200_000, |random| {
+        let mut block = originals.choose(random).unwrap().to_vec();
+        mutate_bytes(random, &mut block);
+        let Ok(node) = limit_allocations(MAX_BLOCK_BYTES, || Node::decode(&block)) else { return false };
+        if let Node::Leaf(leaf) = &node {
+            assert!(leaf.iter().is_sorted_by(|left, right| left.key < right.key));
         }
-    }
-    assert!(accepted_count > 1_000 && rejected_count > 1_000);
+        assert_eq!(Node::decode(&node.encode()), Ok(node));
+        true
+    });
 }

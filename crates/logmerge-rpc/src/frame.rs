@@ -119,6 +119,7 @@ impl FrameDecoder {
 mod tests {
     use bytes::Bytes;
     use futures::executor::block_on;
+    use logmerge_fuzz::fuzz_message;
     use proptest::collection::vec;
     use proptest::prelude::*;
 
@@ -148,6 +149,14 @@ mod tests {
         let mut frames = Vec::new();
         messages.iter().for_each(|message| encode_frame(message, &mut frames).unwrap());
         assert_eq!(decode_stream::<T>(&frames).0.len(), messages.len());
+    }
+
+    #[test]
+    fn mutated_messages_cause_no_panic_or_large_allocation() {
+        fuzz_message::<ClientMessage>();
+        fuzz_message::<ServerMessage>();
+        fuzz_message::<ServerRequest>();
+        fuzz_message::<Result<ServerResponse, ServerError>>();
     }
 
     #[test]

@@ -47,6 +47,18 @@ pub(super) fn check_errors(operations: &[Operation], fences: Fences, report: &mu
                 let is_expected = match (errno, operation.request) {
                     (libc::ENOTCONN | libc::ECONNABORTED, _) => true,
                     (libc::EIO, Request::Commit) => fences.has_fence_between(0, operation.return_time),
+                    // The first rename of a directory that lost a change reports that, however much later it is.
+                    (libc::EIO, Request::Change(object, Change::Remove))
+                        if object.kind() == ObjectKind::Directory =>
+                    {
+                        let first_change = operations.iter().find(
+                            |other| matches!(other.request, Request::Change(changed, _) if changed == object),
+                        );
+                        fences.has_fence_between(
+                            first_change.unwrap_or(operation).invoke_time,
+                            operation.return_time,
+                        )
+                    }
                     (_, Request::Commit) => false,
                     (_, Request::Change(..)) if operation.is_refused() => true,
                     // A request takes several system calls, and a fence may discard what the first ones made.

@@ -6,6 +6,8 @@
 
 mod directory;
 mod frame;
+#[cfg(test)]
+mod fuzz;
 mod identity;
 mod log_contents;
 mod log_store;

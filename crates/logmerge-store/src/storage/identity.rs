@@ -78,6 +78,11 @@ pub fn load_geometry(disk: &dyn Disk, options: StorageOptions) -> Result<Geometr
             "data directory belongs to another store (expected={expected}, actual={actual})"
         ));
     }
+    if !Geometry::is_valid_zone_size(identity.zone_bytes) {
+        return refuse(format!("invalid zone size (file={IDENTITY_FILE_NAME}, zone_bytes={})", {
+            identity.zone_bytes
+        }));
+    }
     Ok(Geometry::new(identity.zone_bytes, options.max_file_bytes))
 }
 

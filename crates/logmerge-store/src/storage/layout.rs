@@ -22,6 +22,8 @@ pub const BLOCK_OVERHEAD_BYTES: u32 = RECORD_HEADER_BYTES + SUMMARY_ENTRY_BYTES;
 const RESERVED_ZONE_COUNT: u32 = 3;
 const MIN_ZONE_BYTES: u64 = 1 << 20;
 const MAX_ZONE_BYTES: u64 = 16 << 20;
+/// Later generations cannot overflow.
+const MAX_GENERATION: u64 = u64::MAX / 2;
 pub const MIN_FILE_BYTES: u64 = 8 * MIN_ZONE_BYTES;
 
 /// The space that a block of `length_bytes` occupies in a zone.
@@ -53,6 +55,10 @@ impl Geometry {
     pub fn new(zone_bytes: u32, max_file_bytes: u64) -> Self {
         let max_zone_count = (max_file_bytes / u64::from(zone_bytes)).try_into().unwrap_or(u32::MAX);
         Self { zone_bytes, max_zone_count }
+    }
+
+    pub fn is_valid_zone_size(zone_bytes: u32) -> bool {
+        zone_bytes.is_power_of_two() && (MIN_ZONE_BYTES..=MAX_ZONE_BYTES).contains(&zone_bytes.into())
     }
 
     /// Balances the reserved zones, which favor small zones, against the unused end of each zone.
@@ -243,7 +249,8 @@ impl ZoneFile {
 
     pub fn read_header(&self, zone_index: u32) -> io::Result<Option<ZoneHeader>> {
         let length_bytes = self.get_zone_length(zone_index)?.min(ZONE_HEADER_BYTES);
-        Ok(decode_with_checksum(&self.read_bytes(zone_index, 0, length_bytes)?))
+        let header = decode_with_checksum::<ZoneHeader>(&self.read_bytes(zone_index, 0, length_bytes)?);
+        Ok(header.filter(|header| header.generation <= MAX_GENERATION))
     }
 
     pub fn read_summary(
@@ -259,7 +266,13 @@ impl ZoneFile {
         let mut summary = vec![SummaryEntry::new_zeroed(); header.record_count as usize];
         let file_offset = self.geometry.get_file_offset(zone_index, header.summary_offset);
         self.file.read_exact_at(summary.as_mut_bytes(), file_offset)?;
-        Ok((compute_checksum(summary.as_bytes()) == header.summary_checksum).then_some(summary))
+        let records_end = summary.iter().try_fold(ZONE_HEADER_BYTES, |previous_end, entry| {
+            let is_in_range = (previous_end..header.summary_offset).contains(&{ entry.offset })
+                && entry.descriptor.length_bytes as usize <= MAX_BLOCK_BYTES;
+            is_in_range.then(|| entry.get_end_offset())
+        });
+        let is_intact = compute_checksum(summary.as_bytes()) == header.summary_checksum;
+        Ok((is_intact && records_end == Some(header.summary_offset)).then_some(summary))
     }
 
     /// Reads a whole zone and returns the summary of its valid records.

@@ -9,6 +9,8 @@
 
 mod appender;
 mod compaction;
+#[cfg(test)]
+mod fuzz;
 mod group_commit;
 mod identity;
 mod index;

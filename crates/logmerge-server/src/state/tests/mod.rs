@@ -97,3 +97,9 @@ impl ClusterState {
         encode_snapshot(&Self { applied_index: 0, ..self.clone() })
     }
 }
+
+#[test]
+fn mutated_commands_and_snapshots_decode_without_a_panic_or_large_allocation() {
+    logmerge_fuzz::fuzz_message::<Command>();
+    logmerge_fuzz::fuzz_message::<ClusterState>();
+}
