@@ -45,11 +45,12 @@ impl Operation<'_> {
     /// Offers all of `keys` to the [`MetadataCache`], or none if one of their locks is missing or being revoked.
     /// Takes effect at once, so call it last, in an operation that writes nothing.
     pub fn offer_items(&self, caller_id: u32, keys: &[Key]) {
-        if let Some(cache) = &self.state.metadata_cache
-            && keys.iter().all(|key| self.state.remains_readable(key))
-        {
-            cache.offer_items(caller_id, keys, self.state.lease_expiry);
-        }
+        self.state.offer_items(caller_id, keys);
+    }
+
+    /// Offers the inode item that this operation writes, if the operation succeeds.
+    pub fn offer_written_inode(&mut self, caller_id: u32, inode: InodeNumber) {
+        self.offered_inode = Some((caller_id, inode));
     }
 
     /// See [`MetadataCache::record_rename`]. The operation must have locked both entries.
@@ -67,6 +68,14 @@ impl Operation<'_> {
 }
 
 impl State {
+    pub fn offer_items(&self, caller_id: u32, keys: &[Key]) {
+        if let Some(cache) = &self.metadata_cache
+            && keys.iter().all(|key| self.remains_readable(key))
+        {
+            cache.offer_items(caller_id, keys, self.lease_expiry);
+        }
+    }
+
     fn remains_readable(&self, key: &Key) -> bool {
         self.locks.get_mode(key).is_some_and(|mode| mode.includes(LockMode::Shared))
             && !self.revocations.iter().any(|pending| pending.forbids_reading(key))

@@ -46,6 +46,8 @@ pub struct Operation<'a> {
     pub(crate) context: Option<&'a mut OperationContext>,
     pub(crate) misses: Misses,
     pub(crate) writes: Changes,
+    /// A caller id and an inode.
+    pub(crate) offered_inode: Option<(u32, InodeNumber)>,
     opened_inodes: SmallVec<[InodeNumber; 1]>,
     cached_inodes: SmallVec<[InodeNumber; 1]>,
     allocated_inode_count: usize,
@@ -219,6 +221,7 @@ impl<'a> Operation<'a> {
             context,
             misses: Misses::default(),
             writes: Changes::new(),
+            offered_inode: None,
             opened_inodes: SmallVec::new(),
             cached_inodes: SmallVec::new(),
             allocated_inode_count: 0,
@@ -387,6 +390,9 @@ impl<'a> Operation<'a> {
         }
         if let Some(cache) = &state.metadata_cache {
             cache.record_writes(&mut writes.keys());
+        }
+        if let Some((caller_id, inode)) = self.offered_inode {
+            state.offer_items(caller_id, &[Key::for_inode(inode)]);
         }
         for (key, change) in writes {
             state.items.apply_change(key, change, &mut state.credit.available, shared.settings(), state.tick);

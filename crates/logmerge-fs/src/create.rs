@@ -24,14 +24,18 @@ fn prepare_new_entry(operation: &mut Operation<'_>, parent: InodeNumber, key: &K
 }
 
 impl FileSystem {
-    /// Creates and opens a regular file, as `O_CREAT | O_EXCL` does.
+    /// Creates and opens a regular file, as `O_CREAT | O_EXCL` does. Offers its attributes to the
+    /// [`MetadataCache`](crate::MetadataCache).
     pub async fn create(
         &self,
         parent: InodeNumber,
         name: impl AsRef<OsStr>,
         options: impl Into<CreateOptions>,
     ) -> Result<(File, Attributes)> {
-        let open = |operation: &mut Operation<'_>, inode: &mut Inode| Ok(operation.open_inode(inode.number)?);
+        let open = |operation: &mut Operation<'_>, inode: &mut Inode| {
+            operation.offer_written_inode(self.caller.id, inode.number);
+            Ok(operation.open_inode(inode.number)?)
+        };
         let attributes =
             self.create_node(parent, name.as_ref(), FileType::Regular, options.into(), open).await?;
         Ok((File::new(self, attributes.inode), attributes))

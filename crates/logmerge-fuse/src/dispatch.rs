@@ -22,6 +22,7 @@ use crate::metadata_cache::KernelMetadataCache;
 use crate::moved_directories::DirectoryLocations;
 use crate::open::OpenFile;
 use crate::page_cache::KernelPageCache;
+use crate::placement::ThreadPlacement;
 use crate::process::ThreadStatus;
 use crate::stale::{RetainedAttributes, Retries};
 
@@ -77,15 +78,25 @@ pub struct MountState {
     /// Processes whose next `fsync` fails, because a fence discarded a change by one of their threads.
     pub processes_with_losses: Mutex<HashSet<u32>>,
     pending_requests: Mutex<HashMap<RequestId, PendingRequest>>,
+    placement: Option<Arc<ThreadPlacement>>,
     runtime: Handle,
     request_counter: Counter,
     deferred_counter: Counter,
 }
 
 impl MountState {
-    pub fn new(file_system: FileSystem, mount_point: PathBuf, options: MountOptions) -> Self {
+    pub fn new(
+        file_system: FileSystem,
+        mount_point: PathBuf,
+        options: MountOptions,
+    ) -> std::io::Result<Self> {
         let metrics = &file_system.environment().metrics;
-        Self {
+        Ok(Self {
+            placement: if options.no_thread_placement {
+                None
+            } else {
+                ThreadPlacement::start(file_system.environment())?
+            },
             metadata_cache: Arc::new(KernelMetadataCache::new(
                 file_system.environment(),
                 options.legacy_kernel,
@@ -107,6 +118,12 @@ impl MountState {
             deferred_counter: metrics
                 .register_metric("fuse_deferred_requests", "FUSE requests that had to wait"),
             file_system,
+        })
+    }
+
+    fn finish_dispatch(&self) {
+        if let Some(placement) = &self.placement {
+            placement.finish_request();
         }
     }
 
@@ -149,9 +166,16 @@ impl Context {
 pub struct Adapter(pub Arc<MountState>);
 
 impl Adapter {
-    /// Runs `operation`, and answers with `send` or with the error. Only for a request that its thread waits for,
-    /// which shows that the thread has applied its previous reply. The kernel sends READ, WRITE and the releases in
-    /// the background too.
+    /// Only for a request that its thread waits for, which shows that the thread has applied its previous reply.
+    /// Not for FLUSH, whose sender may be in `execve`, where `/proc` cannot be read.
+    pub fn begin_synchronous_request(&self, request: &Request) {
+        self.0.metadata_cache.confirm_reply(request.pid());
+        if let Some(placement) = &self.0.placement {
+            placement.begin_request(request.pid());
+        }
+    }
+
+    /// Runs `operation` for a synchronous request, and answers with `send` or with the error.
     pub fn respond<R: ErrorReply, T: Send, F: Future<Output = Result<T>> + Send + 'static>(
         &self,
         request: &Request,
@@ -159,7 +183,7 @@ impl Adapter {
         send: impl FnOnce(R, T) + Send + 'static,
         operation: impl FnOnce(Context) -> F,
     ) {
-        self.0.metadata_cache.confirm_reply(request.pid());
+        self.begin_synchronous_request(request);
         self.respond_with_policy(SignalPolicy::AbortIfFatal, request, reply, send, operation);
     }
 
@@ -184,7 +208,8 @@ impl Adapter {
         if let std::task::Poll::Ready(result) =
             future.as_mut().poll(&mut std::task::Context::from_waker(Waker::noop()))
         {
-            return finish(state, result);
+            finish(state, result);
+            return state.finish_dispatch();
         }
 
         state.deferred_counter.inc();
@@ -205,5 +230,6 @@ impl Adapter {
             finish(&state, result);
             state.pending_requests.lock().remove(&request_id);
         });
+        self.0.finish_dispatch();
     }
 }

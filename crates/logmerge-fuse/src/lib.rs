@@ -13,6 +13,7 @@ mod namespace;
 mod negotiate;
 mod open;
 mod page_cache;
+mod placement;
 mod process;
 mod replies;
 mod requests;
@@ -44,6 +45,9 @@ pub struct MountOptions {
     /// such locks do not exclude other nodes; turn it on if no application shares them. `flock` is unaffected.
     /// See `journal/fuse-adapter.md`.
     pub local_posix_locks: bool,
+    /// Leaves the placement of FUSE threads to the scheduler. Off by default because a busy caller's requests then
+    /// wake other cores; turn it on if another tool sets their affinity. See `journal/fuse-thread-placement.md`.
+    pub no_thread_placement: bool,
 }
 
 /// A mounted file system. Dropping it unmounts, which blocks the thread.
@@ -75,7 +79,7 @@ pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountO
     ];
 
     let state =
-        Arc::new(MountState::new(file_system.clone(), std::path::absolute(mount_point)?, options.clone()));
+        Arc::new(MountState::new(file_system.clone(), std::path::absolute(mount_point)?, options.clone())?);
     let (adapter, path) = (Adapter(state.clone()), mount_point.to_owned());
     let start_session = move || {
         let session = Session::new(adapter, &path, &config).map_err(|error| {

@@ -126,6 +126,8 @@ impl DirectoryLocations {
 pub async fn move_dentry(path: PathBuf, timeout: Duration) {
     let deadline = Instant::now() + timeout;
     let run_thread = move || std::thread::spawn(move || repeat_lookup(&path, deadline)).join();
+    // The first poll is on a FUSE thread, whose scheduling policy a new thread would inherit.
+    tokio::task::yield_now().await;
     let _ = tokio::time::timeout(timeout, tokio::task::spawn_blocking(run_thread)).await;
 }
 

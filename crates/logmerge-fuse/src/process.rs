@@ -45,6 +45,15 @@ impl ThreadStatistics {
         self.0.rsplit_once(") ")?.1.split(' ').nth(number - 3)
     }
 
+    /// The core on which the thread last ran.
+    pub fn get_core(&self) -> Option<usize> {
+        self.get_field(39)?.parse().ok()
+    }
+
+    pub fn is_runnable(&self) -> bool {
+        self.get_field(3) == Some("R")
+    }
+
     fn get_cpu_ticks(&self) -> Option<u64> {
         [14, 15].into_iter().map(|number| self.get_field(number)?.parse::<u64>().ok()).sum()
     }

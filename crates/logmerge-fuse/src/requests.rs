@@ -269,7 +269,12 @@ impl Filesystem for Adapter {
         reply: ReplyCreate,
     ) {
         let name = name.to_owned();
-        self.respond(request, reply, send_created, |context| async move {
+        let (cache, thread_id, request_id) =
+            (self.0.metadata_cache.clone(), request.pid(), request.request_id());
+        let send = move |reply, (attributes, opened)| {
+            cache.send_created(thread_id, request_id, reply, &attributes, opened)
+        };
+        self.respond(request, reply, send, |context| async move {
             let options = context.build_file_options(to_inode(parent), mode, owner).await?;
             context.create_file(to_inode(parent), &name, options, flags, clear_setid).await
         });
@@ -307,6 +312,9 @@ impl Filesystem for Adapter {
     ) {
         // Only a direct read names a lock owner.
         let fills_pages = lock_owner.is_none();
+        if !fills_pages {
+            self.begin_synchronous_request(request);
+        }
         self.respond_with_policy(
             SignalPolicy::AbortIfFatal,
             request,
@@ -328,6 +336,9 @@ impl Filesystem for Adapter {
         _: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
+        if !write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
+            self.begin_synchronous_request(request);
+        }
         let (length, data) = (data.len() as u32, Bytes::copy_from_slice(data));
         self.respond_with_policy(
             SignalPolicy::AbortIfFatal,

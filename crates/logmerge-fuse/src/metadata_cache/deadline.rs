@@ -17,34 +17,38 @@ use rustix::time::{ClockId, clock_gettime};
 use smallvec::SmallVec;
 
 use crate::convert::to_fuse_attributes;
+use crate::open::OpenReply;
 
-const HEADER_BYTES: usize = 16;
-const ATTRIBUTE_BYTES: usize = 88;
-const LOOKUP_REPLY_BYTES: usize = 144;
+const CREATE_REPLY_BYTES: usize = 160;
 
 /// An encoded reply whose TTLs are 0. `fuser` cannot send one from a signal handler.
-pub struct UncachedReply(SmallVec<[u8; LOOKUP_REPLY_BYTES.next_power_of_two()]>);
+pub struct UncachedReply(SmallVec<[u8; CREATE_REPLY_BYTES.next_power_of_two()]>);
 
 impl UncachedReply {
     /// `fuse_entry_out`
     pub fn for_lookup(request_id: RequestId, attributes: &Attributes) -> Self {
-        Self::encode(request_id, &[attributes.inode.0, 0, 0, 0, 0], attributes)
+        Self::encode(request_id, &[attributes.inode.0, 0, 0, 0, 0], attributes, &[])
+    }
+
+    /// `fuse_entry_out` and `fuse_open_out`
+    pub fn for_create(request_id: RequestId, attributes: &Attributes, (handle, flags): OpenReply) -> Self {
+        let suffix: [&[u8]; 3] = [&handle.0.to_ne_bytes(), &flags.bits().to_ne_bytes(), &[0; 4]];
+        Self::encode(request_id, &[attributes.inode.0, 0, 0, 0, 0], attributes, &suffix)
     }
 
     /// `fuse_attr_out`
     pub fn for_getattr(request_id: RequestId, attributes: &Attributes) -> Self {
-        Self::encode(request_id, &[0, 0], attributes)
+        Self::encode(request_id, &[0, 0], attributes, &[])
     }
 
-    /// Encodes `fuse_out_header`, `prefix` and `fuse_attr`.
-    fn encode(request_id: RequestId, prefix: &[u64], attributes: &Attributes) -> Self {
+    /// Encodes `fuse_out_header`, `prefix`, `fuse_attr` and `suffix`.
+    fn encode(request_id: RequestId, prefix: &[u64], attributes: &Attributes, suffix: &[&[u8]]) -> Self {
         let fuser::FileAttr { ino, size, blocks, nlink, uid, gid, rdev, blksize, .. } =
             to_fuse_attributes(attributes);
         let mode = (attributes.file_type as u32) << 12 | attributes.permissions;
         let times = [attributes.atime, attributes.mtime, attributes.ctime];
-        let length = HEADER_BYTES + size_of_val(prefix) + ATTRIBUTE_BYTES;
 
-        let mut bytes = SmallVec::from_slice([length as u32, 0].map(u32::to_ne_bytes).as_flattened());
+        let mut bytes = SmallVec::from_slice(&[0; 2 * size_of::<u32>()]);
         [request_id.0].iter().chain(prefix).for_each(|word| bytes.extend_from_slice(&word.to_ne_bytes()));
         bytes.extend_from_slice([ino.0, size, blocks].map(u64::to_ne_bytes).as_flattened());
         bytes.extend_from_slice(times.map(|time| time.seconds.to_ne_bytes()).as_flattened());
@@ -52,6 +56,9 @@ impl UncachedReply {
         bytes.extend_from_slice(
             [mode, nlink, uid, gid, rdev, blksize, 0].map(u32::to_ne_bytes).as_flattened(),
         );
+        suffix.iter().for_each(|field| bytes.extend_from_slice(field));
+        let length = (bytes.len() as u32).to_ne_bytes();
+        bytes[..length.len()].copy_from_slice(&length);
         Self(bytes)
     }
 }

@@ -20,19 +20,20 @@ use std::os::unix::ffi::OsStrExt;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use fuser::{INodeNo, Notifier, ReplyAttr, ReplyEntry, RequestId};
+use fuser::{INodeNo, Notifier, ReplyAttr, ReplyCreate, ReplyEntry, RequestId};
 use logmerge_format::{InodeNumber, Key, KeyFields, KeyKind, KeyRange};
 use logmerge_fs::{Attributes, FileSystem, MetadataCache};
 use logmerge_runtime::{Counter, Environment, HashMap};
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_getres, clock_gettime};
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::{Notify, Semaphore, mpsc};
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
 use self::deadline::{UncachedReply, send_before_deadline};
 use self::table::{CacheTable, CachedItem, UnconfirmedReply};
 use crate::convert::to_fuse_attributes;
+use crate::open::OpenReply;
 use crate::process::ProgressProbe;
 use crate::replies::GENERATION;
 
@@ -41,6 +42,9 @@ const TTLS_PER_LEASE: u32 = 200;
 /// The kernel rounds a TTL up to ticks and includes the last one, and the coarse clock may lag by one.
 const TTL_MARGIN_TICKS: u32 = 3;
 const PROBE_INTERVAL: Duration = Duration::from_millis(1);
+
+/// Each occupies a thread.
+const MAX_BLOCKED_NOTIFICATIONS: usize = 16;
 
 struct Connection {
     notifier: Notifier,
@@ -53,6 +57,7 @@ pub struct KernelMetadataCache {
     connection: OnceLock<Connection>,
     table: Mutex<CacheTable>,
     first_item_added: Notify,
+    notification_permits: Arc<Semaphore>,
     lease: Duration,
     ttl: Duration,
     tick: Duration,
@@ -81,6 +86,7 @@ impl KernelMetadataCache {
             connection: OnceLock::new(),
             table: Mutex::default(),
             first_item_added: Notify::new(),
+            notification_permits: Arc::new(Semaphore::new(MAX_BLOCKED_NOTIFICATIONS)),
             lease: settings.lease,
             ttl: settings.lease / TTLS_PER_LEASE,
             tick: clock_getres(ClockId::MonotonicCoarse).try_into().expect("a resolution is not negative"),
@@ -160,6 +166,27 @@ impl KernelMetadataCache {
     ) {
         let fallback = || UncachedReply::for_getattr(request_id, attributes);
         self.send_with_ttls(thread_id, fallback, |ttl, _| reply.attr(&ttl, &to_fuse_attributes(attributes)));
+    }
+
+    pub fn send_created(
+        &self,
+        thread_id: u32,
+        request_id: RequestId,
+        reply: ReplyCreate,
+        attributes: &Attributes,
+        (handle, flags): OpenReply,
+    ) {
+        let fallback = || UncachedReply::for_create(request_id, attributes, (handle, flags));
+        self.send_with_ttls(thread_id, fallback, |attribute_ttl, entry_ttl| {
+            reply.created_with_ttls(
+                &attribute_ttl,
+                &entry_ttl,
+                &to_fuse_attributes(attributes),
+                GENERATION,
+                handle,
+                flags,
+            )
+        });
     }
 
     /// Calls `send` with the TTLs of the attributes and of the name.
@@ -256,7 +283,9 @@ impl KernelMetadataCache {
     ) -> io::Result<()> {
         self.invalidation_counter.inc();
         let (notifier, key) = (self.connection().notifier.clone(), key.clone());
+        let permit = self.notification_permits.clone().acquire_owned().await;
         spawn_blocking(move || {
+            let _permit = permit;
             let KeyFields { inode, suffix, .. } = parse_key(&key);
             notify(&notifier, INodeNo(inode.0), OsStrExt::from_bytes(suffix))
         })

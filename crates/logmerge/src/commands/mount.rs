@@ -37,12 +37,15 @@ pub struct Arguments {
     /// Use only the FUSE features of Linux 5.14
     #[arg(long)]
     legacy_kernel: bool,
+    /// Do not move a FUSE thread to the core of a busy caller
+    #[arg(long)]
+    no_thread_placement: bool,
     #[command(flatten)]
     daemon: DaemonOptions,
 }
 
 pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> {
-    let Arguments { mount_point, fuse_thread_count, local_posix_locks, legacy_kernel, daemon } = arguments;
+    let Arguments { mount_point, fuse_thread_count, local_posix_locks, legacy_kernel, no_thread_placement, daemon } = arguments;
     let transport = options.create_transport(Role::Client, &daemon).await?;
     let mount_point = resolve_mount_point(&mount_point)?;
     let path = mount_point.display();
@@ -58,8 +61,12 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Resul
     tracing::info!(name, "connecting");
     let file_system = FileSystem::connect(transport.clone(), Options::for_mount(name.clone())).await?;
     let termination = watch_termination()?;
-    let mount_options =
-        MountOptions { thread_count: fuse_thread_count.map(usize::from), legacy_kernel, local_posix_locks };
+    let mount_options = MountOptions {
+        thread_count: fuse_thread_count.map(usize::from),
+        legacy_kernel,
+        local_posix_locks,
+        no_thread_placement,
+    };
     let mount = match logmerge_fuse::mount(file_system.clone(), &mount_point, &mount_options).await {
         Ok(mount) => mount,
         Err(error) => {

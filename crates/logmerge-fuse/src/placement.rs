@@ -1,0 +1,223 @@
+//! Serves a thread that sends request after request on its own core.
+//!
+//! The scheduler wakes the daemon, and then the caller, on another core if one is idle, and waking a core costs
+//! several times as much as a request. So during a burst from one caller, one FUSE thread **follows** it:
+//!
+//! 1. The follower pins itself to the caller's core.
+//! 2. It takes the policy `SCHED_IDLE`. That core then counts as idle, so the reply wakes the caller on it.
+//! 3. The other FUSE threads park, so that the kernel wakes none of them.
+//!
+//! Any other work on that core starves the follower. A monitor thread therefore ends the arrangement after one
+//! period without progress, or when other callers appear, and starvation doubles the burst that starts the next one.
+//! Nothing runs between bursts, and the caller's own scheduling is never changed. See `journal/fuse-thread-placement.md`.
+
+use std::io;
+use std::sync::atomic::{AtomicI32, AtomicU32, Ordering};
+use std::sync::{Arc, OnceLock, Weak};
+use std::thread::{self, Thread};
+use std::time::{Duration, Instant};
+
+use logmerge_runtime::{Counter, Environment};
+use parking_lot::{Condvar, Mutex};
+use rustix::thread::{CpuSet, Pid, gettid, sched_getaffinity, sched_setaffinity};
+
+use crate::process::ThreadStatistics;
+
+const MONITOR_PERIOD: Duration = Duration::from_millis(1);
+/// How often the follower checks whether the caller has moved.
+const CORE_CHECK_PERIOD: Duration = Duration::from_millis(1);
+/// A longer time between two requests ends a burst.
+const MAX_REQUEST_INTERVAL: Duration = Duration::from_millis(4);
+const MIN_BURST_REQUESTS: u32 = 32;
+/// On a machine whose cores are all busy, one request in this many waits for the monitor.
+const MAX_BURST_REQUESTS: u32 = 1 << 14;
+/// Following for this many requests saves more time than one starvation costs.
+const BREAK_EVEN_REQUESTS: u32 = 128;
+
+thread_local! {
+    static THREAD_ID: Pid = gettid();
+}
+
+fn set_policy(thread: Pid, policy: libc::c_int) -> io::Result<()> {
+    // SAFETY: the parameter outlives the call.
+    match unsafe {
+        libc::sched_setscheduler(thread.as_raw_pid(), policy, &libc::sched_param { sched_priority: 0 })
+    } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
+struct Burst {
+    caller_id: u32,
+    request_count: u32,
+    last_request_time: Instant,
+    /// The length at which a thread starts to follow.
+    required_count: u32,
+    core_check_time: Instant,
+    core: Option<usize>,
+}
+
+pub struct ThreadPlacement {
+    allowed_cores: CpuSet,
+    burst: Mutex<Burst>,
+    /// The follower's thread id, or 0. It changes only under `burst`, which a starved follower may hold.
+    follower: AtomicI32,
+    /// Requests since the monitor's last check: those that the follower served, and those of other callers.
+    served_count: AtomicU32,
+    foreign_count: AtomicU32,
+    following_ended: Condvar,
+    monitor: OnceLock<Thread>,
+    followed_counter: Counter,
+}
+
+impl ThreadPlacement {
+    /// Returns `None` if the process has one core, or may not leave `SCHED_IDLE`, which takes `CAP_SYS_NICE`.
+    pub fn start(environment: &Environment) -> io::Result<Option<Arc<Self>>> {
+        let allowed_cores = sched_getaffinity(None)?;
+        let probe = || {
+            [libc::SCHED_IDLE, libc::SCHED_OTHER].iter().all(|policy| set_policy(gettid(), *policy).is_ok())
+        };
+        if allowed_cores.count() == 1 || !thread::Builder::new().spawn(probe)?.join().unwrap_or(false) {
+            return Ok(None);
+        }
+        let placement = Arc::new(Self {
+            allowed_cores,
+            burst: Mutex::new(Burst {
+                caller_id: 0,
+                request_count: 0,
+                last_request_time: Instant::now(),
+                required_count: MIN_BURST_REQUESTS,
+                core_check_time: Instant::now(),
+                core: None,
+            }),
+            follower: AtomicI32::new(0),
+            served_count: AtomicU32::new(0),
+            foreign_count: AtomicU32::new(0),
+            following_ended: Condvar::new(),
+            monitor: OnceLock::new(),
+            followed_counter: environment
+                .metrics
+                .register_metric("fuse_followed_requests", "FUSE requests served on the caller's core"),
+        });
+        let weak = Arc::downgrade(&placement);
+        let monitor = thread::Builder::new().name("fuse-placement".into()).spawn(|| run_monitor(weak))?;
+        placement.monitor.get_or_init(|| monitor.thread().clone());
+        Ok(Some(placement))
+    }
+
+    fn get_follower(&self) -> Option<Pid> {
+        Pid::from_raw(self.follower.load(Ordering::Relaxed))
+    }
+
+    /// Called by a FUSE thread before it serves a request for which the thread `caller_id` waits.
+    pub fn begin_request(&self, caller_id: u32) {
+        let (thread, now) = (THREAD_ID.with(Clone::clone), Instant::now());
+        let mut burst = self.burst.lock();
+        let interval = now - std::mem::replace(&mut burst.last_request_time, now);
+        match self.get_follower() {
+            Some(_) if caller_id != burst.caller_id => _ = self.foreign_count.fetch_add(1, Ordering::Relaxed),
+            Some(follower) if follower == thread && now >= burst.core_check_time => {
+                self.move_to_caller(&mut burst, now)
+            }
+            Some(_) => {}
+            None if caller_id != burst.caller_id || caller_id == 0 || interval > MAX_REQUEST_INTERVAL => {
+                (burst.caller_id, burst.request_count) = (caller_id, 1);
+            }
+            None if burst.request_count < burst.required_count => burst.request_count += 1,
+            None => {
+                self.follower.store(thread.as_raw_pid(), Ordering::Relaxed);
+                self.monitor.get().inspect(|monitor| monitor.unpark());
+                self.move_to_caller(&mut burst, now);
+            }
+        }
+    }
+
+    /// A failure costs only speed.
+    fn move_to_caller(&self, burst: &mut Burst, now: Instant) {
+        burst.core_check_time = now + CORE_CHECK_PERIOD;
+        let core = ThreadStatistics::read(burst.caller_id).get_core();
+        let Some(core) = core.filter(|core| *core < CpuSet::MAX_CPU && self.allowed_cores.is_set(*core))
+        else {
+            return;
+        };
+        let previous_core = burst.core.replace(core);
+        if previous_core != Some(core) {
+            let mut cores = CpuSet::new();
+            cores.set(core);
+            let _ = sched_setaffinity(None, &cores);
+        }
+        if previous_core.is_none() {
+            let _ = set_policy(gettid(), libc::SCHED_IDLE);
+        }
+    }
+
+    /// Called by a FUSE thread before it reads the next request. Blocks while another thread follows.
+    pub fn finish_request(&self) {
+        let Some(follower) = self.get_follower() else { return };
+        self.served_count.fetch_add(1, Ordering::Relaxed);
+        if follower != THREAD_ID.with(Clone::clone) {
+            self.following_ended.wait_while(&mut self.burst.lock(), |_| self.get_follower().is_some());
+        }
+    }
+
+    fn supervise_follower(&self, follower: Pid) {
+        let mut total_count = 0u32;
+        loop {
+            thread::sleep(MONITOR_PERIOD);
+            let [served_count, foreign_count] =
+                [&self.served_count, &self.foreign_count].map(|count| count.swap(0, Ordering::Relaxed));
+            self.followed_counter.inc_by(served_count.into());
+            total_count = total_count.saturating_add(served_count);
+            if foreign_count * 4 >= served_count {
+                break;
+            }
+        }
+        let restore_follower = || {
+            // Both fail if the thread has exited.
+            let _ = set_policy(follower, libc::SCHED_OTHER);
+            let _ = sched_setaffinity(Some(follower), &self.allowed_cores);
+        };
+        let is_starved = ThreadStatistics::read(follower.as_raw_pid() as u32).is_runnable();
+        let mut burst = loop {
+            let burst = self.burst.try_lock();
+            restore_follower();
+            match burst {
+                Some(burst) => break burst,
+                None => thread::sleep(MONITOR_PERIOD / 10),
+            }
+        };
+        if is_starved && let Some(core) = burst.core {
+            // It would otherwise wait on that core until the load balancer moves it.
+            let mut other_cores = self.allowed_cores;
+            other_cores.unset(core);
+            let _ = sched_setaffinity(Some(follower), &other_cores);
+            restore_follower();
+        }
+        let required_count = if total_count < BREAK_EVEN_REQUESTS {
+            burst.required_count * 2
+        } else {
+            burst.required_count / 4
+        };
+        burst.required_count = required_count.clamp(MIN_BURST_REQUESTS, MAX_BURST_REQUESTS);
+        (burst.request_count, burst.core) = (0, None);
+        self.follower.store(0, Ordering::Relaxed);
+        self.following_ended.notify_all();
+    }
+}
+
+impl Drop for ThreadPlacement {
+    fn drop(&mut self) {
+        self.monitor.get().inspect(|monitor| monitor.unpark());
+    }
+}
+
+fn run_monitor(placement: Weak<ThreadPlacement>) {
+    loop {
+        thread::park();
+        let Some(placement) = placement.upgrade() else { return };
+        if let Some(follower) = placement.get_follower() {
+            placement.supervise_follower(follower);
+        }
+    }
+}
