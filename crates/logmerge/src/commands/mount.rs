@@ -45,7 +45,14 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> {
-    let Arguments { mount_point, fuse_thread_count, local_posix_locks, legacy_kernel, no_thread_placement, daemon } = arguments;
+    let Arguments {
+        mount_point,
+        fuse_thread_count,
+        local_posix_locks,
+        legacy_kernel,
+        no_thread_placement,
+        daemon,
+    } = arguments;
     let transport = options.create_transport(Role::Client, &daemon).await?;
     let mount_point = resolve_mount_point(&mount_point)?;
     let path = mount_point.display();
