@@ -1,14 +1,24 @@
 //! Administrative requests to the leader.
 
+mod diagnosis;
+
 use std::time::Duration;
 
 use anyhow::bail;
-use logmerge_rpc::messages::{ClusterStatus, ServerRequest, ServerResponse};
-use logmerge_rpc::{ServerClient, Transport};
+use logmerge_format::{ClientId, StoreId};
+use logmerge_rpc::messages::{
+    ClientStatus, ClusterStatus, ContendedDirectory, ServerRequest, ServerResponse, StoreMembership,
+};
+use logmerge_rpc::{RpcError, ServerClient, Transport};
+
+pub use self::diagnosis::list_problems;
 
 pub const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// The time without a leader after which a waiting command reports it. It exceeds an election.
+const LEADER_WARNING_DELAY: Duration = Duration::from_secs(3);
 
 pub struct AdminClient {
+    transport: Transport,
     servers: ServerClient,
     request_timeout: Duration,
 }
@@ -16,7 +26,7 @@ pub struct AdminClient {
 impl AdminClient {
     /// Each request fails if no leader answers it within `request_timeout`.
     pub fn new(transport: Transport, request_timeout: Duration) -> Self {
-        Self { servers: ServerClient::new(transport), request_timeout }
+        Self { servers: ServerClient::new(transport.clone()), transport, request_timeout }
     }
 
     pub async fn get_status(&self) -> anyhow::Result<ClusterStatus> {
@@ -78,7 +88,72 @@ impl AdminClient {
         self.call_leader(ServerRequest::SetMergePaused(is_paused)).await.map(drop)
     }
 
+    /// Returns before any replica has moved.
+    pub async fn set_store_membership(
+        &self,
+        store_id: StoreId,
+        membership: StoreMembership,
+    ) -> anyhow::Result<()> {
+        self.call_leader(ServerRequest::SetStoreMembership { store_id, membership }).await.map(drop)
+    }
+
+    pub async fn list_clients(&self) -> anyhow::Result<Vec<ClientStatus>> {
+        match self.call_leader(ServerRequest::ListClients).await? {
+            ServerResponse::Clients(clients) => Ok(clients),
+            response => bail!("unexpected response to ListClients (response={response:?})"),
+        }
+    }
+
+    /// Returns before the client is fenced.
+    pub async fn evict_client(&self, client_id: ClientId) -> anyhow::Result<()> {
+        self.call_leader(ServerRequest::EvictClient(client_id)).await.map(drop)
+    }
+
+    pub async fn list_contended_directories(&self) -> anyhow::Result<Vec<ContendedDirectory>> {
+        match self.call_leader(ServerRequest::ListContendedDirectories).await? {
+            ServerResponse::ContendedDirectories(directories) => Ok(directories),
+            response => bail!("unexpected response to ListContendedDirectories (response={response:?})"),
+        }
+    }
+
+    /// Runs `operation`, which would wait for a leader without a limit. Calls `warn` when the leader is lost, and
+    /// fails if none answers within the request timeout after that.
+    pub async fn run_with_leader<T>(
+        &self,
+        operation: impl Future<Output = T>,
+        warn: impl Fn(anyhow::Error),
+    ) -> anyhow::Result<T> {
+        let warning_delay = LEADER_WARNING_DELAY.min(self.request_timeout);
+        let monitor_leader = async {
+            loop {
+                if let Err(error) = self.call_with_timeout(ServerRequest::GetStatus, warning_delay).await {
+                    warn(error);
+                    self.get_status().await?;
+                }
+                tokio::time::sleep(warning_delay).await;
+            }
+        };
+        tokio::select! {
+            output = operation => Ok(output),
+            result = monitor_leader => result,
+        }
+    }
+
     async fn call_leader(&self, request: ServerRequest) -> anyhow::Result<ServerResponse> {
-        Ok(self.servers.call_with_timeout(request, self.request_timeout).await?)
+        self.call_with_timeout(request, self.request_timeout).await
+    }
+
+    async fn call_with_timeout(
+        &self,
+        request: ServerRequest,
+        timeout: Duration,
+    ) -> anyhow::Result<ServerResponse> {
+        match self.servers.call_with_timeout(request, timeout).await {
+            Err(RpcError::TimedOut(_)) => {
+                let advice = diagnosis::describe_missing_leader(&self.transport).await;
+                bail!("no leader answered (timeout={timeout:?}). {advice}")
+            }
+            result => Ok(result?),
+        }
     }
 }

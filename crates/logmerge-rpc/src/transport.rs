@@ -24,11 +24,14 @@ struct TransportParts {
     environment: Environment,
     config: Arc<ClusterConfig>,
     credentials: Credentials,
+    /// By server index. Starts as `config.servers`.
+    current_server_addresses: parking_lot::Mutex<Vec<String>>,
 }
 
 impl Transport {
     pub fn new(environment: Environment, config: Arc<ClusterConfig>, credentials: Credentials) -> Self {
-        Self(Arc::new(TransportParts { environment, config, credentials }))
+        let current_server_addresses = config.servers.clone().into();
+        Self(Arc::new(TransportParts { environment, config, credentials, current_server_addresses }))
     }
 
     /// Uses the system environment and the credentials of `role` in `config.credentials_directory`.
@@ -53,6 +56,31 @@ impl Transport {
         &self.0.config.servers
     }
 
+    /// Returns the current address of the server that has `address` in [`config`](Self::config).
+    pub fn resolve_server_address(&self, address: &str) -> String {
+        let index = self.server_addresses().iter().position(|configured| configured == address);
+        index
+            .map_or_else(|| address.to_owned(), |index| self.0.current_server_addresses.lock()[index].clone())
+    }
+
+    /// Directs later connections to the server addresses of `config`. Returns whether any has changed.
+    pub fn update_server_addresses(&self, config: &ClusterConfig) -> Result<bool, ConfigError> {
+        let mut addresses = self.0.current_server_addresses.lock();
+        // A server that answered under two indexes would count twice toward a quorum.
+        let is_reordered =
+            addresses.iter().zip(&config.servers).any(|(old, new)| old != new && addresses.contains(new));
+        if config.cluster_id != self.config().cluster_id
+            || config.servers.len() != addresses.len()
+            || is_reordered
+        {
+            return Err(ConfigError(format!(
+                "cluster_id and the number and order of servers cannot change (cluster_id={}, servers={addresses:?})",
+                self.config().cluster_id
+            )));
+        }
+        Ok(std::mem::replace(&mut *addresses, config.servers.clone()) != config.servers)
+    }
+
     /// Times out after half a lease.
     pub async fn connect<Tx: Serialize, Rx: DeserializeOwned>(
         &self,
@@ -68,6 +96,11 @@ impl Transport {
         service: Service,
         timeout: Duration,
     ) -> Result<(Sender<Tx>, Receiver<Rx>), RpcError> {
+        let address = &if service == Service::Store {
+            address.to_owned()
+        } else {
+            self.resolve_server_address(address)
+        };
         // The TLS state takes kilobytes, which every caller's future would otherwise hold permanently.
         let handshake = Box::pin(async {
             let stream = self.environment().network.connect(address).await?;

@@ -68,6 +68,14 @@ pub struct StoreConfig {
     pub capacity: ByteSize,
 }
 
+impl StoreConfig {
+    /// Returns a table that can be appended to a configuration file.
+    pub fn to_text(&self) -> String {
+        let (address, capacity) = (toml_edit::Value::from(&self.address), format_exact_size(self.capacity));
+        format!("\n[[stores]]\naddress = {address}\ncapacity = \"{capacity}\"\n")
+    }
+}
+
 impl ClusterConfig {
     pub fn new(
         cluster_id: ClusterId,
@@ -106,11 +114,7 @@ impl ClusterConfig {
         let mut text = format!(
             "cluster_id = \"{cluster_id}\"\ncredentials_directory = \"{CREDENTIALS_DIRECTORY}\"\nservers = {servers}\n"
         );
-        for store in stores {
-            let (address, capacity) =
-                (toml_edit::Value::from(&store.address), format_exact_size(store.capacity));
-            text += &format!("\n[[stores]]\naddress = {address}\ncapacity = \"{capacity}\"\n");
-        }
+        text.extend(stores.iter().map(StoreConfig::to_text));
         text + "\n[settings]\n"
     }
 

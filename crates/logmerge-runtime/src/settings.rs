@@ -40,6 +40,11 @@ pub struct Settings {
     /// Time from the end of one scrub of a store to the start of the next.
     #[serde(with = "humantime_serde")]
     pub scrub_interval: Duration,
+    /// Bytes per second that a store copies from other stores.
+    pub repair_rate: ByteSize,
+    /// How long a store is down before its replicas are restored on other stores.
+    #[serde(with = "humantime_serde")]
+    pub store_failure_timeout: Duration,
 
     /// Longest time between cuts while log trees hold commits and merging is idle.
     #[serde(with = "humantime_serde")]
@@ -83,6 +88,8 @@ impl Default for Settings {
 
             scrub_rate: ByteSize::mib(8),
             scrub_interval: Duration::from_secs(24 * 3600),
+            repair_rate: ByteSize::mib(128),
+            store_failure_timeout: Duration::from_secs(600),
 
             merge_interval: Duration::from_secs(10),
             merge_window_size: ByteSize::mib(8),
@@ -121,6 +128,8 @@ impl Settings {
             lock_cache_ranges: 16..=1 << 24,
             scrub_rate: kib(0)..=gib(64),
             scrub_interval: millis(10)..=365 * 24 * hour,
+            repair_rate: kib(64)..=gib(64),
+            store_failure_timeout: millis(500)..=365 * 24 * hour,
             merge_interval: millis(10)..=24 * hour,
             merge_window_size: kib(1)..=gib(16),
             merge_task_size: kib(1)..=gib(16),

@@ -67,7 +67,6 @@ async fn request_with_an_unknown_id_is_rejected() {
     let cluster = TestCluster::start(Settings::default()).await;
     let store_id = StoreId(3);
     for request in [
-        build_registration(3),
         ServerRequest::ReportStore(StoreReport { store_id, ..StoreReport::default() }),
         ServerRequest::ReadLedger { store_id, first_segment_id: 0 },
         ServerRequest::ReadLedgerChanges { store_id, after_version: 0 },

@@ -13,8 +13,8 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use futures::FutureExt;
 use logmerge_format::StoreId;
 use logmerge_merge::Worker;
-use logmerge_rpc::messages::{ClusterStatus, ServerRequest, ServerResponse};
-use logmerge_rpc::{ClusterCredentials, Role, ServerClient, Transport};
+use logmerge_rpc::messages::{ClusterStatus, ServerRequest, ServerResponse, StoreMembership};
+use logmerge_rpc::{ClusterCredentials, Role, RpcError, ServerClient, Transport};
 use logmerge_runtime::simulated::{SimulatedDisk, SimulatedNetwork};
 use logmerge_runtime::{ByteSize, ClusterConfig, ClusterId, Settings, StoreConfig};
 use logmerge_server::{ClusterState, Server, ServerFailure};
@@ -34,6 +34,8 @@ pub struct ClusterOptions {
     pub seed: u64,
     pub server_count: u32,
     pub store_count: u32,
+    /// Further stores, which are not configured or started. `start_node` adds one to the cluster.
+    pub spare_store_count: u32,
     pub worker_count: u32,
     pub store_capacity: ByteSize,
     pub settings: Settings,
@@ -45,6 +47,7 @@ impl Default for ClusterOptions {
             seed: 1,
             server_count: 3,
             store_count: 3,
+            spare_store_count: 0,
             worker_count: 2,
             store_capacity: ByteSize::gib(4),
             settings: Settings::default(),
@@ -152,6 +155,8 @@ impl TestCluster {
         let servers = (0..options.server_count).map(NodeId::Server);
         let stores = (0..options.store_count).map(NodeId::Store);
         let workers = (0..options.worker_count).map(NodeId::Worker);
+        let spare_stores: Vec<_> =
+            (options.store_count..).take(options.spare_store_count as usize).map(NodeId::Store).collect();
         let config = ClusterConfig::new(
             ClusterId(options.seed),
             servers.clone().map(NodeId::to_address).collect(),
@@ -171,12 +176,12 @@ impl TestCluster {
             admin_client: ServerClient::new(factory.create_transport("admin", Role::Admin)),
             factory,
             scheduler,
-            disks: servers.chain(stores).chain(workers).zip(disks).collect(),
+            disks: servers.chain(stores).chain(workers).chain(spare_stores.clone()).zip(disks).collect(),
             processes: Mutex::default(),
             store_capacity: Mutex::new(options.store_capacity),
             client_count: AtomicU32::new(0),
         };
-        for node in cluster.list_nodes() {
+        for node in cluster.list_nodes().into_iter().filter(|node| !spare_stores.contains(node)) {
             if let NodeId::Server(index) = node {
                 Server::format(cluster.config(), Arc::new(cluster.get_disk(node).clone()), index)
                     .expect("format server");
@@ -349,6 +354,16 @@ impl TestCluster {
             Some((Process::Store(store), _)) => store.get_used_bytes(),
             _ => panic!("node is not a running store (node={node:?})"),
         }
+    }
+
+    /// Returns the leader's refusal, if any. Groups move in the background.
+    pub async fn set_store_membership(
+        &self,
+        store_index: u32,
+        membership: StoreMembership,
+    ) -> Result<(), RpcError> {
+        let request = ServerRequest::SetStoreMembership { store_id: StoreId(store_index), membership };
+        self.admin_client.call(request).await.map(drop)
     }
 
     pub async fn set_merge_paused(&self, is_paused: bool) {

@@ -7,10 +7,12 @@ mod metrics_endpoint;
 mod mount_table;
 mod options;
 mod process;
+mod progress;
+mod status_text;
 
 use std::io;
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
 
 use crate::commands::*;
 use crate::options::GlobalOptions;
@@ -50,8 +52,10 @@ enum Command {
     Mount(mount::Arguments),
     /// Commit a mount's changes and unmount it
     Umount(umount::Arguments),
-    /// Show the cluster's health, backlog and space
+    /// Show the cluster's health, backlog and space, and what to do about each problem
     Status(status::Arguments),
+    /// Show rates, the backlog and the most contended directories, continuously
+    Top(top::Arguments),
     /// Check the file system
     Fsck(fsck::Arguments),
     /// Run a workload through mounts or library clients, and check every answer
@@ -60,8 +64,14 @@ enum Command {
     Faults(commands::faults::Arguments),
     /// Control merging
     Merge(merge::Arguments),
+    /// Drain and remove stores
+    Stores(stores::Arguments),
+    /// List and evict clients
+    Clients(clients::Arguments),
     /// Elect a leader without servers that are lost for good
     Recover(recover::Arguments),
+    /// Generate shell completions or man pages
+    Generate(generate::Arguments),
 }
 
 impl Command {
@@ -98,6 +108,10 @@ impl Command {
             Self::Bench(arguments) => logmerge_bench::run_benchmark(arguments, options.config.clone()).await,
             Self::Faults(arguments) => commands::faults::run(arguments).await,
             Self::Merge(arguments) => merge::run(arguments, options).await,
+            Self::Top(arguments) => top::run(arguments, options).await,
+            Self::Stores(arguments) => stores::run(arguments, options).await,
+            Self::Clients(arguments) => clients::run(arguments, options).await,
+            Self::Generate(arguments) => generate::run(arguments, CommandLine::command()),
             Self::Recover(arguments) => recover::run(arguments, options).await,
         }
     }
@@ -132,5 +146,5 @@ fn main() -> std::process::ExitCode {
 
 #[test]
 fn command_line_definition_is_consistent() {
-    <CommandLine as clap::CommandFactory>::command().debug_assert();
+    CommandLine::command().debug_assert();
 }

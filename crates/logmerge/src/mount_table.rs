@@ -7,6 +7,20 @@ use std::process::Command;
 use anyhow::{Context, ensure};
 use rustix::mount::UnmountFlags;
 
+/// Fails if this user cannot mount a FUSE file system.
+pub fn check_fuse_access() -> anyhow::Result<()> {
+    std::fs::File::options().read(true).write(true).open("/dev/fuse").context(
+        "open /dev/fuse failed (a mount needs the fuse kernel module, and read and write access to that device)",
+    )?;
+    if !rustix::process::geteuid().is_root() {
+        Command::new("fusermount3")
+            .arg("--version")
+            .output()
+            .context("run fusermount3 failed (install fuse3)")?;
+    }
+    Ok(())
+}
+
 /// Returns the absolute path of `mount_point`, without symbolic links.
 pub fn resolve_mount_point(mount_point: &Path) -> anyhow::Result<PathBuf> {
     let resolve = || {

@@ -5,16 +5,20 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use clap::Args;
+use logmerge_admin::AdminClient;
 use logmerge_rpc::{Credentials, Role, Transport};
 use logmerge_runtime::{ClusterConfig, Disk, Environment, StoreConfig, SystemDisk};
 
 use crate::faults::hooks::FaultFile;
 use crate::metrics_endpoint::start_metrics_endpoint;
 
+const DEFAULT_CONFIG_PATH: &str = "/etc/logmerge/cluster.toml";
+const ADMIN_TIMEOUT_LEASES: u32 = 6;
+
 #[derive(Args)]
 #[command(next_help_heading = "Global options")]
 pub struct GlobalOptions {
-    /// The cluster's configuration file
+    /// The cluster's configuration file [default: /etc/logmerge/cluster.toml]
     #[arg(long, global = true, env = "LOGMERGE_CONFIG", value_name = "FILE")]
     pub config: Option<PathBuf>,
     /// Runtime threads [default: one per core, up to 16 for a server, 8 for a store, 2 for a mount, 1 for a worker]
@@ -26,15 +30,19 @@ pub struct GlobalOptions {
 }
 
 impl GlobalOptions {
-    pub fn get_config_path(&self) -> anyhow::Result<&Path> {
-        self.config.as_deref().context("no configuration file: pass --config FILE or set LOGMERGE_CONFIG")
+    pub fn get_config_path(&self) -> &Path {
+        self.config.as_deref().unwrap_or(Path::new(DEFAULT_CONFIG_PATH))
     }
 
     pub fn load_config(&self, overrides: &SettingOverrides) -> anyhow::Result<ClusterConfig> {
-        Ok(ClusterConfig::load(self.get_config_path()?, &overrides.assignments)?)
+        anyhow::ensure!(
+            self.config.is_some() || self.get_config_path().exists(),
+            "no configuration file: pass --config FILE, set LOGMERGE_CONFIG or create {DEFAULT_CONFIG_PATH}"
+        );
+        Ok(ClusterConfig::load(self.get_config_path(), &overrides.assignments)?)
     }
 
-    /// Also starts the metrics endpoint, if `daemon` names an address.
+    /// Also starts the metrics endpoint, if `daemon` names an address, and the reloading of server addresses.
     pub async fn create_transport(&self, role: Role, daemon: &DaemonOptions) -> anyhow::Result<Transport> {
         let config = self.load_config(&daemon.overrides)?;
         let credentials = Credentials::load(&config.credentials_directory, config.cluster_id, role)?;
@@ -46,6 +54,7 @@ impl GlobalOptions {
         if let Some(address) = &daemon.metrics_address {
             start_metrics_endpoint(address, transport.environment().metrics.clone()).await?;
         }
+        reload_server_addresses(self.get_config_path().to_owned(), transport.clone());
         Ok(transport)
     }
 
@@ -57,9 +66,35 @@ impl GlobalOptions {
         })
     }
 
+    pub fn create_admin_client(&self) -> anyhow::Result<AdminClient> {
+        let transport = self.create_admin_transport()?;
+        let request_timeout = ADMIN_TIMEOUT_LEASES * transport.config().settings.lease;
+        Ok(AdminClient::new(transport, request_timeout))
+    }
+
     pub fn create_admin_transport(&self) -> anyhow::Result<Transport> {
         Ok(Transport::for_system(self.load_config(&SettingOverrides::default())?, Role::Admin)?)
     }
+}
+
+/// Reads `config_path` once in each lease, so that a server can move without a restart of the other nodes.
+fn reload_server_addresses(config_path: PathBuf, transport: Transport) {
+    std::thread::spawn(move || {
+        let mut previous_result = Ok(false);
+        loop {
+            std::thread::sleep(transport.config().settings.lease);
+            let result = ClusterConfig::load(&config_path, &[])
+                .and_then(|config| transport.update_server_addresses(&config));
+            match &result {
+                Ok(true) => tracing::info!("server addresses changed"),
+                Err(error) if result != previous_result => {
+                    tracing::warn!(%error, "reload server addresses failed")
+                }
+                _ => {}
+            }
+            previous_result = result;
+        }
+    });
 }
 
 #[derive(Args, Clone, Default)]

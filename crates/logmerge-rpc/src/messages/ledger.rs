@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ClusterMap {
-    /// The highest group epoch. It rises with each store start and each placement change.
+    /// At least the highest group epoch. It rises with each store start and each placement change.
     pub epoch: u64,
     pub store_addresses: BTreeMap<StoreId, String>,
     pub groups: Vec<PlacementGroup>,
@@ -22,6 +22,20 @@ pub struct PlacementGroup {
     pub stores: Vec<StoreId>,
     /// Replaced stores. They keep and serve their blocks until `stores` have reconciled past `epoch`.
     pub leaving_stores: Vec<StoreId>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum StoreMembership {
+    /// Holds a share of the placement groups.
+    #[default]
+    Active,
+    /// An administrator has asked for its groups to move to other stores.
+    Draining,
+    /// Down for `store_failure_timeout`, so its groups move to other stores. It is active again when it is up.
+    Failed,
+    /// Drained and no longer in the cluster map. Its registration is refused.
+    Removed,
 }
 
 impl PlacementGroup {

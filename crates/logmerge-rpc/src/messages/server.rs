@@ -5,8 +5,8 @@ use logmerge_format::{ClientId, StoreId};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ClusterMap, ClusterStatus, LedgerChanges, LedgerPage, SnapshotRequest, SnapshotResponse, WorkerRequest,
-    WorkerResponse,
+    ClientStatus, ClusterMap, ClusterStatus, ContendedDirectory, LedgerChanges, LedgerPage, SnapshotRequest,
+    SnapshotResponse, StoreMembership, WorkerRequest, WorkerResponse,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -14,8 +14,8 @@ pub enum ServerRequest {
     /// Any role. Answered by `ClusterMap`.
     GetClusterMap,
 
-    /// Sent at each store start, before the store serves writes. Raises the epoch of its groups. Answered by
-    /// `ClusterMap`. `capacity_bytes` is the sum of block lengths that the store can hold.
+    /// Sent at each store start, before the store serves writes. Adds a new store, or raises the epoch of its groups.
+    /// Answered by `ClusterMap`. `capacity_bytes` is the sum of block lengths that the store can hold.
     RegisterStore { store_id: StoreId, address: String, capacity_bytes: u64 },
     /// Answered by `MapEpoch`.
     ReportStore(StoreReport),
@@ -42,6 +42,12 @@ pub enum ServerRequest {
     Snapshot { snapshot_id: u64, request: SnapshotRequest },
     /// Administrators. Any server answers it, by `Done` once the remaining servers have a quorum.
     Recover { lost_server_indexes: Vec<u32> },
+    /// Administrators. Answered by `Done` before any group has moved.
+    SetStoreMembership { store_id: StoreId, membership: StoreMembership },
+    /// Administrators. Answered by `Clients`.
+    ListClients,
+    /// Administrators. Answered by `ContendedDirectories`.
+    ListContendedDirectories,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -56,6 +62,9 @@ pub enum ServerResponse {
     ReachableStores(Vec<StoreId>),
     Status(Box<ClusterStatus>),
     Snapshot(SnapshotResponse),
+    Clients(Vec<ClientStatus>),
+    /// The most contended first.
+    ContendedDirectories(Vec<ContendedDirectory>),
     /// Every earlier commit is in a cut with at most this number.
     Cut {
         cut_number: u64,
@@ -83,4 +92,6 @@ pub struct StoreReport {
     pub reconciled_version: u64,
     /// Live blocks that neither this store nor any other replica has intact.
     pub lost_blocks: u64,
+    /// Live blocks that the store has yet to fetch.
+    pub missing_block_count: u64,
 }

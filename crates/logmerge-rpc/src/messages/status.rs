@@ -1,7 +1,11 @@
 //! The cluster status, which `logmerge status --json` prints. Bytes count one replica.
 
-use logmerge_format::StoreId;
+use logmerge_format::{ClientId, InodeNumber, StoreId};
 use serde::{Deserialize, Serialize};
+
+use super::StoreMembership;
+
+pub const MAX_CONTENDED_DIRECTORIES: usize = 10;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ClusterStatus {
@@ -20,6 +24,10 @@ pub struct ClusterStatus {
     /// Credit requests that this leader delayed or refused because of the backlog.
     pub throttled_count: u64,
     pub ledger_version: u64,
+    /// Placement groups with a replica that is moving to another store.
+    pub moving_groups: u64,
+    /// Placement groups in which no majority of the stores is up.
+    pub unwritable_groups: u64,
     pub servers: Vec<ServerStatus>,
     pub stores: Vec<StoreStatus>,
 }
@@ -97,4 +105,35 @@ pub struct StoreStatus {
     pub reconciled_version: u64,
     /// Live blocks that neither this store nor any other replica has intact.
     pub lost_blocks: u64,
+    pub membership: StoreMembership,
+    /// The placement groups whose writes it receives.
+    pub groups: u64,
+    /// The placement groups that it keeps until their other stores have caught up.
+    pub leaving_groups: u64,
+    /// Live blocks that it has yet to fetch.
+    pub missing_blocks: u64,
+}
+
+impl StoreStatus {
+    /// Whether no placement group needs the store.
+    pub fn is_drained(&self) -> bool {
+        self.membership != StoreMembership::Active && self.groups + self.leaving_groups == 0
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ClientStatus {
+    pub id: ClientId,
+    pub name: String,
+    /// Time since the last renewal.
+    pub lease_age_seconds: f64,
+}
+
+/// A directory that several clients are writing.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ContendedDirectory {
+    pub inode: InodeNumber,
+    /// Changes of writer since the directory last had a single one.
+    pub writer_changes: u64,
+    pub last_writer: ClientId,
 }

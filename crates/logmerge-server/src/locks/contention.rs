@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use logmerge_format::{ClientId, InodeNumber};
+use logmerge_rpc::messages::{ContendedDirectory, MAX_CONTENDED_DIRECTORIES};
 use logmerge_runtime::HashMap;
 
 /// Changes of writer, each within the window of the previous one, that make a directory contended.
@@ -66,6 +67,20 @@ impl Contention {
                 change_count: history.change_count + 1,
             };
         }
+    }
+
+    pub fn list_most_contended(&self) -> Vec<ContendedDirectory> {
+        let mut directories: Vec<_> = (self.directories.iter())
+            .filter(|(_, history)| history.change_count > 1)
+            .map(|(&inode, history)| ContendedDirectory {
+                inode,
+                writer_changes: history.change_count,
+                last_writer: history.last_writer,
+            })
+            .collect();
+        directories.sort_unstable_by_key(|directory| std::cmp::Reverse(directory.writer_changes));
+        directories.truncate(MAX_CONTENDED_DIRECTORIES);
+        directories
     }
 
     pub fn remove_directory(&mut self, directory: InodeNumber) {

@@ -105,6 +105,10 @@ impl LockTable {
         self.holders.count_ranges()
     }
 
+    pub fn list_contended_directories(&self) -> Vec<logmerge_rpc::messages::ContendedDirectory> {
+        self.contention.list_most_contended()
+    }
+
     pub fn count_waiters(&self) -> usize {
         self.queue.len()
     }

@@ -29,6 +29,7 @@ pub(super) struct Leader {
     /// The last report of each store in the cluster map, and its arrival time.
     pub store_reports: Mutex<BTreeMap<StoreId, (StoreReport, Instant)>>,
     pub held_snapshots: Mutex<HeldSnapshots>,
+    start_time: Instant,
 }
 
 impl Leader {
@@ -66,6 +67,7 @@ impl Leader {
             merge_request,
             store_reports: Mutex::default(),
             held_snapshots: Mutex::default(),
+            start_time: Instant::now(),
         })
     }
 
@@ -90,6 +92,15 @@ impl Leader {
                 .checked_div(state.get_store_capacity_bytes(*store_id).ok()?.into())
         });
         scaled_sizes.max().map_or(0, |size_bytes| size_bytes.min(state.get_capacity_bytes().into()) as u64)
+    }
+
+    /// Returns the time since the store's last report, or since the start of this term.
+    pub fn get_store_silence(&self, store_id: StoreId) -> Duration {
+        self.store_reports
+            .lock()
+            .get(&store_id)
+            .map_or(self.start_time, |(_, arrival_time)| *arrival_time)
+            .elapsed()
     }
 
     /// Proposes one step at a time, so that commits are applied between the steps.

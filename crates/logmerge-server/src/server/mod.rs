@@ -1,6 +1,7 @@
 //! A server process: its Raft replica, its listener, and the services that it runs during each term as leader.
 
 mod leader;
+mod repair;
 mod requests;
 mod snapshots;
 mod status;
@@ -82,7 +83,8 @@ impl Server {
         server_index: u32,
     ) -> BoxFuture<'static, Result<Self, ServerFailure>> {
         Box::pin(async move {
-            let address = get_server_address(transport.config(), server_index)?.clone();
+            let address =
+                transport.resolve_server_address(get_server_address(transport.config(), server_index)?);
             let listener =
                 transport.listen(&address).await.map_err(|error| ServerFailure::Listen { address, error })?;
             let replica = Replica::start(transport.clone(), disk.clone(), server_index).await?;
@@ -137,7 +139,11 @@ impl Node {
                     "serving as leader"
                 );
                 *self.leader.write() = Some(leader.clone());
-                futures::try_join!(leader.sweep_log_index(), leader.monitor_store_reachability())
+                futures::try_join!(
+                    leader.sweep_log_index(),
+                    leader.repair_placement(),
+                    leader.monitor_store_reachability()
+                )
             };
             tokio::select! {
                 biased;

@@ -21,7 +21,14 @@ fn authorize_request(role: Role, request: &ServerRequest) -> Result<(), ServerEr
         ReadLedger { .. } | ReadLedgerChanges { .. } => &[Role::Store, Role::Admin],
         Worker(_) => &[Role::Worker, Role::Client, Role::Admin],
         ProbeStores => &[Role::Server],
-        SetMergePaused(_) | Finalize | EvictClient(_) | Snapshot { .. } | Recover { .. } => &[Role::Admin],
+        SetMergePaused(_)
+        | Finalize
+        | EvictClient(_)
+        | Snapshot { .. }
+        | Recover { .. }
+        | SetStoreMembership { .. }
+        | ListClients
+        | ListContendedDirectories => &[Role::Admin],
     };
     if allowed_roles.contains(&role) {
         return Ok(());
@@ -134,6 +141,17 @@ impl Leader {
                 self.propose_command(Command::MakeCut).await?;
                 self.merge_request.notify_one();
                 ServerResponse::Cut { cut_number: self.leadership.read(ClusterState::last_cut_number) }
+            }
+            ServerRequest::SetStoreMembership { store_id, membership } => {
+                let result = self.set_store_membership(store_id, membership).await;
+                result.map_err(convert_not_leader)?.map_err(ServerError::Rejected)?;
+                ServerResponse::Done
+            }
+            ServerRequest::ListClients => {
+                ServerResponse::Clients(self.list_clients(&self.read_confirmed_state().await?))
+            }
+            ServerRequest::ListContendedDirectories => {
+                ServerResponse::ContendedDirectories(self.sessions.list_contended_directories())
             }
             ServerRequest::EvictClient(client_id) => {
                 if !self.leadership.read(|state| state.was_registered(client_id)) {

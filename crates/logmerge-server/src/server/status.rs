@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use logmerge_rpc::messages::{
-    ClusterStatus, MainTreeStatus, MergeStatus, ServerStatus, SpaceStatus, StoreStatus,
+    ClientStatus, ClusterStatus, MainTreeStatus, MergeStatus, ServerStatus, SpaceStatus, StoreStatus,
 };
 use logmerge_runtime::{Environment, Gauge};
 
+use super::store_probe::count_writable_groups;
 use super::{Leader, Node};
 use crate::ClusterState;
 
@@ -38,6 +39,12 @@ fn build_replicated_status(state: &ClusterState, environment: &Environment) -> C
             retired_cut_number: state.retired_cut_number(),
         },
         commit_count: state.commit_count(),
+        moving_groups: state
+            .cluster_map()
+            .groups
+            .iter()
+            .filter(|group| !group.leaving_stores.is_empty())
+            .count() as u64,
         ledger_version: state.ledger.version(),
         ..ClusterStatus::default()
     }
@@ -51,6 +58,10 @@ impl Leader {
         status.throttled_count = self.sessions.get_throttled_count();
         status.servers = self.list_servers();
         status.stores = self.list_stores(state);
+        let map = state.cluster_map();
+        let up_stores: Vec<_> =
+            status.stores.iter().filter(|store| store.up).map(|store| store.index).collect();
+        status.unwritable_groups = (map.groups.len() - count_writable_groups(map, &up_stores)) as u64;
         status.healthy = status.servers.iter().all(|server| server.caught_up)
             && status.stores.iter().all(|store| store.caught_up);
         status
@@ -60,9 +71,18 @@ impl Leader {
         let servers = (0..).zip(self.transport.server_addresses()).zip(self.leadership.get_server_health());
         let statuses = servers.map(|((index, address), health)| ServerStatus {
             index,
-            address: address.clone(),
+            address: self.transport.resolve_server_address(address),
             up: health.up,
             caught_up: health.up && health.caught_up,
+        });
+        statuses.collect()
+    }
+
+    pub(super) fn list_clients(&self, state: &ClusterState) -> Vec<ClientStatus> {
+        let statuses = state.get_clients().map(|(id, name)| ClientStatus {
+            id,
+            name: name.to_owned(),
+            lease_age_seconds: self.sessions.get_lease_age(id).unwrap_or_default().as_secs_f64(),
         });
         statuses.collect()
     }
@@ -81,6 +101,14 @@ impl Leader {
             StoreStatus {
                 index: store_id,
                 address: address.clone(),
+                membership: state.get_store_membership(store_id).unwrap_or_default(),
+                groups: groups.clone().count() as u64,
+                leaving_groups: map
+                    .groups
+                    .iter()
+                    .filter(|group| group.leaving_stores.contains(&store_id))
+                    .count() as u64,
+                missing_blocks: report.missing_block_count,
                 up,
                 caught_up: up
                     && report.lost_blocks == 0
@@ -114,17 +142,26 @@ fn set_gauges(environment: &Environment, status: &ClusterStatus) {
     let ClusterStatus { backlog, main_tree, space, merge, .. } = status;
     let server_count = status.servers.iter().filter(|server| server.caught_up).count() as u64;
     let store_count = status.stores.iter().filter(|store| store.caught_up).count() as u64;
+    let settings = &environment.settings;
     let age_seconds = backlog.oldest_commit_seconds as u64;
     for (name, help, value) in [
         ("server_is_leader", "1 if this server is the leader", status.leader.is_some().into()),
         ("cluster_healthy", "1 if every server and store has caught up", status.healthy.into()),
         ("cluster_healthy_servers", "Servers that are up and have caught up", server_count),
         ("cluster_healthy_stores", "Stores that are up and have caught up", store_count),
+        ("cluster_moving_groups", "Placement groups with a replica that is moving", status.moving_groups),
+        (
+            "cluster_unwritable_groups",
+            "Placement groups without a majority of stores",
+            status.unwritable_groups,
+        ),
         ("cluster_clients", "Registered clients", status.clients),
         ("cluster_commits", "Commits applied since format", status.commit_count),
         ("cluster_throttled_requests", "Credit requests slowed in this term", status.throttled_count),
         ("backlog_trees", "Finalized, unmerged log trees", backlog.trees),
         ("backlog_bytes", "Bytes of finalized, unmerged log trees", backlog.bytes),
+        ("backlog_hard_trees", "Unmerged trees at which changes stop", settings.backlog_hard_trees),
+        ("backlog_hard_bytes", "Unmerged bytes at which changes stop", settings.backlog_hard_bytes.0),
         ("backlog_active_trees", "Log trees that accept commits", backlog.active_trees),
         ("backlog_active_bytes", "Bytes of log trees that accept commits", backlog.active_bytes),
         ("backlog_index_bytes", "Size of the log index", backlog.index_bytes),

@@ -28,7 +28,7 @@ pub(super) async fn probe_stores(
     join_all(probes).await.into_iter().flatten().collect()
 }
 
-fn count_writable_groups(map: &ClusterMap, store_ids: &[StoreId]) -> usize {
+pub(super) fn count_writable_groups(map: &ClusterMap, store_ids: &[StoreId]) -> usize {
     let count_reachable =
         |stores: &[StoreId]| stores.iter().filter(|store_id| store_ids.contains(store_id)).count();
     map.groups.iter().filter(|group| count_reachable(&group.stores) > group.stores.len() / 2).count()

@@ -41,6 +41,10 @@ impl Lease {
         is_renewable
     }
 
+    pub fn get_age(&self, now: Duration) -> Duration {
+        now.saturating_sub(self.renewed_at)
+    }
+
     pub fn mark_awaited(&mut self) {
         self.is_awaited = true;
     }
@@ -62,7 +66,7 @@ impl Lease {
 
     /// `blocks_locks` is whether a lock request or lock recovery waits for the client.
     pub fn is_fence_due(&self, now: Duration, blocks_locks: bool) -> bool {
-        let silence = now.saturating_sub(self.renewed_at);
+        let silence = self.get_age(now);
         let drift_margin = self.duration / 10;
         match self.state {
             LeaseState::FenceProposed => false,

@@ -14,7 +14,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use logmerge_format::ClientId;
 use logmerge_raft::{Leadership, NotLeader};
-use logmerge_rpc::messages::{ClientMessage, CreditKind, ServerMessage};
+use logmerge_rpc::messages::{ClientMessage, ContendedDirectory, CreditKind, ServerMessage};
 use logmerge_rpc::{Receiver, Sender};
 use logmerge_runtime::{Counter, Environment, Gauge};
 use parking_lot::Mutex;
@@ -147,6 +147,15 @@ impl SessionService {
     pub fn update_stored_bytes(&self, stored_bytes: u64) -> bool {
         self.context.stored_bytes.store(stored_bytes, Ordering::Relaxed);
         std::mem::take(&mut self.context.state.lock().admission.is_space_requested)
+    }
+
+    /// Returns the time since the client's last renewal.
+    pub fn get_lease_age(&self, client_id: ClientId) -> Option<Duration> {
+        Some(self.context.state.lock().get_lease(client_id)?.get_age(self.context.get_time()))
+    }
+
+    pub fn list_contended_directories(&self) -> Vec<ContendedDirectory> {
+        self.context.state.lock().locks.list_contended_directories()
     }
 
     pub fn get_throttled_count(&self) -> u64 {

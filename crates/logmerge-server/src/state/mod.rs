@@ -19,11 +19,12 @@ use std::sync::Arc;
 
 use logmerge_format::{ClientId, InodeGroup, KeyRange, NodeRef, SegmentId, StoreId};
 use logmerge_raft::StateMachine;
-use logmerge_rpc::messages::{ClusterMap, CommitOutcome, CommitRecord, SegmentBatch, View};
+use logmerge_rpc::messages::{ClusterMap, CommitOutcome, CommitRecord, SegmentBatch, StoreMembership, View};
 use serde::{Deserialize, Serialize};
 
 pub use self::ledger::{BATCH_SEGMENTS, Ledger, SegmentKind, WriteError, Writer};
-pub use self::placement::StoreSpec;
+pub use self::placement::{PlacementChange, StoreSpec};
+pub(crate) use self::placement::{PlacementPlanner, ReconciledEpochs};
 pub use self::trees::{Cut, LogTree, MergeInput, TreeTotals};
 use crate::merge::{self, MergeCommand, MergeOutput, RoundState};
 
@@ -36,8 +37,10 @@ const BLOCK_OVERHEAD_BYTES: u64 = logmerge_store::BLOCK_OVERHEAD_BYTES as u64;
 pub enum Command {
     /// Creates the cluster map if there is none. Output: `Done`.
     InitializeMap { stores: Vec<StoreSpec> },
-    /// Raises the epoch of the store's groups. Output: `Done`.
+    /// Adds the store if it is new, and raises the epoch of its groups. Output: `Done`.
     RegisterStore(StoreSpec),
+    /// Applies only to the map of `map_epoch`. Output: `Done`.
+    ChangePlacement { map_epoch: u64, changes: Vec<PlacementChange> },
     /// Output: `Registered`.
     RegisterClient { name: String },
     /// Unregisters the client, freezes its tree and seals its segments. Output: `Fenced`.
@@ -141,6 +144,9 @@ impl ClusterState {
             }
             Command::InitializeMap { stores } => self.placement = Arc::new(placement::Placement::new(stores)),
             Command::RegisterStore(store) => Arc::make_mut(&mut self.placement).register_store(store)?,
+            Command::ChangePlacement { map_epoch, changes } => {
+                self.placement = Arc::new(self.placement.apply_changes(map_epoch, &changes)?);
+            }
             Command::SetMergePaused(is_paused) => self.is_merge_paused = is_paused,
             Command::SweepLogIndex => self.log_index.sweep_dead_rows(),
         }
@@ -175,6 +181,14 @@ impl ClusterState {
 
     pub fn get_store_capacity_bytes(&self, store_id: StoreId) -> Result<u64, String> {
         self.placement.get_store_capacity_bytes(store_id)
+    }
+
+    pub fn get_store_membership(&self, store_id: StoreId) -> Option<StoreMembership> {
+        Some(self.placement.get_store(store_id).ok()?.membership)
+    }
+
+    pub(crate) fn create_placement_planner(&self, required_capacity_bytes: u64) -> PlacementPlanner<'_> {
+        PlacementPlanner::new(&self.placement, required_capacity_bytes)
     }
 
     /// Returns the view of the lock ranges `ranges`, which may overlap.

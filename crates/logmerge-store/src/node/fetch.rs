@@ -1,10 +1,12 @@
-//! Copies missing and corrupt blocks from peers.
+//! Copies missing and corrupt blocks from peers, at `repair_rate`.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::StreamExt;
 use logmerge_format::{BlockId, SegmentId};
 use logmerge_runtime::Counter;
+use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 use tokio::time::Instant;
 
@@ -18,7 +20,7 @@ const MAX_CONCURRENT_FETCHES: usize = 8;
 pub(super) async fn run_fetcher(state: Arc<NodeState>) {
     let fetched_blocks =
         state.environment.metrics.register_metric("store_fetched_blocks", "Blocks copied from peers");
-    let fetcher = Fetcher { state, fetched_blocks };
+    let fetcher = Fetcher { state, fetched_blocks, next_fetch_time: Instant::now().into() };
     let state = &fetcher.state;
     let mut next_warning_time = Instant::now();
     loop {
@@ -44,6 +46,8 @@ pub(super) async fn run_fetcher(state: Arc<NodeState>) {
 struct Fetcher {
     state: Arc<NodeState>,
     fetched_blocks: Counter,
+    /// The time at which `repair_rate` covers all bytes fetched so far.
+    next_fetch_time: Mutex<Instant>,
 }
 
 impl Fetcher {
@@ -69,6 +73,14 @@ impl Fetcher {
             retry_time,
         );
         result
+    }
+
+    /// Returns the new `next_fetch_time`.
+    fn charge_bytes(&self, size_bytes: usize) -> Instant {
+        let bytes_per_second = self.state.environment.settings.repair_rate.as_u64() as f64;
+        let mut time = self.next_fetch_time.lock();
+        *time = Instant::now().max(*time) + Duration::from_secs_f64(size_bytes as f64 / bytes_per_second);
+        *time
     }
 
     /// Adds to `absent_indexes` the blocks that no peer has, if every peer answers.
@@ -98,8 +110,10 @@ impl Fetcher {
                 .collect();
             ids.retain(|&id| blocks.iter().all(|block| block.id != id));
             let block_count = blocks.len() as u64;
+            let next_fetch_time = self.charge_bytes(blocks.iter().map(|block| block.contents.len()).sum());
             state.storage.write_blocks(blocks).await?;
             self.fetched_blocks.inc_by(block_count);
+            tokio::time::sleep_until(next_fetch_time).await;
             if ids.is_empty() {
                 return Ok(());
             }

@@ -36,6 +36,8 @@ enum ReconcileError {
     Map(#[from] BlockError),
     #[error("unexpected response from the leader")]
     UnexpectedResponse,
+    #[error("another process has registered with this store index (other_address={0})")]
+    Superseded(String),
 }
 
 /// The last completed full pass.
@@ -46,6 +48,7 @@ struct FullPass {
 
 struct Reconciler {
     state: Arc<NodeState>,
+    address: String,
     /// `None` if a full pass is required.
     full_pass: Option<FullPass>,
     used_bytes: Gauge,
@@ -53,11 +56,12 @@ struct Reconciler {
 }
 
 pub(super) async fn run_reconciliation(state: Arc<NodeState>, address: String) {
-    state.register_store(address).await;
+    state.register_store(address.clone()).await;
     let register = |name, help| state.environment.metrics.register_metric::<Gauge>(name, help);
     register("store_capacity_bytes", "Space for blocks").set(state.storage.get_capacity_bytes() as i64);
     let mut reconciler = Reconciler {
         state: state.clone(),
+        address,
         full_pass: None,
         used_bytes: register("store_used_bytes", "Space that blocks occupy"),
         missing_block_count: register("store_missing_blocks", "Live blocks that the store lacks"),
@@ -178,16 +182,25 @@ impl Reconciler {
 
     async fn report_progress(&self) -> Result<(), ReconcileError> {
         let state = &self.state;
+        // The leader would take this process's progress for that of its replacement.
+        if let Some(placement) = state.block_client.get_cached_placement()
+            && let Some(address) = placement.map.store_addresses.get(&state.store_id)
+            && *address != self.address
+        {
+            return Err(ReconcileError::Superseded(address.clone()));
+        }
         let progress = state.missing_blocks.lock().compute_progress();
+        let missing_block_count = state.missing_blocks.lock().count_blocks();
         let report = StoreReport {
             store_id: state.store_id,
             used_bytes: state.storage.get_used_bytes(),
             reconciled_epoch: progress.map_epoch,
             reconciled_version: progress.version,
             lost_blocks: state.missing_blocks.lock().lost_block_count,
+            missing_block_count,
         };
         self.used_bytes.set(report.used_bytes as i64);
-        self.missing_block_count.set(state.missing_blocks.lock().count_blocks() as i64);
+        self.missing_block_count.set(report.missing_block_count as i64);
         state.server_client.call(ServerRequest::ReportStore(report)).await?;
         Ok(())
     }

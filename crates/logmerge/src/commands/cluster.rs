@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::value_parser;
-use logmerge_runtime::{ByteSize, ClusterConfig};
+use logmerge_runtime::{ByteSize, ClusterConfig, StoreConfig};
 
 use super::format::{ClusterSpec, DEFAULT_STORE_CAPACITY, create_cluster, format_server, write_config_file};
 use crate::local_cluster::{CONFIG_FILE_NAME, LocalCluster, NodeRole};
+use crate::mount_table::check_fuse_access;
 use crate::options::SettingOverrides;
 use crate::process::print_line;
 
@@ -60,7 +61,7 @@ struct UpArguments {
     /// Servers [default: 3]
     #[arg(long = "servers", value_name = "COUNT")]
     server_count: Option<u32>,
-    /// Stores [default: 3]
+    /// Stores; a later run may add more [default: 3]
     #[arg(long = "stores", value_name = "COUNT")]
     store_count: Option<u32>,
     /// Merge workers without a mount; a later run may add more [default: 2]
@@ -90,6 +91,9 @@ async fn start_cluster(mut arguments: UpArguments) -> anyhow::Result<()> {
     if !arguments.directory.join(CONFIG_FILE_NAME).exists() {
         // Invalid options must not leave a directory.
         arguments.create_config_text()?;
+        if arguments.mount_count != Some(0) {
+            check_fuse_access()?;
+        }
         std::fs::create_dir_all(&arguments.directory).with_context(|| {
             format!("create cluster directory failed (path={})", arguments.directory.display())
         })?;
@@ -154,7 +158,7 @@ pub fn format_cluster(cluster: &LocalCluster, config_text: &str) -> anyhow::Resu
     })
 }
 
-/// Records new settings. The other options must agree with the existing cluster.
+/// Records new settings and stores. The other options must agree with the existing cluster.
 fn update_config(cluster: &LocalCluster, arguments: &UpArguments) -> anyhow::Result<()> {
     fn check_unchanged<T: PartialEq + std::fmt::Display>(
         option: &str,
@@ -173,15 +177,25 @@ fn update_config(cluster: &LocalCluster, arguments: &UpArguments) -> anyhow::Res
     let config_path = cluster.get_config_path();
     let config = ClusterConfig::load(&config_path, &[])?;
     check_unchanged("--servers", arguments.server_count, config.servers.len() as u32)?;
-    check_unchanged("--stores", arguments.store_count, config.stores.len() as u32)?;
+    let store_count = arguments.store_count.map_or(config.stores.len(), |count| count as usize);
+    let added_store_count = store_count.checked_sub(config.stores.len()).with_context(|| {
+        format!(
+            "--stores cannot remove a store; use `logmerge stores` (requested={store_count}, existing={})",
+            config.stores.len()
+        )
+    })?;
     check_unchanged("--store-capacity", arguments.store_capacity, config.stores[0].capacity)?;
 
-    let text = ClusterConfig::override_settings(
-        &std::fs::read_to_string(&config_path)?,
-        &arguments.overrides.assignments,
-    )?;
-    if ClusterConfig::parse(&text)?.settings != config.settings {
+    let mut text = std::fs::read_to_string(&config_path)?;
+    let added_stores =
+        find_free_addresses().map(|address| StoreConfig { address, capacity: config.stores[0].capacity });
+    text.extend(added_stores.take(added_store_count).map(|store| store.to_text()));
+    let text = ClusterConfig::override_settings(&text, &arguments.overrides.assignments)?;
+    let has_new_settings = ClusterConfig::parse(&text)?.settings != config.settings;
+    if has_new_settings || added_store_count > 0 {
         write_config_file(&config_path, &text)?;
+    }
+    if has_new_settings {
         eprintln!("note: a process that is already running keeps its old settings until it restarts");
     }
     Ok(())

@@ -19,12 +19,11 @@ pub const DEFAULT_STORE_CAPACITY: ByteSize = ByteSize::gib(16);
 const EXAMPLES: &str = "Never overwrites existing data.
 
 Examples:
-  export LOGMERGE_CONFIG=/etc/logmerge/cluster.toml
-  # Once. Then copy cluster.toml to every machine, with credentials/ROLE.pem for its roles.
+  # Once. Then copy /etc/logmerge/cluster.toml to every machine, with credentials/ROLE.pem for its roles.
   logmerge format cluster --servers a:7400,b:7400,c:7400 --stores a:7401,b:7401,c:7401 --store-capacity 2TiB
   # On each server and each store:
-  logmerge format server --index 0 --data-directory /var/lib/logmerge/server
-  logmerge format store --index 0 --data-directory /var/lib/logmerge/store";
+  logmerge format server --index 0 --data-directory /var/lib/logmerge/server-0
+  logmerge format store --index 0 --data-directory /var/lib/logmerge/store-0";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -75,7 +74,7 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> 
     let load_config = || options.load_config(&SettingOverrides::default());
     match arguments.target {
         Target::Cluster(spec) => {
-            let path = options.get_config_path()?;
+            let path = options.get_config_path();
             create_cluster(path, &spec.create_config_text()?, |_| Ok(()))?;
             print_line(format!(
                 "created {} and {}",

@@ -1,9 +1,11 @@
 //! `logmerge fsck`
 
 use std::num::NonZeroUsize;
+use std::time::Duration;
 
 use anyhow::ensure;
 use indicatif::{ProgressBar, ProgressStyle};
+use logmerge_admin::AdminClient;
 use logmerge_check::fsck::{FsckOptions, FsckProgress, check_cluster};
 
 use crate::options::GlobalOptions;
@@ -28,10 +30,13 @@ pub struct Arguments {
     /// Print one JSON object
     #[arg(long)]
     json: bool,
+    /// How long to wait for a leader
+    #[arg(long, value_name = "DURATION", default_value = "1min", value_parser = humantime::parse_duration)]
+    timeout: Duration,
 }
 
 pub async fn run(
-    Arguments { read_data, concurrency, json }: Arguments,
+    Arguments { read_data, concurrency, json, timeout }: Arguments,
     options: &GlobalOptions,
 ) -> anyhow::Result<()> {
     let transport = options.create_admin_transport()?;
@@ -43,9 +48,12 @@ pub async fn run(
         progress_bar.set_length(progress.total_items);
         progress_bar.set_position(progress.checked_items);
     };
-    let result = check_cluster(transport, &FsckOptions { concurrency, read_data }, &report_progress).await;
+    let fsck_options = FsckOptions { concurrency, read_data };
+    let check = check_cluster(transport.clone(), &fsck_options, &report_progress);
+    let warn = |error| progress_bar.suspend(|| eprintln!("waiting: {error}"));
+    let result = AdminClient::new(transport, timeout).run_with_leader(check, warn).await;
     progress_bar.finish_and_clear();
-    let report = result?;
+    let report = result??;
     if json { print_json(&report) } else { print_line(report.to_string().trim_end()) }?;
     ensure!(report.is_clean(), "the file system is not clean");
     Ok(())

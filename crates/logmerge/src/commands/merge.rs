@@ -7,6 +7,7 @@ use logmerge_admin::AdminClient;
 
 use crate::options::GlobalOptions;
 use crate::process::print_line;
+use crate::progress::wait_with_progress;
 
 const EXAMPLES: &str = "Examples:
   logmerge merge pause && logmerge merge finalize    # build a backlog
@@ -36,9 +37,7 @@ enum Action {
 }
 
 pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> {
-    let transport = options.create_admin_transport()?;
-    let request_timeout = 6 * transport.config().settings.lease;
-    let admin = AdminClient::new(transport, request_timeout);
+    let admin = options.create_admin_client()?;
     match arguments.action {
         Action::Pause => admin.set_merge_paused(true).await,
         Action::Resume => admin.set_merge_paused(false).await,
@@ -58,5 +57,15 @@ async fn wait_for_merge(admin: &AdminClient) -> anyhow::Result<()> {
     if merge.paused && merge.retired_cut_number < cut_number {
         eprintln!("merging is paused; waiting for `logmerge merge resume`");
     }
+    wait_with_progress(admin, |status| {
+        let round = status.merge.progress.round.clone().unwrap_or_default();
+        (status.merge.retired_cut_number < cut_number).then(|| {
+            format!(
+                "{} trees to merge, {} of {} tasks spliced",
+                status.backlog.trees, round.spliced_tasks, round.planned_tasks
+            )
+        })
+    })
+    .await?;
     admin.wait_for_merge(cut_number).await
 }

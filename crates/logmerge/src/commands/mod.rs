@@ -1,14 +1,18 @@
 //! One module for each command: its `Arguments` and its `run` function.
 
+pub mod clients;
 pub mod cluster;
 pub mod faults;
 pub mod format;
 pub mod fsck;
+pub mod generate;
 pub mod merge;
 pub mod mount;
 pub mod recover;
 pub mod server;
 pub mod status;
 pub mod store;
+pub mod stores;
+pub mod top;
 pub mod umount;
 pub mod worker;

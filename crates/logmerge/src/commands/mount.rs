@@ -3,14 +3,16 @@
 use std::fs::File;
 use std::io;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use logmerge_admin::AdminClient;
 use logmerge_fs::{FileSystem, Options};
 use logmerge_fuse::MountOptions;
 use logmerge_merge::Worker;
 use logmerge_rpc::{Role, Transport};
 
-use crate::mount_table::{is_mounted, resolve_mount_point};
+use crate::mount_table::{check_fuse_access, is_mounted, resolve_mount_point};
 use crate::options::{DaemonOptions, GlobalOptions};
 use crate::process::{format_node_name, watch_termination};
 
@@ -40,6 +42,9 @@ pub struct Arguments {
     /// Do not move a FUSE thread to the core of a busy caller
     #[arg(long)]
     no_thread_placement: bool,
+    /// How long to wait for a leader before mounting
+    #[arg(long, value_name = "DURATION", default_value = "5min", value_parser = humantime::parse_duration)]
+    timeout: Duration,
     #[command(flatten)]
     daemon: DaemonOptions,
 }
@@ -51,6 +56,7 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Resul
         local_posix_locks,
         legacy_kernel,
         no_thread_placement,
+        timeout,
         daemon,
     } = arguments;
     let transport = options.create_transport(Role::Client, &daemon).await?;
@@ -58,7 +64,7 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Resul
     let path = mount_point.display();
     ensure!(!is_mounted(&mount_point)?, "a logmerge file system is already mounted (mount_point={path})");
     ensure!(mount_point.is_dir(), "the mount point is not a directory (mount_point={path})");
-    File::options().read(true).write(true).open("/dev/fuse").context("open /dev/fuse failed")?;
+    check_fuse_access()?;
     // `logmerge umount` waits for this lock on the covered directory, and thus for the last commit.
     let _covered_directory = File::open(&mount_point)
         .and_then(|directory| directory.lock_shared().map(|()| directory))
@@ -66,7 +72,9 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Resul
 
     let name = format_node_name(&path);
     tracing::info!(name, "connecting");
-    let file_system = FileSystem::connect(transport.clone(), Options::for_mount(name.clone())).await?;
+    let connect = FileSystem::connect(transport.clone(), Options::for_mount(name.clone()));
+    let warn = |error| tracing::warn!(%error, "waiting for a leader");
+    let file_system = AdminClient::new(transport.clone(), timeout).run_with_leader(connect, warn).await??;
     let termination = watch_termination()?;
     let mount_options = MountOptions {
         thread_count: fuse_thread_count.map(usize::from),

@@ -9,4 +9,6 @@ mod invalid_input;
 mod lifecycle;
 mod load;
 mod posix;
+mod repair;
 mod server_restarts;
+mod stored_cluster;

@@ -1,0 +1,160 @@
+//! Describes what is wrong with a cluster, and what its administrator should do.
+
+use futures::future::join_all;
+use logmerge_rpc::messages::{ClusterStatus, StoreMembership, StoreStatus};
+use logmerge_rpc::{RpcError, Service, Transport};
+use logmerge_runtime::{ByteSize, Settings};
+
+const REPLICA_COUNT: usize = 3;
+const LOW_SPACE_PERCENT: u64 = 10;
+/// Merging counts as stalled when a commit stays unmerged for this long after its cut was due.
+const MERGE_STALL_SECONDS: f64 = 300.0;
+
+/// Returns one message for each problem, the most severe first.
+pub fn list_problems(status: &ClusterStatus, settings: &Settings) -> Vec<String> {
+    let mut problems = Vec::new();
+    if status.stores.iter().any(|store| store.lost_blocks > 0) {
+        problems.push(
+            "Some blocks have no intact replica. Keep any replaced disks, and run `logmerge fsck --read-data`.".into(),
+        );
+    }
+    if status.unwritable_groups > 0 {
+        problems.push(format!(
+            "Commits are blocked: {} placement groups have no majority of their stores. Start the stores that are down.",
+            status.unwritable_groups
+        ));
+    }
+    for server in status.servers.iter().filter(|server| !server.caught_up) {
+        let advice = if server.up {
+            "is catching up. Stop no other server until `logmerge status --wait` returns."
+        } else {
+            "is down. Start it, on an empty data directory if its disk is lost. Restart no other server until then."
+        };
+        problems.push(format!("Server {} ({}) {advice}", server.index, server.address));
+    }
+    let active_count =
+        status.stores.iter().filter(|store| store.membership == StoreMembership::Active).count();
+    problems.extend(
+        status.stores.iter().filter_map(|store| describe_store_problem(store, active_count, settings)),
+    );
+    if status.space.available_bytes < status.space.capacity_bytes / 100 * LOW_SPACE_PERCENT {
+        problems.push(format!(
+            "Only {} is available, after which writes fail with ENOSPC. Delete files or add a store.",
+            ByteSize(status.space.available_bytes)
+        ));
+    }
+    problems.extend(describe_merge_problem(status, settings));
+    problems
+}
+
+fn describe_store_problem(store: &StoreStatus, active_count: usize, settings: &Settings) -> Option<String> {
+    let index = store.index;
+    let advice = match (store.membership, store.up) {
+        (StoreMembership::Active, true) if store.caught_up => return None,
+        (StoreMembership::Active, true) => format!(
+            "is catching up, with {} blocks to copy. Stop no other store until `logmerge status --wait` returns.",
+            store.missing_blocks
+        ),
+        (StoreMembership::Active, false) if active_count > REPLICA_COUNT => format!(
+            "is down. Start it, on an empty data directory if its disk is lost. If the other stores have room, they \
+             restore its replicas when it has been down for {:?}, or after `logmerge stores drain {index}`.",
+            settings.store_failure_timeout
+        ),
+        (StoreMembership::Active, false) => {
+            "is down, and no other store can restore its replicas. Start it, on an \
+             empty data directory if its disk is lost, or add a store."
+                .into()
+        }
+        (StoreMembership::Failed, _) if store.is_drained() => format!(
+            "is down, and other stores have restored its replicas. Start it, or run `logmerge stores remove {index}`."
+        ),
+        _ if store.is_drained() => {
+            format!("is drained. Run `logmerge stores remove {index}` or `logmerge stores activate {index}`.")
+        }
+        (_, is_up) => format!(
+            "is {}: {} placement groups have yet to move to other stores, which must be up and have room.",
+            if is_up { "draining" } else { "down" },
+            store.groups + store.leaving_groups
+        ),
+    };
+    Some(format!("Store {index} ({}) {advice}", store.address))
+}
+
+fn describe_merge_problem(status: &ClusterStatus, settings: &Settings) -> Option<String> {
+    let backlog = &status.backlog;
+    let limits = [
+        (backlog.trees, settings.backlog_soft_trees, settings.backlog_hard_trees, "backlog_hard_trees"),
+        (
+            backlog.bytes + backlog.active_bytes,
+            settings.backlog_soft_bytes.0,
+            settings.backlog_hard_bytes.0,
+            "backlog_hard_bytes",
+        ),
+        (backlog.index_bytes, settings.log_index_limit.0 / 2, settings.log_index_limit.0, "log_index_limit"),
+    ];
+    let age_seconds = backlog.oldest_commit_seconds;
+    let effect = if let Some((.., name)) = limits.iter().find(|(value, _, hard, _)| value >= hard) {
+        format!("Changes are blocked: the merge backlog has reached {name}.")
+    } else if let Some((.., name)) = limits.iter().find(|(value, soft, ..)| value > soft) {
+        format!("Changes are throttled: the merge backlog is approaching {name}.")
+    } else if status.merge.paused || age_seconds > settings.merge_interval.as_secs_f64() + MERGE_STALL_SECONDS
+    {
+        format!("The oldest unmerged commit is {age_seconds:.0} s old.")
+    } else {
+        return None;
+    };
+    let advice = if status.merge.paused {
+        "Merging is paused: run `logmerge merge resume`."
+    } else {
+        "Start more `logmerge worker` processes, and look for errors in the logs of the existing ones."
+    };
+    Some(format!("{effect} {advice}"))
+}
+
+/// Connects to each server to find out why there is no leader.
+pub(crate) async fn describe_missing_leader(transport: &Transport) -> String {
+    let addresses = transport.server_addresses();
+    let timeout = transport.config().settings.lease / 5;
+    let connect = |address| transport.connect_with_timeout::<(), ()>(address, Service::Server, timeout);
+    let results = join_all(addresses.iter().map(String::as_str).map(connect)).await;
+    let errors: Vec<(usize, RpcError)> =
+        results.into_iter().enumerate().filter_map(|(index, result)| Some((index, result.err()?))).collect();
+    let advice = if errors.is_empty() {
+        "Every server is up. They may be loading their state or electing a leader. If this lasts, check that they \
+         reach each other, and in a new cluster that `logmerge format server` was run for each."
+            .to_owned()
+    } else if errors.len() == addresses.len() {
+        "No server accepts a connection. Start the servers, and check the network, the configuration file and the \
+         credentials."
+            .to_owned()
+    } else {
+        let indexes: Vec<_> = errors.iter().map(|(index, _)| index.to_string()).collect();
+        format!(
+            "A cluster that has lost its quorum needs every server. Start those below, on an empty data directory \
+             if the disk is lost. Only if that is impossible, run `logmerge recover --lost-servers {}`.",
+            indexes.join(",")
+        )
+    };
+    errors.iter().fold(advice, |text, (index, error)| format!("{text}\n  server {index}: {error}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_limit_is_reported_once_with_its_remedy() {
+        let assert_problem = |change_status: fn(&mut ClusterStatus), expected_text: &str| {
+            let mut status = ClusterStatus::default();
+            change_status(&mut status);
+            let problems = list_problems(&status, &Settings::default());
+            assert!(matches!(&problems[..], [problem] if problem.contains(expected_text)), "{problems:?}");
+        };
+        assert_problem(|status| status.unwritable_groups = 1, "Commits are blocked");
+        assert_problem(|status| status.space.capacity_bytes = 1000, "add a store");
+        assert_problem(|status| status.backlog.trees = 7000, "throttled");
+        assert_problem(|status| status.backlog.index_bytes = 1 << 40, "has reached log_index_limit");
+        assert_problem(|status| status.backlog.oldest_commit_seconds = 900.0, "logmerge worker");
+        assert_problem(|status| status.merge.paused = true, "logmerge merge resume");
+    }
+}

@@ -1,0 +1,91 @@
+//! Proposes the placement changes that follow from store reports and from an administrator's requests.
+
+use logmerge_format::StoreId;
+use logmerge_raft::NotLeader;
+use logmerge_rpc::messages::StoreMembership;
+
+use super::Leader;
+use crate::session::compute_merge_reserve;
+use crate::state::{ClusterState, Command, Output, PlacementChange, PlacementPlanner, ReconciledEpochs};
+
+/// After a drain, the free space must be at least this multiple of the merge reserve.
+const REQUIRED_RESERVE_FACTOR: u64 = 2;
+
+fn create_planner(state: &ClusterState) -> PlacementPlanner<'_> {
+    let used_bytes = state.get_used_bytes();
+    state.create_placement_planner(used_bytes + REQUIRED_RESERVE_FACTOR * compute_merge_reserve(used_bytes))
+}
+
+impl Leader {
+    /// The inner error is the reason for a refusal.
+    pub(super) async fn set_store_membership(
+        &self,
+        store_id: StoreId,
+        membership: StoreMembership,
+    ) -> Result<Result<(), String>, NotLeader> {
+        loop {
+            let state = self.leadership.read(ClusterState::clone);
+            let result = create_planner(&state).check_membership(store_id, membership);
+            let change = PlacementChange::SetMembership { store_id, membership };
+            if result.is_err() || self.propose_changes(&state, vec![change]).await? {
+                return Ok(result);
+            }
+        }
+    }
+
+    pub(super) async fn repair_placement(&self) -> Result<(), NotLeader> {
+        loop {
+            tokio::time::sleep(self.lease() / 10).await;
+            let state = self.leadership.read(ClusterState::clone);
+            let changes = match self.detect_membership_change(&state) {
+                Some(change) => vec![change],
+                None => create_planner(&state).plan_changes(&self.get_reconciled_epochs()),
+            };
+            if !changes.is_empty() {
+                self.propose_changes(&state, changes).await?;
+            }
+        }
+    }
+
+    /// Finds a store that has been silent for `store_failure_timeout` and can be replaced, or a failed one that is up.
+    fn detect_membership_change(&self, state: &ClusterState) -> Option<PlacementChange> {
+        let failure_timeout = self.transport.environment().settings.store_failure_timeout;
+        state.cluster_map().store_addresses.keys().find_map(|&store_id| {
+            let membership = match (state.get_store_membership(store_id)?, self.is_store_up(store_id)) {
+                (StoreMembership::Failed, true) => StoreMembership::Active,
+                (StoreMembership::Active, false) if self.get_store_silence(store_id) >= failure_timeout => {
+                    StoreMembership::Failed
+                }
+                _ => return None,
+            };
+            create_planner(state).check_membership(store_id, membership).ok()?;
+            Some(PlacementChange::SetMembership { store_id, membership })
+        })
+    }
+
+    fn get_reconciled_epochs(&self) -> ReconciledEpochs {
+        let mut epochs: ReconciledEpochs = self
+            .store_reports
+            .lock()
+            .iter()
+            .map(|(&id, (report, _))| (id, report.reconciled_epoch))
+            .collect();
+        epochs.retain(|&store_id, _| self.is_store_up(store_id));
+        epochs
+    }
+
+    /// Returns false if the map is no longer that of `state`: a store may have restarted with an empty disk.
+    async fn propose_changes(
+        &self,
+        state: &ClusterState,
+        changes: Vec<PlacementChange>,
+    ) -> Result<bool, NotLeader> {
+        let (map_epoch, change_count, first_change) = (state.cluster_map().epoch, changes.len(), changes[0]);
+        let is_applied =
+            self.leadership.propose(Command::ChangePlacement { map_epoch, changes }).await? == Output::Done;
+        if is_applied {
+            tracing::info!(epoch = map_epoch + 1, change_count, ?first_change, "placement changed");
+        }
+        Ok(is_applied)
+    }
+}

@@ -1,0 +1,212 @@
+//! The cluster map: which stores hold each placement group, and how much the stores can hold together.
+
+mod planner;
+
+use std::collections::BTreeMap;
+
+use logmerge_format::StoreId;
+use logmerge_rpc::messages::{ClusterMap, PlacementGroup, StoreMembership};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+pub use self::planner::{PlacementPlanner, ReconciledEpochs};
+
+const GROUP_COUNT: usize = 256;
+const REPLICA_COUNT: usize = 3;
+/// Segments hash to groups, so a store that holds only some groups can receive more than its expected share.
+const IMBALANCE_MARGIN_PERCENT: u128 = 10;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StoreSpec {
+    pub store_id: StoreId,
+    pub address: String,
+    pub capacity_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum PlacementChange {
+    SetMembership {
+        store_id: StoreId,
+        membership: StoreMembership,
+    },
+    /// Makes `old_store` a leaving store. Without one, the group gains a replica.
+    StartMove {
+        group_index: usize,
+        old_store: Option<StoreId>,
+        new_store: StoreId,
+    },
+    /// Releases the group's leaving stores, which then drop its blocks.
+    FinishMove {
+        group_index: usize,
+    },
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct StoreRecord {
+    address: String,
+    /// As configured, until the store has registered.
+    capacity_bytes: u64,
+    pub membership: StoreMembership,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Placement {
+    pub map: ClusterMap,
+    /// Includes the removed stores, so that a restart does not add one again.
+    stores: BTreeMap<StoreId, StoreRecord>,
+    /// The bytes of one replica at which the first store is full.
+    pub capacity_bytes: u64,
+}
+
+/// Groups per byte of capacity, in fixed point.
+fn compute_load(capacity_bytes: u64, group_count: u64) -> u128 {
+    (u128::from(group_count) << 96) / u128::from(capacity_bytes.max(1))
+}
+
+/// Breaks ties differently for each group, so that a lost store is rebuilt from many others.
+fn compute_rank(store_id: StoreId, group_index: usize) -> u64 {
+    xxh3_64_with_seed(&store_id.0.to_le_bytes(), group_index as u64)
+}
+
+/// Returns the bytes of one replica of the whole file system at which a store is full.
+fn compute_capacity_limit(capacity_bytes: u64, group_count: u64) -> u64 {
+    let balanced_limit = (u128::from(capacity_bytes) * GROUP_COUNT as u128).checked_div(group_count.into());
+    let limit = balanced_limit.map_or(u128::MAX, |limit| limit * (100 - IMBALANCE_MARGIN_PERCENT) / 100);
+    u64::try_from(limit).unwrap_or(u64::MAX).max(capacity_bytes)
+}
+
+impl Placement {
+    /// Gives each store a share of the groups in proportion to its capacity. `stores` is not empty.
+    pub fn new(stores: Vec<StoreSpec>) -> Self {
+        let mut placement = Self::default();
+        placement.map.epoch = 1;
+        stores.into_iter().for_each(|store| placement.set_store(store));
+        let mut group_counts = Vec::from_iter(placement.count_groups());
+        for group_index in 0..GROUP_COUNT {
+            group_counts.sort_by_cached_key(|&(store_id, group_count)| {
+                let capacity_bytes = placement.stores[&store_id].capacity_bytes;
+                (compute_load(capacity_bytes, group_count + 1), compute_rank(store_id, group_index))
+            });
+            let stores = group_counts.iter_mut().take(REPLICA_COUNT).map(|(store_id, group_count)| {
+                *group_count += 1;
+                *store_id
+            });
+            placement.map.groups.push(PlacementGroup {
+                epoch: 1,
+                stores: stores.collect(),
+                leaving_stores: Vec::new(),
+            });
+        }
+        placement.update_derived_fields();
+        placement
+    }
+
+    /// Records a start of `store`, and raises the epoch of its groups. A new store joins without groups.
+    pub fn register_store(&mut self, store: StoreSpec) -> Result<(), String> {
+        if self.stores.contains_key(&store.store_id) {
+            self.get_store_capacity_bytes(store.store_id)?;
+        } else if let Some((other_id, address)) =
+            self.map.store_addresses.iter().find(|(_, address)| **address == store.address)
+        {
+            return Err(format!(
+                "another store has this address (address={address}, other_store_id={other_id})"
+            ));
+        }
+        self.map.epoch += 1;
+        for group in self.map.groups.iter_mut().filter(|group| group.stores.contains(&store.store_id)) {
+            group.epoch = self.map.epoch;
+        }
+        self.set_store(store);
+        self.update_derived_fields();
+        Ok(())
+    }
+
+    /// Returns the placement after `changes`, which were planned on the map of `map_epoch`.
+    pub fn apply_changes(&self, map_epoch: u64, changes: &[PlacementChange]) -> Result<Self, String> {
+        if map_epoch != self.map.epoch {
+            return Err(format!(
+                "the cluster map has changed (expected={map_epoch}, actual={})",
+                self.map.epoch
+            ));
+        }
+        let mut placement = self.clone();
+        placement.map.epoch += 1;
+        for &change in changes {
+            placement
+                .apply_change(change)
+                .ok_or_else(|| format!("invalid placement change (change={change:?})"))?;
+        }
+        placement.update_derived_fields();
+        Ok(placement)
+    }
+
+    fn apply_change(&mut self, change: PlacementChange) -> Option<()> {
+        match change {
+            PlacementChange::SetMembership { store_id, membership } => {
+                self.stores.get_mut(&store_id)?.membership = membership;
+            }
+            PlacementChange::StartMove { group_index, old_store, new_store } => {
+                self.stores.get(&new_store)?;
+                let group = self
+                    .map
+                    .groups
+                    .get_mut(group_index)
+                    .filter(|group| !group.stores.contains(&new_store))?;
+                group.leaving_stores.retain(|&store_id| store_id != new_store);
+                group
+                    .leaving_stores
+                    .extend(group.stores.extract_if(.., |store_id| Some(*store_id) == old_store));
+                group.stores.push(new_store);
+                group.epoch = self.map.epoch;
+            }
+            PlacementChange::FinishMove { group_index } => {
+                self.map.groups.get_mut(group_index)?.leaving_stores.clear()
+            }
+        }
+        Some(())
+    }
+
+    /// Removed stores included.
+    pub fn get_store(&self, store_id: StoreId) -> Result<&StoreRecord, String> {
+        let store_count = self.stores.len();
+        self.stores.get(&store_id).ok_or_else(|| {
+            format!("store is not in the cluster map (store_id={store_id}, store_count={store_count})")
+        })
+    }
+
+    pub fn get_store_capacity_bytes(&self, store_id: StoreId) -> Result<u64, String> {
+        let store = self.get_store(store_id)?;
+        if store.membership == StoreMembership::Removed {
+            return Err(format!(
+                "store was removed; `logmerge stores activate` adds it again (store_id={store_id})"
+            ));
+        }
+        Ok(store.capacity_bytes)
+    }
+
+    fn set_store(&mut self, StoreSpec { store_id, address, capacity_bytes }: StoreSpec) {
+        let record = self.stores.entry(store_id).or_default();
+        *record = StoreRecord { address, capacity_bytes, membership: record.membership };
+    }
+
+    /// A group counts toward its leaving stores too, since it still occupies their space.
+    fn count_groups(&self) -> BTreeMap<StoreId, u64> {
+        let mut counts: BTreeMap<_, _> = self.stores.keys().map(|&store_id| (store_id, 0)).collect();
+        for &store_id in
+            self.map.groups.iter().flat_map(|group| group.stores.iter().chain(&group.leaving_stores))
+        {
+            *counts.entry(store_id).or_default() += 1;
+        }
+        counts
+    }
+
+    fn update_derived_fields(&mut self) {
+        let members = self.stores.iter().filter(|(_, store)| store.membership != StoreMembership::Removed);
+        self.map.store_addresses =
+            members.map(|(&store_id, store)| (store_id, store.address.clone())).collect();
+        let limits = self.count_groups().into_iter().map(|(store_id, group_count)| {
+            compute_capacity_limit(self.stores[&store_id].capacity_bytes, group_count)
+        });
+        self.capacity_bytes = limits.min().unwrap_or(0);
+    }
+}

@@ -1,0 +1,83 @@
+//! The rows that `status` and `top` print.
+
+use std::fmt::Display;
+
+use logmerge_rpc::messages::{ClusterStatus, StoreMembership};
+use logmerge_runtime::{ByteSize, Settings};
+
+pub fn format_row(label: &str, value: impl Display) -> String {
+    format!("{label:<11} {value}")
+}
+
+pub fn format_summary(status: &ClusterStatus, settings: &Settings) -> Vec<String> {
+    let ClusterStatus { backlog, main_tree, space, merge, .. } = status;
+    let [used, capacity, available] =
+        [space.used_bytes, space.capacity_bytes, space.available_bytes].map(ByteSize);
+    let backlog_usage = format!(
+        "{} of {} trees, {} of {}, log index {} of {}",
+        backlog.trees,
+        settings.backlog_hard_trees,
+        ByteSize(backlog.bytes + backlog.active_bytes),
+        settings.backlog_hard_bytes,
+        ByteSize(backlog.index_bytes),
+        settings.log_index_limit
+    );
+    let merge_state = match &merge.progress.round {
+        _ if merge.paused => "PAUSED".into(),
+        Some(round) => format!(
+            "cut {}, {} of {} tasks spliced",
+            round.cut_number, round.spliced_tasks, round.planned_tasks
+        ),
+        None => "idle".into(),
+    };
+    vec![
+        format_row("health", if status.healthy { "healthy" } else { "DEGRADED" }),
+        format_row("clients", status.clients),
+        format_row(
+            "commits",
+            format!("{}, {} requests throttled", status.commit_count, status.throttled_count),
+        ),
+        format_row("active", format!("{} trees, {}", backlog.active_trees, ByteSize(backlog.active_bytes))),
+        format_row("backlog", backlog_usage),
+        format_row(
+            "merge",
+            format!("{merge_state}, oldest unmerged commit {:.0} s ago", backlog.oldest_commit_seconds),
+        ),
+        format_row(
+            "main tree",
+            format!("{} items, {}, height {}", main_tree.items, ByteSize(main_tree.bytes), main_tree.height),
+        ),
+        format_row("space", format!("{used} of {capacity} used, {available} available")),
+    ]
+}
+
+fn describe_node(is_up: bool, is_caught_up: bool) -> &'static str {
+    match (is_up, is_caught_up) {
+        (false, _) => "DOWN",
+        (true, false) => "catching up",
+        (true, true) => "up",
+    }
+}
+
+pub fn format_nodes(status: &ClusterStatus) -> impl Iterator<Item = String> {
+    let servers = status.servers.iter().map(|server| {
+        let is_leader = status.leader == Some(server.index);
+        let state = if is_leader { "leader" } else { describe_node(server.up, server.caught_up) };
+        format_row(&format!("server {}", server.index), format!("{}  {state}", server.address))
+    });
+    let stores = status.stores.iter().map(|store| {
+        let state = describe_node(store.up, store.caught_up);
+        let membership = match store.membership {
+            StoreMembership::Active => "",
+            _ if store.is_drained() => ", drained",
+            _ => ", draining",
+        };
+        let [used, capacity] = [store.used_bytes, store.capacity_bytes].map(ByteSize);
+        let usage = if store.up { format!(", {used} of {capacity} used") } else { String::new() };
+        format_row(
+            &format!("store {}", store.index),
+            format!("{}  {state}{membership}{usage}", store.address),
+        )
+    });
+    servers.chain(stores)
+}

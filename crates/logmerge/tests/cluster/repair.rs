@@ -1,0 +1,113 @@
+//! Every repair, in one pass under load, and the commands that watch a cluster.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use rustix::process::Signal;
+
+use crate::fixture::{Cluster, wait_until};
+use crate::load::Load;
+
+const WAIT_UNTIL_HEALTHY: &str = "status --wait --timeout 2min";
+
+#[track_caller]
+fn wait_for_problem(cluster: &Cluster, expected_text: &str) {
+    wait_until(|| cluster.get_status()["problems"].to_string().contains(expected_text));
+}
+
+#[test]
+fn every_repair_under_load_loses_nothing() {
+    let cluster = Cluster::start("--mounts 3 --workers 0 --set lease=3s --set store_failure_timeout=4s");
+    let load = Load::start(&cluster, "load");
+    load.wait_for_files(20);
+    cluster.assert_command_fails("stores drain 0", "too few active stores");
+    cluster.assert_command_fails("stores remove 0", "not drained");
+    cluster.assert_command_fails("stores drain 9", "not in the cluster map");
+
+    cluster.run_command("cluster up . --stores 5");
+    wait_until(|| cluster.get_status()["stores"][4]["groups"].as_u64() > Some(0));
+    cluster.run_command("stores drain 0");
+    cluster.run_command("stores remove 0");
+    cluster.send_signal("store-1", Signal::KILL);
+    wait_for_problem(&cluster, "have restored its replicas");
+    cluster.run_command("stores remove 1");
+
+    let leader = cluster.get_status_number("leader");
+    let address = cluster.get_status()["servers"][leader as usize]["address"].as_str().unwrap().to_owned();
+    cluster.send_signal(&format!("server-{leader}"), Signal::KILL);
+    wait_for_problem(&cluster, &format!("Server {leader} ({address}) is down"));
+    let host = address.split_once(':').unwrap().0;
+    cluster.run_script(&format!("rm server-{leader}/data/*; sed -i s/{address}/{host}:9999/ cluster.toml"));
+    cluster.run_command("cluster up .");
+    cluster.run_command(WAIT_UNTIL_HEALTHY);
+
+    let clients = cluster.run_command("clients list");
+    let client_id = clients.lines().find(|line| line.ends_with("mnt/2")).unwrap().split(' ').next().unwrap();
+    cluster.run_command(&format!("clients evict {client_id}"));
+
+    for node in ["server-0", "server-1", "server-2", "store-2", "store-3", "store-4", "mount-2"] {
+        cluster.send_signal(node, Signal::TERM);
+        cluster.run_script(&format!("flock {node}/pid flock {node}/data true"));
+        cluster.run_command("cluster up .");
+        cluster.run_command(WAIT_UNTIL_HEALTHY);
+    }
+    load.wait_for_files(20);
+    for record in load.stop() {
+        assert!(record.error.is_none(), "a writer failed (error={:?})", record.error);
+        assert_eq!(record.find_violations(&cluster.get_path("mnt/2")).first(), None);
+    }
+    cluster.run_command("fsck --read-data");
+    assert_eq!(cluster.get_status()["problems"].to_string(), "[]");
+}
+
+#[test]
+fn commands_explain_a_missing_leader() {
+    let cluster = Cluster::start("--mounts 0 --workers 0 --set lease=3s");
+    cluster.send_signal("server-0", Signal::KILL);
+    cluster.send_signal("server-2", Signal::KILL);
+    wait_until(|| !cluster.create_command("status --timeout 1s").output().unwrap().status.success());
+    for command in ["status", "fsck", "mount store-0"] {
+        cluster.assert_command_fails(&format!("{command} --timeout 1s"), "recover --lost-servers 0,2");
+    }
+}
+
+#[test]
+fn top_names_a_directory_with_two_writers() {
+    let cluster = Cluster::start("--workers 0");
+    cluster.run_script("mkdir -p mnt/0/work/shared");
+    wait_until(|| {
+        cluster.run_script("for index in {1..10}; do sync $(mktemp -p mnt/$((index % 2))/work/shared); done");
+        cluster.run_command("top --once --paths --interval 50ms").contains(r#"contended   "/work/shared""#)
+    });
+}
+
+#[test]
+fn every_role_exports_metrics_and_the_alert_rules_use_only_those() {
+    let cluster = Cluster::create_directory();
+    let output = cluster
+        .create_command("cluster up .")
+        .env("LOGMERGE_METRICS_ADDRESS", "127.0.0.1:0")
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let get_page = |node: &str, path: &str| {
+        let address = cluster.run_script(&format!(r#"grep -oP '"metrics_address":"\K[^"]+' {node}/log"#));
+        let mut stream = TcpStream::connect(address.trim()).unwrap();
+        write!(stream, "GET {path} HTTP/1.1\r\nHost: localhost\r\n\r\n").unwrap();
+        let mut response = String::new();
+        stream.read_to_string(&mut response).unwrap();
+        response
+    };
+    assert!(get_page("server-0", "/").starts_with("HTTP/1.1 404"));
+    wait_until(|| cluster.run_script("cat worker-0/log").contains("worker started"));
+    let pages = ["server-0", "store-0", "mount-0", "worker-0"].map(|node| get_page(node, "/metrics"));
+    assert!(pages.iter().all(|page| page.contains("\nlogmerge_") && page.ends_with("# EOF\n")), "{pages:?}");
+
+    let words =
+        include_str!("../../../../packaging/alerts.yml").split(|c: char| !c.is_alphanumeric() && c != '_');
+    let names: Vec<_> = words.filter(|word| word.starts_with("logmerge_")).collect();
+    assert!(!names.is_empty());
+    for name in names {
+        assert!(pages.concat().contains(&format!("\n{name} ")), "no role exports the metric (name={name})");
+    }
+}

@@ -1,0 +1,54 @@
+# Example Prometheus rules for one cluster, whose nodes are scraped as the job "logmerge".
+groups:
+  - name: logmerge
+    rules:
+      - alert: LogmergeNoLeader
+        expr: absent(logmerge_server_is_leader == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "No server is the leader. Run logmerge status."}
+      - alert: LogmergeCommitsBlocked
+        expr: max(logmerge_cluster_unwritable_groups) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Too many stores are down. Run logmerge status."}
+      - alert: LogmergeDegraded
+        expr: max(logmerge_cluster_healthy) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "A server or store is down or catching up. Run logmerge status."}
+      - alert: LogmergeNodeDown
+        expr: up{job="logmerge"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} does not answer."}
+      - alert: LogmergeLowSpace
+        expr: max(logmerge_space_available_bytes) < 0.1 * max(logmerge_space_capacity_bytes)
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Less than 10% of the space is available. Delete files or add a store."}
+      - alert: LogmergeBacklogTrees
+        expr: max(logmerge_backlog_trees / logmerge_backlog_hard_trees) > 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The backlog exceeds half of backlog_hard_trees. Start more workers."}
+      - alert: LogmergeBacklogBytes
+        expr: max(logmerge_backlog_bytes / logmerge_backlog_hard_bytes) > 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The backlog exceeds half of backlog_hard_bytes. Start more workers."}
+      - alert: LogmergeMergeStalled
+        expr: max(logmerge_backlog_oldest_commit_seconds) > 600
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Merging is paused or stalled. Run logmerge status."}
+      - alert: LogmergeDiskErrors
+        expr: increase(logmerge_store_disk_errors_total[1h]) + increase(logmerge_store_corrupt_blocks_total[1h]) > 0
+        for: 0m
+        labels: {severity: warning}
+        annotations: {summary: "The disk of {{ $labels.instance }} is failing. Replace it."}
+      - alert: LogmergeClientFenced
+        expr: increase(logmerge_client_fences_total[1h]) > 0
+        for: 0m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} was fenced and may have lost uncommitted changes."}
