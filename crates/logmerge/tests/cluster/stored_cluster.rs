@@ -23,7 +23,7 @@ fn list_files(cluster: &Cluster, mount_index: u32) -> String {
 #[ignore = "overwrites the archive, which must not change once format version 1 is released"]
 fn generate_archive() {
     let cluster = Cluster::start(
-        "--store-capacity 128MiB --set lease=3s --set raft_log_size=16KiB --set main_leaf_size=1KiB \
+        "--store-capacity 128MiB --set lease=3s --set raft_log_size=2KiB --set main_leaf_size=1KiB \
          --set main_parent_size=1KiB",
     );
     cluster.run_script(

@@ -1,0 +1,39 @@
+# Adding, draining and replacing stores
+
+The cluster map was computed once, from the configuration. An operator needs to change it under load.
+
+## Moving a replica
+
+| Option | Why not, or why |
+|---|---|
+| Copy to a fourth replica first, then switch | Two epoch changes for each move, and writers need a rule for a replica that does not count |
+| Switch the writers at once; the old store stays readable as a leaving store | Chosen. One epoch change, and reconciliation already copies whatever a store lacks |
+
+The old store is released when all three current stores have reconciled, not only the new one: a block may have been durable on
+the old store and one other. The release raises the map's epoch but not the group's, so it refuses no commit.
+
+Every epoch change makes writers and merge attempts repeat their unpublished writes. Moving a few groups at a time would limit the
+traffic, but would do that 256 times or more. So one command moves all the groups that can move, and the receiving store limits its
+own rate. The cost: the old stores free their space only at the end. Neither alternative was measured.
+
+The leader plans from its soft reports and proposes explicit moves with the map epoch that it saw. A store restart in between raises
+the epoch and voids the plan, since that disk may now be empty. Planning inside the state machine would have made the policy part of
+the stored format.
+
+## A dead store
+
+Restoring as many groups as fit would consume all free space and turn a degraded file system into a full one. So a dead store is
+replaced only if a drain of it would be accepted. The first rule, "replace a store only when the other two have reconciled", would
+never repair a group with two dead stores; a store that is both down and inactive therefore does not block.
+
+## Two processes with one store index
+
+A store can move to a new address with an empty disk. If its old process still runs, that one reports complete progress under the
+same index, and the leader would release replicas on its word. A store now stops reporting when the map has another address for it.
+
+## A server's new address
+
+With three servers and one dead, restarting another to read the new address loses the quorum, and 600 clients would need a remount.
+Replicating the addresses does not help a node that starts with an old file, so the file must be copied anyway. Each process
+therefore reads `servers` again once in each lease, and the transport redirects connections. A reordered list is refused, since one
+server could then answer under two indexes.
