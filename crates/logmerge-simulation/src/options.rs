@@ -42,6 +42,7 @@ pub(crate) fn generate_options(seed: u64, random: &mut Random) -> ClusterOptions
     };
     settings.validate().expect("each choice is in its range");
     ClusterOptions {
+        spare_store_count: 0,
         seed,
         server_count: choose_value(random, &[3, 3, 3, 5]),
         store_count: choose_value(random, &[3, 3, 3, 4, 5]),
