@@ -91,6 +91,9 @@ pub(crate) struct SizeArgs {
     /// drain, backlog and overlap: log trees in the backlog
     #[arg(long, value_name = "COUNT", default_value_t = 3_000, value_parser = value_parser!(u32).range(1..=1_000_000))]
     pub trees: u32,
+    /// backlog: files in private directories in each tree
+    #[arg(long, value_name = "COUNT", default_value_t = 2_000, value_parser = value_parser!(u32).range(1..=100_000))]
+    pub tree_files: u32,
     /// backlog: lookups of each kind
     #[arg(long, value_name = "COUNT", default_value_t = 2_000, value_parser = value_parser!(u32).range(1..))]
     pub lookups: u32,

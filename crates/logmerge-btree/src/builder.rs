@@ -194,7 +194,7 @@ impl<Buffer: EntryBuffer> NodeBuilder<Buffer> {
     async fn write_node(&mut self, writer: &mut dyn BlockWriter) -> Result<(), BlockError> {
         let node = self.buffer.take_node(self.find_split_index());
         let reference = node.to_node_ref(writer.write_block(node.encode()).await?);
-        self.output.push(Child { first_key: node.get_first_key(), node: reference });
+        self.output.push(Child::new(node.get_first_key(), reference));
         if let Some(reader) = &self.reader {
             reader.cache_node(reference, node);
         }

@@ -18,6 +18,7 @@ pub struct Cursor {
     reader: NodeReader,
     range: KeyRange,
     readahead_bytes: u64,
+    max_readahead_bytes: u64,
     /// The path from a synthetic parent of the root, with the indexes of each parent's unvisited children.
     parents: Vec<(Arc<Parent>, Range<usize>)>,
     /// Leaves with the non-empty index range of their unread items.
@@ -27,15 +28,20 @@ pub struct Cursor {
 impl Cursor {
     /// Reads ahead by at most `readahead_bytes` of item bytes, beyond the current leaf.
     pub fn new(reader: &NodeReader, root: Option<NodeRef>, range: KeyRange, readahead_bytes: usize) -> Self {
-        let wrap_root =
-            |node| (Arc::new(Parent { children: vec![Child { first_key: Key::minimum(), node }] }), 0..1);
+        let wrap_root = |node| (Arc::new(Parent { children: vec![Child::new(Key::minimum(), node)] }), 0..1);
         Self {
             reader: reader.clone(),
             parents: root.filter(|_| !range.is_empty()).map(wrap_root).into_iter().collect(),
             range,
             readahead_bytes: readahead_bytes as u64,
+            max_readahead_bytes: readahead_bytes as u64,
             leaves: VecDeque::new(),
         }
+    }
+
+    /// Lets the readahead grow by the bytes already read, up to `max_readahead_bytes`.
+    pub fn with_growing_readahead(self, max_readahead_bytes: usize) -> Self {
+        Self { max_readahead_bytes: self.readahead_bytes.max(max_readahead_bytes as u64), ..self }
     }
 
     /// Returns a copy of the next item.
@@ -76,13 +82,15 @@ impl Cursor {
                     });
                     let batch = &children[..1 + readahead.count()];
                     let leaves =
-                        try_join_all(batch.iter().map(|child| self.reader.read_leaf(child.node))).await?;
+                        try_join_all(batch.iter().map(|child| self.reader.read_edited_leaf(child))).await?;
                     unvisited.start += batch.len();
+                    let read_bytes: usize = leaves.iter().map(|leaf| leaf.item_bytes()).sum();
+                    self.readahead_bytes =
+                        self.max_readahead_bytes.min(self.readahead_bytes.saturating_add(read_bytes as u64));
                     for leaf in leaves {
-                        let [start, end] = [&self.range.start, &self.range.end]
-                            .map(|key| leaf.find_lower_bound(key.as_bytes()));
-                        if start < end {
-                            self.leaves.push_back((leaf, start..end));
+                        let indexes = leaf.find_indexes(&self.range);
+                        if !indexes.is_empty() {
+                            self.leaves.push_back((leaf, indexes));
                         }
                     }
                 }

@@ -4,6 +4,7 @@
 //!
 //! - No node is empty, and all leaves are at the same depth.
 //! - A child's `first_key` is the smallest key of its subtree, and its totals are exact.
+//! - Only a main tree leaf that is not the root has a delta.
 //! - A node exceeds its size limit only if it is a leaf of one item or a parent of at most three children.
 //!
 //! This crate never frees a block: a log tree is freed by segment, and a splice frees what it replaces.

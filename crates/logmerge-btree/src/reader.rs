@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use foldhash::fast::FixedState;
-use logmerge_format::{BlockError, BlockReader, Item, Key, Leaf, Node, NodeRef, Parent};
+use logmerge_format::{BlockError, BlockReader, Child, Item, Key, Leaf, LeafDelta, Node, NodeRef, Parent};
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
 
@@ -84,14 +84,19 @@ impl NodeReader {
 
     async fn load_node(&self, reference: NodeRef) -> Result<Node, BlockError> {
         let block = self.blocks.read_block(reference.block).await?;
-        let node = Node::decode(&block).map_err(|error| describe_corruption(reference, error))?;
-        let actual = node.to_node_ref(reference.block);
-        if actual != reference {
-            let detail =
-                format!("node does not match its reference (expected={reference:?}, actual={actual:?})");
-            return Err(describe_corruption(reference, detail));
-        }
-        Ok(node)
+        decode_node(reference, &block)
+    }
+
+    /// Reads nodes that are used once, in few requests. Bypasses the cache.
+    pub async fn read_nodes(&self, references: &[NodeRef]) -> Result<Vec<Node>, BlockError> {
+        let blocks: Vec<_> = references.iter().map(|reference| reference.block).collect();
+        let blocks = self.blocks.read_blocks(&blocks).await?;
+        references.iter().zip(blocks).map(|(&reference, block)| decode_node(reference, &block)).collect()
+    }
+
+    /// Returns the leaf of `child` with its delta applied.
+    pub async fn read_edited_leaf(&self, child: &Child) -> Result<Arc<Leaf>, BlockError> {
+        Ok(child.delta.apply_edits(self.read_leaf(child.node).await?))
     }
 
     pub async fn read_leaf(&self, reference: NodeRef) -> Result<Arc<Leaf>, BlockError> {
@@ -110,18 +115,36 @@ impl NodeReader {
 
     /// Returns a copy of the item, which may be a delete marker.
     pub async fn get_item(&self, root: Option<NodeRef>, key: &Key) -> Result<Option<Item>, BlockError> {
-        let mut next = root;
-        while let Some(reference) = next {
+        let Some(mut reference) = root else { return Ok(None) };
+        let mut delta = LeafDelta::default();
+        loop {
             match self.read_node(reference).await? {
-                Node::Leaf(leaf) => return Ok(leaf.find_item(key.as_bytes()).map(|item| item.to_item())),
+                Node::Leaf(leaf) => {
+                    let item_index = leaf.find_index(key.as_bytes());
+                    return Ok(
+                        item_index.and_then(|index| delta.visit_item(&leaf, index, |item| item.to_item()))
+                    );
+                }
                 Node::Parent(parent) => {
                     let child = &parent.children[parent.find_child_index(key)];
-                    next = (child.first_key <= *key).then_some(child.node);
+                    if *key < child.first_key {
+                        return Ok(None);
+                    }
+                    (reference, delta) = (child.node, child.delta.clone());
                 }
             }
         }
-        Ok(None)
     }
+}
+
+fn decode_node(reference: NodeRef, block: &[u8]) -> Result<Node, BlockError> {
+    let node = Node::decode(block).map_err(|error| describe_corruption(reference, error))?;
+    let actual = node.to_node_ref(reference.block);
+    if actual != reference {
+        let detail = format!("node does not match its reference (expected={reference:?}, actual={actual:?})");
+        return Err(describe_corruption(reference, detail));
+    }
+    Ok(node)
 }
 
 fn describe_corruption(reference: NodeRef, detail: impl ToString) -> BlockError {

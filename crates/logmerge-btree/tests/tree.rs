@@ -242,7 +242,7 @@ async fn builder_keeps_referenced_leaves_in_order() {
     let mut builder = LeafBuilder::new(256);
     builder.push_item(&mut store, items[0].as_item_ref()).await.unwrap();
     assert!(builder.is_underfull());
-    builder.push_reference(&mut store, Child { first_key: create_key(1), node }).await.unwrap();
+    builder.push_reference(&mut store, Child::new(create_key(1), node)).await.unwrap();
     assert!(!builder.is_underfull());
     builder.push_item(&mut store, items[5].as_item_ref()).await.unwrap();
     let leaves = builder.finish(&mut store).await.unwrap();

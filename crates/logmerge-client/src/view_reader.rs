@@ -15,6 +15,8 @@ use logmerge_rpc::messages::{DirectorySources, LogSource, View};
 
 /// Trees whose first leaf a scan reads concurrently.
 const OPEN_CONCURRENCY: usize = 64;
+/// Limits the readahead of a scan that passes many delete markers, for all its trees together.
+const MAX_READAHEAD_BYTES: usize = 8 << 20;
 
 pub struct ViewReader<'a> {
     nodes: &'a NodeReader,
@@ -160,10 +162,12 @@ impl MergedCursor {
         range: &KeyRange,
         readahead_bytes: usize,
     ) -> Result<Self, BlockError> {
-        let readahead_bytes = readahead_bytes / roots.len().max(1);
+        let [readahead_bytes, max_readahead_bytes] =
+            [readahead_bytes, MAX_READAHEAD_BYTES].map(|total_bytes| total_bytes / roots.len().max(1));
         let mut opened = stream::iter(roots)
             .map(|root| async move {
-                let mut cursor = Cursor::new(nodes, Some(root), range.clone(), readahead_bytes);
+                let mut cursor = Cursor::new(nodes, Some(root), range.clone(), readahead_bytes)
+                    .with_growing_readahead(max_readahead_bytes);
                 cursor.next_item().await.map(|item| (cursor, item))
             })
             .buffer_unordered(OPEN_CONCURRENCY);

@@ -4,7 +4,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Key, SegmentId};
+use crate::{Key, LeafDelta, SegmentId};
 
 pub const MAX_BLOCK_BYTES: usize = 256 << 10;
 pub const MAX_SEGMENT_BLOCKS: u32 = 1 << 16;
@@ -38,9 +38,9 @@ pub struct NodeRef {
     pub block: BlockRef,
     /// 0 for a leaf, 1 for a last-level parent.
     pub level: u8,
-    /// Items in the subtree, delete markers included.
+    /// Items in the subtree, delete markers included, less those that the deltas in the subtree remove.
     pub item_count: u64,
-    /// Sum of [`Item::size_bytes`](crate::Item::size_bytes) over the subtree.
+    /// Sum of [`Item::size_bytes`](crate::Item::size_bytes) over the stored leaves of the subtree.
     pub item_bytes: u64,
     /// Sum of block lengths over the subtree, this node included.
     pub stored_bytes: u64,
@@ -52,6 +52,8 @@ pub struct Child {
     /// The smallest key in the subtree.
     pub first_key: Key,
     pub node: NodeRef,
+    /// Empty unless `node` is a main tree leaf.
+    pub delta: LeafDelta,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -71,6 +73,15 @@ pub enum BlockError {
 pub trait BlockReader: Send + Sync {
     /// Returns the contents of `block`, verified against its checksum.
     async fn read_block(&self, block: BlockRef) -> Result<Bytes, BlockError>;
+
+    /// Like [`Self::read_block`] for each of `blocks`, for callers that need throughput more than low latency.
+    async fn read_blocks(&self, blocks: &[BlockRef]) -> Result<Vec<Bytes>, BlockError> {
+        let mut contents = Vec::with_capacity(blocks.len());
+        for &block in blocks {
+            contents.push(self.read_block(block).await?);
+        }
+        Ok(contents)
+    }
 }
 
 #[async_trait]

@@ -81,13 +81,23 @@ fn generate_node(random: &mut StdRng) -> Node {
         }
         return leaf.into();
     }
-    let level = random.random_range(0..u8::MAX);
+    let level = if random.random() { 0 } else { random.random_range(0..u8::MAX) };
     let generate_child = |first_key| {
         let [segment_id, block_index, checksum, item_count, item_bytes, stored_bytes] =
             [(); 6].map(|()| generate_integer(random));
         let id = BlockId { segment_id: SegmentId(segment_id), block_index: block_index as u32 };
         let block = BlockRef { id, length_bytes: random.random_range(0..=MAX_BLOCK_BYTES as u32), checksum };
-        Child { first_key, node: NodeRef { block, level, item_count, item_bytes, stored_bytes } }
+        let mut child = Child::new(first_key, NodeRef { block, level, item_count, item_bytes, stored_bytes });
+        if level == 0 {
+            child.node.stored_bytes = block.length_bytes.into();
+            for item_index in
+                [1, 2, 70, 9_000, 65_535].into_iter().filter(|&index| (index as u64) < item_count)
+            {
+                let edits = [LeafEdit::Remove, LeafEdit::SetTime(generate_integer(random))];
+                child.delta = child.delta.with_edit(item_index, *edits.choose(random).unwrap());
+            }
+        }
+        child
     };
     Parent { children: keys.into_iter().map(generate_child).collect() }.into()
 }

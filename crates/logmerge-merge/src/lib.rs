@@ -28,6 +28,7 @@ pub struct MergeOptions {
     pub task_size_bytes: u64,
     pub log_node_size_bytes: usize,
     pub main_tree: TreeOptions,
+    pub leaf_delta_edits: usize,
 }
 
 impl MergeOptions {
@@ -43,6 +44,7 @@ impl From<&Settings> for MergeOptions {
             window_size_bytes: settings.merge_window_size.as_u64() as usize,
             task_size_bytes: settings.merge_task_size.as_u64().max(1),
             log_node_size_bytes: settings.log_node_size.as_u64() as usize,
+            leaf_delta_edits: settings.leaf_delta_edits.min(logmerge_format::MAX_LEAF_EDITS),
             main_tree: TreeOptions {
                 leaf_size_bytes: settings.main_leaf_size.as_u64() as usize,
                 parent_size_bytes: settings.main_parent_size.as_u64() as usize,

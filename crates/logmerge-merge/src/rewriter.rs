@@ -1,8 +1,8 @@
 //! Applies merged input items to the main tree leaves of one task.
 //!
 //! A leaf is read only if it has input, may straddle a bound of the task's range, or follows an underfull leaf. It
-//! is rewritten only if its items change or it is joined. The output depends on the sequence of input items, not
-//! on how they are batched.
+//! is rewritten only if it straddles a bound, is joined, or has a change that does not fit in its delta. The output
+//! depends on the sequence of input items, not on how they are batched.
 //!
 //! Delete markers are dropped here (I3): a round's inputs are all unmerged commits up to its cut.
 //!
@@ -14,21 +14,55 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use futures::future::try_join_all;
 use logmerge_btree::{LeafBuilder, NodeReader};
 use logmerge_format::{
-    BlockError, BlockWriter, Child, ItemRef, KEY_PREFIX_BYTES, Key, KeyKind, KeyRange, Leaf, Parent,
+    BlockError, BlockWriter, Child, ItemRef, KEY_PREFIX_BYTES, Key, KeyKind, KeyRange, Leaf, LeafEdit, Node,
+    Parent, compare_keys,
 };
 
 use crate::{MAX_CONCURRENT_READS, MergeOptions};
 
+/// A delta removes at most one part in this many of its leaf's item bytes, which bounds the space that is not freed.
+const REMOVED_BYTES_DIVISOR: usize = 8;
+
 /// The old leaf to which input is being applied.
 struct OpenLeaf {
+    /// The stored leaf while `kept_child` is set, and afterwards the leaf with its delta applied.
     leaf: Arc<Leaf>,
     /// The items in the task's range that have been neither copied nor replaced.
     remaining_indexes: Range<usize>,
-    /// The leaf's reference, until its items change.
-    unchanged_child: Option<Child>,
+    /// The leaf's reference and its new delta, until the leaf must be rewritten.
+    kept_child: Option<Child>,
+}
+
+impl OpenLeaf {
+    /// Applies `item` to the delta, and returns `None` if that is not possible.
+    fn edit_delta(&mut self, item: ItemRef<'_>, max_edit_count: usize) -> Option<()> {
+        let (leaf, child) = (&self.leaf, self.kept_child.as_mut()?);
+        let index = leaf.find_index(item.key);
+        match index
+            .and_then(|index| child.delta.visit_item(leaf, index, |old_item| item.supersedes(old_item)))
+        {
+            None => return item.is_deleted().then_some(()),
+            Some(false) => return Some(()),
+            Some(true) if index == Some(0) && item.is_deleted() => return None,
+            Some(true) => {}
+        }
+        let delta = child.delta.with_edit(index?, LeafEdit::from_item(item)?);
+        let removed_bytes: usize =
+            delta.iter_removed_indexes().map(|index| leaf.get_item(index).size_bytes()).sum();
+        let is_small = delta.edits().len() <= max_edit_count
+            && removed_bytes <= leaf.item_bytes() / REMOVED_BYTES_DIVISOR;
+        is_small.then(|| child.delta = delta)
+    }
+
+    /// Has no effect if the rewrite has started.
+    fn start_rewrite(&mut self, range: &KeyRange) {
+        if let Some(child) = self.kept_child.take() {
+            self.leaf = child.delta.apply_edits(self.leaf.clone());
+            self.remaining_indexes = self.leaf.find_indexes(range);
+        }
+    }
 }
 
 pub(crate) struct LeafRewriter<'a> {
@@ -38,6 +72,7 @@ pub(crate) struct LeafRewriter<'a> {
     parent: &'a Parent,
     range: &'a KeyRange,
     readahead_count: usize,
+    max_edit_count: usize,
     /// The children that overlap `range` and follow `open_leaf`.
     unvisited_indexes: Range<usize>,
     open_leaf: OpenLeaf,
@@ -60,8 +95,9 @@ impl<'a> LeafRewriter<'a> {
             range,
             readahead_count: (options.window_size_bytes / 16 / leaf_size_bytes)
                 .clamp(1, MAX_CONCURRENT_READS),
+            max_edit_count: options.leaf_delta_edits,
             unvisited_indexes: parent.find_overlapping_children(range),
-            open_leaf: OpenLeaf { leaf: Arc::default(), remaining_indexes: 0..0, unchanged_child: None },
+            open_leaf: OpenLeaf { leaf: Arc::default(), remaining_indexes: 0..0, kept_child: None },
         }
     }
 
@@ -73,10 +109,13 @@ impl<'a> LeafRewriter<'a> {
             self.apply_items(batch, partitions.remove(0).1).await?;
         }
         for chunk in partitions.chunks(self.readahead_count) {
-            let reads =
-                chunk.iter().map(|(child_index, _)| reader.read_leaf(parent.children[*child_index].node));
-            let leaves = try_join_all(reads).await?;
-            for ((child_index, item_indexes), leaf) in chunk.iter().zip(leaves) {
+            let references: Vec<_> =
+                chunk.iter().map(|(child_index, _)| parent.children[*child_index].node).collect();
+            for ((child_index, item_indexes), node) in chunk.iter().zip(reader.read_nodes(&references).await?)
+            {
+                let Node::Leaf(leaf) = node else {
+                    unreachable!("a last-level parent's children are leaves")
+                };
                 self.advance_to_child(*child_index).await?;
                 self.open_next_leaf(leaf);
                 self.apply_items(batch, item_indexes.clone()).await?;
@@ -106,12 +145,17 @@ impl<'a> LeafRewriter<'a> {
         partitions
     }
 
-    async fn apply_items(&mut self, batch: &Leaf, item_indexes: Range<usize>) -> Result<(), BlockError> {
+    async fn apply_items(&mut self, batch: &Leaf, mut item_indexes: Range<usize>) -> Result<(), BlockError> {
+        let needs_rewrite =
+            |&index: &usize| self.open_leaf.edit_delta(batch.get_item(index), self.max_edit_count).is_none();
+        let Some(first_index) = item_indexes.clone().find(needs_rewrite) else { return Ok(()) };
+        item_indexes.start = first_index;
+        self.open_leaf.start_rewrite(self.range);
         let leaf = self.open_leaf.leaf.clone();
         let Range { start: mut index, end } = self.open_leaf.remaining_indexes;
         for item_index in item_indexes {
             let item = batch.get_item(item_index);
-            while index < end && leaf.get_item(index).key < item.key {
+            while index < end && compare_keys(leaf.get_item(index).key, item.key).is_lt() {
                 index += 1;
             }
             let old_item =
@@ -119,7 +163,6 @@ impl<'a> LeafRewriter<'a> {
             if !old_item.map_or(!item.is_deleted(), |old_item| item.supersedes(old_item)) {
                 continue;
             }
-            self.open_leaf.unchanged_child = None;
             self.copy_old_items(index).await?;
             index += usize::from(old_item.is_some());
             self.open_leaf.remaining_indexes.start = index;
@@ -159,19 +202,20 @@ impl<'a> LeafRewriter<'a> {
     fn open_next_leaf(&mut self, leaf: Arc<Leaf>) {
         let child = &self.parent.children[self.unvisited_indexes.start];
         self.unvisited_indexes.start += 1;
-        let remaining_indexes = leaf.find_lower_bound(self.range.start.as_bytes())
-            ..leaf.find_lower_bound(self.range.end.as_bytes());
-        let unchanged_child = (remaining_indexes.len() == leaf.len()).then(|| child.clone());
-        self.open_leaf = OpenLeaf { leaf, remaining_indexes, unchanged_child };
+        let straddles_bound = leaf.find_indexes(self.range).len() < leaf.len();
+        self.open_leaf = OpenLeaf { leaf, remaining_indexes: 0..0, kept_child: Some(child.clone()) };
+        if straddles_bound {
+            self.open_leaf.start_rewrite(self.range);
+        }
     }
 
     async fn close_leaf(&mut self) -> Result<(), BlockError> {
-        match self.open_leaf.unchanged_child.take() {
-            Some(child) if !self.builder.is_underfull() => {
-                self.open_leaf.remaining_indexes = 0..0;
-                self.builder.push_reference(self.writer, child).await
-            }
-            _ => self.copy_old_items(self.open_leaf.remaining_indexes.end).await,
+        if self.builder.is_underfull() {
+            self.open_leaf.start_rewrite(self.range);
+        }
+        match self.open_leaf.kept_child.take() {
+            Some(child) => self.builder.push_reference(self.writer, child).await,
+            None => self.copy_old_items(self.open_leaf.remaining_indexes.end).await,
         }
     }
 

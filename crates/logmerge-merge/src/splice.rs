@@ -15,7 +15,9 @@
 use std::ops::Range;
 
 use logmerge_btree::{LeafBuilder, NodeReader, ParentBuilder, TreeOptions};
-use logmerge_format::{BlockError, BlockId, BlockRef, BlockWriter, Child, Key, MAX_KEY_BYTES, NodeRef};
+use logmerge_format::{
+    BlockError, BlockId, BlockRef, BlockWriter, Child, Key, MAX_KEY_BYTES, MAX_LEAF_DELTA_BYTES, NodeRef,
+};
 use logmerge_runtime::HashSet;
 
 use crate::task::read_leaf_list;
@@ -50,7 +52,7 @@ pub async fn splice_parents(
     is_pinned: &(dyn Fn(BlockId) -> bool + Sync),
     options: TreeOptions,
 ) -> Result<SpliceResult, BlockError> {
-    let entries = root.map(|node| Child { first_key: Key::minimum(), node }).into_iter().collect();
+    let entries = root.map(|node| Child::new(Key::minimum(), node)).into_iter().collect();
     let mut frontier = Frontier {
         reader,
         is_pinned,
@@ -191,8 +193,8 @@ impl Frontier<'_> {
                 .expect("a parent has children")
                 .node;
         }
-        let max_underfull_bytes =
-            (self.options.parent_size_bytes / 4).max(size_of::<Child>() + MAX_KEY_BYTES);
+        let max_underfull_bytes = (self.options.parent_size_bytes / 4)
+            .max(size_of::<Child>() + MAX_KEY_BYTES + MAX_LEAF_DELTA_BYTES);
         let is_long = node.block.length_bytes as usize > max_underfull_bytes + MAX_BLOCK_OVERHEAD_BYTES;
         if is_long || self.is_pinned(node) {
             return Ok(None);
@@ -255,13 +257,15 @@ impl Frontier<'_> {
 
     async fn join_leaves(&mut self, writer: &mut dyn BlockWriter) -> Result<(), BlockError> {
         let joins = self.find_runs(0).into_iter().flat_map(|run| self.find_joins(run));
-        let joins: Vec<_> = joins.filter(|join| join.len() > 1).collect();
+        // A root has no parent to hold its delta.
+        let rewrites_root = matches!(&self.entries[..], [root] if !root.delta.is_empty());
+        let joins: Vec<_> = joins.filter(|join| join.len() > 1 || rewrites_root).collect();
         let mut edits = Vec::new();
         for chunk in joins.chunks(MAX_CONCURRENT_READS) {
-            let nodes: Vec<_> =
-                chunk.iter().cloned().flatten().map(|index| self.entries[index].node).collect();
-            self.freed_blocks.extend(nodes.iter().map(|node| node.block));
-            let reads = nodes.into_iter().map(|node| self.reader.read_leaf(node));
+            let children: Vec<_> =
+                chunk.iter().cloned().flatten().map(|index| &self.entries[index]).collect();
+            self.freed_blocks.extend(children.iter().map(|child| child.node.block));
+            let reads = children.into_iter().map(|child| self.reader.read_edited_leaf(child));
             let mut leaves = join_reads(reads.collect()).await?.into_iter();
             for join in chunk {
                 let mut builder = LeafBuilder::new(self.options.leaf_size_bytes);

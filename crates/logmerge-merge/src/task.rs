@@ -42,7 +42,7 @@ pub async fn execute_task(
             let leaves = builder.finish(writer).await?;
             let first_key = leaves.first().map(|leaf| leaf.first_key.clone());
             let root = build_root(writer, leaves, node_size_bytes).await?;
-            first_key.zip(root).map(|(first_key, node)| Child { first_key, node }).into_iter().collect()
+            first_key.zip(root).map(|(first_key, node)| Child::new(first_key, node)).into_iter().collect()
         }
     };
     Ok(AttemptResult { nodes, input_item_count: window.consumed_item_count, ..AttemptResult::default() })
@@ -56,9 +56,9 @@ pub(crate) async fn read_leaf_list(
     let Some(node) = node else { return Ok(Arc::new(Parent { children: Vec::new() })) };
     Ok(match reader.read_node(node).await? {
         Node::Parent(parent) => parent,
-        Node::Leaf(leaf) => Arc::new(Parent {
-            children: vec![Child { first_key: Key::from_bytes(leaf.get_item(0).key), node }],
-        }),
+        Node::Leaf(leaf) => {
+            Arc::new(Parent { children: vec![Child::new(Key::from_bytes(leaf.get_item(0).key), node)] })
+        }
     })
 }
 
@@ -68,6 +68,7 @@ pub fn check_task_output(target: &MergeTarget, nodes: &[Child]) -> Result<(), St
         MergeTarget::IntermediateTree => nodes.len() == 1,
         MergeTarget::MainTree { leaf_range, .. } => {
             nodes.iter().all(|child| child.node.level == 0 && leaf_range.contains(&child.first_key))
+                && nodes.iter().all(Child::is_well_formed)
                 && nodes.is_sorted_by(|left, right| left.first_key < right.first_key)
         }
     };

@@ -32,7 +32,6 @@ use std::collections::{BTreeMap, BinaryHeap};
 use std::ops::Range;
 use std::sync::Arc;
 
-use futures::future::try_join_all;
 use logmerge_btree::NodeReader;
 use logmerge_format::{BlockError, ItemRef, Key, KeyRange, Leaf, MAX_KEY_BYTES, Node, NodeRef};
 use tokio_util::task::AbortOnDropHandle;
@@ -251,8 +250,7 @@ impl<'a> InputWindow<'a> {
                 }
             }
             Node::Leaf(leaf) => {
-                let indexes = leaf.find_lower_bound(range.start.as_bytes())
-                    ..leaf.find_lower_bound(range.end.as_bytes());
+                let indexes = leaf.find_indexes(&range);
                 if indexes.len() > leaf.len() / 2 {
                     self.add_run(Run::new(source, leaf, indexes));
                 } else if !indexes.is_empty() {
@@ -286,8 +284,7 @@ impl<'a> InputWindow<'a> {
         }
         if !nodes.is_empty() {
             let reader = self.reader.clone();
-            let reads =
-                async move { try_join_all(nodes.into_iter().map(|node| reader.read_node(node))).await };
+            let reads = async move { reader.read_nodes(&nodes).await };
             self.prefetch = Some(Prefetch { requests, nodes: AbortOnDropHandle::new(tokio::spawn(reads)) });
         }
     }

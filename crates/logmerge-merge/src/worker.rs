@@ -205,4 +205,10 @@ impl BlockReader for CountingReader {
         self.read_bytes.fetch_add(block.length_bytes.into(), Ordering::Relaxed);
         self.blocks.read_block(block).await
     }
+
+    async fn read_blocks(&self, blocks: &[BlockRef]) -> Result<Vec<Bytes>, BlockError> {
+        let length_bytes = blocks.iter().map(|block| u64::from(block.length_bytes)).sum();
+        self.read_bytes.fetch_add(length_bytes, Ordering::Relaxed);
+        self.blocks.read_blocks(blocks).await
+    }
 }

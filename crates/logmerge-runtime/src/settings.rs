@@ -34,6 +34,8 @@ pub struct Settings {
     pub main_leaf_size: ByteSize,
     /// Uncompressed size of a main tree parent.
     pub main_parent_size: ByteSize,
+    /// Removed items and directory times that a parent records for one leaf before the leaf is rewritten.
+    pub leaf_delta_edits: usize,
 
     /// Bytes per second that a store reads to verify its blocks. 0 turns scrubbing off.
     pub scrub_rate: ByteSize,
@@ -83,8 +85,9 @@ impl Default for Settings {
             log_tree_limit: ByteSize::mib(64),
 
             log_node_size: ByteSize::kib(4),
-            main_leaf_size: ByteSize::kib(16),
+            main_leaf_size: ByteSize::kib(32),
             main_parent_size: ByteSize::kib(16),
+            leaf_delta_edits: 21,
 
             scrub_rate: ByteSize::mib(8),
             scrub_interval: Duration::from_secs(24 * 3600),
@@ -125,6 +128,7 @@ impl Settings {
             log_node_size: ByteSize(256)..=kib(64),
             main_leaf_size: ByteSize(256)..=kib(64),
             main_parent_size: ByteSize(256)..=kib(64),
+            leaf_delta_edits: 0..=64,
             lock_cache_ranges: 16..=1 << 24,
             scrub_rate: kib(0)..=gib(64),
             scrub_interval: millis(10)..=365 * 24 * hour,

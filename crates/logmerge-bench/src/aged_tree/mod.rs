@@ -181,6 +181,9 @@ impl<B: Backend> TreeHost<B> {
         if self.summary.has_failures() {
             return Ok(());
         }
+        if self.tree.deleted_count == first_rank {
+            self.tree.deleted_count += delete_count;
+        }
         self.summary.add_count("deleted_files", delete_count);
         self.summary.add_rate("files_per_second", delete_count, start.elapsed());
         if let Some(control) = &self.control {
@@ -190,9 +193,6 @@ impl<B: Backend> TreeHost<B> {
             let metadata_bytes = status.main_tree.bytes.saturating_sub(self.tree.count_content_bytes());
             let remaining_count = file_count - self.tree.first_present_rank;
             self.summary.add_ratio("metadata_bytes_per_file", metadata_bytes, remaining_count);
-        }
-        if self.tree.deleted_count == first_rank {
-            self.tree.deleted_count += delete_count;
         }
         self.run_step(Step::WriteManifest).await.map(drop)
     }

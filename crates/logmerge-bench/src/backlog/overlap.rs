@@ -24,6 +24,8 @@ pub(super) async fn merge_overlapping_trees(
     summary: &mut Summary,
 ) -> Result<()> {
     config.settings.log_node_size = ByteSize::kib(64);
+    // A writer that has evicted names of the directory asks the leader about each new one.
+    config.settings.item_cache_size = args.total_cache_size;
     // Each commit ends its tree.
     config.settings.log_tree_limit = ByteSize::kib(1);
     let tree_count = u64::from(args.sizes.trees);

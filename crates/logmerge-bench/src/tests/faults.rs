@@ -22,7 +22,7 @@ pub(super) enum Fault {
     SlowCreate,
 }
 
-struct FaultyBackend(PosixBackend, Fault);
+pub(super) struct FaultyBackend(pub PosixBackend, pub Fault);
 
 impl Backend for FaultyBackend {
     const IS_BLOCKING: bool = true;

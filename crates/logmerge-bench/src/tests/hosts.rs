@@ -47,6 +47,19 @@ async fn host_zero_merges_the_results_of_all_hosts() {
 }
 
 #[tokio::test]
+async fn hosts_share_the_work_on_an_aged_tree() {
+    let fixture = Fixture::new(2);
+    for (command_line, field, expected) in [
+        ("populate --items 40k", "created_files", 20_000),
+        ("scattered-delete --rounds 3 --share 0.25 --threads 3", "deleted_files", 15_000),
+        ("scan --duration 1", "tree_files", 5_000),
+    ] {
+        let hosts = (0..2).map(|index| aged_tree::run_cleanly(fixture.create_args(index, command_line)));
+        assert_eq!(futures::future::join_all(hosts).await[0][field], expected);
+    }
+}
+
+#[tokio::test]
 async fn wrong_answer_on_one_host_fails_every_host() {
     let (fixture, command_line) = (Fixture::new(3), "private --duration 1 --rate 300");
     let (first, second, faulty) = tokio::join!(

@@ -1,5 +1,6 @@
 //! Runs on a local directory that is passed several times as a mount.
 
+mod aged_tree;
 mod backlog;
 mod faults;
 mod hosts;

@@ -143,8 +143,7 @@ impl Checker {
 
     /// Splits all keys, between inode groups, into about `range_count` ranges with similar numbers of main tree nodes.
     async fn split_key_space(&self, range_count: usize) -> Vec<KeyRange> {
-        let mut nodes =
-            Vec::from_iter(self.roots.main_root.map(|node| Child { first_key: Key::minimum(), node }));
+        let mut nodes = Vec::from_iter(self.roots.main_root.map(|node| Child::new(Key::minimum(), node)));
         while nodes.len() < range_count && nodes.first().is_some_and(|child| child.node.level > 0) {
             let parents =
                 join_all(nodes.iter().map(|child| self.cached_reader.read_parent(child.node))).await;

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use futures::future::join_all;
-use logmerge_format::{BlockError, Child, ItemRef, Key, KeyRange, Leaf, Node, NodeRef, Parent};
+use logmerge_format::{BlockError, Child, ItemRef, Key, KeyRange, Leaf, LeafDelta, Node, NodeRef, Parent};
 use logmerge_rpc::messages::SegmentKind;
 
 use super::report::ProblemKind;
@@ -24,6 +24,7 @@ struct PathEntry {
 struct BoundedNode {
     reference: NodeRef,
     bounds: KeyRange,
+    delta: LeafDelta,
 }
 
 pub struct TreeWalker<'a> {
@@ -44,7 +45,7 @@ impl<'a> TreeWalker<'a> {
         root: NodeRef,
         readahead_leaf_count: usize,
     ) -> Option<Box<Self>> {
-        let parent = Arc::new(Parent { children: vec![Child { first_key: Key::minimum(), node: root }] });
+        let parent = Arc::new(Parent { children: vec![Child::new(Key::minimum(), root)] });
         let path = vec![PathEntry { parent, unvisited_indexes: 0..1, end_key: Key::maximum() }];
         let mut walker = Box::new(Self { scan, owner, readahead_leaf_count, path, leaves: VecDeque::new() });
         walker.read_leaves().await.then_some(walker)
@@ -81,10 +82,11 @@ impl<'a> TreeWalker<'a> {
             };
             let batch: Vec<BoundedNode> = (unvisited_indexes.take(batch_size))
                 .map(|index| {
-                    let Child { first_key, node } = parent.children[index].clone();
+                    let Child { first_key, node, delta } = parent.children[index].clone();
                     let next_key = parent.children.get(index + 1).map_or(&*end_key, |next| &next.first_key);
                     BoundedNode {
                         reference: node,
+                        delta,
                         bounds: KeyRange::new(first_key, next_key.min(end_key).clone()),
                     }
                 })
@@ -118,8 +120,8 @@ impl<'a> TreeWalker<'a> {
             Node::Leaf(leaf) => {
                 // Clipping to the bounds keeps the items in order also when the tree is corrupt.
                 let Some(keys) = child.bounds.intersect(range) else { return };
-                let indexes =
-                    leaf.find_lower_bound(keys.start.as_bytes())..leaf.find_lower_bound(keys.end.as_bytes());
+                let leaf = child.delta.apply_edits(leaf);
+                let indexes = leaf.find_indexes(&keys);
                 checker.add_checked_items(indexes.len());
                 if !indexes.is_empty() {
                     self.leaves.push_back((leaf, indexes));
@@ -129,7 +131,7 @@ impl<'a> TreeWalker<'a> {
     }
 
     /// The reader has already verified the node's level, totals and internal key order.
-    fn check_node(&self, BoundedNode { reference, bounds }: &BoundedNode, node: &Node) {
+    fn check_node(&self, BoundedNode { reference, bounds, .. }: &BoundedNode, node: &Node) {
         let problems = &self.scan.checker.problems;
         self.scan.checker.ownership.add_reference(reference.block, self.owner, problems);
 

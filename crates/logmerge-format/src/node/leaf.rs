@@ -1,6 +1,8 @@
 //! The in-memory form of a leaf: one buffer of keys and values, and one table of offsets into it.
 
-use crate::{ItemRef, MAX_KEY_BYTES, MAX_VALUE_BYTES, Sequence};
+use std::ops::Range;
+
+use crate::{ItemRef, KeyRange, MAX_KEY_BYTES, MAX_VALUE_BYTES, Sequence, compare_keys};
 
 /// The position of one item in [`Leaf::bytes`]. The value follows the key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,7 +69,7 @@ impl Leaf {
             value.len()
         );
         assert!(
-            self.slots.last().is_none_or(|last| last.get_key(&self.bytes) < item.key),
+            self.slots.last().is_none_or(|last| compare_keys(last.get_key(&self.bytes), item.key).is_lt()),
             "item keys are not strictly ascending (key={})",
             crate::Key::from_bytes(item.key)
         );
@@ -114,12 +116,16 @@ impl Leaf {
 
     /// The index of the first item whose key is at least `key`, or `len()`.
     pub fn find_lower_bound(&self, key: &[u8]) -> usize {
-        self.slots.partition_point(|slot| slot.get_key(&self.bytes) < key)
+        self.slots.partition_point(|slot| compare_keys(slot.get_key(&self.bytes), key).is_lt())
     }
 
-    pub fn find_item(&self, key: &[u8]) -> Option<ItemRef<'_>> {
-        let item = self.slots.get(self.find_lower_bound(key))?.get_item(&self.bytes);
-        (item.key == key).then_some(item)
+    /// The indexes of the items in `range`.
+    pub fn find_indexes(&self, range: &KeyRange) -> Range<usize> {
+        self.find_lower_bound(range.start.as_bytes())..self.find_lower_bound(range.end.as_bytes())
+    }
+
+    pub fn find_index(&self, key: &[u8]) -> Option<usize> {
+        self.slots.binary_search_by(|slot| compare_keys(slot.get_key(&self.bytes), key)).ok()
     }
 
     /// Sum of [`ItemRef::size_bytes`] over all items.

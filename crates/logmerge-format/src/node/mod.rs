@@ -5,6 +5,7 @@
 
 mod column;
 mod compression;
+mod delta;
 mod leaf;
 mod leaf_codec;
 mod parent;
@@ -13,6 +14,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use column::ColumnReader;
+pub use delta::*;
 pub use leaf::*;
 pub use parent::*;
 
@@ -82,7 +84,7 @@ impl Node {
                 NodeRef { item_count: leaf.len() as u64, item_bytes: leaf.item_bytes() as u64, ..empty }
             }
             Self::Parent(parent) => parent.children.iter().fold(empty, |total, child| NodeRef {
-                item_count: total.item_count.saturating_add(child.node.item_count),
+                item_count: total.item_count.saturating_add(child.count_items()),
                 item_bytes: total.item_bytes.saturating_add(child.node.item_bytes),
                 stored_bytes: total.stored_bytes.saturating_add(child.node.stored_bytes),
                 ..total

@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use super::column::{ColumnReader, ColumnWriter, DecodeResult, count_shared_bytes};
 use crate::{
-    BlockId, BlockRef, Child, Key, KeyRange, MAX_BLOCK_BYTES, MAX_KEY_BYTES, MAX_NODE_SIZE_BYTES, NodeRef,
-    SegmentId,
+    BlockId, BlockRef, Child, Key, KeyRange, LeafDelta, MAX_BLOCK_BYTES, MAX_KEY_BYTES, MAX_NODE_SIZE_BYTES,
+    NodeRef, SegmentId,
 };
 
 /// A block reference (24 bytes) and three totals.
@@ -14,9 +14,27 @@ const MAX_CHILD_COUNT: usize = MAX_NODE_SIZE_BYTES / NODE_REF_BYTES;
 const ZERO_BLOCK_ID: BlockId = BlockId { segment_id: SegmentId(0), block_index: 0 };
 
 impl Child {
+    pub fn new(first_key: Key, node: NodeRef) -> Self {
+        Self { first_key, node, delta: LeafDelta::default() }
+    }
+
     /// The uncompressed size, by which parents are measured.
     pub fn size_bytes(&self) -> usize {
-        self.first_key.as_bytes().len() + NODE_REF_BYTES
+        self.first_key.as_bytes().len() + NODE_REF_BYTES + self.delta.size_bytes()
+    }
+
+    /// The number of items that readers see.
+    pub fn count_items(&self) -> u64 {
+        self.node.item_count - self.delta.iter_removed_indexes().count() as u64
+    }
+
+    /// Whether a parent can encode this child.
+    pub fn is_well_formed(&self) -> bool {
+        let NodeRef { block, level, item_count, stored_bytes, .. } = self.node;
+        match level {
+            0 => stored_bytes == u64::from(block.length_bytes) && self.delta.is_well_formed(item_count),
+            _ => self.delta.is_empty(),
+        }
     }
 }
 
@@ -43,12 +61,15 @@ impl Parent {
 
     /// An upper bound: it counts keys that are stored inline twice.
     pub fn memory_bytes(&self) -> usize {
-        let key_bytes: usize = self.children.iter().map(|child| child.first_key.as_bytes().len()).sum();
-        size_of::<Self>() + self.children.capacity() * size_of::<Child>() + key_bytes
+        let get_heap_bytes =
+            |child: &Child| child.first_key.as_bytes().len() + size_of_val(child.delta.edits());
+        let heap_bytes: usize = self.children.iter().map(get_heap_bytes).sum();
+        size_of::<Self>() + self.children.capacity() * size_of::<Child>() + heap_bytes
     }
 
     fn is_well_formed(&self) -> bool {
         (1..=MAX_CHILD_COUNT).contains(&self.children.len())
+            && self.children.iter().all(Child::is_well_formed)
             && self.children.is_sorted_by(|left, right| {
                 left.first_key < right.first_key && left.node.level == right.node.level
             })
@@ -59,7 +80,8 @@ impl Parent {
         output.reserve(self.children.len() * NODE_REF_BYTES);
         output.write_length(self.children.len());
         let (mut previous_key, mut previous_id): (&[u8], _) = (&[], ZERO_BLOCK_ID);
-        for Child { first_key, node } in &self.children {
+        let mut previous_time = 0;
+        for Child { first_key, node, delta } in &self.children {
             let (key, BlockRef { id, length_bytes, checksum }) = (first_key.as_bytes(), node.block);
             let shared_bytes = count_shared_bytes(previous_key, key);
             output.write_length(shared_bytes);
@@ -71,7 +93,10 @@ impl Parent {
             output.extend_from_slice(&checksum.to_le_bytes());
             output.write_varint(node.item_count);
             output.write_varint(node.item_bytes);
-            output.write_delta(length_bytes.into(), node.stored_bytes);
+            match node.level {
+                0 => delta.encode(&mut previous_time, output),
+                _ => output.write_delta(length_bytes.into(), node.stored_bytes),
+            }
             (previous_key, previous_id) = (key, id);
         }
     }
@@ -80,6 +105,7 @@ impl Parent {
         let child_count = input.read_length(MAX_CHILD_COUNT)?;
         let mut children = Vec::with_capacity(child_count);
         let (mut key, mut id) = (Vec::with_capacity(MAX_KEY_BYTES), ZERO_BLOCK_ID);
+        let mut previous_time = 0;
         for _ in 0..child_count {
             key.truncate(input.read_length(key.len())?);
             let suffix_bytes = input.read_length(MAX_KEY_BYTES - key.len())?;
@@ -92,13 +118,18 @@ impl Parent {
                 level: level - 1,
                 item_count: input.read_varint()?,
                 item_bytes: input.read_varint()?,
-                stored_bytes: input.read_delta(length_bytes.into())?,
+                stored_bytes: length_bytes.into(),
             };
-            children.push(Child { first_key: Key::from_bytes(&key), node });
+            let mut child = Child::new(Key::from_bytes(&key), node);
+            match node.level {
+                0 => child.delta = LeafDelta::decode(&mut input, &mut previous_time)?,
+                _ => child.node.stored_bytes = input.read_delta(length_bytes.into())?,
+            }
+            children.push(child);
         }
         input.check_consumed()?;
         Some(Self { children })
             .filter(Self::is_well_formed)
-            .ok_or("parent is empty or its keys are not strictly ascending")
+            .ok_or("parent is empty, has an invalid leaf delta, or its keys are not strictly ascending")
     }
 }

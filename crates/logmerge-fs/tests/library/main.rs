@@ -4,6 +4,7 @@ mod attributes;
 mod fences;
 mod files;
 mod namespace;
+mod read_costs;
 
 use std::fmt::Debug;
 

@@ -3,6 +3,7 @@
 use logmerge_btree::TreeOptions;
 use logmerge_merge::{MergeOptions, plan_intermediate_trees};
 use logmerge_runtime::Settings;
+use rand::prelude::*;
 
 use crate::fixture::{Fixture, create_items, create_key};
 
@@ -45,6 +46,47 @@ async fn untouched_leaves_are_neither_read_nor_written() {
     fixture.add_log_tree(&create_items([44], 2, VALUE_BYTES)).await;
     // The log leaf, the parent and one main leaf.
     assert_eq!(count_task_blocks(&mut fixture).await, (3, 1));
+}
+
+#[tokio::test]
+async fn delete_is_a_delta_until_an_eighth_of_the_leaf_is_removed() {
+    let mut fixture = create_fixture().await;
+    for expected_edit_count in [1, 0] {
+        fixture.add_log_tree(&create_items([44 + 2 * expected_edit_count], 2, None)).await;
+        fixture.run_round().await;
+        assert_eq!(fixture.list_edits().await.len() as u64, expected_edit_count);
+    }
+}
+
+#[tokio::test]
+async fn removed_item_stays_removed_when_its_leaf_becomes_the_root() {
+    let mut fixture = create_fixture().await;
+    fixture.add_log_tree(&create_items([4].into_iter().chain(20..20_000), 2, None)).await;
+    fixture.run_round().await;
+    assert_eq!(fixture.root.map(|root| (root.level, root.item_count)), Some((0, 9)));
+}
+
+#[tokio::test]
+async fn tree_with_nine_in_ten_items_deleted_is_nearly_as_small_as_a_new_one() {
+    let random = &mut StdRng::seed_from_u64(0);
+    let [mut aged, mut new] = [(); 2].map(|()| Fixture::new(MergeOptions::from(&Settings::default())));
+    let mut items = create_items(0..100_000, 1, None);
+    for item in &mut items {
+        // About the size and the entropy of an inode.
+        item.value = Some([&random.random::<[u8; 10]>()[..], &[0; 70]].concat().into());
+    }
+    aged.add_log_tree(&items).await;
+    aged.run_round().await;
+    while items.len() > 10_000 {
+        let deleted = items.extract_if(.., |_| random.random_bool(0.05));
+        aged.add_log_tree(&Vec::from_iter(deleted.map(|item| Item { value: None, ..item }))).await;
+        aged.run_round().await;
+    }
+    new.add_log_tree(&items).await;
+    new.run_round().await;
+    let [aged_bytes, new_bytes] = [aged, new].map(|fixture| fixture.root.unwrap().stored_bytes);
+    println!("aged_bytes={aged_bytes}, new_bytes={new_bytes}");
+    assert!(aged_bytes * 100 < new_bytes * 115);
 }
 
 #[tokio::test]

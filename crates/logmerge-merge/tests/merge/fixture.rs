@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use logmerge_btree::{MemoryBlockStore, NodeReader, TreeOptions, insert_items};
-use logmerge_format::{BlockId, Child, InodeNumber, Item, Key, KeyKind, KeyRange, Node, NodeRef, Sequence};
+use logmerge_format::{
+    BlockId, Child, InodeNumber, Item, Key, KeyKind, KeyRange, LeafEdit, Node, NodeRef, Sequence,
+};
 use logmerge_merge::{
     MergeOptions, ParentPlan, Plan, PlanInput, PlannedTask, Replacement, check_task_output, combine_inputs,
     execute_task, plan_intermediate_trees, plan_round, splice_parents,
@@ -141,18 +143,17 @@ impl Fixture {
         self.retire_and_verify().await;
     }
 
-    /// Returns the nodes of a tree in preorder, and checks the first key of each.
+    /// Returns the nodes of a tree in preorder, with their deltas applied, and checks the first key of each.
     pub async fn list_nodes(&self, root: Option<NodeRef>) -> Vec<(NodeRef, Node)> {
         let mut nodes = Vec::new();
-        let mut stack: Vec<_> = root.map(|root| (None, root)).into_iter().collect();
-        while let Some((first_key, reference)) = stack.pop() {
-            let node = self.reader.read_node(reference).await.unwrap();
-            assert!(first_key.is_none_or(|key| key == node.get_first_key()), "wrong first key");
-            if let Node::Parent(parent) = &node {
-                stack.extend(
-                    parent.children.iter().rev().map(|child| (Some(child.first_key.clone()), child.node)),
-                );
+        let mut stack: Vec<_> = root.map(|root| Child::new(Key::minimum(), root)).into_iter().collect();
+        while let Some(Child { first_key, node: reference, delta }) = stack.pop() {
+            let mut node = self.reader.read_node(reference).await.unwrap();
+            match &mut node {
+                Node::Parent(parent) => stack.extend(parent.children.iter().rev().cloned()),
+                Node::Leaf(leaf) => *leaf = delta.apply_edits(leaf.clone()),
             }
+            assert!(nodes.is_empty() || first_key == node.get_first_key(), "wrong first key");
             nodes.push((reference, node));
         }
         nodes
@@ -165,6 +166,14 @@ impl Fixture {
             for (reference, _) in self.list_nodes(Some(root)).await {
                 self.store.remove_block(reference.block.id);
             }
+        }
+        for (key, item) in self.model.iter().step_by(self.model.len() / 500 + 1) {
+            let actual = self.reader.get_item(self.root, key).await.unwrap();
+            assert_eq!(
+                actual.and_then(|item| item.value),
+                item.value,
+                "lookup differs from the model (key={key})"
+            );
         }
         self.model.retain(|key, item| {
             if key.kind() != Some(KeyKind::DirectoryTime) {
@@ -183,8 +192,18 @@ impl Fixture {
             assert_eq!(actual, expected, "main tree differs from the model (options={:?})", self.options);
         }
         assert_eq!(items.len(), self.model.len(), "main tree differs from the model");
+        assert_eq!(self.root.map_or(0, |root| root.item_count), items.len() as u64);
         block_ids.sort();
         assert!(block_ids == self.store.list_blocks(), "store holds unreachable blocks");
+    }
+
+    pub async fn list_edits(&self) -> Vec<LeafEdit> {
+        let mut edits = Vec::new();
+        for (_, node) in self.list_nodes(self.root).await {
+            let Node::Parent(parent) = node else { continue };
+            edits.extend(parent.children.iter().flat_map(|child| child.delta.edits()).map(|(_, edit)| edit));
+        }
+        edits
     }
 
     /// Checks that no parent but the root is underfull, and that no underfull leaf fits in a sibling next to it.

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use logmerge_btree::TreeOptions;
-use logmerge_format::{BlockWriter, InodeNumber, Item, Key, KeyKind, KeyRange};
+use logmerge_format::{
+    BlockWriter, DirectoryTimeValue, FixedValue, InodeNumber, Item, Key, KeyKind, KeyRange, LeafEdit,
+};
 use logmerge_merge::{MergeOptions, ParentPlan};
 use rand::prelude::*;
 
@@ -24,6 +26,7 @@ fn generate_options(random: &mut StdRng) -> MergeOptions {
         window_size_bytes: choose_size(&WINDOW_SIZES),
         task_size_bytes: choose_size(&[1, 700, 200_000, 1 << 30]) as u64,
         log_node_size_bytes: choose_size(&[1, 200, 1_000, 64 << 10]),
+        leaf_delta_edits: choose_size(&[0, 2, 64, 64]),
         main_tree: TreeOptions {
             leaf_size_bytes: choose_size(&[1, 150, 400, 2_000]),
             parent_size_bytes: choose_size(&[1, 300, 800, 3_000]),
@@ -47,7 +50,7 @@ async fn add_random_log_trees(fixture: &mut Fixture, random: &mut StdRng) {
         let span = *[1, 20, 200, INODE_COUNT].choose(random).unwrap();
         let inodes = first.saturating_sub(span)..first + span;
         let (keys, delete_probability): (Vec<Key>, f64) = if random.random_bool(0.25) {
-            let probability = *[0.9, 0.99, 1.0].choose(random).unwrap();
+            let probability = *[0.03, 0.9, 0.99, 1.0].choose(random).unwrap();
             let existing = fixture.model.range(create_key(inodes.start)..create_key(inodes.end));
             (existing.map(|(key, _)| key.clone()).filter(|_| random.random_bool(probability)).collect(), 1.0)
         } else {
@@ -63,8 +66,11 @@ async fn add_random_log_trees(fixture: &mut Fixture, random: &mut StdRng) {
             let is_time = key.kind() == Some(KeyKind::DirectoryTime);
             let sequence = if is_time { random.random_range(1..6) } else { sequence };
             let length = if random.random_bool(0.01) { 900 } else { random.random_range(0..20) };
-            let value =
-                (!random.random_bool(delete_probability)).then(|| Bytes::from(vec![random.random(); length]));
+            let value = match is_time && random.random_bool(0.8) {
+                true => DirectoryTimeValue { ctime: sequence, mtime: sequence.into() }.encode(),
+                false => Bytes::from(vec![random.random(); length]),
+            };
+            let value = (!random.random_bool(delete_probability)).then_some(value);
             items.insert(key.clone(), Item { key, sequence, value });
         }
         let items: Vec<_> = items.into_values().collect();
@@ -113,6 +119,7 @@ fn verify_plan(fixture: &Fixture, parents: &[ParentPlan], spliced_ranges: &[KeyR
 #[tokio::test]
 async fn rounds_match_the_model_for_any_window_split_order_and_batching() {
     let (mut intermediate_count, mut shrink_count, mut max_level) = (0, 0, 0);
+    let mut edits = Vec::new();
     for seed in list_seeds() {
         let random = &mut StdRng::seed_from_u64(seed);
         let mut fixture = Fixture::new(generate_options(random));
@@ -149,12 +156,17 @@ async fn rounds_match_the_model_for_any_window_split_order_and_batching() {
             );
             fixture.retire_and_verify().await;
             fixture.verify_fill_limits().await;
+            edits.extend(fixture.list_edits().await);
             let level = fixture.root.map(|root| root.level);
             shrink_count += usize::from(level < old_level);
             max_level = max_level.max(level.unwrap_or(0));
         }
     }
     assert!(intermediate_count > 0 && shrink_count > 0 && max_level > 4, "the seeds miss a case");
+    assert!(
+        edits.contains(&LeafEdit::Remove) && edits.contains(&LeafEdit::SetTime(5)),
+        "the seeds miss an edit"
+    );
 }
 
 #[tokio::test]
@@ -171,7 +183,7 @@ async fn task_output_is_identical_for_every_window_size() {
                     fixture.options.window_size_bytes = window_size_bytes;
                     let mut leaves = Vec::new();
                     for child in fixture.run_task(task).await {
-                        leaves.push(fixture.list_nodes(Some(child.node)).await.remove(0).1);
+                        leaves.push((fixture.reader.read_leaf(child.node).await.unwrap(), child.delta));
                     }
                     outputs.push(leaves);
                 }

@@ -1,20 +1,25 @@
 //! Reads a block from one replica, and from the next when that one fails or is slow.
 
+use std::collections::BTreeMap;
+
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::StreamExt;
+use futures::future::{join_all, try_join_all};
 use futures::stream::FuturesUnordered;
 use logmerge_format::{BlockError, BlockReader, BlockRef};
 use tokio::time::timeout;
 
 use super::connection::StoreConnection;
 use super::{BlockClient, Placement};
-use crate::protocol::{ReadResult, StoreRequest, StoreResponse};
+use crate::protocol::{MAX_READ_BLOCKS, ReadResult, StoreRequest, StoreResponse};
 
 /// A read is hedged after `lease / HEDGE_DELAY_DIVISOR`: 50 ms by default.
 const HEDGE_DELAY_DIVISOR: u32 = 200;
 /// Once a majority lacks a block, the other replicas get `lease / MINORITY_TIMEOUT_DIVISOR`: 100 ms by default.
 const MINORITY_TIMEOUT_DIVISOR: u32 = 100;
+/// The blocks of a batch are read one by one after `lease / BATCH_TIMEOUT_DIVISOR`: 500 ms by default.
+const BATCH_TIMEOUT_DIVISOR: u32 = 20;
 /// Consecutive blocks read from one replica, so that a sequential reader benefits from that store's readahead.
 const REPLICA_STRIPE_BLOCKS: u32 = 16;
 
@@ -83,9 +88,23 @@ async fn read_from_replica(replica: &StoreConnection, block: BlockRef) -> Result
 }
 
 impl BlockClient {
+    fn get_replica_seed(&self, block: BlockRef) -> u64 {
+        self.0.replica_seed.wrapping_add((block.id.block_index / REPLICA_STRIPE_BLOCKS).into())
+    }
+
+    /// Returns no results if the request fails or is slow.
+    async fn read_batch(&self, replica: &StoreConnection, request: StoreRequest) -> Vec<ReadResult> {
+        match timeout(self.get_lease() / BATCH_TIMEOUT_DIVISOR, replica.call(&request)).await {
+            Ok(Ok(StoreResponse::Blocks { results, .. })) => results,
+            _ => {
+                replica.mark_slow();
+                Vec::new()
+            }
+        }
+    }
+
     async fn read_from_group(&self, placement: &Placement, block: BlockRef) -> Result<Bytes, ReadFailures> {
-        let seed = self.0.replica_seed.wrapping_add((block.id.block_index / REPLICA_STRIPE_BLOCKS).into());
-        let replicas = placement.order_replicas(block.id.segment_id, seed);
+        let replicas = placement.order_replicas(block.id.segment_id, self.get_replica_seed(block));
         let mut failures = ReadFailures::default();
         let mut reads = FuturesUnordered::new();
         for replica in &replicas {
@@ -118,6 +137,47 @@ impl BlockClient {
 
 #[async_trait]
 impl BlockReader for BlockClient {
+    /// Asks each block's first replica, in batches. `read_block` fetches any block that this does not return.
+    async fn read_blocks(&self, blocks: &[BlockRef]) -> Result<Vec<Bytes>, BlockError> {
+        let placement = self.get_placement().await?;
+        let mut indexes_by_store = BTreeMap::new();
+        for (index, &block) in blocks.iter().enumerate() {
+            let replicas = placement.order_replicas(block.id.segment_id, self.get_replica_seed(block));
+            if let Some(replica) = replicas.into_iter().next() {
+                indexes_by_store.entry(replica.store_id).or_insert((replica, Vec::new())).1.push(index);
+            }
+        }
+        let (mut batches, mut reads) = (Vec::new(), Vec::new());
+        for (replica, indexes) in indexes_by_store.values() {
+            for batch in indexes.chunks(MAX_READ_BLOCKS) {
+                let request = StoreRequest::Read(batch.iter().map(|&index| blocks[index].id).collect());
+                reads.push(self.read_batch(replica, request));
+                batches.push(batch);
+            }
+        }
+        let mut contents = vec![None; blocks.len()];
+        for (batch, results) in batches.into_iter().zip(join_all(reads).await) {
+            for (&index, result) in batch.iter().zip(results) {
+                if let ReadResult::Found(found) = result
+                    && BlockRef::new(blocks[index].id, &found.contents) == blocks[index]
+                {
+                    self.0.block_reads.inc();
+                    contents[index] = Some(found.contents);
+                }
+            }
+        }
+        let mut results = Vec::with_capacity(blocks.len());
+        for (&block, contents) in blocks.iter().zip(contents) {
+            results.push(async move {
+                match contents {
+                    Some(contents) => Ok(contents),
+                    None => self.read_block(block).await,
+                }
+            });
+        }
+        try_join_all(results).await
+    }
+
     async fn read_block(&self, block: BlockRef) -> Result<Bytes, BlockError> {
         self.0.block_reads.inc();
         let mut placement = self.get_placement().await?;

@@ -17,6 +17,8 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> {
+    // Partly used huge pages would be a quarter of the resident memory.
+    rustix::thread::disable_transparent_huge_pages(true)?;
     let transport = options.create_transport(Role::Worker, &arguments.daemon).await?;
     let name = format_node_name(format_args!("worker-{}", std::process::id()));
     tracing::info!(name, "worker started");

@@ -1,5 +1,6 @@
 //! Tests of the state machine, and the fixture that they share.
 
+mod backlog;
 mod commits;
 mod ledger_model;
 mod placement;

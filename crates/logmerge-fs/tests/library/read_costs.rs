@@ -1,0 +1,92 @@
+//! The trees, blocks and round trips that cold reads take when much is unmerged.
+
+use std::time::Duration;
+
+use logmerge_fs::FileType;
+use logmerge_runtime::Counter;
+
+use super::*;
+
+const WRITER_COUNT: usize = 10;
+const ROUND_TRIP: Duration = Duration::from_millis(10);
+
+async fn connect_reader(cluster: &TestCluster) -> FileSystem {
+    FileSystem::connect(cluster.create_client_transport(), Options::default()).await.unwrap()
+}
+
+/// Returns the output of `future`, and the numbers of log trees and of blocks that `client` read meanwhile.
+async fn count_reads<T>(client: &FileSystem, future: impl Future<Output = T>) -> (T, u64, u64) {
+    let [trees, blocks] = ["client_lookup_log_trees", "block_reads"]
+        .map(|name| client.environment().metrics.register_metric::<Counter>(name, ""));
+    let (tree_count, block_count) = (trees.get(), blocks.get());
+    (future.await, trees.get() - tree_count, blocks.get() - block_count)
+}
+
+#[tokio::test(start_paused = true)]
+async fn cold_lookup_reads_the_same_with_10_and_3000_log_trees() {
+    let (cluster, writers) = start_cluster::<WRITER_COUNT>().await;
+    let shared_directory = writers[0].create_dir("shared").await.unwrap();
+    let mut private_directories = Vec::new();
+    for (index, writer) in writers.iter().enumerate() {
+        private_directories.push(writer.create_dir(index.to_string()).await.unwrap());
+        writer.commit().await.unwrap();
+    }
+    cluster.merge_and_wait().await;
+    cluster.set_merge_paused(true).await;
+
+    for tree_count in 1..=3_000 {
+        let writer_index = tree_count % WRITER_COUNT;
+        for directory in [shared_directory, private_directories[writer_index]] {
+            writers[writer_index].create(directory, tree_count.to_string(), 0o644).await.unwrap();
+        }
+        writers[writer_index].commit().await.unwrap();
+        if writer_index == 0 {
+            cluster.finalize_trees().await;
+        }
+        if ![10, 3_000].contains(&tree_count) {
+            continue;
+        }
+        assert_eq!(cluster.get_status().await.backlog.trees, tree_count as u64);
+        for directory in [shared_directory, private_directories[7]] {
+            // The entry and the inode are in one leaf. Connecting has cached the main tree.
+            for (name, expected) in [("7", (true, 2, 1)), ("7.absent", (false, 0, 0))] {
+                let reader = connect_reader(&cluster).await;
+                let lookup = async { reader.lookup(directory, name).await.is_ok() };
+                assert_eq!(count_reads(&reader, lookup).await, expected, "tree_count={tree_count}");
+                reader.close().await.unwrap();
+            }
+        }
+    }
+}
+
+/// `UNLINK_COUNT` sets the size of the directory.
+#[tokio::test(start_paused = true)]
+async fn listing_reads_unmerged_delete_markers_in_batches_and_merged_ones_not_at_all() {
+    let unlink_count: u64 = std::env::var("UNLINK_COUNT").map_or(50_000, |count| count.parse().unwrap());
+    let (cluster, [writer]) = start_cluster().await;
+    let directory = writer.create_dir("large").await.unwrap();
+    let format_name = |index| format!("SRR{index:08}.fastq.gz");
+    for index in 0..=unlink_count {
+        writer.mknod(directory, format_name(index), FileType::Regular, 0, 0o644).await.unwrap();
+    }
+    writer.commit().await.unwrap();
+    cluster.merge_and_wait().await;
+    cluster.set_merge_paused(true).await;
+    for index in 0..unlink_count {
+        writer.unlink(directory, format_name(index)).await.unwrap();
+    }
+    writer.close().await.unwrap();
+
+    for (max_block_count, max_round_trips) in [(unlink_count / 60, 40 + unlink_count / 2_000), (1, 10)] {
+        let reader = connect_reader(&cluster).await;
+        cluster.network().set_latency(ROUND_TRIP / 2..=ROUND_TRIP / 2);
+        let start = tokio::time::Instant::now();
+        let (entries, _, block_count) = count_reads(&reader, reader.list_entries(directory, None, 2)).await;
+        let round_trips = start.elapsed().div_duration_f64(ROUND_TRIP) as u64;
+        println!("block_count={block_count}, round_trips={round_trips}");
+        assert_eq!(entries.unwrap().len(), 1);
+        assert!(block_count <= max_block_count && round_trips <= max_round_trips);
+        cluster.set_merge_paused(false).await;
+        cluster.merge_and_wait().await;
+    }
+}
