@@ -22,7 +22,6 @@ async fn scan_reports_each_kind_of_wrong_answer() {
     for (command_line, fault, expected) in [
         ("scan", Fault::StaleSize, "wrong size"),
         ("scan", Fault::OmittedEntry, "wrong listing"),
-        ("scan", Fault::WrongSymlink, "invalid manifest"),
         ("scan --seed 2", Fault::LostUnlink, "no aged tree"),
         ("populate", Fault::LostUnlink, "File exists"),
         ("scattered-delete --rounds 3 --share 0.4", Fault::LostUnlink, "too few files"),

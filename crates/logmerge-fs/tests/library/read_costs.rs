@@ -48,6 +48,8 @@ async fn cold_lookup_reads_the_same_with_10_and_3000_log_trees() {
         }
         assert_eq!(cluster.get_status().await.backlog.trees, tree_count as u64);
         for directory in [shared_directory, private_directories[7]] {
+            // The first reader gets the items from the writer's cache, with its locks.
+            connect_reader(&cluster).await.lookup(directory, "7").await.unwrap();
             // The entry and the inode are in one leaf. Connecting has cached the main tree.
             for (name, expected) in [("7", (true, 2, 1)), ("7.absent", (false, 0, 0))] {
                 let reader = connect_reader(&cluster).await;

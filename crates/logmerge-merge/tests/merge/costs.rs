@@ -1,6 +1,7 @@
 //! Counts of the blocks that planning and merging read and write.
 
 use logmerge_btree::TreeOptions;
+use logmerge_format::Item;
 use logmerge_merge::{MergeOptions, plan_intermediate_trees};
 use logmerge_runtime::Settings;
 use rand::prelude::*;
