@@ -10,6 +10,7 @@ use serde::de::DeserializeOwned;
 
 thread_local! {
     static LARGEST_ALLOCATION_BYTES: Cell<usize> = const { Cell::new(0) };
+    static ALLOCATED_BYTES: Cell<u64> = const { Cell::new(0) };
 }
 
 struct RecordingAllocator;
@@ -18,6 +19,7 @@ struct RecordingAllocator;
 unsafe impl GlobalAlloc for RecordingAllocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         LARGEST_ALLOCATION_BYTES.set(LARGEST_ALLOCATION_BYTES.get().max(layout.size()));
+        ALLOCATED_BYTES.set(ALLOCATED_BYTES.get() + layout.size() as u64);
         // SAFETY: the caller meets the same requirements.
         unsafe { System.alloc(layout) }
     }
@@ -30,6 +32,13 @@ unsafe impl GlobalAlloc for RecordingAllocator {
 
 #[global_allocator]
 static ALLOCATOR: RecordingAllocator = RecordingAllocator;
+
+/// Returns the total size of the allocations that `function` makes.
+pub fn count_allocated_bytes(function: impl FnOnce()) -> u64 {
+    let first_bytes = ALLOCATED_BYTES.get();
+    function();
+    ALLOCATED_BYTES.get() - first_bytes
+}
 
 /// Panics if `decode` makes an allocation of more than `limit_bytes`.
 pub fn limit_allocations<T>(limit_bytes: usize, decode: impl FnOnce() -> T) -> T {

@@ -20,7 +20,7 @@ fn commit_trees(state: &mut ClusterState, cut_number: u64) -> u64 {
         record.summary = CommitSummary::from_items(&[item]);
         let _clone = state.clone();
         let commit = || drop(state.apply_next_command(Command::Commit { client_id, record }));
-        allocated_bytes += allocation_counter::measure(commit).bytes_total;
+        allocated_bytes += logmerge_fuzz::count_allocated_bytes(commit);
     }
     assert_eq!(state.apply_next_command(Command::MakeCut), Output::Cut { cut_number });
     allocated_bytes / CLIENT_COUNT
