@@ -1,9 +1,8 @@
-//! Lock requests that wait, indexed by the inodes that they require.
+//! Lock requests that wait, indexed by the modes and ranges that they require.
 
 use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
 
-use logmerge_format::{ClientId, InodeGroup, InodeNumber, KeyRange};
+use logmerge_format::{ClientId, InodeGroup, Key, KeyFields, KeyKind, KeyRange};
 use logmerge_rpc::messages::{LockMode, LockSpec, RequestId, Ticket};
 use logmerge_runtime::HashMap;
 
@@ -33,39 +32,52 @@ pub(super) struct Waiter {
     pub is_stalled: bool,
 }
 
+/// A request and an index into its locks.
+type LockId = (WaiterId, usize);
+
+/// The required ranges of one mode.
+#[derive(Default)]
+struct RangeIndex {
+    /// By start key. Clients never split such a range, so it overlaps only ranges that contain its start.
+    indivisible: BTreeSet<(Key, LockId)>,
+    divisible: BTreeSet<(InodeGroup, LockId)>,
+}
+
 #[derive(Default)]
 pub(super) struct WaitQueue {
     waiters: HashMap<WaiterId, Waiter>,
-    /// Required ranges within one inode.
-    by_inode: BTreeSet<(InodeNumber, WaiterId)>,
-    /// Required ranges that span several inodes.
-    by_group: BTreeSet<(InodeGroup, WaiterId)>,
+    /// Indexed by `LockMode as usize`, so that a search visits no compatible request.
+    indexes: [RangeIndex; 3],
 }
 
-/// A range of inodes that contains every key of the lock range `range`.
-fn get_inode_bounds(range: &KeyRange) -> RangeInclusive<InodeNumber> {
-    let group = range.start.group();
-    let first = range.start.parse_fields().map_or(InodeNumber::new(group, 0), |fields| fields.inode);
-    first..=range.end.parse_fields().map_or(InodeNumber::new(group, u16::MAX), |fields| fields.inode)
+/// Whether `range` is one name, one directory time or the attributes of one inode.
+fn is_indivisible(range: &KeyRange) -> bool {
+    range.start.parse_fields().is_some_and(|KeyFields { inode, kind, .. }| match kind {
+        KeyKind::Inode => *range == KeyRange::for_attributes(inode),
+        KeyKind::DirectoryTime => *range == KeyRange::for_kind(inode, kind),
+        _ => range.end.as_bytes().strip_suffix(&[0]) == Some(range.start.as_bytes()),
+    })
 }
 
 impl WaitQueue {
     pub fn insert(&mut self, id: WaiterId, waiter: Waiter) {
-        for lock in &waiter.locks {
-            match get_inode_bounds(&lock.required).into_inner() {
-                (first, last) if first == last => self.by_inode.insert((first, id)),
-                (first, _) => self.by_group.insert((first.group(), id)),
-            };
+        for (lock_index, LockSpec { required, mode, .. }) in waiter.locks.iter().enumerate() {
+            let index = &mut self.indexes[*mode as usize];
+            if is_indivisible(required) {
+                index.indivisible.insert((required.start.clone(), (id, lock_index)));
+            } else {
+                index.divisible.insert((required.start.group(), (id, lock_index)));
+            }
         }
         self.waiters.insert(id, waiter);
     }
 
     pub fn remove(&mut self, id: WaiterId) -> Option<Waiter> {
         let waiter = self.waiters.remove(&id)?;
-        for lock in &waiter.locks {
-            let first = *get_inode_bounds(&lock.required).start();
-            self.by_inode.remove(&(first, id));
-            self.by_group.remove(&(first.group(), id));
+        for (lock_index, LockSpec { required, mode, .. }) in waiter.locks.iter().enumerate() {
+            let index = &mut self.indexes[*mode as usize];
+            index.indivisible.remove(&(required.start.clone(), (id, lock_index)));
+            index.divisible.remove(&(required.start.group(), (id, lock_index)));
         }
         Some(waiter)
     }
@@ -85,16 +97,18 @@ impl WaitQueue {
         range: &'a KeyRange,
         mode: LockMode,
     ) -> impl Iterator<Item = (WaiterId, &'a KeyRange)> {
-        let (first, last) = get_inode_bounds(range).into_inner();
-        let group = first.group();
-        let narrow = self.by_inode.range((first, WaiterId::MIN)..=(last, WaiterId::MAX)).map(|entry| entry.1);
-        let wide = self.by_group.range((group, WaiterId::MIN)..=(group, WaiterId::MAX)).map(|entry| entry.1);
-        narrow
-            .chain(wide)
-            .map(|id| (id, &self.waiters[&id]))
-            .filter(move |(_, waiter)| waiter.client_id != client_id && !waiter.is_stalled)
-            .flat_map(|(id, waiter)| waiter.locks.iter().map(move |lock| (id, lock)))
-            .filter(move |(_, lock)| !lock.mode.is_compatible(mode) && lock.required.overlaps(range))
-            .map(|(id, lock)| (id, &lock.required))
+        let modes = [LockMode::Shared, LockMode::ConcurrentWrite, LockMode::Exclusive].into_iter();
+        let indexes = modes.filter(move |other| !other.is_compatible(mode)).map(|other| &self.indexes[other as usize]);
+        let (group, first, last) = (range.start.group(), (WaiterId::MIN, 0), (WaiterId::MAX, usize::MAX));
+        let lock_ids = indexes.flat_map(move |index| {
+            let following = index.indivisible.range((range.start.clone(), first)..);
+            let indivisible = following.take_while(|entry| entry.0 < range.end).map(|entry| entry.1);
+            indivisible.chain(index.divisible.range((group, first)..=(group, last)).map(|entry| entry.1))
+        });
+        lock_ids.filter_map(move |(id, lock_index)| {
+            let waiter = &self.waiters[&id];
+            let required = &waiter.locks[lock_index].required;
+            (waiter.client_id != client_id && !waiter.is_stalled && required.overlaps(range)).then_some((id, required))
+        })
     }
 }
