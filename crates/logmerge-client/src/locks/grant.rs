@@ -60,7 +60,7 @@ impl State {
             }
             self.add_granted_lock(range, *mode);
         }
-        if grant.request_id != 0 {
+        if grant.is_loan {
             self.loans.record_borrowed_ranges(&grant.transfers);
         }
         let range_count = grant.locks.len() + grant.transfers.len();

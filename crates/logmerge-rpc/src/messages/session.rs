@@ -107,6 +107,8 @@ pub struct Grant {
     pub locks: Vec<(KeyRange, LockMode)>,
     /// Further locks, which `view` need not cover. Their contents are current.
     pub transfers: Vec<Transfer>,
+    /// Few clients have asked for `transfers`, so their previous holder probably needs them next.
+    pub is_loan: bool,
     /// Directories with several writers, whose time was requested shared and is not locked. The operation
     /// reads it once from `view`, which is then linearizable.
     pub unlocked_times: Vec<InodeNumber>,

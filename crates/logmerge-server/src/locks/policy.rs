@@ -4,7 +4,7 @@ use logmerge_format::{ClientId, KeyFields, KeyKind, KeyRange};
 use logmerge_rpc::messages::{LockMode, LockSpec, Transfer};
 
 use super::contention::Contention;
-use super::holders::{Holders, find_conflicts};
+use super::holders::Holders;
 use super::queue::WaitQueue;
 
 /// A desired range with more held ranges than this is in use by many clients, and is not examined further.
@@ -22,7 +22,7 @@ impl GrantPolicy<'_> {
     pub fn choose_lock(&self, lock: &LockSpec) -> (KeyRange, LockMode) {
         let LockSpec { required, desired, mode } = lock;
         let upgrade_if_free = || {
-            let is_free = self.is_free(required, LockMode::Exclusive);
+            let is_free = *mode == LockMode::Exclusive || self.is_free(required, LockMode::Exclusive);
             (required.clone(), if is_free { LockMode::Exclusive } else { *mode })
         };
         let Some(KeyFields {
@@ -61,13 +61,13 @@ impl GrantPolicy<'_> {
             range.contains_range(&KeyRange::for_kind(fields.inode, KeyKind::DirectoryEntry))
                 && self.contention.is_contended(fields.inode)
         });
-        self.holders.is_held(self.client_id, range, *mode)
-            || !is_shared_directory && self.is_free(range, *mode)
+        !is_shared_directory && self.is_free(range, *mode)
+            || self.holders.is_held(self.client_id, range, *mode)
     }
 
     fn is_free(&self, range: &KeyRange, mode: LockMode) -> bool {
         self.holders.iter_overlapping(range).enumerate().all(|(index, (_, holders))| {
-            index < MAX_EXAMINED_RANGES && find_conflicts(holders, self.client_id, mode).next().is_none()
+            index < MAX_EXAMINED_RANGES && holders.iter_conflicts(self.client_id, mode).next().is_none()
         }) && self.queue.iter_conflicts(self.client_id, range, mode).next().is_none()
     }
 
@@ -82,7 +82,7 @@ impl GrantPolicy<'_> {
                 return required.clone();
             }
             conflicts.extend(
-                find_conflicts(holders, self.client_id, *mode).next().map(|_| (&range.start, &range.end)),
+                holders.iter_conflicts(self.client_id, *mode).next().map(|_| (range.start, range.end)),
             );
         }
         let waiting = self.queue.iter_conflicts(self.client_id, desired, *mode);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use logmerge_format::{ClientId, InodeGroup, Key, KeyFields, KeyKind, KeyRange};
+use logmerge_format::{ClientId, InodeGroup, InodeNumber, Key, KeyFields, KeyKind, KeyRange};
 use logmerge_rpc::messages::{LockMode, LockSpec, RequestId, Ticket};
 use logmerge_runtime::HashMap;
 
@@ -98,7 +98,8 @@ impl WaitQueue {
         mode: LockMode,
     ) -> impl Iterator<Item = (WaiterId, &'a KeyRange)> {
         let modes = [LockMode::Shared, LockMode::ConcurrentWrite, LockMode::Exclusive].into_iter();
-        let indexes = modes.filter(move |other| !other.is_compatible(mode)).map(|other| &self.indexes[other as usize]);
+        let indexes =
+            modes.filter(move |other| !other.is_compatible(mode)).map(|other| &self.indexes[other as usize]);
         let (group, first, last) = (range.start.group(), (WaiterId::MIN, 0), (WaiterId::MAX, usize::MAX));
         let lock_ids = indexes.flat_map(move |index| {
             let following = index.indivisible.range((range.start.clone(), first)..);
@@ -108,7 +109,8 @@ impl WaitQueue {
         lock_ids.filter_map(move |(id, lock_index)| {
             let waiter = &self.waiters[&id];
             let required = &waiter.locks[lock_index].required;
-            (waiter.client_id != client_id && !waiter.is_stalled && required.overlaps(range)).then_some((id, required))
+            (waiter.client_id != client_id && !waiter.is_stalled && required.overlaps(range))
+                .then_some((id, required))
         })
     }
 }

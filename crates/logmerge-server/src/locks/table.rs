@@ -15,7 +15,7 @@ use logmerge_rpc::messages::{
 use logmerge_runtime::{HashMap, Settings};
 
 use super::contention::Contention;
-use super::holders::{Holders, find_conflicts};
+use super::holders::Holders;
 use super::open_inodes::OpenInodes;
 use super::policy::GrantPolicy;
 use super::queue::{WaitQueue, Waiter, WaiterId};
@@ -92,7 +92,7 @@ impl LockTable {
             events: Vec::new(),
             last_number: 0,
             stall_timeout: settings.lease / 20,
-            transfer_lifetime: settings.lease,
+            transfer_lifetime: settings.lease / 2,
             now,
         }
     }
@@ -304,7 +304,7 @@ impl LockTable {
         let holder_ids: BTreeSet<ClientId> = self
             .holders
             .iter_overlapping(&lock.required)
-            .flat_map(|(_, holders)| find_conflicts(holders, client_id, lock.mode))
+            .flat_map(|(_, holders)| holders.iter_conflicts(client_id, lock.mode))
             .collect();
         let retained = (lock.mode != LockMode::Exclusive).then_some(lock.mode);
         let requester = (holder_ids.len() <= MAX_TRANSFERRING_HOLDERS).then_some(client_id);
@@ -352,11 +352,12 @@ impl LockTable {
             stream.revocations.values().any(|pending| pending.required.overlaps(&lock.required))
                 || !self.holders.is_held(client_id, &lock.required, lock.mode)
         });
-        let mut transfers = Vec::new();
+        let (mut transfers, mut is_loan) = (Vec::new(), false);
         for lock in &locks {
-            self.transfers.take_transfers(client_id, &lock.required, &mut transfers);
+            is_loan |= self.transfers.take_transfers(client_id, &lock.required, &mut transfers);
         }
-        let mut grant = Box::new(Grant { request_id, ticket: id.ticket, unlocked_times, ..Grant::default() });
+        let mut grant =
+            Box::new(Grant { request_id, ticket: id.ticket, unlocked_times, is_loan, ..Grant::default() });
         for lock in &locks {
             if let Some(directory) = get_time_directory(lock).filter(|_| lock.mode == LockMode::Exclusive) {
                 // Readers must see the time that `utimensat` sets, without waiting for its commit.
@@ -379,7 +380,12 @@ impl LockTable {
     fn finish_grant(&mut self, client_id: ClientId, mut grant: Box<Grant>, transfers: Vec<Transfer>) {
         let grant_number = Some(self.streams[&client_id].grant_count);
         for mut transfer in transfers {
-            if self.get_policy(client_id).accepts_transfer(&transfer) {
+            let is_granted = |(range, mode): &(KeyRange, LockMode)| {
+                mode.includes(transfer.mode) && range.contains_range(&transfer.range)
+            };
+            if grant.locks.last().is_some_and(is_granted) {
+                grant.transfers.push(transfer);
+            } else if self.get_policy(client_id).accepts_transfer(&transfer) {
                 match self.holders.add_lock(client_id, &transfer.range, transfer.mode, grant_number)[..] {
                     [(_, mode)] => transfer.mode = mode,
                     ref parts => grant.locks.extend_from_slice(parts),

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use logmerge_format::{ClientId, Key, KeyRange};
+use logmerge_format::{ClientId, Key, KeyKind, KeyRange};
 use logmerge_rpc::messages::{ItemRange, LockMode, Transfer};
 use logmerge_runtime::HashMap;
 use rangemap::RangeMap;
@@ -14,6 +14,8 @@ use rangemap::RangeMap;
 use super::holders::to_std_range;
 
 const MAX_GENERATION_BYTES: usize = 64 << 20;
+/// The first this many grants of an offer are loans.
+const MAX_LOAN_COUNT: u64 = 8;
 
 fn compute_size(transfer: &Transfer) -> usize {
     size_of::<Transfer>() + transfer.contents.iter().map(ItemRange::size_bytes).sum::<usize>()
@@ -22,6 +24,7 @@ fn compute_size(transfer: &Transfer) -> usize {
 struct Offer {
     offer_number: u64,
     requester: ClientId,
+    grant_count: u64,
     transfers: Vec<Transfer>,
 }
 
@@ -55,42 +58,59 @@ impl TransferCache {
         requester: ClientId,
         transfers: Vec<Transfer>,
     ) {
-        if self.0[0].size_bytes > MAX_GENERATION_BYTES {
+        self.store_offer(required, Offer { offer_number, requester, grant_count: 0, transfers });
+    }
+
+    fn store_offer(&mut self, required: KeyRange, offer: Offer) {
+        if self.0[0].size_bytes + self.0[0].current_ranges.len() * 2 * size_of::<KeyRange>()
+            > MAX_GENERATION_BYTES
+        {
             self.start_generation(self.0[0].started_at);
         }
         let generation = &mut self.0[0];
-        for transfer in &transfers {
+        for transfer in &offer.transfers {
             generation.size_bytes += compute_size(transfer);
-            generation.current_ranges.insert(to_std_range(&transfer.range), offer_number);
+            if !generation.is_current(&transfer.range, offer.offer_number) {
+                generation.current_ranges.insert(to_std_range(&transfer.range), offer.offer_number);
+            }
         }
-        generation.offers.insert(required, Offer { offer_number, requester, transfers });
+        generation.offers.insert(required, offer);
     }
 
-    /// Appends the current transfers that go with a lock on `required`. The shared ones stay for other
-    /// clients, without their file data.
-    pub fn take_transfers(&mut self, client_id: ClientId, required: &KeyRange, output: &mut Vec<Transfer>) {
-        for generation in &mut self.0 {
-            let Some((required, mut offer)) = generation.offers.remove_entry(required) else { continue };
-            offer.transfers.retain(|transfer| generation.is_current(&transfer.range, offer.offer_number));
-            if offer.requester == client_id {
-                output.extend(offer.transfers.extract_if(.., |transfer| transfer.mode != LockMode::Shared));
-            }
-            output
-                .extend(offer.transfers.iter().filter(|transfer| transfer.mode == LockMode::Shared).cloned());
-            for transfer in &mut offer.transfers {
-                let data = transfer.contents.extract_if(.., |contents| !contents.keys.is_lock_range());
-                generation.size_bytes -= data.map(|contents| contents.size_bytes()).sum::<usize>();
-            }
-            if !offer.transfers.is_empty() {
-                generation.offers.insert(required, offer);
-            }
-            return;
+    /// Appends the current transfers that go with a lock on `required`, and returns whether they are a loan. The
+    /// shared ones stay for other clients, without their file data.
+    pub fn take_transfers(
+        &mut self,
+        client_id: ClientId,
+        required: &KeyRange,
+        output: &mut Vec<Transfer>,
+    ) -> bool {
+        let removed = self
+            .0
+            .iter_mut()
+            .find_map(|generation| Some((generation.offers.remove_entry(required)?, generation)));
+        let Some(((required, mut offer), generation)) = removed else { return false };
+        generation.size_bytes -= offer.transfers.iter().map(compute_size).sum::<usize>();
+        offer.transfers.retain(|transfer| generation.is_current(&transfer.range, offer.offer_number));
+        if offer.requester == client_id {
+            output.extend(offer.transfers.extract_if(.., |transfer| transfer.mode != LockMode::Shared));
         }
+        for transfer in offer.transfers.iter_mut().filter(|transfer| transfer.mode == LockMode::Shared) {
+            output.push(transfer.clone());
+            transfer.contents.retain(|contents| contents.keys.start.kind() != Some(KeyKind::Data));
+        }
+        offer.grant_count += 1;
+        let is_loan = offer.grant_count <= MAX_LOAN_COUNT;
+        if !offer.transfers.is_empty() {
+            self.store_offer(required, offer);
+        }
+        is_loan
     }
 
     pub fn invalidate_range(&mut self, range: &KeyRange) {
-        for generation in &mut self.0 {
-            generation.current_ranges.remove(to_std_range(range));
+        let range = to_std_range(range);
+        for generation in self.0.iter_mut().filter(|generation| generation.current_ranges.overlaps(&range)) {
+            generation.current_ranges.remove(range.clone());
         }
     }
 

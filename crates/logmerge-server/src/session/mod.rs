@@ -2,6 +2,7 @@
 
 mod admission;
 mod lease;
+mod outbox;
 mod soft_state;
 mod stream;
 mod validation;
@@ -58,7 +59,9 @@ impl Context {
     fn update_state<T>(&self, update: impl FnOnce(&mut SoftState) -> T) -> T {
         let mut state = self.state.lock();
         let result = update(&mut state);
-        state.dispatch_messages();
+        let outboxes = state.dispatch_messages();
+        drop(state);
+        outboxes.iter().for_each(|outbox| outbox.wake_stream());
         result
     }
 

@@ -4,15 +4,17 @@
 //! stream task adds views and encodes them outside it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use logmerge_format::{ClientId, HybridTime, TreeId};
 use logmerge_rpc::messages::{ClientMessage, ClientReport, CommitRecord, ServerMessage};
 use logmerge_runtime::Settings;
-use tokio::sync::mpsc;
+use smallvec::SmallVec;
 
 use super::admission::{Admission, ClusterLoad, CreditRequest};
 use super::lease::Lease;
+use super::outbox::{Outbox, OutboxSender};
 use super::validation::MAX_REQUEST_COUNT;
 use crate::locks::{AdvisoryTable, LockEvent, LockRequest, LockTable};
 
@@ -43,7 +45,7 @@ struct ClientState {
     lease: Lease,
     stream_number: Option<u64>,
     /// Bounded by the client's unanswered requests and by the requests that wait for its locks.
-    outgoing: Option<mpsc::UnboundedSender<ServerMessage>>,
+    outgoing: Option<OutboxSender>,
     /// Requests that wait for lock recovery.
     deferred: Vec<ClientMessage>,
 }
@@ -51,8 +53,7 @@ struct ClientState {
 impl ClientState {
     fn send_message(&self, message: ServerMessage) {
         if let Some(outgoing) = &self.outgoing {
-            // The client repeats its requests on its next stream.
-            let _ = outgoing.send(message);
+            outgoing.push_message(message).inspect(|outbox| outbox.wake_stream());
         }
     }
 }
@@ -129,7 +130,7 @@ impl SoftState {
         StreamId { client_id, stream_number }: StreamId,
         report: &ClientReport,
         now: Duration,
-    ) -> Result<mpsc::UnboundedReceiver<ServerMessage>, StreamError> {
+    ) -> Result<Arc<Outbox>, StreamError> {
         let client = self.clients.get_mut(&client_id).ok_or(StreamError::Fenced)?;
         if client.stream_number >= Some(stream_number) {
             return Err(StreamError::Superseded);
@@ -140,7 +141,7 @@ impl SoftState {
                 "reported lock conflicts with another client's (range={range:?})"
             )));
         }
-        let (sender, receiver) = mpsc::unbounded_channel();
+        let (sender, receiver) = Outbox::create_pair();
         client.stream_number = Some(stream_number);
         client.outgoing = Some(sender);
         client.deferred.clear();
@@ -303,8 +304,9 @@ impl SoftState {
         }
     }
 
-    /// Moves the messages that the tables have produced to their clients' streams.
-    pub fn dispatch_messages(&mut self) {
+    /// Moves the messages that the tables have produced to their clients' streams, and returns those to wake.
+    pub fn dispatch_messages(&mut self) -> SmallVec<[Arc<Outbox>; 4]> {
+        let mut outboxes = SmallVec::new();
         let time = self.time;
         let lock_messages = self.locks.drain_events().map(|(client_id, event)| match event {
             LockEvent::Grant(mut grant) => {
@@ -319,9 +321,10 @@ impl SoftState {
         for (client_id, message) in
             lock_messages.chain(notifications).chain(self.admission.messages.drain(..))
         {
-            if let Some(client) = self.clients.get(&client_id) {
-                client.send_message(message);
+            if let Some(outgoing) = self.clients.get(&client_id).and_then(|client| client.outgoing.as_ref()) {
+                outboxes.extend(outgoing.push_message(message));
             }
         }
+        outboxes
     }
 }

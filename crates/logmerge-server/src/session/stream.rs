@@ -1,16 +1,18 @@
 //! The task that serves one client's stream.
 
+use std::sync::Arc;
+
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use logmerge_format::{ClientId, KeyKind, KeyRange};
 use logmerge_rpc::messages::{ClientMessage, Grant, LockMode, ServerMessage};
 use logmerge_rpc::{Receiver, Sender};
-use tokio::sync::mpsc;
 
 use super::Context;
 use super::admission::CreditRequest;
 use super::lease::Lease;
+use super::outbox::Outbox;
 use super::soft_state::{StreamError, StreamId};
 use super::validation::validate_message;
 use crate::state::{ClusterState, Command, Output};
@@ -83,7 +85,7 @@ impl<'a> Stream<'a> {
     async fn open_session(
         &mut self,
         receiver: &mut Receiver<ClientMessage>,
-    ) -> Result<mpsc::UnboundedReceiver<ServerMessage>, StreamError> {
+    ) -> Result<Arc<Outbox>, StreamError> {
         let context = self.context;
         self.sender.send(&ServerMessage::Ready)?;
         let message = receiver.receive().await?;
@@ -111,13 +113,17 @@ impl<'a> Stream<'a> {
     async fn exchange_messages(
         &mut self,
         receiver: &mut Receiver<ClientMessage>,
-        mut outgoing: mpsc::UnboundedReceiver<ServerMessage>,
+        outgoing: Arc<Outbox>,
     ) -> Result<std::convert::Infallible, StreamError> {
         loop {
             tokio::select! {
                 biased;
                 Some(reply) = self.replies.next() => self.send_message(reply?)?,
-                message = outgoing.recv() => self.send_message(message.ok_or(StreamError::Superseded)?)?,
+                messages = outgoing.receive_messages() => {
+                    for message in messages.ok_or(StreamError::Superseded)? {
+                        self.send_message(message)?;
+                    }
+                }
                 message = receiver.receive(), if self.replies.len() < MAX_PENDING_REPLIES => {
                     self.handle_message(message?).await?;
                 }
