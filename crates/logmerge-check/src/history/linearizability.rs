@@ -156,6 +156,37 @@ fn group_by_object<'a>(operations: &[&'a Operation], max_clock_skew: u64) -> BTr
     objects
 }
 
+/// Of a thread's equal reads that no change overlaps or separates, only the first and the last say anything. The
+/// search needs memory quadratic in the number of steps.
+fn remove_repeated_reads(steps: &mut Vec<Step>) {
+    steps.sort_by_key(|step| step.operation.invoke_time);
+    let mut is_repeated = vec![false; steps.len()];
+    // Each thread's last value, and the index of its last read unless that was the first.
+    let mut runs = BTreeMap::<_, (Value, Option<usize>)>::new();
+    let mut last_change_time = 0;
+    for (index, step) in steps.iter().enumerate() {
+        match step.access {
+            Access::Change(_) | Access::PossibleChange(_) => {
+                runs.clear();
+                last_change_time = last_change_time.max(step.return_time);
+            }
+            Access::Value(value) if step.operation.invoke_time > last_change_time => {
+                match runs.get_mut(&step.operation.thread_id) {
+                    Some((last_value, last_index)) if *last_value == value => {
+                        if let Some(last_index) = last_index.replace(index) {
+                            is_repeated[last_index] = true;
+                        }
+                    }
+                    _ => _ = runs.insert(step.operation.thread_id, (value, None)),
+                }
+            }
+            _ => {}
+        }
+    }
+    let mut is_repeated = is_repeated.into_iter();
+    steps.retain(|_| is_repeated.next() == Some(false));
+}
+
 /// Prints the first operation that no order could include, after those that precede or overlap it.
 fn describe_failure(object: Object, steps: &[Step]) -> String {
     let mut message = format!("no valid order of the operations was found (object={object:?})");
@@ -173,7 +204,8 @@ fn describe_failure(object: Object, steps: &[Step]) -> String {
 }
 
 pub(super) fn check_objects(operations: &[&Operation], max_clock_skew: u64, report: &mut HistoryReport) {
-    for (object, steps) in group_by_object(operations, max_clock_skew) {
+    for (object, mut steps) in group_by_object(operations, max_clock_skew) {
+        remove_repeated_reads(&mut steps);
         report.object_count += 1;
         let remaining_steps = AtomicI64::new(MAX_STEP_COUNT);
         let history: Vec<_> = steps

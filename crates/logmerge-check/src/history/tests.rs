@@ -115,6 +115,20 @@ fn wrong_answers_after_a_change_are_detected() {
 }
 
 #[test]
+fn one_stale_read_among_many_is_detected() {
+    let mut calls = vec![(2, READ, Value(7)); 8];
+    calls[0] = (1, change_file(Write(7)), Done);
+    assert_eq!(check_calls(&calls, None), []);
+    for index in 1..calls.len() {
+        let mut calls = calls.clone();
+        calls.insert(index, (1, change_file(Write(8)), Done));
+        assert_eq!(check_calls(&calls, None), [NotLinearizable]);
+        calls[index] = (2, READ, Value(ABSENT));
+        assert_eq!(check_calls(&calls, None), [NotLinearizable]);
+    }
+}
+
+#[test]
 fn unfinished_change_takes_effect_at_most_once() {
     for (first, second, expected_count) in [(0, 0, 0), (0, 7, 0), (7, 7, 0), (7, 0, 1), (7, 14, 1)] {
         let mut records = create_records(&[

@@ -8,6 +8,7 @@ mod library;
 mod posix;
 mod requests;
 
+use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -65,6 +66,10 @@ pub struct WorkloadOptions {
     pub request_interval: Duration,
 }
 
+fn is_client_gone(response: &Response) -> bool {
+    matches!(response, Response::Failed { errno: libc::ENOTCONN | libc::ECONNABORTED })
+}
+
 pub struct WorkloadThread {
     backend: Box<dyn Backend>,
     recorder: Arc<dyn Recorder>,
@@ -74,6 +79,7 @@ pub struct WorkloadThread {
     /// The last one is current.
     private_group_ids: std::ops::RangeInclusive<GroupId>,
     is_sharing: bool,
+    phase_length: Option<NonZeroU64>,
 }
 
 impl WorkloadThread {
@@ -95,7 +101,36 @@ impl WorkloadThread {
             random,
             private_group_ids: group_id..=group_id,
             is_sharing: true,
+            phase_length: None,
         }
+    }
+
+    /// In every third phase, all threads of the process stay in private groups and rarely commit. Otherwise some
+    /// thread causes a commit every few milliseconds, and a fence has little to lose.
+    pub fn with_private_phases(self, phase_length: NonZeroU64) -> Self {
+        Self { phase_length: Some(phase_length), ..self }
+    }
+
+    /// Reads shared objects, each many times in a row, until `is_stopped` is set or the client is gone. When a client
+    /// is cut off, its other threads soon wait for a lock, and only this one goes on using its caches.
+    pub fn poll_until<'a>(&'a mut self, is_stopped: &'a AtomicBool) -> BoxFuture<'a, ()> {
+        const READS_PER_OBJECT: usize = 600;
+        Box::pin(async move {
+            loop {
+                let object = Object {
+                    group_id: self.choose_shared_group(),
+                    slot: self.random.random_range(0..SLOT_COUNT),
+                };
+                for _ in 0..READS_PER_OBJECT {
+                    if is_stopped.load(Ordering::Relaxed)
+                        || is_client_gone(&self.run_request(Request::Read(object)).await)
+                    {
+                        return;
+                    }
+                    self.backend.sleep_for(self.options.request_interval).await;
+                }
+            }
+        })
     }
 
     /// Runs random requests until `is_stopped` is set or the client is gone.
@@ -105,9 +140,7 @@ impl WorkloadThread {
         Box::pin(async move {
             while !is_stopped.load(Ordering::Relaxed) {
                 let request = self.generate_request();
-                if let Response::Failed { errno: libc::ENOTCONN | libc::ECONNABORTED } =
-                    self.run_request(request).await
-                {
+                if is_client_gone(&self.run_request(request).await) {
                     return;
                 }
                 if self.random.random_ratio(1, MEAN_BURST_LENGTH) {
@@ -155,10 +188,14 @@ impl WorkloadThread {
         response
     }
 
-    fn choose_group(&mut self) -> GroupId {
+    fn choose_shared_group(&mut self) -> GroupId {
+        self.random.random_range(0..self.options.shared_group_count.max(1))
+    }
+
+    fn choose_group(&mut self, is_private_phase: bool) -> GroupId {
         self.is_sharing ^= self.random.random_ratio(1, 40);
-        if self.is_sharing {
-            return self.random.random_range(0..self.options.shared_group_count.max(1));
+        if self.is_sharing && !is_private_phase {
+            return self.choose_shared_group();
         }
         let (first_id, current_id) = self.private_group_ids.clone().into_inner();
         if self.random.random_ratio(1, 60) {
@@ -172,11 +209,17 @@ impl WorkloadThread {
     }
 
     fn generate_request(&mut self) -> Request {
-        let object = Object { group_id: self.choose_group(), slot: self.random.random_range(0..SLOT_COUNT) };
+        let is_private_phase = self
+            .phase_length
+            .is_some_and(|length| self.recorder.get_time() / length % 3 == self.thread_id.process_id % 3);
+        let object = Object {
+            group_id: self.choose_group(is_private_phase),
+            slot: self.random.random_range(0..SLOT_COUNT),
+        };
         let value = self.random.random_range(1..1 << 56);
         let change = match (self.random.random_range(0..100), object.kind()) {
-            (0..4, _) => return Request::Commit,
-            (4..8, _) => return Request::ListGroup(object.group_id),
+            (0..4, _) if !is_private_phase || self.random.random_ratio(1, 8) => return Request::Commit,
+            (0..8, _) => return Request::ListGroup(object.group_id),
             (8..50, _) => return Request::Read(object),
             (_, ObjectKind::Mode) => Change::Write(value & requests::MODE_MASK),
             (_, ObjectKind::Appended) => Change::Append(value),

@@ -41,11 +41,8 @@ impl Harness {
 
     async fn drain_backlog(&mut self) -> anyhow::Result<()> {
         let admin = self.admin.clone();
-        self.run_step("the backlog to drain", async {
-            let cut_number = admin.make_cut().await?;
-            admin.wait_for_status(|status| status.merge.retired_cut_number >= cut_number).await.map(drop)
-        })
-        .await
+        self.run_step("the backlog to drain", async { admin.wait_for_merge(admin.make_cut().await?).await })
+            .await
     }
 
     async fn check_file_system(&mut self) -> anyhow::Result<()> {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, bail, ensure};
-use clap::value_parser;
+use clap::{ValueEnum, value_parser};
 use logmerge_admin::{AdminClient, POLL_INTERVAL};
 use logmerge_check::history::{Record, Request, Response, ThreadId};
 use logmerge_rpc::{Role, Transport};
@@ -34,7 +34,7 @@ use crate::process::print_line;
 const DEFAULT_SETTINGS: &str = "lease=1500ms commit_interval=500ms merge_interval=500ms log_node_size=1KiB \
     main_leaf_size=2KiB main_parent_size=1KiB merge_task_size=16KiB merge_window_size=64KiB item_cache_size=256KiB \
     block_cache_size=2MiB lock_cache_ranges=256 backlog_soft_trees=12 backlog_hard_trees=24 raft_log_size=256KiB \
-    scrub_interval=5s scrub_rate=32MiB";
+    scrub_interval=5s scrub_rate=32MiB store_failure_timeout=2s";
 const MAX_NODE_COUNT: i64 = MAX_NODES_PER_ROLE as i64;
 
 #[derive(clap::Args)]
@@ -55,7 +55,7 @@ pub struct HarnessOptions {
     #[arg(long = "servers", value_name = "COUNT", default_value_t = 3, value_parser = value_parser!(u32).range(3..=9))]
     server_count: u32,
     /// Stores
-    #[arg(long = "stores", value_name = "COUNT", default_value_t = 3, value_parser = value_parser!(u32).range(3..=MAX_NODE_COUNT))]
+    #[arg(long = "stores", value_name = "COUNT", default_value_t = 4, value_parser = value_parser!(u32).range(3..=MAX_NODE_COUNT))]
     store_count: u32,
     /// Mounts
     #[arg(long = "mounts", value_name = "COUNT", default_value_t = 3, value_parser = value_parser!(u32).range(2..=MAX_NODE_COUNT))]
@@ -66,7 +66,7 @@ pub struct HarnessOptions {
     /// The most disk space that each store uses
     #[arg(long, value_name = "SIZE", default_value = "1GiB")]
     store_capacity: ByteSize,
-    /// The most requests per second on each mount
+    /// The most random requests per second on each mount
     #[arg(long, value_name = "COUNT", default_value_t = 200, value_parser = value_parser!(u32).range(1..))]
     rate: u32,
     /// How long each step of a recovery or of the final checks may take
@@ -190,7 +190,9 @@ impl Harness {
             sleep(probe_timeout).await;
             let version = admin.get_status().await?.ledger_version;
             let status = admin.wait_for_status(|status| {
-                status.healthy && status.stores.iter().all(|store| store.reconciled_version >= version)
+                status.healthy
+                    && status.moving_groups == 0
+                    && status.stores.iter().all(|store| store.reconciled_version >= version)
             });
             status.await?.leader.context("status names no leader")
         })
@@ -234,8 +236,7 @@ impl Harness {
             print_step(format_args!("end   {fault}"))?;
             self.end_fault(fault)?;
         }
-        let admin = self.admin.clone();
-        self.run_step("a leader", admin.set_merge_paused(false)).await
+        self.revert_fault_requests(&faults).await
     }
 
     async fn run_episodes(&mut self) -> anyhow::Result<()> {
@@ -251,7 +252,7 @@ impl Harness {
         let reader = self.run_step("the workload's start", open_history).await?;
         let mut monitor = ProgressMonitor { reader, outstanding_requests: BTreeMap::new() };
         let mut schedule =
-            Schedule::new(self.options.seed, self.nodes.ids.clone(), &self.options.fault_kinds);
+            Schedule::new(self.options.seed, self.nodes.ids.clone(), self.options.fault_kinds.clone());
         let mut remaining_count = self.options.fault_count;
         loop {
             let progress = monitor.wait_for_commits(self.options.mount_count as usize);
@@ -275,7 +276,16 @@ impl Harness {
     }
 }
 
-pub async fn run_harness(options: HarnessOptions) -> anyhow::Result<()> {
+pub async fn run_harness(mut options: HarnessOptions) -> anyhow::Result<()> {
+    let is_possible = |kind: &FaultKind| *kind != FaultKind::DrainStore || options.store_count > 3;
+    ensure!(
+        options.fault_kinds.iter().all(is_possible),
+        "drain-store needs four stores (stores={})",
+        options.store_count
+    );
+    if options.fault_kinds.is_empty() {
+        options.fault_kinds = FaultKind::value_variants().iter().copied().filter(is_possible).collect();
+    }
     let HarnessOptions { seed, fault_count, .. } = options;
     let nodes = options.create_nodes()?;
     let transport =

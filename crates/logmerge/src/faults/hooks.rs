@@ -36,7 +36,7 @@ impl FaultFile {
         Ok(Self(Arc::new(file.with_context(|| format!("open fault file failed (path={})", path.display()))?)))
     }
 
-    fn read_faults(&self) -> InjectedFaults {
+    pub fn read_faults(&self) -> InjectedFaults {
         let mut bytes = [0; 2];
         self.0.read_at(&mut bytes, 0).expect("read the fault file");
         InjectedFaults { clock_offset_hours: bytes[0] as i8, is_disk_full: bytes[1] != 0 }

@@ -1,13 +1,17 @@
 //! Starts and ends each kind of fault.
 
 use logmerge_admin::POLL_INTERVAL;
+use logmerge_format::StoreId;
+use logmerge_rpc::messages::StoreMembership;
 use rand::RngExt;
+use rand::seq::IndexedRandom;
 use rustix::process::Signal;
 use tokio::time::sleep;
 
 use super::disks;
-use super::harness::Harness;
+use super::harness::{Harness, print_step};
 use super::network::set_packet_drops;
+use super::nodes::NodeId;
 use super::schedule::{Fault, FaultKind};
 use crate::local_cluster::NodeRole;
 
@@ -15,16 +19,51 @@ use crate::local_cluster::NodeRole;
 const PAUSED_CUT_COUNT: u32 = 12;
 
 impl Harness {
+    async fn send_fault_request(&mut self, fault: &Fault) -> anyhow::Result<()> {
+        if fault.kind == FaultKind::MergePause {
+            self.admin.set_merge_paused(true).await?;
+            for _ in 0..PAUSED_CUT_COUNT {
+                self.admin.make_cut().await?;
+                sleep(POLL_INTERVAL).await;
+            }
+        } else if fault.kind == FaultKind::DrainStore {
+            self.admin.set_store_membership(StoreId(fault.nodes[0].index), StoreMembership::Draining).await?;
+        } else if let Some(client) = self.admin.list_clients().await?.choose(&mut self.random) {
+            // The client may have been fenced since it was listed.
+            if let Err(error) = self.admin.evict_client(client.id).await {
+                print_step(format_args!("eviction refused: {error:#}"))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Ends the faults that need a leader, once no other fault is left.
+    pub(super) async fn revert_fault_requests(&mut self, faults: &[Fault]) -> anyhow::Result<()> {
+        let admin = self.admin.clone();
+        self.run_step("a leader", async {
+            for fault in faults.iter().filter(|fault| fault.kind == FaultKind::DrainStore) {
+                admin.set_store_membership(StoreId(fault.nodes[0].index), StoreMembership::Active).await?;
+            }
+            admin.set_merge_paused(false).await
+        })
+        .await
+    }
+
+    async fn restart_outdated_majority(&mut self, nodes: &[NodeId]) -> anyhow::Result<()> {
+        let outdated_count = (nodes.len() - 1) / 2;
+        self.nodes.kill_nodes(&nodes[..outdated_count])?;
+        sleep(self.transport.config().settings.lease).await;
+        self.nodes.kill_nodes(nodes)?;
+        disks::empty_directory(&self.nodes.get_node(nodes[outdated_count]).get_data_directory())?;
+        nodes[..=outdated_count].iter().try_for_each(|node| self.nodes.start_node(*node))
+    }
+
     pub(super) async fn start_fault(&mut self, fault: &Fault) -> anyhow::Result<()> {
         use FaultKind::*;
+        if fault.kind.needs_leader() {
+            return self.send_fault_request(fault).await;
+        }
         let Some(&node) = fault.nodes.first() else {
-            if fault.kind == MergePause {
-                self.admin.set_merge_paused(true).await?;
-                for _ in 0..PAUSED_CUT_COUNT {
-                    self.admin.make_cut().await?;
-                    sleep(POLL_INTERVAL).await;
-                }
-            }
             self.packet_drops.extend_from_slice(&fault.packet_drops);
             return set_packet_drops(&self.packet_drops);
         };
@@ -63,11 +102,12 @@ impl Harness {
                 self.nodes.kill_nodes(&[node])?;
                 Ok(disks::empty_directory(&directory)?)
             }
+            OutdatedMajority => self.restart_outdated_majority(&fault.nodes).await,
             _ => self.nodes.kill_nodes(&fault.nodes),
         }
     }
 
-    /// Merging is resumed at the end of the episode, and a clock keeps its offset.
+    /// A clock keeps its offset.
     pub(super) fn end_fault(&mut self, fault: &Fault) -> anyhow::Result<()> {
         if !fault.packet_drops.is_empty() {
             self.packet_drops.retain(|drop| !fault.packet_drops.contains(drop));

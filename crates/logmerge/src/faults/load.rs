@@ -1,6 +1,7 @@
 //! Runs the history workload on the mounts of one host, and continues when a mount is restarted.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::num::NonZeroU64;
 use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -23,6 +24,8 @@ use crate::process::{format_node_name, watch_termination};
 
 pub const DEFAULT_DIRECTORY_NAME: &str = "faults";
 const FUSE_SUPER_MAGIC: fs::FsWord = 0x6573_5546;
+const POLLING_THREAD_COUNT: u32 = 2;
+const PHASE_MICROSECONDS: NonZeroU64 = NonZeroU64::new(3_000_000).unwrap();
 const MAX_FILE_SIZE: ByteSize = ByteSize::gib(1);
 
 #[derive(clap::Args)]
@@ -39,10 +42,10 @@ pub struct LoadOptions {
     /// Only read every object once. Do this last, so that the check sees every loss
     #[arg(long, conflicts_with_all = ["duration", "rate"])]
     read_all: bool,
-    /// The most requests per second on each mount [default: no limit]
+    /// The most random requests per second on each mount. Two more threads each repeat reads as often [default: no limit]
     #[arg(long, value_name = "COUNT", value_parser = value_parser!(u32).range(1..))]
     rate: Option<u32>,
-    /// Threads on each mount
+    /// Threads that send random requests on each mount
     #[arg(long = "threads", value_name = "COUNT", default_value_t = 3, value_parser = value_parser!(u32).range(1..=256))]
     thread_count: u32,
     /// Directories that all hosts contend for. Use about one for each mount, and the same number on every host
@@ -109,14 +112,16 @@ impl Load {
     /// Returns when the load is stopped or the mount process is gone, and whether `read_all` succeeded.
     fn run_threads(&self, mount_index: usize, process_id: u64, directory: Arc<OwnedFd>) -> bool {
         let LoadOptions { seed, thread_count, rate, .. } = self.options;
-        let options = WorkloadOptions {
-            seed,
-            shared_group_count: self.options.shared_group_count.into(),
-            max_file_bytes: self.options.max_file_size.as_u64() as usize,
-            request_interval: rate
-                .map_or(Duration::ZERO, |rate| Duration::from_secs(thread_count.into()) / rate),
-        };
         let run_thread = &|thread_index| {
+            let is_polling = thread_index >= thread_count;
+            let rate_divisor = if is_polling { 1 } else { thread_count };
+            let options = WorkloadOptions {
+                seed,
+                shared_group_count: self.options.shared_group_count.into(),
+                max_file_bytes: self.options.max_file_size.as_u64() as usize,
+                request_interval: rate
+                    .map_or(Duration::ZERO, |rate| Duration::from_secs(rate_divisor.into()) / rate),
+            };
             let backend = Box::new(PosixBackend::new(directory.clone()));
             let mut thread = WorkloadThread::new(
                 backend,
@@ -129,12 +134,17 @@ impl Load {
                 let part_index = u64::from(thread_index) * mount_count + mount_index as u64;
                 return block_on(thread.read_all_objects(part_index, u64::from(thread_count) * mount_count));
             }
-            block_on(thread.run_until(&self.is_stopped));
+            if is_polling {
+                block_on(thread.poll_until(&self.is_stopped));
+            } else {
+                block_on(thread.with_private_phases(PHASE_MICROSECONDS).run_until(&self.is_stopped));
+            }
             true
         };
+        let total_count = thread_count + if self.options.read_all { 0 } else { POLLING_THREAD_COUNT };
         std::thread::scope(|scope| {
             let threads: Vec<_> =
-                (0..thread_count).map(|index| scope.spawn(move || run_thread(index))).collect();
+                (0..total_count).map(|index| scope.spawn(move || run_thread(index))).collect();
             threads.into_iter().all(|thread| thread.join().expect("a panic aborts the process"))
         })
     }

@@ -73,7 +73,8 @@ impl Nodes {
             command.arg("--fault-file").arg(node.get_path(FAULT_FILE_NAME)).args(["--runtime-threads", "2"]);
             command.gid(id.get_port()).env("RUST_LOG", format!("{log_filter},logmerge::event=debug"));
         })?;
-        self.processes.insert(id, NodeProcess { child, may_exit: false });
+        let may_exit = self.open_fault_file(id)?.read_faults().is_disk_full;
+        self.processes.insert(id, NodeProcess { child, may_exit });
         Ok(())
     }
 

@@ -2,13 +2,14 @@
 
 use clap::ValueEnum;
 use rand::rngs::SmallRng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 
 use super::network::PacketDrop;
 use super::nodes::NodeId;
 use crate::local_cluster::NodeRole;
 
+const SERVICE_ROLES: [NodeRole; 2] = [NodeRole::Server, NodeRole::Store];
 const MAX_EPISODE_FAULTS: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
@@ -39,13 +40,28 @@ pub enum FaultKind {
     OldDisk,
     /// A node restarts on an empty data directory
     EmptyDisk,
+    /// Some servers or stores die before the others. They restart first, with one more on an empty data directory
+    OutdatedMajority,
     /// Merging is paused, so that the backlog grows to its limits
     MergePause,
+    /// A store's replicas move to the other stores, and back. Needs four stores
+    DrainStore,
+    /// An administrator evicts a client
+    EvictClient,
 }
 
 impl FaultKind {
     fn destroys_data(self) -> bool {
-        matches!(self, Self::Corruption | Self::OldDisk | Self::EmptyDisk)
+        matches!(self, Self::Corruption | Self::OldDisk | Self::EmptyDisk | Self::OutdatedMajority)
+    }
+
+    pub fn needs_leader(self) -> bool {
+        matches!(self, Self::MergePause | Self::DrainStore | Self::EvictClient)
+    }
+
+    /// Kinds with many variants are drawn more often.
+    fn get_weight(&self) -> u32 {
+        if matches!(self, Self::Kill | Self::Pause | Self::Partition | Self::OneWayPartition) { 3 } else { 1 }
     }
 }
 
@@ -54,6 +70,16 @@ pub struct Fault {
     pub kind: FaultKind,
     pub nodes: Vec<NodeId>,
     pub packet_drops: Vec<PacketDrop>,
+}
+
+impl Fault {
+    /// A cluster tolerates the loss of one server's and one store's data, and may refuse a second drain.
+    fn conflicts_with(&self, other: &Self) -> bool {
+        [self.kind, other.kind] == [FaultKind::DrainStore; 2]
+            || self.kind.destroys_data()
+                && other.kind.destroys_data()
+                && self.nodes[0].role == other.nodes[0].role
+    }
 }
 
 impl std::fmt::Display for Fault {
@@ -74,26 +100,19 @@ pub struct Schedule {
 }
 
 impl Schedule {
-    /// Empty `kinds` means all.
-    pub fn new(seed: u64, nodes: Vec<NodeId>, kinds: &[FaultKind]) -> Self {
-        let kinds = if kinds.is_empty() { FaultKind::value_variants() } else { kinds };
-        Self { random: SmallRng::seed_from_u64(seed), nodes, kinds: kinds.to_vec() }
+    pub fn new(seed: u64, nodes: Vec<NodeId>, kinds: Vec<FaultKind>) -> Self {
+        Self { random: SmallRng::seed_from_u64(seed), nodes, kinds }
     }
 
-    /// At most one server and one store lose data, which is what a cluster tolerates.
     pub fn draw_episode(&mut self, leader_index: u32, max_fault_count: usize) -> Vec<Fault> {
         let mut faults: Vec<Fault> = Vec::new();
         for _ in 0..self.random.random_range(1..=MAX_EPISODE_FAULTS).min(max_fault_count) {
             let fault = self.draw_fault(leader_index);
-            let get_damaged_role = |fault: &Fault| fault.kind.destroys_data().then(|| fault.nodes[0].role);
-            if get_damaged_role(&fault)
-                .is_none_or(|role| faults.iter().all(|other| get_damaged_role(other) != Some(role)))
-            {
+            if !faults.iter().any(|other| fault.conflicts_with(other)) {
                 faults.push(fault);
             }
         }
-        // This request needs a leader.
-        faults.sort_by_key(|fault| fault.kind != FaultKind::MergePause);
+        faults.sort_by_key(|fault| !fault.kind.needs_leader());
         faults
     }
 
@@ -102,19 +121,30 @@ impl Schedule {
     }
 
     fn draw_fault(&mut self, leader_index: u32) -> Fault {
-        let kind = *self.kinds.choose(&mut self.random).expect("kinds is not empty");
-        let needs_service =
-            kind.destroys_data() || matches!(kind, FaultKind::FullDisk | FaultKind::LostReplies);
-        let candidates =
-            self.list_nodes(|node| !needs_service || matches!(node.role, NodeRole::Server | NodeRole::Store));
-        let mut node = *candidates.choose(&mut self.random).expect("a cluster has servers");
+        let kind =
+            *self.kinds.choose_weighted(&mut self.random, FaultKind::get_weight).expect("kinds is not empty");
+        let roles: &[_] = match kind {
+            FaultKind::DrainStore => &[NodeRole::Store],
+            FaultKind::FullDisk | FaultKind::LostReplies => &SERVICE_ROLES,
+            _ if kind.destroys_data() => &SERVICE_ROLES,
+            _ if self.random.random_bool(0.25) => &[NodeRole::Mount],
+            _ => &NodeRole::ALL,
+        };
+        let candidates = self.list_nodes(|node| roles.contains(&node.role));
+        let mut node =
+            *candidates.choose(&mut self.random).expect("a cluster has servers, stores and mounts");
         if node.role == NodeRole::Server && self.random.random_bool(0.4) {
             node.index = leader_index;
         }
         let (nodes, packet_drops) = match kind {
             FaultKind::KillAll => (self.nodes.clone(), Vec::new()),
             FaultKind::KillRole => (self.list_nodes(|other| other.role == node.role), Vec::new()),
-            FaultKind::MergePause => (Vec::new(), Vec::new()),
+            FaultKind::OutdatedMajority => {
+                let mut nodes = self.list_nodes(|other| other.role == node.role);
+                nodes.shuffle(&mut self.random);
+                (nodes, Vec::new())
+            }
+            FaultKind::MergePause | FaultKind::EvictClient => (Vec::new(), Vec::new()),
             FaultKind::Partition | FaultKind::OneWayPartition | FaultKind::LostReplies => {
                 (Vec::new(), self.draw_packet_drops(kind, node))
             }
