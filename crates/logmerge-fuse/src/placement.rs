@@ -72,13 +72,19 @@ pub struct ThreadPlacement {
 }
 
 impl ThreadPlacement {
-    /// Returns `None` if the process has one core, or may not leave `SCHED_IDLE`, which takes `CAP_SYS_NICE`.
+    /// Returns `None` if the process has one core, was given another scheduling policy, or may not leave
+    /// `SCHED_IDLE`, which takes `CAP_SYS_NICE`.
     pub fn start(environment: &Environment) -> io::Result<Option<Arc<Self>>> {
         let allowed_cores = sched_getaffinity(None)?;
         let probe = || {
             [libc::SCHED_IDLE, libc::SCHED_OTHER].iter().all(|policy| set_policy(gettid(), *policy).is_ok())
         };
-        if allowed_cores.count() == 1 || !thread::Builder::new().spawn(probe)?.join().unwrap_or(false) {
+        // SAFETY: the call takes no pointer.
+        let has_default_policy = unsafe { libc::sched_getscheduler(0) } == libc::SCHED_OTHER;
+        if allowed_cores.count() == 1
+            || !has_default_policy
+            || !thread::Builder::new().spawn(probe)?.join().unwrap_or(false)
+        {
             return Ok(None);
         }
         let placement = Arc::new(Self {

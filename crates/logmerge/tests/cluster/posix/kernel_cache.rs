@@ -188,3 +188,52 @@ fn paused_daemon_leaves_nothing_cached_past_its_lease() {
         });
     });
 }
+
+#[test]
+fn stat_forces_the_commit_of_a_directory_and_a_walk_does_not() {
+    let cluster = Cluster::start("--mounts 2 --set lease=120s --set commit_interval=60s");
+    cluster.run_script("mkdir -p mnt/0/{1..40}/child; sync mnt/0");
+    let count_commits = |check: &str| {
+        let first_count = cluster.get_status_number("commit_count");
+        cluster.run_script(&format!("for name in {{1..40}}; do mktemp -p mnt/0/$name; {check}; done"));
+        cluster.get_status_number("commit_count") - first_count
+    };
+    count_commits("test -d mnt/1/$name/child");
+    let walk_count = count_commits("test -d mnt/1/$name/child");
+    // A daemon that cannot read its callers' kernel stacks treats each walk as a `stat`.
+    assert_eq!(walk_count < 40, fs::read("/proc/self/stack").is_ok(), "walk_count={walk_count}");
+    assert!(count_commits("test $(stat -c %.9Y mnt/1/$name) = $(stat -c %.9Y mnt/0/$name)") >= 40);
+}
+
+#[test]
+fn daemon_without_capabilities_is_coherent() {
+    let cluster = Cluster::start("--mounts 1");
+    cluster.run_script(&format!(
+        r#"mkdir unprivileged mnt/0/directory
+        if [[ $EUID == 0 ]]; then isolate='unshare --map-root-user --mount'; else isolate=; fi
+        $isolate bash -euc '
+            "$0" mount --config cluster.toml unprivileged & trap "kill $!; wait" EXIT
+            until mountpoint -q unprivileged; do kill -0 $!; sleep 0.05; done
+            for name in {{1..20}}; do
+                touch mnt/0/directory/$name
+                test -e unprivileged/directory/$name
+                test $(stat -c %.9Y unprivileged/directory) = $(stat -c %.9Y mnt/0/directory)
+            done' "{}""#,
+        env!("CARGO_BIN_EXE_logmerge")
+    ));
+}
+
+#[test]
+fn fuse_threads_return_to_normal_scheduling_after_a_burst() {
+    let cluster = Cluster::start("--mounts 1");
+    (0..2000).for_each(|_| assert!(!cluster.get_path("mnt/0/absent").exists()));
+    let script = format!(
+        "cd /proc/{}/task; for thread in $(grep -ls ^fuser- */comm | xargs dirname); do
+            echo $(cut -d' ' -f41 $thread/stat) $(grep Cpus_allowed: $thread/status)
+        done | sort -u",
+        cluster.get_process_id("mount-0").as_raw_pid()
+    );
+    let expected =
+        cluster.run_script("echo $(cut -d' ' -f41 /proc/self/stat) $(grep Cpus_allowed: /proc/self/status)");
+    crate::fixture::wait_until(|| cluster.run_script(&script) == expected);
+}
