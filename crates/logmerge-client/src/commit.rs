@@ -151,7 +151,7 @@ pub(crate) async fn run_commits(shared: Arc<Shared>) {
     let mut committer = Committer {
         shared: shared.clone(),
         log_writer: create_writer(),
-        data_writer: create_writer(),
+        data_writer: create_writer().with_double_buffering(),
         tree: None,
         last_transaction_number: 0,
         unsealed_segments: Vec::new(),

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -181,6 +182,9 @@ impl Disk for SystemDisk {
     }
 }
 
+/// A large write starts the writeback of each part of this size, so that the disk works while the rest is copied.
+const WRITEBACK_BYTES: usize = 1 << 20;
+
 struct SystemFile(File);
 
 impl DiskFile for SystemFile {
@@ -194,7 +198,21 @@ impl DiskFile for SystemFile {
     }
 
     fn write_all_at(&self, buffer: &[u8], offset: u64) -> io::Result<()> {
-        self.0.write_all_at(buffer, offset)
+        for (part, part_offset) in buffer.chunks(WRITEBACK_BYTES).zip((offset..).step_by(WRITEBACK_BYTES)) {
+            self.0.write_all_at(part, part_offset)?;
+            if part.len() == WRITEBACK_BYTES {
+                // SAFETY: the call takes no pointer. It leaves any write error for `sync_data` to report.
+                unsafe {
+                    libc::sync_file_range(
+                        self.0.as_raw_fd(),
+                        part_offset as _,
+                        part.len() as _,
+                        libc::SYNC_FILE_RANGE_WRITE,
+                    )
+                };
+            }
+        }
+        Ok(())
     }
 
     fn sync_data(&self) -> io::Result<()> {

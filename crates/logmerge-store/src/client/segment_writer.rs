@@ -102,6 +102,7 @@ pub struct SegmentWriter {
     finished_segments: Vec<SegmentId>,
     /// Set during each call, and so still set after one that failed or was cancelled.
     is_poisoned: bool,
+    max_batch_count: usize,
 }
 
 impl SegmentWriter {
@@ -115,7 +116,13 @@ impl SegmentWriter {
             unflushed: UnflushedWrites::default(),
             finished_segments: Vec::new(),
             is_poisoned: false,
+            max_batch_count: MAX_CONCURRENT_BATCHES,
         }
+    }
+
+    /// Doubles the buffers, so that a store receives its next batch while it syncs one.
+    pub fn with_double_buffering(self) -> Self {
+        Self { max_batch_count: 2 * MAX_CONCURRENT_BATCHES, ..self }
     }
 
     /// Waits until every block is durable. Returns the writes since the last flush, one for each segment.
@@ -166,7 +173,7 @@ impl BlockWriter for SegmentWriter {
         {
             self.unflushed.sent_batches.spawn(write);
         }
-        self.unflushed.wait_for_batches(MAX_CONCURRENT_BATCHES - 1).await?;
+        self.unflushed.wait_for_batches(self.max_batch_count - 1).await?;
         let id = match self.next_id {
             Some(id) => id,
             None => BlockId { segment_id: self.allocator.allocate_segment().await?, block_index: 0 },
