@@ -27,7 +27,7 @@ const MONITOR_PERIOD: Duration = Duration::from_millis(1);
 /// How often the follower checks whether the caller has moved.
 const CORE_CHECK_PERIOD: Duration = Duration::from_millis(1);
 /// A longer time between two requests ends a burst.
-const MAX_REQUEST_INTERVAL: Duration = Duration::from_millis(4);
+const MAX_REQUEST_INTERVAL: Duration = Duration::from_millis(8);
 const MIN_BURST_REQUESTS: u32 = 32;
 /// On a machine whose cores are all busy, one request in this many waits for the monitor.
 const MAX_BURST_REQUESTS: u32 = 1 << 14;
@@ -168,23 +168,28 @@ impl ThreadPlacement {
     }
 
     fn supervise_follower(&self, follower: Pid) {
-        let mut total_count = 0u32;
-        loop {
+        let (mut total_count, mut idle_time) = (0u32, Duration::ZERO);
+        let is_starved = loop {
             thread::sleep(MONITOR_PERIOD);
             let [served_count, foreign_count] =
                 [&self.served_count, &self.foreign_count].map(|count| count.swap(0, Ordering::Relaxed));
             self.followed_counter.inc_by(served_count.into());
             total_count = total_count.saturating_add(served_count);
-            if foreign_count * 4 >= served_count {
-                break;
+            if served_count == 0 && ThreadStatistics::read(follower.as_raw_pid() as u32).is_runnable() {
+                break true;
             }
-        }
+            // A request may be waiting for another node.
+            idle_time = if served_count == 0 { idle_time + MONITOR_PERIOD } else { Duration::ZERO };
+            if foreign_count * 4 > served_count || idle_time > MAX_REQUEST_INTERVAL {
+                break false;
+            }
+        };
         let restore_follower = || {
             // Both fail if the thread has exited.
             let _ = set_policy(follower, libc::SCHED_OTHER);
             let _ = sched_setaffinity(Some(follower), &self.allowed_cores);
         };
-        let is_starved = ThreadStatistics::read(follower.as_raw_pid() as u32).is_runnable();
+
         let mut burst = loop {
             let burst = self.burst.try_lock();
             restore_follower();

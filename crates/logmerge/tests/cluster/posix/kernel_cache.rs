@@ -3,7 +3,7 @@
 use std::fs::{self, File, Permissions};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 
 use rustix::fs::{Mode, OFlags};
@@ -236,4 +236,43 @@ fn fuse_threads_return_to_normal_scheduling_after_a_burst() {
     let expected =
         cluster.run_script("echo $(cut -d' ' -f41 /proc/self/stat) $(grep Cpus_allowed: /proc/self/status)");
     crate::fixture::wait_until(|| cluster.run_script(&script) == expected);
+}
+
+#[test]
+fn reply_that_a_starved_caller_applies_late_is_invalidated() {
+    run_in_each_kernel_mode("", |_, [reader, writer, _]| {
+        let mut core = rustix::thread::CpuSet::new();
+        core.set(rustix::thread::sched_getcpu());
+        for round in 0..10 {
+            fs::create_dir(writer.join("directory")).unwrap();
+            let [is_removed, is_finished] = [false; 2].map(AtomicBool::new);
+            let is_stale = run_threads(3, |index| match index {
+                0 => {
+                    std::thread::sleep(Duration::from_millis(150));
+                    let result = fs::remove_dir(writer.join("directory"));
+                    is_removed.store(true, Ordering::SeqCst);
+                    result.map(|()| false).unwrap()
+                }
+                1 => {
+                    rustix::thread::sched_setaffinity(None, &core).unwrap();
+                    while !is_finished.load(Ordering::SeqCst) {
+                        std::hint::spin_loop();
+                    }
+                    false
+                }
+                _ => {
+                    rustix::thread::sched_setaffinity(None, &core).unwrap();
+                    rustix::process::nice(15).unwrap();
+                    while !is_removed.load(Ordering::SeqCst) {
+                        // An exclusive create revalidates the name, even within its TTL.
+                        let _ = fs::hard_link(reader, reader.join("directory"));
+                    }
+                    let is_present = is_name_present(&reader.join("directory"));
+                    is_finished.store(true, Ordering::SeqCst);
+                    is_present
+                }
+            });
+            assert!(!is_stale.contains(&true), "round={round}");
+        }
+    });
 }
