@@ -82,7 +82,16 @@ impl ClusterCredentials {
     }
 
     pub fn get_credentials(&self, role: Role) -> Credentials {
-        Credentials::parse(self.pem_texts[role as usize].as_bytes(), self.cluster_id, role)
+        self.get_credentials_with_provider(role, |_| {})
+    }
+
+    /// `modify_provider` may replace the TLS algorithms.
+    pub fn get_credentials_with_provider(
+        &self,
+        role: Role,
+        modify_provider: fn(&mut CryptoProvider),
+    ) -> Credentials {
+        Credentials::parse(self.pem_texts[role as usize].as_bytes(), self.cluster_id, role, modify_provider)
             .expect("generated credentials are valid")
     }
 
@@ -132,13 +141,18 @@ impl Credentials {
         let path = role.get_credentials_path(directory);
         fs::read(&path)
             .map_err(Into::into)
-            .and_then(|pem_text| Self::parse(&pem_text, cluster_id, role))
+            .and_then(|pem_text| Self::parse(&pem_text, cluster_id, role, |_| {}))
             .map_err(|error| {
                 ConfigError(format!("load credentials failed: {error} (path={})", path.display()))
             })
     }
 
-    fn parse(pem_text: &[u8], cluster_id: ClusterId, role: Role) -> Result<Self, Box<dyn std::error::Error>> {
+    fn parse(
+        pem_text: &[u8],
+        cluster_id: ClusterId,
+        role: Role,
+        modify_provider: fn(&mut CryptoProvider),
+    ) -> Result<Self, Box<dyn std::error::Error>> {
         let certificates = CertificateDer::pem_slice_iter(pem_text).collect::<Result<Vec<_>, _>>()?;
         let (Ok(key), Ok([certificate, authority])) =
             (PrivateKeyDer::from_pem_slice(pem_text), <[_; 2]>::try_from(certificates))
@@ -159,11 +173,13 @@ impl Credentials {
             deprecated,
             reason = "ring has no post-quantum key exchange, but builds with only a C compiler"
         )]
-        let provider = Arc::new(CryptoProvider {
+        let mut provider = CryptoProvider {
             cipher_suites: vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256],
             kx_groups: vec![ring::kx_group::X25519],
             ..ring::default_provider()
-        });
+        };
+        modify_provider(&mut provider);
+        let provider = Arc::new(provider);
 
         let mut client_config = ClientConfig::builder_with_provider(provider.clone())
             .with_safe_default_protocol_versions()?

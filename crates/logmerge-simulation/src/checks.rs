@@ -6,6 +6,7 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use logmerge_check::fsck::{FsckOptions, FsckTotals, check_cluster};
 use logmerge_fs::{FileSystem, FileType, Options};
 use logmerge_rpc::Role;
+use logmerge_rpc::messages::{StoreMembership, StoreStatus};
 use logmerge_testkit::{NodeId, TestCluster};
 use tokio::time::sleep;
 
@@ -43,16 +44,21 @@ pub async fn remove_contents(client: &FileSystem, directory: &Path) -> logmerge_
 /// Runs `fsck` and deletes every file. The backlog must then drain, and each store must drop every block but the
 /// root directory's. All clients must be closed or dead.
 pub async fn assert_clean_and_reclaimable(cluster: &TestCluster) {
-    cluster.wait_until_healthy().await;
+    let is_active = |store: &StoreStatus| store.membership == StoreMembership::Active;
+    cluster
+        .wait_for_status(|status| {
+            status.healthy && status.moving_groups == 0 && status.stores.iter().all(is_active)
+        })
+        .await;
     assert_fsck_clean(cluster).await;
     let client = connect_client(cluster).await;
     remove_contents(&client, Path::new("/")).await.expect("remove every file");
-    client.create_dir("last").and_then(|_| client.remove_dir("last")).await.expect("use the freed space");
     // Dead clients keep their files open until they are fenced, which takes long if nobody waits for them.
     client.close().await.expect("close");
     cluster.evict_clients().await;
     let client = connect_client(cluster).await;
     client.sweep_orphans().await.expect("sweep orphans");
+    client.create_dir("last").and_then(|_| client.remove_dir("last")).await.expect("use the freed space");
     client.close().await.expect("close");
 
     let status = cluster.merge_and_wait().await;

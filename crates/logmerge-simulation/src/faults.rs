@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::join_all;
-use logmerge_rpc::messages::ClusterStatus;
+use logmerge_rpc::messages::{ClusterStatus, StoreMembership};
 use logmerge_runtime::Disk;
 use logmerge_runtime::simulated::{DiskSnapshot, SimulatedDisk};
 use logmerge_testkit::{NodeId, Scheduler, TestCluster};
@@ -42,6 +42,8 @@ pub enum FaultKind {
     /// The target's requests arrive, and its connections are reset before the replies do.
     LostReplies,
     ClockJump,
+    /// A store is drained, and made active again before or after its groups have moved.
+    StoreDrain,
     SlowDisk,
     /// The disk fails from one of its next operations on, such as the sync of a write. A power loss follows.
     FailingDisk,
@@ -181,7 +183,8 @@ impl<'a> FaultInjector<'a> {
     pub async fn inject_faults(self, duration: Duration, random: &mut Random) -> BTreeMap<FaultKind, u64> {
         // A seed that uses few kinds repeats and combines them more often.
         let kind_count = choose_value(random, &[3, 6, FaultKind::CHOICES.len()]);
-        let kinds: Vec<_> = FaultKind::CHOICES.sample(random, kind_count).copied().collect();
+        let mut kinds: Vec<_> = FaultKind::CHOICES.sample(random, kind_count).copied().collect();
+        kinds.extend(self.may_move_groups().then_some(FaultKind::StoreDrain));
         let max_interval = LEASE / choose_value(random, &[2, 4, 8]);
         let end_time = self.scheduler.get_time() + duration;
         let faults = futures::stream::unfold(random, async |random| {
@@ -248,6 +251,18 @@ impl<'a> FaultInjector<'a> {
                 if matches!(target, Target::Client(_)) {
                     clock.jump_monotonic_time(duration);
                 }
+            }
+            (StoreDrain, _) => {
+                let store_index = random.random_range(0..self.cluster.config().stores.len() as u32);
+                if self.cluster.set_store_membership(store_index, StoreMembership::Draining).await.is_ok() {
+                    self.record_fault(Fault { target: Target::Node(NodeId::Store(store_index)), ..fault });
+                    sleep(duration).await;
+                }
+                // A refusal may answer the repeat of a request that was applied.
+                self.cluster
+                    .set_store_membership(store_index, StoreMembership::Active)
+                    .await
+                    .expect("activate");
             }
             (SlowDisk, Target::Node(node)) => {
                 self.record_fault(fault);
@@ -418,11 +433,21 @@ impl<'a> FaultInjector<'a> {
         }
     }
 
+    /// A replica that is being filled counts as its group's one damaged store.
+    fn may_move_groups(&self) -> bool {
+        let config = self.cluster.config();
+        config.stores.len() > 3 && config.settings.store_failure_timeout <= LEASE
+    }
+
     /// Returns false if damage to `node` would exceed the tolerated limits.
     fn try_mark_damaged(&self, node: NodeId) -> bool {
         let mut damaged_nodes = self.damaged_nodes.borrow_mut();
         let is_server = |node: &NodeId| matches!(node, NodeId::Server(_));
-        let limit = if is_server(&node) { (self.cluster.config().servers.len() - 1) / 2 } else { 1 };
+        let limit = if is_server(&node) {
+            (self.cluster.config().servers.len() - 1) / 2
+        } else {
+            usize::from(!self.may_move_groups())
+        };
         damaged_nodes.iter().filter(|other| is_server(other) == is_server(&node)).count() < limit
             && damaged_nodes.insert(node)
     }

@@ -18,6 +18,7 @@ use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
 use logmerge_check::history::Record;
+use logmerge_runtime::ByteSize;
 use logmerge_testkit::{ClusterOptions, Scheduler, TestCluster};
 use rand::prelude::*;
 use tokio::time::{sleep, timeout};
@@ -112,7 +113,8 @@ pub fn run_seed(seed: u64) -> SeedReport {
         clients.stop_and_read_all().await;
         let report = history.check_promises();
         assert!(report.is_clean(), "the history breaks a promise:\n{report}");
-        if !has_faults {
+        // A request may wait for three leases before `ENOSPC`.
+        if !has_faults && cluster.config().stores[0].capacity > ByteSize::mib(40) {
             assert_no_request_stalled(&history.get_records());
         }
         if counts.contains_key("faults.Corruption") {

@@ -32,6 +32,9 @@ fn main() -> ExitCode {
     let (totals, failed_seeds) = (Mutex::new(BTreeMap::<String, u64>::new()), Mutex::new(Vec::new()));
     let run_seeds = || {
         for seed in std::iter::from_fn(|| seeds.lock().next()) {
+            if seed > first_seed && seed.is_multiple_of(500) {
+                eprintln!("starting seed={seed}");
+            }
             match std::panic::catch_unwind(|| run_seed(seed)) {
                 Ok(report) => {
                     report

@@ -1,7 +1,7 @@
 //! Compares every kind of file operation with the reference model, one operation at a time on alternating clients.
 //!
-//! The model cannot tell which changes a fence discarded. After a mismatch that a fence explains, a new model starts
-//! in a new directory.
+//! The model cannot tell which changes a fence discarded. After a mismatch that a fence explains, or `ENOSPC`, a
+//! new model starts in a new directory.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -28,7 +28,10 @@ pub(crate) async fn run_models(
     while !is_stopped.load(Ordering::Relaxed) {
         let (seed, fence_count) = (random.random(), count_fences());
         let directory = format!("/model-{seed:x}");
-        clients[0].create_dir(&directory).await.expect("create the model's directory");
+        if let Err(error) = clients[0].create_dir(&directory).await {
+            assert_eq!(error.errno(), libc::ENOSPC, "create the model's directory: {error}");
+            break;
+        }
         let (mut run, mut target) = (ModelRun::new(seed), LibraryTarget::new(clients.to_vec(), directory));
         let result = async {
             while !is_stopped.load(Ordering::Relaxed) {
@@ -37,7 +40,9 @@ pub(crate) async fn run_models(
             }
             run.verify_tree(&mut target).await
         };
-        if let Err(mismatch) = result.await {
+        if let Err(mismatch) = result.await
+            && mismatch.actual != Err(libc::ENOSPC)
+        {
             // A client with uncommitted changes has learned of its fence when its commit returns.
             join_all(clients.iter().map(FileSystem::commit)).await;
             sleep(LEASE / 100).await;

@@ -29,6 +29,8 @@ pub(crate) fn generate_options(seed: u64, random: &mut Random) -> ClusterOptions
         log_node_size: choose_size(random, &[256, 512, 4 << 10]),
         main_leaf_size: choose_size(random, &[256, 512, 2 << 10]),
         main_parent_size: choose_size(random, &[256, 512, 2 << 10]),
+        store_failure_timeout: choose_value(random, &[LEASE, LEASE * 1000]),
+        leaf_delta_edits: choose_value(random, &[0, 2, 21, 21]),
         scrub_rate: ByteSize::gib(1),
         scrub_interval: LEASE,
         merge_interval: choose_millis(random, &[200, 500, 1500]),
@@ -47,7 +49,8 @@ pub(crate) fn generate_options(seed: u64, random: &mut Random) -> ClusterOptions
         server_count: choose_value(random, &[3, 3, 3, 5]),
         store_count: choose_value(random, &[3, 3, 3, 4, 5]),
         worker_count: random.random_range(1..=3),
-        store_capacity: ByteSize::mib(choose_value(random, &[40, 256])),
+        // The reserves leave about 1 MiB of 30.
+        store_capacity: ByteSize::mib(choose_value(random, &[30, 40, 40, 40, 256, 256, 256, 256])),
         settings,
     }
 }

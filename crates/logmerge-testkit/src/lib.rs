@@ -4,6 +4,7 @@
 //! `server-0`, `store-0`, `worker-0`, `client-0` and so on, and `admin`. Set `RUST_LOG` to see the nodes' logs.
 //! Every method panics on failure. A test that pauses nodes runs under a [`Scheduler`] instead.
 
+mod null_crypto;
 mod scheduler;
 
 use std::collections::BTreeMap;
@@ -14,7 +15,7 @@ use futures::FutureExt;
 use logmerge_format::StoreId;
 use logmerge_merge::Worker;
 use logmerge_rpc::messages::{ClusterStatus, ServerRequest, ServerResponse, StoreMembership};
-use logmerge_rpc::{ClusterCredentials, Role, RpcError, ServerClient, Transport};
+use logmerge_rpc::{ClusterCredentials, Credentials, Role, RpcError, ServerClient, Transport};
 use logmerge_runtime::simulated::{SimulatedDisk, SimulatedNetwork};
 use logmerge_runtime::{ByteSize, ClusterConfig, ClusterId, Settings, StoreConfig};
 use logmerge_server::{ClusterState, Server, ServerFailure};
@@ -105,14 +106,15 @@ async fn start_process(
 
 struct TransportFactory {
     config: Arc<ClusterConfig>,
-    credentials: ClusterCredentials,
+    /// By role.
+    credentials: [Credentials; Role::ALL.len()],
     network: SimulatedNetwork,
 }
 
 impl TransportFactory {
     fn create_transport(&self, host: &str, role: Role) -> Transport {
         let environment = self.network.create_environment(host, self.config.settings.clone());
-        Transport::new(environment, self.config.clone(), self.credentials.get_credentials(role))
+        Transport::new(environment, self.config.clone(), self.credentials[role as usize].clone())
     }
 }
 
@@ -166,8 +168,13 @@ impl TestCluster {
                 .collect(),
             options.settings,
         );
+        let credentials = ClusterCredentials::generate(config.cluster_id);
         let factory = TransportFactory {
-            credentials: ClusterCredentials::generate(config.cluster_id),
+            credentials: Role::ALL.map(|role| match scheduler {
+                Some(_) => credentials
+                    .get_credentials_with_provider(role, null_crypto::disable_public_key_algorithms),
+                None => credentials.get_credentials(role),
+            }),
             config: Arc::new(config),
             network,
         };

@@ -10,6 +10,7 @@ use futures::future::join_all;
 use logmerge_format::{EntryValue, FixedValue, HybridTime, KeyKind, KeyRange};
 use logmerge_runtime::ByteSize;
 use logmerge_testkit::NodeId;
+use logmerge_testkit::Scheduler;
 use rand::prelude::*;
 use tokio::time::{sleep, timeout};
 
@@ -288,16 +289,16 @@ fn get_seeds() -> std::ops::Range<u64> {
     start.parse().unwrap()..end.parse().unwrap()
 }
 
-#[tokio::test(start_paused = true)]
-async fn concurrent_operations_match_the_model() {
+#[test]
+fn concurrent_operations_match_the_model() {
     for seed in get_seeds() {
-        compare_with_model(2 * seed, false).await;
+        Scheduler::run_main(seed, move |_| compare_with_model(2 * seed, false));
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn concurrent_operations_match_the_model_through_failovers() {
+#[test]
+fn concurrent_operations_match_the_model_through_failovers() {
     for seed in get_seeds() {
-        compare_with_model(2 * seed + 1, true).await;
+        Scheduler::run_main(seed, move |_| compare_with_model(2 * seed + 1, true));
     }
 }
