@@ -241,14 +241,20 @@ fn fuse_threads_return_to_normal_scheduling_after_a_burst() {
 #[test]
 fn reply_that_a_starved_caller_applies_late_is_invalidated() {
     run_in_each_kernel_mode("", |_, [reader, writer, _]| {
+        let wait_for_flag = |flag: &AtomicBool| {
+            while !flag.load(Ordering::SeqCst) {
+                std::thread::sleep(Duration::from_millis(1));
+            }
+        };
         let mut core = rustix::thread::CpuSet::new();
         core.set(rustix::thread::sched_getcpu());
         for round in 0..10 {
-            fs::create_dir(writer.join("directory")).unwrap();
-            let [is_removed, is_finished] = [false; 2].map(AtomicBool::new);
+            // A new dentry has no TTL, so the next walk revalidates it, under no kernel lock.
+            fs::create_dir(reader.join("directory")).unwrap();
+            let [is_started, is_removed, is_finished] = [false; 3].map(AtomicBool::new);
             let is_stale = run_threads(3, |index| match index {
                 0 => {
-                    std::thread::sleep(Duration::from_millis(150));
+                    wait_for_flag(&is_started);
                     let result = fs::remove_dir(writer.join("directory"));
                     is_removed.store(true, Ordering::SeqCst);
                     result.map(|()| false).unwrap()
@@ -262,11 +268,15 @@ fn reply_that_a_starved_caller_applies_late_is_invalidated() {
                 }
                 _ => {
                     rustix::thread::sched_setaffinity(None, &core).unwrap();
-                    rustix::process::nice(15).unwrap();
-                    while !is_removed.load(Ordering::SeqCst) {
-                        // An exclusive create revalidates the name, even within its TTL.
-                        let _ = fs::hard_link(reader, reader.join("directory"));
+                    rustix::process::nice(19).unwrap();
+                    // The scheduler then owes the other thread on this core 68 times as much.
+                    let start_time = std::time::Instant::now();
+                    while start_time.elapsed() < Duration::from_micros(600) {
+                        std::hint::spin_loop();
                     }
+                    is_started.store(true, Ordering::SeqCst);
+                    is_name_present(&reader.join("directory"));
+                    wait_for_flag(&is_removed);
                     let is_present = is_name_present(&reader.join("directory"));
                     is_finished.store(true, Ordering::SeqCst);
                     is_present

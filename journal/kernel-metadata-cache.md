@@ -1,0 +1,60 @@
+# Caching names and attributes in the kernel
+
+With a TTL of 0, a file of `private` cost 51 FUSE requests, and each GETATTR of a walk locked its directory's time. That revoked the
+directory's writer and forced a commit. The counts below are from `strace` of a daemon on Linux 7.3.
+
+## Requests per file
+
+| Step | Requests |
+|---|---|
+| TTL 0 | 51 |
+| Directory names and all attributes cached | 13 |
+| The CREATE reply's attributes too: `open` checks permissions on the new file | 12 |
+
+The 12 are four LOOKUP of files, one of the task directory at the delete, and one each of CREATE, WRITE, FLUSH, RELEASE, RENAME, UNLINK
+and FORGET. Caching a created file's name would remove one LOOKUP. It was not built: each revocation of such a name would then need a
+blocking notification, and transfers between nodes matter more.
+
+## A short TTL is enough
+
+The first idea was a TTL of seconds. But a busy path five deep costs only 100 requests a second at 50 ms, against tens of thousands
+for the files. The short TTL then solves two problems with no further code:
+
+- `expire_entry` waits for the parent's kernel lock, whose holder may wait for a node that is itself in `expire_entry`. The
+  notification races against the end of the TTL, so that cycle lasts at most 62 ms.
+- Linux 5.14 has no `expire_entry`. There a revocation waits for the TTL.
+
+## Why not `inval_entry`
+
+It is strict, but it breaks `getcwd` and detaches bind mounts. Reserving it for names that change does not work: the holder of a lock
+cannot know whether the requester will change the name. An `rmdir` that fails with `ENOTEMPTY` revokes it too.
+
+`expire_entry` and waiting are harmless, but both lose against a caller that applies its LOOKUP reply late. So a reply counts as
+unconfirmed until its thread sends the next request, or `/proc` shows that it has slept or used a tick of CPU time. That also covers the
+invalidation that the kernel loses during an inode's first lookup, so LOOKUP replies can carry an attribute TTL. `inval_entry` remains
+for a caller that gets no CPU time for an eighth of the lease.
+
+## Permission checks and directory times
+
+| Option | Outcome |
+|---|---|
+| Cache a contended directory's time for the TTL | Breaks P1: `stat` could miss a commit that has returned |
+| A watch on the time | Each commit in a shared directory sends a message to every reader |
+| Check permissions in the daemon | Needs each caller's groups from `/proc`, and no name can be cached below a directory of mode 750 |
+| `/proc/TID/syscall` | Says `running` for a preempted caller, and `stat` also walks |
+| **`/proc/TID/stack`** | Shows `fuse_permission`. About 15 µs, root only. Any other result reads the exact time |
+
+## A paused daemon
+
+`fuser` encodes replies in its own buffer, so a signal handler cannot zero the TTL. Instead the handler writes a second reply with a TTL
+of 0 first. With that path forced for every reply, the mount tests pass, except the one that counts requests.
+
+## Planted bugs
+
+The tests in `posix/kernel_cache.rs` catch: no invalidation, confirming a reply when it is sent, and treating every or no GETATTR as a
+permission check. They do not catch omitting the invalidation after a local write, which needs a race of microseconds.
+
+## Remaining limits
+
+- The kernel's tick count stops while the machine is suspended, so up to one TTL remains after it resumes.
+- A caller that gets no CPU time from its reply until after its node has been fenced starts one TTL late.
