@@ -10,8 +10,8 @@ pub enum StoreError {
     Refused(String),
     #[error("open store failed: {0}")]
     Disk(io::Error),
-    #[error("listen failed: {error} (address={address})")]
-    Listen { address: String, error: io::Error },
+    #[error(transparent)]
+    Listen(io::Error),
 }
 
 impl From<io::Error> for StoreError {

@@ -146,6 +146,24 @@ async fn death_of_a_new_store_during_its_fill_returns_the_groups() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn leaving_store_supplies_the_blocks_when_the_other_disks_are_lost_during_a_move() {
+    let mut test = LoadedCluster::start(3).await;
+    test.cluster.start_node(NodeId::Store(3)).await;
+    test.run_until(|status| status.stores.len() == 4).await;
+    test.cluster.set_store_membership(0, Draining).await.unwrap();
+    test.run_until(|status| status.stores[0].leaving_groups == 256).await;
+    sleep(Duration::from_secs(3)).await;
+    for node in [NodeId::Store(1), NodeId::Store(2)] {
+        test.cluster
+            .kill_node(node, |disk| disk.restore_snapshot(&SimulatedDisk::new(0).take_snapshot()))
+            .await;
+        test.cluster.start_node(node).await;
+    }
+    test.run_until_placed(&[0, 256, 256, 256]).await;
+    test.verify_without_stores([1, 2]).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn cancelled_drain_returns_the_groups() {
     let mut test = LoadedCluster::start(4).await;
     test.cluster.set_store_membership(2, Draining).await.unwrap();

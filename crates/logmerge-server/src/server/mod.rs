@@ -30,8 +30,8 @@ pub enum ServerFailure {
         "server index is not in the configuration (server_index={server_index}, server_count={server_count})"
     )]
     UnknownIndex { server_index: u32, server_count: usize },
-    #[error("listen failed (address={address}): {error}")]
-    Listen { address: String, error: std::io::Error },
+    #[error(transparent)]
+    Listen(std::io::Error),
     #[error(transparent)]
     Replica(#[from] ReplicaError),
     #[error(transparent)]
@@ -85,8 +85,7 @@ impl Server {
         Box::pin(async move {
             let address =
                 transport.resolve_server_address(get_server_address(transport.config(), server_index)?);
-            let listener =
-                transport.listen(&address).await.map_err(|error| ServerFailure::Listen { address, error })?;
+            let listener = transport.listen(&address).await.map_err(ServerFailure::Listen)?;
             let replica = Replica::start(transport.clone(), disk.clone(), server_index).await?;
             let node = Arc::new(Node { transport, server_index, replica, leader: RwLock::default() });
             let mut tasks = JoinSet::new();

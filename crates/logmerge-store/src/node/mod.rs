@@ -87,10 +87,7 @@ impl StoreNode {
     ) -> BoxFuture<'static, Result<Self, StoreError>> {
         Box::pin(async move {
             let StoreOptions { store_id, address, capacity_bytes } = options;
-            let listener = transport
-                .listen(&address)
-                .await
-                .map_err(|error| StoreError::Listen { address: address.clone(), error })?;
+            let listener = transport.listen(&address).await.map_err(StoreError::Listen)?;
             let environment = transport.environment().clone();
             let storage_options = StorageOptions {
                 cluster_id: transport.config().cluster_id,

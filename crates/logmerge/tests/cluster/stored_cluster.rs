@@ -40,6 +40,9 @@ fn generate_archive() {
     )
     .unwrap();
     cluster.run_command("merge wait");
+    // A merge records scattered deletes in the parents, without rewriting the leaves.
+    cluster.run_script("rm mnt/0/merged/{207,283}; sync mnt/0");
+    cluster.run_command("merge wait");
     cluster.run_command("merge pause");
     cluster.run_script(
         "mkdir mnt/0/finalized
