@@ -154,9 +154,8 @@ async fn leaving_store_supplies_the_blocks_when_the_other_disks_are_lost_during_
     test.run_until(|status| status.stores[0].leaving_groups == 256).await;
     sleep(Duration::from_secs(3)).await;
     for node in [NodeId::Store(1), NodeId::Store(2)] {
-        test.cluster
-            .kill_node(node, |disk| disk.restore_snapshot(&SimulatedDisk::new(0).take_snapshot()))
-            .await;
+        test.cluster.stop_node(node).await;
+        test.cluster.get_disk(node).restore_snapshot(&SimulatedDisk::new(0).take_snapshot());
         test.cluster.start_node(node).await;
     }
     test.run_until_placed(&[0, 256, 256, 256]).await;
