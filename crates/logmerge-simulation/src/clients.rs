@@ -21,6 +21,7 @@ use crate::options::choose_value;
 use crate::{History, LEASE, Random, Simulation, connect_client};
 
 const WORKLOAD_DIRECTORY: &str = "/history";
+const POLLING_THREAD_COUNT: u32 = 2;
 /// An operation that has not finished this long after the cluster became healthy is stuck.
 const STUCK_LEASES: u32 = 10;
 
@@ -55,7 +56,15 @@ impl Workload {
         let client = self.connect_client(transport, name, process_id).await;
         let run_thread =
             async |index| self.create_thread(&client, process_id, index).run_until(&self.is_stopped).await;
-        join_all((0..thread_count).map(run_thread)).await;
+        let poll_object = async |index| {
+            self.create_thread(&client, process_id, thread_count + index)
+                .poll_object_until(LEASE / 5, &self.is_stopped)
+                .await;
+        };
+        futures::join!(
+            join_all((0..thread_count).map(run_thread)),
+            join_all((0..POLLING_THREAD_COUNT).map(poll_object))
+        );
         // The history check decides whether a fence may have discarded the last changes.
         client.close().await.ok();
     }

@@ -23,8 +23,18 @@ use crate::clients::Clients;
 use crate::options::choose_value;
 use crate::{History, LEASE, Random};
 
-const TRIGGER_EVENTS: [&str; 9] =
-    ["commit", "commit", "cut", "plan", "attempt", "attempt_completed", "splice", "retire", "free"];
+const TRIGGER_EVENTS: [&str; 10] = [
+    "commit",
+    "commit",
+    "cut",
+    "plan",
+    "attempt",
+    "attempt",
+    "attempt_completed",
+    "splice",
+    "retire",
+    "free",
+];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum FaultKind {
@@ -34,6 +44,11 @@ pub enum FaultKind {
     PowerLoss,
     /// A power loss of every host.
     ClusterPowerLoss,
+    /// All servers, or all stores, stop one after another and return in another order, one with a damaged disk. Those
+    /// that stopped first have missed writes.
+    StaggeredOutage,
+    /// Many cuts accumulate, which makes large rounds and intermediate trees.
+    MergePause,
     Pause,
     Isolation,
     /// Between the target and some other hosts.
@@ -55,7 +70,7 @@ pub enum FaultKind {
 
 impl FaultKind {
     /// A repeated kind is more frequent.
-    const CHOICES: [Self; 18] = [
+    const CHOICES: [Self; 20] = [
         Self::Kill,
         Self::Kill,
         Self::PowerLoss,
@@ -68,6 +83,8 @@ impl FaultKind {
         Self::OneWayPartition,
         Self::LostReplies,
         Self::ClockJump,
+        Self::StaggeredOutage,
+        Self::MergePause,
         Self::SlowDisk,
         Self::FailingDisk,
         Self::FullDisk,
@@ -217,12 +234,22 @@ impl<'a> FaultInjector<'a> {
         }
         let mut targets = self.targets.clone();
         targets.retain(|target| target.has_disk() || !kind.needs_disk());
-        let named_target = targets.iter().copied().find(|target| event_line.contains(&target.to_host()));
-        let target = (named_target.filter(|_| random.random_bool(0.7)))
-            .or(self.cluster.find_leader().map(Target::Node).filter(|_| random.random_bool(0.25)))
+        let named_target = targets
+            .iter()
+            .copied()
+            .find(|target| event_line.contains(&format!(r#""worker":"{}"#, target.to_host())));
+        let client = Target::Client(random.random_range(0..self.clients.get_count()));
+        let target = (named_target.filter(|_| random.random_bool(0.8)))
+            .or(self.cluster.find_leader().map(Target::Node).filter(|_| random.random_bool(0.3)))
+            .or(Some(client).filter(|_| !kind.needs_disk() && random.random_bool(0.3)))
             .unwrap_or(choose_value(random, &targets));
-        let max_duration = choose_value(random, &[LEASE / 20, LEASE / 2, LEASE / 2, LEASE * 2]);
-        Fault { kind, target, duration: random.random_range(max_duration / 2..max_duration) }
+        // A fault longer than the lease gets a client fenced and an attempt expired.
+        let duration = if random.random_bool(if target.has_disk() { 0.15 } else { 0.5 }) {
+            random.random_range(LEASE..LEASE * 2)
+        } else {
+            random.random_range(LEASE / 4..LEASE / 2) / choose_value(random, &[1, 1, 10])
+        };
+        Fault { kind, target, duration }
     }
 
     fn record_fault(&self, fault: Fault) {
@@ -264,6 +291,19 @@ impl<'a> FaultInjector<'a> {
                     .await
                     .expect("activate");
             }
+            (MergePause, _) => {
+                self.record_fault(fault);
+                self.cluster.set_merge_paused(true).await;
+                for _ in 0..random.random_range(5..30) {
+                    sleep(LEASE / 20).await;
+                    self.cluster.finalize_trees().await;
+                }
+                self.cluster.set_merge_paused(false).await;
+            }
+            (StaggeredOutage, _) => {
+                self.record_fault(fault);
+                Box::pin(self.inject_staggered_outage(random)).await;
+            }
             (SlowDisk, Target::Node(node)) => {
                 self.record_fault(fault);
                 self.cluster.get_disk(node).set_latency(Duration::ZERO..=duration / 4);
@@ -297,6 +337,27 @@ impl<'a> FaultInjector<'a> {
                 }
             }
         }
+    }
+
+    async fn inject_staggered_outage(&self, random: &mut Random) {
+        let config = self.cluster.config();
+        let nodes: Vec<_> = if random.random() {
+            (0..config.servers.len() as u32).map(NodeId::Server).collect()
+        } else {
+            (0..config.stores.len() as u32).map(NodeId::Store).collect()
+        };
+        let damaged_node = choose_value(random, &nodes);
+        let damage_kind = choose_value(random, &[FaultKind::OldDisk, FaultKind::EmptyDisk]);
+        let outages = nodes.into_iter().map(|node| {
+            let mut random = Random::from_rng(random);
+            async move {
+                sleep(random.random_range(Duration::ZERO..LEASE / 4)).await;
+                let kind = if node == damaged_node { damage_kind } else { FaultKind::PowerLoss };
+                let duration = random.random_range(LEASE / 20..LEASE / 2);
+                self.inject_fault(Fault { kind, target: Target::Node(node), duration }, &mut random).await;
+            }
+        });
+        join_all(outages).await;
     }
 
     async fn partition_network(&self, Fault { kind, target, duration }: Fault, random: &mut Random) {

@@ -32,8 +32,13 @@ impl History {
         let (last_time, records, events) = Default::default();
         let history = Self { scheduler, last_time, records, events };
         let writer = history.clone();
-        let events =
-            fmt::layer().json().flatten_event(true).without_time().with_writer(move || writer.clone());
+        let events = fmt::layer()
+            .json()
+            .flatten_event(true)
+            .without_time()
+            .with_current_span(false)
+            .with_span_list(false)
+            .with_writer(move || writer.clone());
         let output = fmt::layer().with_ansi(false).with_timer(history.clone()).with_test_writer();
         let subscriber = tracing_subscriber::registry()
             .with(events.with_filter(Targets::new().with_target(EVENT_TARGET, Level::DEBUG)))
@@ -43,6 +48,10 @@ impl History {
 
     pub(crate) fn get_records(&self) -> Vec<Record> {
         self.records.lock().clone()
+    }
+
+    pub(crate) fn count_events_containing(&self, pattern: &str) -> u64 {
+        self.events.borrow().iter().filter(|(_, line)| line.contains(pattern)).count() as u64
     }
 
     pub(crate) fn check_promises(&self) -> HistoryReport {

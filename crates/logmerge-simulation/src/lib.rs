@@ -133,6 +133,12 @@ pub fn run_seed(seed: u64) -> SeedReport {
             ("task_polls", scheduler.get_poll_count()),
         ];
         counts.extend(totals.map(|(name, count)| (name.to_owned(), count)));
+        for kind in ["expired", "failed", "intermediate", "stale_epoch", "superseded"] {
+            counts.insert(format!("attempts.{kind}"), history.count_events_containing(kind));
+        }
+        counts.extend(
+            report.counts_by_errno.iter().map(|(errno, count)| (format!("errno.{errno}"), *count as u64)),
+        );
         SeedReport { counts, records: history.get_records() }
     })
 }
