@@ -19,21 +19,24 @@ use logmerge_rpc::messages::{ClientMessage, ContendedDirectory, CreditKind, Serv
 use logmerge_rpc::{Receiver, Sender};
 use logmerge_runtime::{Counter, Environment, Gauge};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, mpsc};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::admission::ClusterLoad;
 pub(crate) use self::admission::compute_merge_reserve;
 use self::lease::Lease;
-use self::soft_state::SoftState;
+use self::soft_state::{SoftState, StreamError, StreamId};
 use crate::state::{ClusterState, Command, Output};
 
 const TIMER_TICKS_PER_LEASE: u32 = 100;
+/// Streams are not read while this many messages wait for the soft state.
+const MAX_INBOX_MESSAGES: usize = 1024;
 
 struct Context {
     environment: Environment,
     leadership: Leadership<ClusterState>,
     state: Mutex<SoftState>,
+    inbox: mpsc::Sender<(StreamId, ClientMessage)>,
     /// [`ClusterLoad::stored_bytes`].
     stored_bytes: AtomicU64,
     message_count: Counter,
@@ -75,6 +78,22 @@ impl Context {
         Ok(())
     }
 
+    /// One task handles the frequent messages of all streams. Streams that took the mutex themselves would block their
+    /// threads on it, and move the lock table from core to core.
+    async fn handle_messages(self: Arc<Self>, mut inbox: mpsc::Receiver<(StreamId, ClientMessage)>) {
+        while let Some((stream, message)) = inbox.recv().await {
+            // After any other error the stream's outbox is already closed.
+            if let Err(StreamError::Protocol(reason)) = self.update_state(|state| state.handle_message(stream, message)) {
+                self.evict_stream_client(stream, &reason);
+            }
+        }
+    }
+
+    fn evict_stream_client(&self, stream: StreamId, reason: &str) {
+        tracing::error!(client_id = stream.client_id.0, reason, "evicting a client that violated the protocol");
+        self.update_state(|state| state.evict_stream_client(stream));
+    }
+
     async fn run_timers(self: Arc<Self>, merge_request: Arc<Notify>) {
         let metrics = &self.environment.metrics;
         let range_count: Gauge = metrics.register_metric("lock_ranges", "Key ranges that clients hold");
@@ -110,6 +129,7 @@ impl Context {
 pub(crate) struct SessionService {
     context: Arc<Context>,
     _timers: AbortOnDropHandle<()>,
+    _message_handler: AbortOnDropHandle<()>,
 }
 
 impl SessionService {
@@ -123,7 +143,9 @@ impl SessionService {
             leadership.read(|state| state.get_clients().map(|(client_id, _)| client_id).collect());
         let state = SoftState::new(&environment.settings, registered, environment.clock.get_monotonic_time());
         let metrics = &environment.metrics;
+        let (inbox, inbox_receiver) = mpsc::channel(MAX_INBOX_MESSAGES);
         let context = Arc::new(Context {
+            inbox,
             state: Mutex::new(state),
             stored_bytes: AtomicU64::new(0),
             message_count: metrics.register_metric("session_messages", "Messages received from clients"),
@@ -133,7 +155,8 @@ impl SessionService {
             leadership,
         });
         let timers = tokio::spawn(context.clone().run_timers(merge_request));
-        Self { context, _timers: AbortOnDropHandle::new(timers) }
+        let message_handler = tokio::spawn(context.clone().handle_messages(inbox_receiver));
+        Self { context, _message_handler: AbortOnDropHandle::new(message_handler), _timers: AbortOnDropHandle::new(timers) }
     }
 
     /// Serves one stream until it, or this leadership, ends.

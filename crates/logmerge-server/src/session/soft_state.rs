@@ -196,6 +196,7 @@ impl SoftState {
     /// Evicts the client for a protocol violation, unless `stream` is old and its messages were only delayed.
     pub fn evict_stream_client(&mut self, stream: StreamId) {
         if let Ok(client) = self.get_client(stream) {
+            client.outgoing = None;
             client.lease.stop_renewals();
         }
     }

@@ -44,10 +44,7 @@ pub(super) async fn serve_stream(
                 context.leadership.read(|state| state.get_last_applied_transaction(client_id));
             ServerMessage::Fenced { last_applied_transaction }
         }
-        StreamError::Protocol(reason) => {
-            tracing::error!(client_id = client_id.0, reason, "evicting a client that violated the protocol");
-            return context.update_state(|state| state.evict_stream_client(stream.id));
-        }
+        StreamError::Protocol(reason) => return context.evict_stream_client(stream.id, &reason),
         StreamError::Superseded | StreamError::NotRenewable | StreamError::Connection(_) => return,
     };
     // A client that misses this message learns the same on its next stream.
@@ -223,7 +220,8 @@ impl<'a> Stream<'a> {
                 {
                     context.leadership.check_leader_lease().await?;
                 }
-                context.update_state(|state| state.handle_message(id, message))?;
+                // A panic in this task stops the server, whose soft state may be inconsistent.
+                context.inbox.send((id, message)).await.expect("the message handler has panicked");
             }
         }
         Ok(())
