@@ -30,24 +30,53 @@ enum StreamEnd {
     Fenced { last_applied_transaction: u64 },
 }
 
+/// Returns `None` unless the server answers `Ready`.
+async fn connect_session(
+    shared: &Shared,
+    server_index: usize,
+    service: Service,
+) -> Result<Option<LeaderConnection>, RpcError> {
+    let address = &shared.transport.server_addresses()[server_index];
+    let (sender, mut receiver) = shared.transport.connect(address, service).await?;
+    let answer = timeout(shared.settings().lease / 2, receiver.receive()).await;
+    Ok(matches!(answer, Ok(Ok(ServerMessage::Ready))).then_some(LeaderConnection {
+        server_index,
+        sender,
+        receiver,
+    }))
+}
+
 /// Connects to one server repeatedly until it is the leader. Fails only if it refuses the handshake.
 async fn probe_server(shared: &Shared, server_index: usize) -> Result<LeaderConnection, RpcError> {
-    let address = &shared.transport.server_addresses()[server_index];
     let mut failure_count = 0;
     loop {
-        match shared.transport.connect(address, Service::Session).await {
-            Ok((sender, mut receiver)) => {
-                if let Ok(Ok(ServerMessage::Ready)) =
-                    timeout(shared.settings().lease / 2, receiver.receive()).await
-                {
-                    return Ok(LeaderConnection { server_index, sender, receiver });
-                }
-            }
+        match connect_session(shared, server_index, Service::Session).await {
+            Ok(Some(connection)) => return Ok(connection),
+            Ok(None) => {}
             Err(error @ RpcError::Refused(_)) => return Err(error),
-            Err(error) => tracing::debug!(address, %error, "connect to server failed"),
+            Err(error) => tracing::debug!(server_index, %error, "connect to server failed"),
         }
         failure_count += 1;
         shared.sleep_before_retry(failure_count).await;
+    }
+}
+
+/// With `relay_sessions`, replaces `direct` by a connection through a random server, if that answers promptly.
+async fn choose_route(shared: &Shared, direct: LeaderConnection) -> LeaderConnection {
+    if !shared.settings().relay_sessions {
+        return direct;
+    }
+    let transport = &shared.transport;
+    let relay_index =
+        transport.environment().random.generate_u64() as usize % transport.server_addresses().len();
+    if relay_index == direct.server_index {
+        return direct;
+    }
+    match timeout(shared.settings().lease / 20, connect_session(shared, relay_index, Service::RelayedSession))
+        .await
+    {
+        Ok(Ok(Some(relayed))) => LeaderConnection { server_index: direct.server_index, ..relayed },
+        _ => direct,
     }
 }
 
@@ -118,7 +147,7 @@ async fn run_registration(shared: &Shared, mut connection: LeaderConnection) -> 
     let mut failure_count = 0;
     loop {
         let start_time = Instant::now();
-        let end = run_stream(shared, connection).await;
+        let end = run_stream(shared, Box::pin(choose_route(shared, connection)).await).await;
         shared.state.lock().close_stream();
         connection = match end {
             StreamEnd::Fenced { last_applied_transaction } => return last_applied_transaction,

@@ -231,7 +231,11 @@ impl<T> Sender<T> {
         self.append_message(message, false)
     }
 
-    fn append_message(&self, message: &impl Serialize, is_deferred: bool) -> Result<(), RpcError> {
+    pub(crate) fn flush_deferred(&self) {
+        self.guard.0.writer_wakeup.notify_one();
+    }
+
+    pub(crate) fn append_message(&self, message: &impl Serialize, is_deferred: bool) -> Result<(), RpcError> {
         let state = &self.guard.0;
         let mut queue = state.queue.lock();
         if let Some(error) = state.error.get() {

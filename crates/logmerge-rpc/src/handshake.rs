@@ -31,20 +31,24 @@ pub enum Service {
     Raft,
     /// Admits every role.
     Store,
+    /// A session that a follower passes on to the leader. Admits clients and administrators.
+    RelayedSession,
+    /// The sessions that one follower passes on. Admits servers.
+    Relay,
 }
 
 impl Service {
     fn get_provider_role(self) -> Role {
         match self {
-            Self::Session | Self::Server | Self::Raft => Role::Server,
+            Self::Session | Self::RelayedSession | Self::Relay | Self::Server | Self::Raft => Role::Server,
             Self::Store => Role::Store,
         }
     }
 
     fn admits_role(self, role: Role) -> bool {
         match self {
-            Self::Session => matches!(role, Role::Client | Role::Admin),
-            Self::Raft => role == Role::Server,
+            Self::Session | Self::RelayedSession => matches!(role, Role::Client | Role::Admin),
+            Self::Raft | Self::Relay => role == Role::Server,
             Self::Server | Self::Store => true,
         }
     }

@@ -122,3 +122,21 @@ async fn transaction_of_a_dropped_client_is_lost() {
     drop(client);
     assert_eq!(timeout(OPERATION_TIMEOUT, handle.wait_for_commit()).await, Ok(Err(ClientError::Fenced)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn clients_of_an_isolated_relay_reconnect_without_a_fence() {
+    let (cluster, clients) =
+        start_cluster::<12>(Settings { relay_sessions: true, ..Settings::default() }).await;
+    let leader = cluster.wait_for_leader().await;
+    let relay = (0..3).map(NodeId::Server).find(|node| *node != leader).unwrap();
+    for (index, client) in clients.iter().enumerate() {
+        put_item(client, &create_name(index), "value").await;
+    }
+    cluster.network().isolate_host(&relay.to_host());
+    for (index, client) in clients.iter().rev().enumerate() {
+        assert_eq!(get_item(client, &create_name(index)).await.unwrap(), "value");
+    }
+    let sum_counters = |name| clients.iter().map(|client| get_counter(client, name)).sum::<u64>();
+    assert!((13..24).contains(&sum_counters("client_streams")));
+    assert_eq!(sum_counters("client_fences"), 0);
+}

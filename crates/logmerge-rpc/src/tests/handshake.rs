@@ -54,6 +54,8 @@ async fn each_service_admits_only_its_roles() {
     for (service, provider, admitted_roles) in [
         (Service::Raft, Role::Server, &[Role::Server][..]),
         (Service::Session, Role::Server, &[Role::Client, Role::Admin]),
+        (Service::RelayedSession, Role::Server, &[Role::Client, Role::Admin]),
+        (Service::Relay, Role::Server, &[Role::Server]),
         (Service::Server, Role::Server, &Role::ALL),
         (Service::Store, Role::Store, &Role::ALL),
     ] {

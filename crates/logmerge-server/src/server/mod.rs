@@ -1,6 +1,7 @@
 //! A server process: its Raft replica, its listener, and the services that it runs during each term as leader.
 
 mod leader;
+mod relay;
 mod repair;
 mod requests;
 mod snapshots;
@@ -11,13 +12,14 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use logmerge_raft::{Replica, ReplicaError};
-use logmerge_rpc::messages::ServerMessage;
-use logmerge_rpc::{Incoming, Listener, Service, Transport};
+use logmerge_rpc::messages::{ClientMessage, ServerMessage};
+use logmerge_rpc::{Incoming, Listener, Service, StreamReceiver, StreamSender, Transport};
 use logmerge_runtime::{ClusterConfig, Disk};
 use parking_lot::RwLock;
 use tokio::task::{JoinError, JoinSet};
 
 use self::leader::Leader;
+use self::relay::{RelayConnection, resume_panic};
 use crate::ClusterState;
 
 /// Of one connection.
@@ -49,6 +51,7 @@ struct Node {
     server_index: u32,
     replica: Replica<ClusterState>,
     leader: RwLock<Option<Arc<Leader>>>,
+    relay_connection: tokio::sync::Mutex<Option<RelayConnection>>,
 }
 
 fn get_server_address(config: &ClusterConfig, server_index: u32) -> Result<&String, ServerFailure> {
@@ -87,7 +90,13 @@ impl Server {
                 transport.resolve_server_address(get_server_address(transport.config(), server_index)?);
             let listener = transport.listen(&address).await.map_err(ServerFailure::Listen)?;
             let replica = Replica::start(transport.clone(), disk.clone(), server_index).await?;
-            let node = Arc::new(Node { transport, server_index, replica, leader: RwLock::default() });
+            let node = Arc::new(Node {
+                transport,
+                server_index,
+                replica,
+                leader: RwLock::default(),
+                relay_connection: Default::default(),
+            });
             let mut tasks = JoinSet::new();
             tasks.spawn(node.clone().accept_connections(listener));
             tasks.spawn(node.clone().lead_terms(disk));
@@ -159,16 +168,22 @@ impl Node {
         loop {
             tokio::select! {
                 biased;
-                Some(result) = connections.join_next() => {
-                    // A panic may have left the leader's soft state inconsistent, so it stops the server.
-                    if let Err(Ok(panic)) = result.map_err(JoinError::try_into_panic) {
-                        std::panic::resume_unwind(panic);
-                    }
-                }
+                Some(result) = connections.join_next() => resume_panic(result),
                 incoming = listener.accept() => {
                     connections.spawn(self.clone().serve_connection(incoming));
                 }
             }
+        }
+    }
+
+    async fn serve_session(
+        &self,
+        sender: StreamSender<ServerMessage, ClientMessage>,
+        receiver: StreamReceiver<ClientMessage>,
+    ) {
+        match self.get_leader() {
+            Some(leader) => leader.sessions.serve_session(sender, receiver).await,
+            None => _ = sender.send(&ServerMessage::NotLeader { leader: self.replica.get_leader_hint() }),
         }
     }
 
@@ -183,13 +198,13 @@ impl Node {
             }
             Service::Session => {
                 let (sender, receiver) = incoming.into_channel();
-                match self.get_leader() {
-                    Some(leader) => leader.sessions.serve_session(sender, receiver).await,
-                    None => {
-                        _ = sender.send(&ServerMessage::NotLeader { leader: self.replica.get_leader_hint() })
-                    }
-                }
+                self.serve_session(StreamSender::Direct(sender), StreamReceiver::Direct(receiver)).await;
             }
+            Service::RelayedSession => {
+                let Err(error) = self.relay_session(incoming).await;
+                tracing::debug!(%error, "relayed session ended");
+            }
+            Service::Relay => self.serve_relayed_sessions(incoming).await,
             Service::Store => {
                 tracing::warn!(
                     peer_address = incoming.peer_address,

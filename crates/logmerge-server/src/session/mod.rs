@@ -16,7 +16,7 @@ use futures::stream::FuturesUnordered;
 use logmerge_format::ClientId;
 use logmerge_raft::{Leadership, NotLeader};
 use logmerge_rpc::messages::{ClientMessage, ContendedDirectory, CreditKind, ServerMessage};
-use logmerge_rpc::{Receiver, Sender};
+use logmerge_rpc::{StreamReceiver, StreamSender};
 use logmerge_runtime::{Counter, Environment, Gauge};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
@@ -83,14 +83,20 @@ impl Context {
     async fn handle_messages(self: Arc<Self>, mut inbox: mpsc::Receiver<(StreamId, ClientMessage)>) {
         while let Some((stream, message)) = inbox.recv().await {
             // After any other error the stream's outbox is already closed.
-            if let Err(StreamError::Protocol(reason)) = self.update_state(|state| state.handle_message(stream, message)) {
+            if let Err(StreamError::Protocol(reason)) =
+                self.update_state(|state| state.handle_message(stream, message))
+            {
                 self.evict_stream_client(stream, &reason);
             }
         }
     }
 
     fn evict_stream_client(&self, stream: StreamId, reason: &str) {
-        tracing::error!(client_id = stream.client_id.0, reason, "evicting a client that violated the protocol");
+        tracing::error!(
+            client_id = stream.client_id.0,
+            reason,
+            "evicting a client that violated the protocol"
+        );
         self.update_state(|state| state.evict_stream_client(stream));
     }
 
@@ -156,11 +162,19 @@ impl SessionService {
         });
         let timers = tokio::spawn(context.clone().run_timers(merge_request));
         let message_handler = tokio::spawn(context.clone().handle_messages(inbox_receiver));
-        Self { context, _message_handler: AbortOnDropHandle::new(message_handler), _timers: AbortOnDropHandle::new(timers) }
+        Self {
+            context,
+            _message_handler: AbortOnDropHandle::new(message_handler),
+            _timers: AbortOnDropHandle::new(timers),
+        }
     }
 
     /// Serves one stream until it, or this leadership, ends.
-    pub async fn serve_session(&self, sender: Sender<ServerMessage>, receiver: Receiver<ClientMessage>) {
+    pub async fn serve_session(
+        &self,
+        sender: StreamSender<ServerMessage, ClientMessage>,
+        receiver: StreamReceiver<ClientMessage>,
+    ) {
         stream::serve_stream(&self.context, sender, receiver).await;
     }
 

@@ -7,7 +7,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use logmerge_format::{ClientId, KeyKind, KeyRange};
 use logmerge_rpc::messages::{ClientMessage, Grant, LockMode, ServerMessage};
-use logmerge_rpc::{Receiver, Sender};
+use logmerge_rpc::{StreamReceiver, StreamSender};
 
 use super::Context;
 use super::admission::CreditRequest;
@@ -22,8 +22,8 @@ const MAX_PENDING_REPLIES: usize = 256;
 
 pub(super) async fn serve_stream(
     context: &Context,
-    sender: Sender<ServerMessage>,
-    mut receiver: Receiver<ClientMessage>,
+    sender: StreamSender<ServerMessage, ClientMessage>,
+    mut receiver: StreamReceiver<ClientMessage>,
 ) {
     let id = StreamId { client_id: ClientId::default(), stream_number: 0 };
     let mut stream = Stream { context, sender, id, replies: FuturesUnordered::new() };
@@ -72,7 +72,7 @@ fn convert_refusal(output: Output) -> StreamError {
 
 struct Stream<'a> {
     context: &'a Context,
-    sender: Sender<ServerMessage>,
+    sender: StreamSender<ServerMessage, ClientMessage>,
     id: StreamId,
     /// Replies that wait for Raft.
     replies: FuturesUnordered<BoxFuture<'a, Result<ServerMessage, StreamError>>>,
@@ -81,7 +81,7 @@ struct Stream<'a> {
 impl<'a> Stream<'a> {
     async fn open_session(
         &mut self,
-        receiver: &mut Receiver<ClientMessage>,
+        receiver: &mut StreamReceiver<ClientMessage>,
     ) -> Result<Arc<Outbox>, StreamError> {
         let context = self.context;
         self.sender.send(&ServerMessage::Ready)?;
@@ -109,7 +109,7 @@ impl<'a> Stream<'a> {
 
     async fn exchange_messages(
         &mut self,
-        receiver: &mut Receiver<ClientMessage>,
+        receiver: &mut StreamReceiver<ClientMessage>,
         outgoing: Arc<Outbox>,
     ) -> Result<std::convert::Infallible, StreamError> {
         loop {
