@@ -131,7 +131,10 @@ impl State {
         {
             let revoked_count = self.lock_usage.revoked_absent_names.entry(inode).or_default();
             *revoked_count += 1;
-            if *revoked_count >= ABSENT_NAME_THRESHOLD {
+            // An operation that has repeated its request must keep the names that nobody has asked for.
+            if *revoked_count >= ABSENT_NAME_THRESHOLD
+                && self.operations.values().all(|context| context.ticket.is_none())
+            {
                 (revocation.required, revocation.retained) = (KeyRange::for_kind(inode, kind), None);
                 revocation.requester = None;
                 *revoked_count = 0;
