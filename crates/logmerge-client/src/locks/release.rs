@@ -17,6 +17,7 @@ use logmerge_format::{InodeNumber, KeyKind, KeyRange};
 use logmerge_rpc::messages::{ClientMessage, LockMode, Release, Revocation, Transfer};
 
 use super::transfer::get_retained_mode;
+use crate::runner::OperationContext;
 use crate::state::State;
 use crate::stream::PendingRequest;
 
@@ -38,6 +39,10 @@ impl PendingRevocation {
 
 fn is_permitted(mode: LockMode, retained: Option<LockMode>) -> bool {
     retained.is_some_and(|retained| retained.includes(mode))
+}
+
+fn needs_range(context: &OperationContext, range: &KeyRange, retained: Option<LockMode>) -> bool {
+    context.locks.iter().any(|(required, mode)| !is_permitted(*mode, retained) && required.overlaps(range))
 }
 
 impl State {
@@ -168,17 +173,25 @@ impl State {
     }
 
     fn is_pinned(&self, range: &KeyRange, retained: Option<LockMode>) -> bool {
-        let pinning = self.operations.values().filter(|context| context.pinned_tick.is_some());
-        pinning
-            .flat_map(|context| &context.locks)
-            .any(|(pinned, mode)| !is_permitted(*mode, retained) && pinned.overlaps(range))
+        self.operations
+            .values()
+            .any(|context| context.pinned_tick.is_some() && needs_range(context, range, retained))
+    }
+
+    /// A grant omits the locks that the leader knows to be held. An operation that repeats its request would
+    /// therefore never finish if each of its releases gave up another of them unasked.
+    fn is_pinned_or_requested_again(&self, range: &KeyRange, retained: Option<LockMode>) -> bool {
+        self.operations.values().any(|context| {
+            (context.pinned_tick.is_some() || context.ticket.is_some())
+                && needs_range(context, range, retained)
+        })
     }
 
     /// Whether `range` can be restricted to `retained` at once, and contains no unallocated inode.
     pub(super) fn is_releasable(&self, range: &KeyRange, retained: Option<LockMode>) -> bool {
         self.open_inodes.iter_locked(range).next().is_none()
             && !self.needs_commit(range, retained)
-            && !self.is_pinned(range, retained)
+            && !self.is_pinned_or_requested_again(range, retained)
             && !self.get_affected_cache(retained).is_some_and(|cache| cache.contains_items(range))
             && !self.free_inodes.iter_ranges().any(|unallocated| unallocated.overlaps(range))
     }
