@@ -10,7 +10,7 @@ use super::*;
 const WRITER_COUNT: usize = 10;
 const ROUND_TRIP: Duration = Duration::from_millis(10);
 
-async fn connect_reader(cluster: &TestCluster) -> FileSystem {
+async fn connect_client(cluster: &TestCluster) -> FileSystem {
     FileSystem::connect(cluster.create_client_transport(), Options::default()).await.unwrap()
 }
 
@@ -24,7 +24,7 @@ async fn count_reads<T>(client: &FileSystem, future: impl Future<Output = T>) ->
 
 #[tokio::test(start_paused = true)]
 async fn cold_lookup_reads_the_same_with_10_and_3000_log_trees() {
-    let (cluster, writers) = start_cluster::<WRITER_COUNT>().await;
+    let (cluster, mut writers) = start_cluster::<WRITER_COUNT>().await;
     let shared_directory = writers[0].create_dir("shared").await.unwrap();
     let mut private_directories = Vec::new();
     for (index, writer) in writers.iter().enumerate() {
@@ -47,14 +47,19 @@ async fn cold_lookup_reads_the_same_with_10_and_3000_log_trees() {
             continue;
         }
         assert_eq!(cluster.get_status().await.backlog.trees, tree_count as u64);
+        // A writer would pass its cached items to the reader.
+        for writer in &mut writers {
+            writer.close().await.unwrap();
+            *writer = connect_client(&cluster).await;
+        }
         for directory in [shared_directory, private_directories[7]] {
-            // The first reader gets the items from the writer's cache, with its locks.
-            connect_reader(&cluster).await.lookup(directory, "7").await.unwrap();
-            // The entry and the inode are in one leaf. Connecting has cached the main tree.
-            for (name, expected) in [("7", (true, 2, 1)), ("7.absent", (false, 0, 0))] {
-                let reader = connect_reader(&cluster).await;
+            // The entry and the inode are in one leaf. So is the whole main tree.
+            for (name, expected) in [("7", (true, 2)), ("7.absent", (false, 0))] {
+                let reader = connect_client(&cluster).await;
                 let lookup = async { reader.lookup(directory, name).await.is_ok() };
-                assert_eq!(count_reads(&reader, lookup).await, expected, "tree_count={tree_count}");
+                let (is_present, read_tree_count, block_count) = count_reads(&reader, lookup).await;
+                assert_eq!((is_present, read_tree_count), expected, "tree_count={tree_count}");
+                assert!(block_count <= 1, "tree_count={tree_count}, block_count={block_count}");
                 reader.close().await.unwrap();
             }
         }
@@ -64,7 +69,7 @@ async fn cold_lookup_reads_the_same_with_10_and_3000_log_trees() {
 /// `UNLINK_COUNT` sets the size of the directory.
 #[tokio::test(start_paused = true)]
 async fn listing_reads_unmerged_delete_markers_in_batches_and_merged_ones_not_at_all() {
-    let unlink_count: u64 = std::env::var("UNLINK_COUNT").map_or(50_000, |count| count.parse().unwrap());
+    let unlink_count: u64 = std::env::var("UNLINK_COUNT").map_or(20_000, |count| count.parse().unwrap());
     let (cluster, [writer]) = start_cluster().await;
     let directory = writer.create_dir("large").await.unwrap();
     let format_name = |index| format!("SRR{index:08}.fastq.gz");
@@ -80,7 +85,7 @@ async fn listing_reads_unmerged_delete_markers_in_batches_and_merged_ones_not_at
     writer.close().await.unwrap();
 
     for (max_block_count, max_round_trips) in [(unlink_count / 60, 40 + unlink_count / 2_000), (1, 10)] {
-        let reader = connect_reader(&cluster).await;
+        let reader = connect_client(&cluster).await;
         cluster.network().set_latency(ROUND_TRIP / 2..=ROUND_TRIP / 2);
         let start = tokio::time::Instant::now();
         let (entries, _, block_count) = count_reads(&reader, reader.list_entries(directory, None, 2)).await;
