@@ -219,3 +219,21 @@ async fn advisory_lock_excludes_others_across_a_failover() {
     assert_eq!(timeout(OPERATION_TIMEOUT, acquired).await, Ok(Ok(true)));
     assert!(holder.test_advisory_lock(lock).await.unwrap().is_some());
 }
+
+#[tokio::test(start_paused = true)]
+async fn operation_keeps_one_name_while_it_requests_another_of_the_same_directory() {
+    let (_cluster, clients) =
+        start_cluster::<3>(Settings { lock_cache_ranges: 0, ..Settings::default() }).await;
+    let write_names = async |client: &Client| {
+        for _ in 0..100 {
+            run_operation(client, |operation| {
+                (0..3).try_for_each(|name| operation.put(create_name(name), Bytes::new()))
+            })
+            .await;
+            client.commit().await.unwrap();
+        }
+        get_counter(client, "client_lock_requests")
+    };
+    let request_counts = futures::future::join_all(clients.iter().map(write_names)).await;
+    assert!(request_counts.iter().all(|count| *count <= 100 * 4), "request_counts={request_counts:?}");
+}

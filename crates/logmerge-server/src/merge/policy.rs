@@ -36,6 +36,10 @@ pub(super) fn select_round(state: &ClusterState) -> Option<u64> {
     state.round.get_cut_number().or_else(|| cuts.last().map(|cut| cut.cut_number))
 }
 
+pub(super) fn is_reserve_in_use(state: &ClusterState) -> bool {
+    state.get_used_bytes() + compute_merge_reserve(state.get_capacity_bytes()) > state.get_capacity_bytes()
+}
+
 /// The space for copies that admission does not charge: rewritten leaves, duplicate attempts and intermediate
 /// trees. The other half of the reserve covers splices, and freed blocks that the stores have not dropped yet.
 pub(super) fn compute_space_budget(state: &ClusterState) -> u64 {
