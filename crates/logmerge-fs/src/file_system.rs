@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 
 use crate::advisory::LockHolders;
 use crate::inode::Inode;
-use crate::losses::LossTracker;
+use crate::losses::{LossTracker, Removal};
 use crate::orphans::Orphans;
 use crate::{Error, FileType, Owner, Result};
 
@@ -225,6 +225,15 @@ impl FileSystem {
             self.run(|operation| Ok((body(operation)?, operation.get_transaction()))).await?;
         self.shared.losses.record_change(transaction, self.caller.id, inodes);
         Ok(output)
+    }
+
+    pub(crate) fn finish_removal<T>(&self, removal: Removal<T>) -> Result<T> {
+        match removal {
+            Removal::Done(output) => Ok(output),
+            Removal::Guarded { source } => {
+                Err(self.shared.losses.report_guarded_removal(self.caller.id, source))
+            }
+        }
     }
 }
 

@@ -2,6 +2,9 @@
 //!
 //! A handle that lost a change or an advisory lock fails until it is closed. The next commit of each caller, and
 //! the next `fsync` or `rename` of each inode, that lost a change fails once.
+//!
+//! Unlike a crash, a fence leaves programs running. One that then renames or removes something would publish an
+//! output that is incomplete, or delete the input of one that is gone. So that call fails once as well.
 
 use std::collections::VecDeque;
 
@@ -9,16 +12,22 @@ use logmerge_client::{ClientError, TransactionHandle, TransactionStatus};
 use logmerge_format::InodeNumber;
 use logmerge_runtime::HashSet;
 use parking_lot::Mutex;
+use tokio::time::{Duration, Instant};
 
 use crate::{Error, Result};
 
 /// Callers and inodes remembered for lost transactions. Past it, the oldest transaction is forgotten (I12).
 const MAX_SUBJECT_COUNT: usize = 1 << 20;
+/// Caller ids are reused, so a removal fails only this long after the first change that follows the fence.
+const REMOVAL_GUARD_DURATION: Duration = Duration::from_secs(60);
 
 struct TransactionChanges {
     transaction: TransactionHandle,
     caller_ids: HashSet<u32>,
     inodes: HashSet<InodeNumber>,
+    /// Callers whose next rename or removal fails if the transaction is lost.
+    guarded_caller_ids: HashSet<u32>,
+    guard_start_time: Option<Instant>,
 }
 
 impl TransactionChanges {
@@ -27,12 +36,26 @@ impl TransactionChanges {
     }
 
     fn count_subjects(&self) -> usize {
-        self.caller_ids.len() + self.inodes.len()
+        self.caller_ids.len() + self.inodes.len() + self.guarded_caller_ids.len()
+    }
+
+    fn expire_guard(&mut self) {
+        if self.is_lost()
+            && self.guard_start_time.get_or_insert_with(Instant::now).elapsed() > REMOVAL_GUARD_DURATION
+        {
+            self.guarded_caller_ids = HashSet::default();
+        }
     }
 }
 
 fn is_committed(transaction: &TransactionHandle) -> bool {
     matches!(transaction.get_status(), TransactionStatus::Committed(_))
+}
+
+/// An operation may be rerun and must have no side effects, so it returns a guard for its caller to report.
+pub(crate) enum Removal<T> {
+    Done(T),
+    Guarded { source: Option<InodeNumber> },
 }
 
 /// The changes of pending and lost transactions, oldest first.
@@ -44,6 +67,7 @@ impl LossTracker {
         let mut history = self.0.lock();
         let index =
             history.iter().rposition(|changes| changes.transaction == transaction).unwrap_or_else(|| {
+                history.iter_mut().for_each(TransactionChanges::expire_guard);
                 history.retain(|changes| !is_committed(&changes.transaction) && changes.count_subjects() > 0);
                 while history.iter().map(TransactionChanges::count_subjects).sum::<usize>()
                     > MAX_SUBJECT_COUNT
@@ -51,11 +75,18 @@ impl LossTracker {
                 {
                     history.pop_front();
                 }
-                let (caller_ids, inodes) = Default::default();
-                history.push_back(TransactionChanges { transaction, caller_ids, inodes });
+                let (caller_ids, inodes, guarded_caller_ids, guard_start_time) = Default::default();
+                history.push_back(TransactionChanges {
+                    transaction,
+                    caller_ids,
+                    inodes,
+                    guarded_caller_ids,
+                    guard_start_time,
+                });
                 history.len() - 1
             });
         history[index].caller_ids.insert(caller_id);
+        history[index].guarded_caller_ids.insert(caller_id);
         history[index].inodes.extend(inodes);
     }
 
@@ -63,21 +94,31 @@ impl LossTracker {
     pub fn report_loss(&self, caller_id: u32, inode: Option<InodeNumber>) -> Result<()> {
         let mut has_loss = false;
         for changes in self.0.lock().iter_mut().filter(|changes| changes.is_lost()) {
+            changes.guarded_caller_ids.remove(&caller_id);
             has_loss |= changes.caller_ids.remove(&caller_id);
             has_loss |= inode.is_some_and(|inode| changes.inodes.remove(&inode));
         }
         if has_loss { Err(ClientError::Fenced.into()) } else { Ok(()) }
     }
 
-    /// Whether `inode` has a lost change that has not been reported.
-    pub fn has_inode_loss(&self, inode: InodeNumber) -> bool {
-        self.0.lock().iter().any(|changes| changes.is_lost() && changes.inodes.contains(&inode))
+    /// Whether a removal, or a rename of `source`, by this caller must fail.
+    pub fn is_removal_guarded(&self, caller_id: u32, source: Option<InodeNumber>) -> bool {
+        self.0.lock().iter().filter(|changes| changes.is_lost()).any(|changes| {
+            changes.guarded_caller_ids.contains(&caller_id)
+                || source.is_some_and(|inode| changes.inodes.contains(&inode))
+        })
     }
 
-    pub fn clear_inode_loss(&self, inode: InodeNumber) {
+    /// Returns the error of a guarded removal, and allows the next one.
+    pub fn report_guarded_removal(&self, caller_id: u32, source: Option<InodeNumber>) -> Error {
         for changes in self.0.lock().iter_mut().filter(|changes| changes.is_lost()) {
-            changes.inodes.remove(&inode);
+            changes.guarded_caller_ids.remove(&caller_id);
+            source.map(|inode| changes.inodes.remove(&inode));
         }
+        let message = format!(
+            "a fence discarded changes that precede this rename or removal (caller_id={caller_id}, source={source:?})"
+        );
+        Error::new(libc::EIO, message)
     }
 
     pub fn take_callers(&self) -> Vec<u32> {

@@ -7,6 +7,7 @@ use logmerge_format::{InodeNumber, Key, KeyKind, KeyRange};
 
 use crate::error::ensure;
 use crate::inode::{Entry, Inode};
+use crate::losses::Removal;
 use crate::orphans::Cleanup;
 use crate::{Attributes, FileSystem, Result};
 
@@ -35,12 +36,15 @@ impl FileSystem {
             Entry::declare_change(operation, parent, &key);
             let directory = Inode::load_directory(operation, parent)?;
             let entry = Entry::load(operation, &key, LockMode::Exclusive)?;
+            if self.shared.losses.is_removal_guarded(self.caller.id, None) {
+                return Ok(Removal::Guarded { source: None });
+            }
             let removed = self.unlink_inode(operation, &directory, entry, is_directory)?;
             operation.delete(key.clone())?;
             operation.touch_directory(parent)?;
-            Ok(removed)
+            Ok(Removal::Done(removed))
         };
-        let (attributes, cleanup) = self.run_change(&[parent], remove).await?;
+        let (attributes, cleanup) = self.finish_removal(self.run_change(&[parent], remove).await?)?;
         self.finish_cleanup(cleanup).await;
         Ok(attributes)
     }

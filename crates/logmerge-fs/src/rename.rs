@@ -3,9 +3,6 @@
 //! Moving a directory reads the parent pointer of every ancestor of the destination under a shared lock, and
 //! changes the moved directory's pointer under an exclusive one, in one atomic operation. Two renames that would
 //! form a cycle therefore conflict on a lock, and the later one finds its source among the ancestors.
-//!
-//! Programs publish a finished file or directory by renaming it. If a fence discarded part of the source, the
-//! rename fails once, so that a truncated output does not get its final name unnoticed.
 
 use std::ffi::OsStr;
 
@@ -15,13 +12,9 @@ use logmerge_runtime::HashSet;
 
 use crate::error::ensure;
 use crate::inode::{Entry, Inode};
+use crate::losses::Removal;
 use crate::orphans::Cleanup;
-use crate::{Error, FileSystem, RenameMode, Result};
-
-enum RenameOutcome {
-    Renamed(Cleanup),
-    SourceLostChange(InodeNumber),
-}
+use crate::{FileSystem, RenameMode, Result};
 
 /// Whether `entry`, a child of `entry_parent`, is `directory` or one of its ancestors.
 fn is_ancestor(
@@ -66,10 +59,10 @@ impl FileSystem {
             ensure(mode != RenameMode::NoReplace || target.is_none(), libc::EEXIST)?;
             ensure(mode != RenameMode::Exchange || target.is_some(), libc::ENOENT)?;
             if target == Some(source) {
-                return Ok(RenameOutcome::Renamed(Cleanup::None));
+                return Ok(Removal::Done(Cleanup::None));
             }
-            if self.shared.losses.has_inode_loss(source.inode) {
-                return Ok(RenameOutcome::SourceLostChange(source.inode));
+            if self.shared.losses.is_removal_guarded(self.caller.id, Some(source.inode)) {
+                return Ok(Removal::Guarded { source: Some(source.inode) });
             }
             ensure(!is_ancestor(operation, source, parent, new_parent)?, libc::EINVAL)?;
 
@@ -93,18 +86,10 @@ impl FileSystem {
             if new_parent != parent {
                 operation.touch_directory(new_parent)?;
             }
-            Ok(RenameOutcome::Renamed(cleanup))
+            Ok(Removal::Done(cleanup))
         };
-        match self.run_change(&[parent, new_parent], rename).await? {
-            RenameOutcome::Renamed(cleanup) => self.finish_cleanup(cleanup).await,
-            RenameOutcome::SourceLostChange(inode) => {
-                self.shared.losses.clear_inode_loss(inode);
-                return Err(Error::new(
-                    libc::EIO,
-                    format!("rename source lost a change in a fence (inode={inode})"),
-                ));
-            }
-        }
+        let cleanup = self.finish_removal(self.run_change(&[parent, new_parent], rename).await?)?;
+        self.finish_cleanup(cleanup).await;
         Ok(())
     }
 

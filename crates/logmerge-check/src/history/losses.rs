@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use logmerge_runtime::{HashMap, HashSet};
 
 use super::operations::{Operation, Process};
-use super::{Change, HistoryReport, ObjectKind, ProcessId, Request, Response, Value, ViolationKind};
+use super::{Change, HistoryReport, Object, ObjectKind, ProcessId, Request, Response, Value, ViolationKind};
 
 /// When the servers fenced the clients of one name.
 #[derive(Clone, Copy)]
@@ -36,8 +36,27 @@ impl Fences<'_> {
     }
 }
 
+/// A rename or removal reports an earlier loss of its thread, or of the directory that it renames. Returns the time
+/// before which no fence can cause such a report from the last of `operations`, which changes `object`.
+fn find_unreported_since(operations: &[Operation], object: Object) -> u64 {
+    let Some((last, earlier)) = operations.split_last() else { return 0 };
+    let boundary = if last.request == Request::Change(object, Change::Remove)
+        && object.kind() == ObjectKind::Directory
+    {
+        earlier.iter().find(|other| matches!(other.request, Request::Change(changed, _) if changed == object))
+    } else {
+        None
+    };
+    let previous_success = earlier.iter().rfind(|other| {
+        other.thread_id == last.thread_id
+            && other.response == Some(&Response::Done)
+            && matches!(other.request, Request::Change(changed, _) if changed.is_name())
+    });
+    previous_success.map_or(0, |other| other.invoke_time).min(boundary.unwrap_or(last).invoke_time)
+}
+
 pub(super) fn check_errors(operations: &[Operation], fences: Fences, report: &mut HistoryReport) {
-    for operation in operations {
+    for (index, operation) in operations.iter().enumerate() {
         match operation.response {
             Some(Response::Corrupt(_)) => {
                 report.add_violation(ViolationKind::CorruptData, operation.to_string())
@@ -47,18 +66,10 @@ pub(super) fn check_errors(operations: &[Operation], fences: Fences, report: &mu
                 let is_expected = match (errno, operation.request) {
                     (libc::ENOTCONN | libc::ECONNABORTED, _) => true,
                     (libc::EIO, Request::Commit) => fences.has_fence_between(0, operation.return_time),
-                    // The first rename of a directory that lost a change reports that, however much later it is.
-                    (libc::EIO, Request::Change(object, Change::Remove))
-                        if object.kind() == ObjectKind::Directory =>
-                    {
-                        let first_change = operations.iter().find(
-                            |other| matches!(other.request, Request::Change(changed, _) if changed == object),
-                        );
-                        fences.has_fence_between(
-                            first_change.unwrap_or(operation).invoke_time,
-                            operation.return_time,
-                        )
-                    }
+                    (libc::EIO, Request::Change(object, _)) if object.is_name() => fences.has_fence_between(
+                        find_unreported_since(&operations[..=index], object),
+                        operation.return_time,
+                    ),
                     (_, Request::Commit) => false,
                     (_, Request::Change(..)) if operation.is_refused() => true,
                     // A request takes several system calls, and a fence may discard what the first ones made.

@@ -150,6 +150,9 @@ fn clock_skew_excuses_only_reads_within_it() {
 
 #[test]
 fn errors_need_a_cause() {
+    let calls = [(1, change_file(Write(7)), Done), (1, change_file(Remove), Failed { errno: libc::EIO })];
+    assert_eq!(check_calls(&calls, Some(15)), []);
+    assert_eq!(check_calls(&calls, Some(5)), [UnexpectedError]);
     let calls = [(1, READ, Failed { errno: libc::EIO })];
     assert_eq!(check_calls(&calls, Some(10)), []);
     assert_eq!(check_calls(&calls, Some(5)), [UnexpectedError]);

@@ -61,6 +61,27 @@ async fn next_sync_of_each_caller_and_directory_that_lost_a_change_fails_once() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn removal_that_follows_a_lost_rename_fails_once() {
+    let (cluster, [client, other]) = start_cluster().await;
+    let directory = client.create_dir("directory").await.unwrap();
+    client.write("directory/file", "contents").await.unwrap();
+    client.commit().await.unwrap();
+    client.rename_path("directory", "removed").await.unwrap();
+    let idle_caller = client.with_caller(Caller { id: 1, uid: 0 });
+    idle_caller.create_dir("lost").await.unwrap();
+
+    fence_first_client(&cluster, &client, &other).await;
+    assert_eq!(get_errno(client.unlink(directory, "file").await), libc::EIO);
+    assert_eq!(other.read("directory/file").await.unwrap(), b"contents");
+    client.unlink(directory, "file").await.unwrap();
+    assert_eq!(get_errno(client.commit().await), libc::EIO);
+
+    tokio::time::sleep(std::time::Duration::from_secs(61)).await;
+    client.create_dir("later").await.unwrap();
+    idle_caller.remove_dir("later").await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn rename_of_a_closed_file_that_lost_its_contents_fails_once() {
     let (cluster, [client, other]) = start_cluster().await;
     let file = client.create_path("temporary").await.unwrap();

@@ -41,7 +41,7 @@ async fn concurrent_appends_keep_every_record() {
 #[tokio::test(start_paused = true)]
 async fn file_unlinked_elsewhere_survives_sweep_and_failover_until_closed() {
     let (cluster, [reader, remover]) = start_cluster().await;
-    remover.write("file", [9; 300_000]).await.unwrap();
+    remover.write("file", vec![9; 300_000]).await.unwrap();
     let file = reader.open_path("file").await.unwrap();
     remover.remove_file("file").await.unwrap();
     remover.commit().await.unwrap();

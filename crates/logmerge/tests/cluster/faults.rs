@@ -24,7 +24,15 @@ fn promises_hold_under_network_faults() {
 
 #[test]
 fn promises_hold_under_disk_faults() {
-    run_harness("--seed 3 --fault-count 8 --kinds full-disk,corruption,old-disk,empty-disk");
+    run_harness(
+        "--seed 3 --fault-count 8 --kinds full-disk,corruption,old-disk,empty-disk,outdated-majority,drain-store",
+    );
+}
+
+/// The kernel's TTL derives from the lease. Under a short one, entries expire before a remote change returns.
+#[test]
+fn kernel_caches_are_coherent_with_the_default_lease() {
+    run_harness("--seed 4 --fault-count 1 --kinds clock-jump --set lease=10s");
 }
 
 #[test]
