@@ -164,7 +164,9 @@ impl ClusterState {
             }
         }
         tree.sampled_keys.extend_from_slice(&record.summary.sampled_keys);
-        tree.index_row_count += self.log_index.insert_summary(tree_id, record.sequence, &record.summary);
+        let added_row_count = self.log_index.insert_summary(tree_id, record.sequence, &record.summary);
+        tree.index_row_count += added_row_count;
+        self.log_index.sweep_after_commit(added_row_count);
         trees.unmerged_totals.add_tree(tree);
     }
 

@@ -5,7 +5,8 @@
 //! 2. Trees retire in id order, so a retirement only raises `last_retired_tree_id`. Readers skip the rows at or
 //!    below it, which are **dead**.
 //! 3. A **sweep** removes dead rows in bounded steps. It starts when a quarter of the rows are dead, so it
-//!    rewrites at most four rows for each one that it removes.
+//!    rewrites at most four rows for each one that it removes. The leader proposes one step per Raft round trip,
+//!    which large commits can outrun, so each of those also sweeps in proportion to its own rows.
 
 mod key_ranges;
 mod table;
@@ -25,6 +26,11 @@ const MAX_COMMIT_INODES: u64 = 1 << 24;
 const TIME_ENTRY_BYTES: u64 = 96;
 /// By table. A dead row of `TIMES` costs the most, since it also removes an entry of `newest_times`.
 const SWEEP_STEP_CHUNKS: [usize; 4] = if cfg!(test) { [3; 4] } else { [256, 256, 256, 16] };
+
+/// A commit sweeps one chunk, of up to 128 rows, for this many rows that it adds.
+const ADDED_ROWS_PER_SWEPT_CHUNK: u64 = 16;
+/// A shorter step would not join the chunks that it leaves underfull.
+const MIN_SWEEP_STEP_CHUNKS: usize = 8;
 
 // Indexes into `LogIndex::tables`.
 /// A row for each tree and inode.
@@ -154,27 +160,41 @@ impl LogIndex {
 
     /// Runs one bounded step of the sweep.
     pub fn sweep_dead_rows(&mut self) {
+        self.sweep_chunks(usize::MAX);
+    }
+
+    /// Advances the sweep by the share of a commit that added `added_row_count` rows.
+    pub fn sweep_after_commit(&mut self, added_row_count: u64) {
+        let mut chunk_count = (added_row_count / ADDED_ROWS_PER_SWEPT_CHUNK) as usize;
+        while chunk_count >= MIN_SWEEP_STEP_CHUNKS && self.needs_sweep() {
+            chunk_count -= self.sweep_chunks(chunk_count);
+        }
+    }
+
+    /// Runs one step, and returns its limit in chunks, which is at most `max_chunks`.
+    fn sweep_chunks(&mut self, max_chunks: usize) -> usize {
         let (table_index, first_key) = self.sweep_cursor.unwrap_or_default();
-        let resume_key =
-            self.tables[table_index].retain_rows(first_key, SWEEP_STEP_CHUNKS[table_index], |row| {
-                if row.tree_id > self.last_retired_tree_id.0 {
-                    return true;
-                }
-                self.dead_row_count -= 1;
-                let directory = InodeNumber(row.inode);
-                if table_index == TIMES
-                    && let Some(entry) = self.newest_times.get(&directory)
-                    && entry.tree_id.0 == row.tree_id
-                {
-                    self.newest_times_bytes -= entry.size_bytes();
-                    self.newest_times.remove(&directory);
-                }
-                false
-            });
+        let chunk_count = max_chunks.min(SWEEP_STEP_CHUNKS[table_index]);
+        let resume_key = self.tables[table_index].retain_rows(first_key, chunk_count, |row| {
+            if row.tree_id > self.last_retired_tree_id.0 {
+                return true;
+            }
+            self.dead_row_count -= 1;
+            let directory = InodeNumber(row.inode);
+            if table_index == TIMES
+                && let Some(entry) = self.newest_times.get(&directory)
+                && entry.tree_id.0 == row.tree_id
+            {
+                self.newest_times_bytes -= entry.size_bytes();
+                self.newest_times.remove(&directory);
+            }
+            false
+        });
         self.sweep_cursor = match resume_key {
             Some(key) => Some((table_index, key)),
             None => (table_index + 1 < self.tables.len()).then_some((table_index + 1, [0; 3])),
         };
+        chunk_count
     }
 
     fn is_live(&self, row: &Row) -> bool {

@@ -299,3 +299,17 @@ fn group_view_lists_a_bounded_number_of_names_and_every_directory() {
         view.directories.iter().filter(|(_, sources)| *sources == DirectorySources::Trees(vec![0])).count();
     assert_eq!((view.directories.len(), by_tree_count), (100, 100 - MAX_SCANNED_NAMES / 1000));
 }
+
+#[test]
+fn large_commits_keep_the_index_bounded_without_sweep_commands() {
+    const COMMIT_ROWS: u64 = 4096;
+    let mut index = LogIndex::default();
+    for tree_id in 1..=100 {
+        let run = InodeRun { first: InodeNumber(tree_id << 16), inode_count: COMMIT_ROWS as u32 };
+        let summary = CommitSummary { inode_runs: vec![run], ..CommitSummary::default() };
+        let row_count = index.insert_summary(TreeId(tree_id), tree_id, &summary);
+        index.sweep_after_commit(row_count);
+        index.retire_trees(TreeId(tree_id), row_count);
+        assert!(index.row_count() <= 3 * COMMIT_ROWS, "tree_id={tree_id}, row_count={}", index.row_count());
+    }
+}
