@@ -110,6 +110,8 @@ pub fn run_seed(seed: u64) -> SeedReport {
         // Scrubbing finds the corrupt blocks that no read has.
         let scrub_end = sleep(cluster.config().settings.scrub_interval * 3 / 2);
         cluster.wait_until_healthy().await;
+        // Clients that were fenced rejoin, and find out what they lost.
+        sleep(LEASE / 3).await;
         clients.stop_and_read_all().await;
         let report = history.check_promises();
         assert!(report.is_clean(), "the history breaks a promise:\n{report}");

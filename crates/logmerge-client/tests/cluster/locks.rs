@@ -221,19 +221,27 @@ async fn advisory_lock_excludes_others_across_a_failover() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn operation_keeps_one_name_while_it_requests_another_of_the_same_directory() {
-    let (_cluster, clients) =
-        start_cluster::<3>(Settings { lock_cache_ranges: 0, ..Settings::default() }).await;
-    let write_names = async |client: &Client| {
-        for _ in 0..100 {
-            run_operation(client, |operation| {
-                (0..3).try_for_each(|name| operation.put(create_name(name), Bytes::new()))
-            })
-            .await;
-            client.commit().await.unwrap();
-        }
-        get_counter(client, "client_lock_requests")
+async fn operation_on_two_contended_names_keeps_their_inodes_between_its_requests() {
+    use logmerge_format::{EntryValue, FixedValue};
+    let (_cluster, [client, other]) = start_cluster(Settings::default()).await;
+    let inodes = [create_inode(&other).await, create_inode(&other).await];
+    let write_entries = |operation: &mut Operation<'_>| {
+        inodes.iter().try_for_each(|inode| {
+            operation.put(create_name(inode), EntryValue { inode: inode.0, file_type: 8 }.encode())
+        })
     };
-    let request_counts = futures::future::join_all(clients.iter().map(write_names)).await;
-    assert!(request_counts.iter().all(|count| *count <= 100 * 4), "request_counts={request_counts:?}");
+    run_operation(&other, write_entries).await;
+    let revoke_names = async {
+        loop {
+            run_operation(&other, write_entries).await;
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    };
+    // The release of a name offers its inode as well.
+    let read_files = run_operation(&client, |operation| {
+        let mut keys = inodes.iter().flat_map(|inode| [create_name(inode), Key::for_inode(*inode)]);
+        keys.try_for_each(|key| operation.get(&key, LockMode::Exclusive).map(drop))
+    });
+    tokio::select! { () = read_files => {}, _ = revoke_names => {} }
+    assert!(get_counter(&client, "client_lock_requests") <= 4);
 }
