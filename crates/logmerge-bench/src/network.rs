@@ -1,8 +1,9 @@
 //! Handoffs and barriers between the hosts of a run.
 //!
 //! Each host listens on one TCP port, and opens a one-way connection to a peer when it first has a message for it.
-//! Handoffs go directly to their host, so host 0 relays nothing. Messages hold unit ids and statistics, never
-//! commands or paths. Connections to and from host 0 carry heartbeats, and the loss of one ends the run.
+//! The hosts form a grid, and a handoff travels along its sender's row and then along its receiver's column, so
+//! 1,000 hosts need 63 peers each instead of 999. Messages hold unit ids and statistics, never commands or
+//! paths. Connections to and from host 0 carry heartbeats, and the loss of one ends the run.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -24,6 +25,13 @@ const CONNECT_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const HEARTBEATS_PER_TIMEOUT: u32 = 8;
 /// All hosts may connect at once.
 const LISTEN_BACKLOG: u32 = 4_096;
+const GRID_ROW_HOSTS: usize = 32;
+
+/// The host in the row of `source` and the column of `destination`, or `destination` if there is no other.
+fn choose_next_host(source: usize, destination: usize, host_count: usize) -> usize {
+    let corner = source - source % GRID_ROW_HOSTS + destination % GRID_ROW_HOSTS;
+    if corner == source || corner >= host_count { destination } else { corner }
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum Message {
@@ -65,7 +73,9 @@ impl Router {
         if host_index == self.host_index {
             let event = Event::Handoff { handoff, arrival: Instant::now() };
             _ = self.generators[generator_index as usize % self.generators.len()].send(event);
-        } else if let Some(peer) = self.peers.get(host_index) {
+        } else if let Some(peer) =
+            self.peers.get(choose_next_host(self.host_index, host_index, self.peers.len()))
+        {
             _ = peer.send(Some(Message::Handoff { generator_index, handoff }));
         }
     }
@@ -345,6 +355,24 @@ impl Endpoint {
         // Other peers close their connections after the last barrier, which this host may not have passed yet.
         if self.has_heartbeats(peer_index) {
             self.report_error(peer_index, Err(error));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::choose_next_host;
+
+    #[test]
+    fn handoff_reaches_any_host_in_two_hops() {
+        for host_count in [2, 32, 33, 600] {
+            for (source, destination) in
+                (0..host_count * host_count).map(|pair| (pair / host_count, pair % host_count))
+            {
+                let next = choose_next_host(source, destination, host_count);
+                assert!(next < host_count);
+                assert_eq!(choose_next_host(next, destination, host_count), destination);
+            }
         }
     }
 }
