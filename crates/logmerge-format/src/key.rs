@@ -5,6 +5,8 @@
 
 use std::cmp::Ordering;
 use std::fmt;
+use std::hash::{Hash, Hasher};
+use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use smallvec::SmallVec;
@@ -82,13 +84,28 @@ pub fn compare_keys(left: &[u8], right: &[u8]) -> Ordering {
     }
 }
 
-#[derive(Default, PartialEq, Eq, Hash)]
-pub struct Key(SmallVec<[u8; 24]>);
+/// The longest key that needs no allocation.
+const INLINE_BYTES: usize = 23;
+
+/// Cloning allocates nothing, and most comparisons read only `head`.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct Key {
+    /// The first `INLINE_BYTES`, padded with zeros, and then the length, up to `INLINE_BYTES + 1`.
+    head: [u8; INLINE_BYTES + 1],
+    /// All bytes of a longer key.
+    long_bytes: Option<Arc<[u8]>>,
+}
 
 impl Ord for Key {
     #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
-        compare_keys(&self.0, &other.0)
+        let [left_words, right_words] = [self, other].map(|key| key.head.as_chunks::<8>().0);
+        for (left, right) in left_words.iter().zip(right_words) {
+            if left != right {
+                return u64::from_be_bytes(*left).cmp(&u64::from_be_bytes(*right));
+            }
+        }
+        self.long_bytes.cmp(&other.long_bytes)
     }
 }
 
@@ -99,25 +116,36 @@ impl PartialOrd for Key {
     }
 }
 
-impl Clone for Key {
-    // The derived implementation copies byte by byte.
-    fn clone(&self) -> Self {
-        Self::from_bytes(&self.0)
+impl Hash for Key {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.as_bytes().hash(hasher);
     }
 }
 
 impl Key {
+    #[inline]
     pub fn from_bytes(bytes: &[u8]) -> Self {
-        Self(SmallVec::from_slice(bytes))
+        let (mut head, inline_count) = ([0; INLINE_BYTES + 1], bytes.len().min(INLINE_BYTES));
+        head[..inline_count].copy_from_slice(&bytes[..inline_count]);
+        head[INLINE_BYTES] = bytes.len().min(INLINE_BYTES + 1) as u8;
+        Self { head, long_bytes: (bytes.len() > INLINE_BYTES).then(|| bytes.into()) }
     }
 
+    #[inline]
+    fn from_parts(prefix: &[u8], suffix: &[u8]) -> Self {
+        if suffix.is_empty() {
+            return Self::from_bytes(prefix);
+        }
+        let mut bytes = SmallVec::<[u8; 128]>::from_slice(prefix);
+        bytes.extend_from_slice(suffix);
+        Self::from_bytes(&bytes)
+    }
+
+    #[inline]
     pub fn new(inode: InodeNumber, kind: KeyKind, suffix: &[u8]) -> Self {
         let zone = if kind == KeyKind::Data { DATA_ZONE } else { METADATA_ZONE };
         let [a, b, c, d, e, f, high, low] = inode.0.to_be_bytes();
-        let mut bytes = SmallVec::with_capacity(KEY_PREFIX_BYTES + suffix.len());
-        bytes.extend_from_slice(&[a, b, c, d, e, f, zone, high, low, kind as u8]);
-        bytes.extend_from_slice(suffix);
-        Self(bytes)
+        Self::from_parts(&[a, b, c, d, e, f, zone, high, low, kind as u8], suffix)
     }
 
     /// The empty key, which is below every item key.
@@ -159,37 +187,31 @@ impl Key {
     }
 
     fn for_zone_start(group: InodeGroup, zone: u8) -> Self {
-        let mut key = Self::from_bytes(&group.0.to_be_bytes()[8 - GROUP_BYTES..]);
-        key.0.push(zone);
-        key
+        Self::from_parts(&group.0.to_be_bytes()[8 - GROUP_BYTES..], &[zone])
     }
 
     #[inline]
     pub fn as_bytes(&self) -> &[u8] {
-        &self.0
+        self.long_bytes.as_deref().unwrap_or_else(|| &self.head[..self.head[INLINE_BYTES].into()])
     }
 
     pub fn parse_fields(&self) -> Option<KeyFields<'_>> {
-        KeyFields::parse(&self.0)
+        KeyFields::parse(self.as_bytes())
     }
 
     #[inline]
     pub fn kind(&self) -> Option<KeyKind> {
-        KeyKind::from_byte(*self.0.get(KEY_PREFIX_BYTES - 1)?)
+        KeyKind::from_byte(self.head[KEY_PREFIX_BYTES - 1])
     }
 
     /// The inode group, with missing bytes of a short bound read as zeros.
     pub fn group(&self) -> InodeGroup {
-        let get_byte = |index| u64::from(self.0.get(index).copied().unwrap_or(0u8));
-        InodeGroup((0..GROUP_BYTES).fold(0, |group, index| group << 8 | get_byte(index)))
+        InodeGroup(self.head[..GROUP_BYTES].iter().fold(0, |group, byte| group << 8 | u64::from(*byte)))
     }
 
     /// The smallest byte string above this key.
     pub fn to_successor(&self) -> Self {
-        let mut bytes = SmallVec::with_capacity(self.0.len() + 1);
-        bytes.extend_from_slice(&self.0);
-        bytes.push(0);
-        Self(bytes)
+        Self::from_parts(self.as_bytes(), &[0])
     }
 
     /// The key whose lock protects this item: the inode key for a data key, otherwise the key itself.
@@ -203,7 +225,7 @@ impl Key {
 
 impl std::borrow::Borrow<[u8]> for Key {
     fn borrow(&self) -> &[u8] {
-        &self.0
+        self.as_bytes()
     }
 }
 
@@ -211,7 +233,7 @@ impl fmt::Display for Key {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Some(fields) = self.parse_fields() else {
             formatter.write_str("0x")?;
-            return self.0.iter().try_for_each(|byte| write!(formatter, "{byte:02x}"));
+            return self.as_bytes().iter().try_for_each(|byte| write!(formatter, "{byte:02x}"));
         };
         write!(formatter, "{}.{:?}", fields.inode, fields.kind)?;
         match (fields.kind, fields.parse_numeric_suffix()) {
@@ -230,7 +252,7 @@ impl fmt::Debug for Key {
 
 impl Serialize for Key {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_bytes(&self.0)
+        serializer.serialize_bytes(self.as_bytes())
     }
 }
 
@@ -270,7 +292,7 @@ impl KeyRange {
     pub fn for_kind(inode: InodeNumber, kind: KeyKind) -> Self {
         let start = Key::new(inode, kind, &[]);
         let mut end = start.clone();
-        end.0[KEY_PREFIX_BYTES - 1] += 1;
+        end.head[KEY_PREFIX_BYTES - 1] += 1;
         Self { start, end }
     }
 
@@ -322,7 +344,7 @@ impl KeyRange {
     pub fn get_locked_inodes(&self) -> Option<(InodeNumber, InodeNumber)> {
         let group = self.start.group();
         let count_inodes_below = |bound: &Key| -> u32 {
-            let get_byte = |index| bound.0.get(GROUP_BYTES + index).copied().unwrap_or(0u8);
+            let get_byte = |index| bound.as_bytes().get(GROUP_BYTES + index).copied().unwrap_or(0u8);
             if get_byte(0) != METADATA_ZONE {
                 return 1 << 16;
             }

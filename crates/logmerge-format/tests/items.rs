@@ -177,3 +177,17 @@ fn summary_samples_keys_in_proportion_to_item_bytes() {
     assert_eq!((items.len() * items[0].size_bytes()) as u64, 1_000 * SAMPLE_INTERVAL_BYTES);
     assert!((900..1_100).contains(&CommitSummary::from_items(&items).sampled_keys.len()));
 }
+
+#[test]
+fn keys_compare_like_their_bytes_around_the_inline_length() {
+    let build_bytes =
+        |(length, index): (usize, usize)| Vec::from_iter((0..length).map(|offset| u8::from(offset == index)));
+    let byte_strings: Vec<_> =
+        (0..27).flat_map(|length| (0..=length).map(move |index| (length, index))).map(build_bytes).collect();
+    for left in &byte_strings {
+        assert_eq!(Key::from_bytes(left).as_bytes(), left);
+        for right in &byte_strings {
+            assert_eq!(Key::from_bytes(left).cmp(&Key::from_bytes(right)), left.cmp(right));
+        }
+    }
+}

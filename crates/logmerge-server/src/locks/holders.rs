@@ -4,7 +4,6 @@
 //! many they are. Sets are changed in place: a range map would copy a set of 1,000 clients for each new reader.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Bound::{Excluded, Unbounded};
 use std::ops::Range;
 
 use logmerge_format::{ClientId, InodeGroup, Key, KeyRange};
@@ -19,6 +18,8 @@ pub(super) struct HolderSet {
     mode: Option<LockMode>,
     /// Sorted.
     client_ids: SmallVec<[ClientId; 2]>,
+    /// Reset to 0 when the mode stops being `Shared`.
+    tag: u64,
 }
 
 impl HolderSet {
@@ -42,6 +43,9 @@ impl HolderSet {
             _ => {}
         }
         self.mode = mode.or(self.mode).filter(|_| !self.client_ids.is_empty());
+        if self.mode != Some(LockMode::Shared) {
+            self.tag = 0;
+        }
     }
 }
 
@@ -67,23 +71,27 @@ pub(super) fn to_std_range(range: &KeyRange) -> Range<Key> {
 }
 
 impl Holders {
-    /// The held ranges that overlap `range`, in key order and not clipped.
-    pub fn iter_overlapping<'a>(
+    /// The parts of `range` that each have one set, from the last. Only their ends are clipped, and a part before the
+    /// group's first lock is omitted.
+    fn iter_parts<'a>(
         &'a self,
         range: &'a KeyRange,
     ) -> impl Iterator<Item = (Range<&'a Key>, &'a HolderSet)> {
         let boundaries = self.by_group.get(&range.start.group());
-        let mut current = boundaries.and_then(|all| all.range::<Key, _>(..=&range.start).next_back());
-        let mut following = boundaries
-            .map(|all| all.range::<Key, _>((Excluded(&range.start), Unbounded)))
-            .unwrap_or_default();
-        current = current.or_else(|| following.next());
-        let parts = std::iter::from_fn(move || {
-            let (start, holders) = current.filter(|(start, _)| **start < range.end)?;
-            current = following.next();
-            Some((start..current?.0, holders))
-        });
-        parts.filter(|(_, holders)| holders.mode.is_some())
+        let mut preceding = boundaries.map(|all| all.range::<Key, _>(..&range.end)).unwrap_or_default();
+        let mut end = &range.end;
+        std::iter::from_fn(move || {
+            let (start, holders) = (*end > range.start).then(|| preceding.next_back())??;
+            Some((start..std::mem::replace(&mut end, start), holders))
+        })
+    }
+
+    /// The held ranges that overlap `range`, from the last.
+    pub fn iter_overlapping<'a>(
+        &'a self,
+        range: &'a KeyRange,
+    ) -> impl Iterator<Item = (Range<&'a Key>, &'a HolderSet)> {
+        self.iter_parts(range).filter(|(_, holders)| holders.mode.is_some())
     }
 
     pub fn has_conflict(&self, client_id: ClientId, range: &KeyRange, mode: LockMode) -> bool {
@@ -92,11 +100,25 @@ impl Holders {
     }
 
     pub fn is_held(&self, client_id: ClientId, range: &KeyRange, mode: LockMode) -> bool {
-        let Some(boundaries) = self.by_group.get(&range.start.group()) else { return false };
-        let preceding = boundaries.range::<Key, _>(..&range.end).rev();
-        preceding
-            .take_while(|(_, holders)| holders.get_mode(client_id).is_some_and(|held| held.includes(mode)))
-            .any(|(start, _)| *start <= range.start)
+        self.is_covered(range, |holders| holders.get_mode(client_id).is_some_and(|held| held.includes(mode)))
+    }
+
+    /// Whether all of `range` has been locked shared since it got `tag`.
+    pub fn has_tag(&self, range: &KeyRange, tag: u64) -> bool {
+        self.is_covered(range, |holders| holders.tag == tag)
+    }
+
+    fn is_covered(&self, range: &KeyRange, predicate: impl Fn(&HolderSet) -> bool) -> bool {
+        self.iter_parts(range).take_while(|part| predicate(part.1)).any(|part| *part.0.start <= range.start)
+    }
+
+    /// Tags the parts of `range` that are locked shared.
+    pub fn tag_shared_range(&mut self, range: &KeyRange, tag: u64) {
+        self.update_sets(range, |_, holders| {
+            if holders.mode == Some(LockMode::Shared) {
+                holders.tag = tag;
+            }
+        });
     }
 
     /// Adds `mode` to what the client holds on `range`, and returns the resulting modes. `grant_number` is `None`
@@ -166,36 +188,81 @@ impl Holders {
         range: &KeyRange,
         mut update: impl FnMut(&Key, Option<LockMode>) -> Option<LockMode>,
     ) {
+        self.update_sets(range, |start, holders| {
+            let held = holders.get_mode(client_id);
+            let mode = update(start, held);
+            if mode != held {
+                holders.set_mode(client_id, mode);
+            }
+        });
+    }
+
+    /// Searches the map once, and once more for each boundary that it adds or removes.
+    fn update_sets(&mut self, range: &KeyRange, mut update: impl FnMut(&Key, &mut HolderSet)) {
         let boundaries = self.by_group.entry(range.start.group()).or_default();
-        for bound in [&range.end, &range.start] {
-            match boundaries.range::<Key, _>(..=bound).next_back() {
-                Some((start, _)) if start == bound => {}
-                part => drop(
-                    boundaries.insert(bound.clone(), part.map(|part| part.1.clone()).unwrap_or_default()),
-                ),
-            }
-        }
-        let mut redundant_keys = SmallVec::<[Key; 2]>::new();
-        let mut parts = boundaries.range_mut::<Key, _>(..=&range.end).rev();
-        let mut next = parts.next().expect("range.end is a boundary");
-        while *next.0 >= range.start {
-            let Some((start, holders)) = parts.next() else {
-                redundant_keys.extend(next.1.mode.is_none().then(|| next.0.clone()));
+        let (mut added, mut removed) =
+            (SmallVec::<[(Key, HolderSet); 2]>::new(), SmallVec::<[Key; 2]>::new());
+        let (minimum, mut unlocked) = (Key::minimum(), HolderSet::default());
+        let mut parts =
+            boundaries.range_mut::<Key, _>(..=&range.end).rev().chain([(&minimum, &mut unlocked)]).peekable();
+        // The start and the final set of the part after the current one.
+        let mut next = parts.next_if(|part| *part.0 == range.end).map(|(start, holders)| (start, &*holders));
+        for (start, holders) in parts {
+            if let Some((next_start, next_holders)) = next.filter(|next| *next.0 == range.start) {
+                removed.extend((holders == next_holders).then(|| next_start.clone()));
                 break;
-            };
-            if *start >= range.start {
-                let held = holders.get_mode(client_id);
-                let mode = update(start, held);
-                if mode != held {
-                    holders.set_mode(client_id, mode);
-                }
             }
-            redundant_keys.extend((holders == next.1).then(|| next.0.clone()));
-            next = (start, holders);
+            let remainder = next.is_none().then(|| holders.clone());
+            let mut split = (*start < range.start).then(|| holders.clone());
+            let updated = split.as_mut().unwrap_or(&mut *holders);
+            update(start.max(&range.start), updated);
+            removed.extend(next.filter(|next| next.1 == updated).map(|next| next.0.clone()));
+            added.extend(remainder.filter(|set| set != updated).map(|set| (range.end.clone(), set)));
+            if let Some(split) = split {
+                added.extend((split != *holders).then(|| (range.start.clone(), split)));
+                break;
+            }
+            next = Some((start, holders));
         }
-        redundant_keys.iter().for_each(|key| drop(boundaries.remove(key)));
+        removed.iter().for_each(|key| drop(boundaries.remove(key)));
+        boundaries.extend(added);
         if boundaries.is_empty() {
             self.by_group.remove(&range.start.group());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use logmerge_format::InodeNumber;
+    use rand::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn sets_match_a_table_and_have_no_redundant_boundary() {
+        let get_range = |first: usize, last: usize| {
+            KeyRange::for_inodes(InodeNumber(first as u64), InodeNumber(last as u64))
+        };
+        let (mut random, mut holders, mut expected) =
+            (StdRng::seed_from_u64(1), Holders::default(), [[false; 2]; 10]);
+        for _ in 0..5_000 {
+            let (first, client_index, is_held) =
+                (random.random_range(1..9), random.random_range(0..2), random.random());
+            let (last, client_id) = (random.random_range(first..9), ClientId(client_index as u64));
+            if is_held {
+                let granted = holders.add_lock(client_id, &get_range(first, last), LockMode::Shared, None);
+                assert_eq!(granted[..], [(get_range(first, last), LockMode::Shared)]);
+            } else {
+                holders.restrict_locks(client_id, &[(get_range(first, last), None)], 0);
+            }
+            expected[first..=last].iter_mut().for_each(|row| row[client_index] = is_held);
+            for (index, row) in expected.iter().enumerate() {
+                let is_held = |id| holders.is_held(ClientId(id), &get_range(index, index), LockMode::Shared);
+                assert_eq!([0, 1].map(is_held), *row);
+            }
+            let boundary_count = expected.windows(2).filter(|rows| rows[0] != rows[1]).count();
+            assert_eq!(holders.count_ranges(), boundary_count.saturating_sub(1));
         }
     }
 }

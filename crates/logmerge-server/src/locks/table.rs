@@ -13,13 +13,14 @@ use logmerge_rpc::messages::{
     ClientReport, Grant, LockMode, LockSpec, Release, RequestId, Revocation, Ticket, Transfer,
 };
 use logmerge_runtime::{HashMap, Settings};
+use smallvec::SmallVec;
 
 use super::contention::Contention;
 use super::holders::Holders;
 use super::open_inodes::OpenInodes;
 use super::policy::GrantPolicy;
 use super::queue::{WaitQueue, Waiter, WaiterId};
-use super::transfers::TransferCache;
+use super::transfers::{Offer, TransferCache};
 
 /// The holders of a range that has more than this many offer no transfers.
 const MAX_TRANSFERRING_HOLDERS: usize = 4;
@@ -69,7 +70,6 @@ pub(crate) struct LockTable {
     last_number: u64,
     /// Age of a revocation at which the requests that wait for it stop delaying other requests.
     stall_timeout: Duration,
-    transfer_lifetime: Duration,
     now: Duration,
 }
 
@@ -79,20 +79,23 @@ fn get_time_directory(lock: &LockSpec) -> Option<InodeNumber> {
     KeyRange::for_kind(fields.inode, fields.kind).contains_range(&lock.required).then_some(fields.inode)
 }
 
+fn is_last_lock_sufficient(grant: &Grant, required: &KeyRange, mode: LockMode) -> bool {
+    grant.locks.last().is_some_and(|lock| lock.1.includes(mode) && lock.0.contains_range(required))
+}
+
 impl LockTable {
     pub fn new(settings: &Settings, now: Duration) -> Self {
         Self {
             holders: Holders::default(),
             queue: WaitQueue::default(),
             contention: Contention::new(settings.commit_interval),
-            transfers: TransferCache::default(),
+            transfers: TransferCache::new(),
             open_inodes: OpenInodes::default(),
             streams: HashMap::default(),
             unblocked: BTreeSet::new(),
             events: Vec::new(),
             last_number: 0,
             stall_timeout: settings.lease / 20,
-            transfer_lifetime: settings.lease / 2,
             now,
         }
     }
@@ -161,7 +164,7 @@ impl LockTable {
     }
 
     pub fn release_locks(&mut self, client_id: ClientId, release: Release) {
-        let Release { revocation_id, grant_count, ranges, mut transfers, open_inodes, .. } = release;
+        let Release { revocation_id, grant_count, ranges, transfers, open_inodes, .. } = release;
         self.open_inodes.add_inodes(client_id, &open_inodes);
         self.holders.restrict_locks(client_id, &ranges, grant_count);
         let stream = self.streams.entry(client_id).or_default();
@@ -171,14 +174,12 @@ impl LockTable {
             return;
         };
         let PendingRevocation { required, requester, dependents, .. } = revocation;
-        transfers.retain(|Transfer { range, contents, .. }| {
-            contents.is_empty() || !self.holders.has_conflict(requester, range, LockMode::Shared)
-        });
-        if !transfers.is_empty() {
-            self.transfers.insert_offer(required, revocation_id, requester, transfers);
-        }
+        let offer = Offer { required, requester, transfers };
+        self.transfers.share_offer(&offer, revocation_id, &mut self.holders);
+        self.transfers.current_offer = Some(offer);
         self.remove_blocker(dependents);
         self.evaluate_unblocked();
+        self.transfers.current_offer = None;
     }
 
     /// Replaces all state of the client by `report`. Fails, changing nothing, with a reported range on which
@@ -193,7 +194,6 @@ impl LockTable {
         self.clear_client(client_id);
         for (range, mode) in &report.locks {
             self.holders.add_lock(client_id, range, *mode, None);
-            self.transfers.invalidate_range(range);
         }
         self.open_inodes.add_inodes(client_id, &report.open_inodes);
         self.evaluate_unblocked();
@@ -219,7 +219,6 @@ impl LockTable {
     pub fn advance_time(&mut self, now: Duration) {
         self.now = now;
         self.contention.remove_expired(now);
-        self.transfers.remove_expired(now, self.transfer_lifetime);
         let mut dependents = Vec::new();
         for stream in self.streams.values() {
             let overdue =
@@ -301,11 +300,13 @@ impl LockTable {
 
     /// Makes request `id` depend on a revocation from each conflicting holder, and returns their number.
     fn revoke_conflicts(&mut self, id: WaiterId, client_id: ClientId, lock: &LockSpec) -> usize {
-        let holder_ids: BTreeSet<ClientId> = self
+        let mut holder_ids: SmallVec<[ClientId; 4]> = self
             .holders
             .iter_overlapping(&lock.required)
             .flat_map(|(_, holders)| holders.iter_conflicts(client_id, lock.mode))
             .collect();
+        holder_ids.sort_unstable();
+        holder_ids.dedup();
         let retained = (lock.mode != LockMode::Exclusive).then_some(lock.mode);
         let requester = (holder_ids.len() <= MAX_TRANSFERRING_HOLDERS).then_some(client_id);
         for &holder_id in &holder_ids {
@@ -354,7 +355,8 @@ impl LockTable {
         });
         let (mut transfers, mut is_loan) = (Vec::new(), false);
         for lock in &locks {
-            is_loan |= self.transfers.take_transfers(client_id, &lock.required, &mut transfers);
+            is_loan |=
+                self.transfers.take_transfers(client_id, &lock.required, &self.holders, &mut transfers);
         }
         let mut grant =
             Box::new(Grant { request_id, ticket: id.ticket, unlocked_times, is_loan, ..Grant::default() });
@@ -363,11 +365,16 @@ impl LockTable {
                 // Readers must see the time that `utimensat` sets, without waiting for its commit.
                 self.contention.remove_directory(directory);
             }
-            if !grant
-                .locks
-                .last()
-                .is_some_and(|(range, mode)| mode.includes(lock.mode) && range.contains_range(&lock.required))
-            {
+            // A reader needs no view of a name whose contents come with it.
+            let is_complete = |Transfer { range, mode, contents }: &Transfer| {
+                (*mode, lock.mode) == (LockMode::Shared, LockMode::Shared)
+                    && range.start.kind() == Some(KeyKind::DirectoryEntry)
+                    && *range == lock.required
+                    && contents.first().is_some_and(|contents| contents.keys == *range)
+            };
+            if let Some(index) = transfers.iter().position(is_complete) {
+                self.add_transfer(client_id, &mut grant, transfers.remove(index));
+            } else if !is_last_lock_sufficient(&grant, &lock.required, lock.mode) {
                 let (range, mode) = self.get_policy(client_id).choose_lock(lock);
                 grant.locks.extend(self.holders.add_lock(client_id, &range, mode, grant_number));
             }
@@ -376,29 +383,30 @@ impl LockTable {
         self.remove_blocker(dependents);
     }
 
-    /// Adds those of `transfers` that are available to `grant`, the client's latest, and sends it.
-    fn finish_grant(&mut self, client_id: ClientId, mut grant: Box<Grant>, transfers: Vec<Transfer>) {
+    /// `grant` is the client's latest.
+    fn add_transfer(&mut self, client_id: ClientId, grant: &mut Grant, mut transfer: Transfer) {
         let grant_number = Some(self.streams[&client_id].grant_count);
-        for mut transfer in transfers {
-            let is_granted = |(range, mode): &(KeyRange, LockMode)| {
-                mode.includes(transfer.mode) && range.contains_range(&transfer.range)
-            };
-            if grant.locks.last().is_some_and(is_granted) {
+        match self.holders.add_lock(client_id, &transfer.range, transfer.mode, grant_number)[..] {
+            [(_, mode)] => transfer.mode = mode,
+            ref parts => grant.locks.extend_from_slice(parts),
+        }
+        grant.transfers.push(transfer);
+    }
+
+    /// Adds those of `transfers` that are available to `grant`, and sends it.
+    fn finish_grant(&mut self, client_id: ClientId, mut grant: Box<Grant>, transfers: Vec<Transfer>) {
+        for transfer in transfers {
+            if is_last_lock_sufficient(&grant, &transfer.range, transfer.mode) {
                 grant.transfers.push(transfer);
             } else if self.get_policy(client_id).accepts_transfer(&transfer) {
-                match self.holders.add_lock(client_id, &transfer.range, transfer.mode, grant_number)[..] {
-                    [(_, mode)] => transfer.mode = mode,
-                    ref parts => grant.locks.extend_from_slice(parts),
-                }
-                grant.transfers.push(transfer);
+                self.add_transfer(client_id, &mut grant, transfer);
             }
         }
         let transferred = grant.transfers.iter().map(|transfer| (&transfer.range, transfer.mode));
         for (range, mode) in grant.locks.iter().map(|(range, mode)| (range, *mode)).chain(transferred) {
-            if mode != LockMode::Shared {
-                self.transfers.invalidate_range(range);
-            }
-            if let Some((first, last)) = range.get_locked_inodes().filter(|_| mode == LockMode::Exclusive) {
+            if mode == LockMode::Exclusive
+                && let Some((first, last)) = range.get_locked_inodes()
+            {
                 grant
                     .open_elsewhere
                     .extend(self.open_inodes.iter_other_opens(client_id, first..=last).map(|open| open.0));

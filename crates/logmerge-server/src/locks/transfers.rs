@@ -1,126 +1,108 @@
-//! The transfers of recent releases, which grants pass on so that their clients read no store.
+//! The transfers of releases, which grants pass on so that their clients read no store.
 //!
-//! A transfer's contents were committed and current when its client released them. An item changes only under a
-//! writable lock. So the contents stay current if no client held such a lock after that release, and none has been
-//! granted or reported since. The caller checks the first and reports the others through `invalidate_range`.
+//! A transfer's contents were committed and current when its client released them, and an item changes only under
+//! a writable lock. So they are still current in two cases:
+//!
+//! 1. While that release is being handled, if the range can be granted. Nothing is released meanwhile.
+//! 2. Later, if the range has been locked shared ever since. [`Holders::has_tag`] tells.
 
-use std::time::Duration;
-
-use logmerge_format::{ClientId, Key, KeyKind, KeyRange};
+use foldhash::fast::FixedState;
+use logmerge_format::{ClientId, KeyKind, KeyRange};
 use logmerge_rpc::messages::{ItemRange, LockMode, Transfer};
-use logmerge_runtime::HashMap;
-use rangemap::RangeMap;
+use quick_cache::Weighter;
+use quick_cache::unsync::{Cache, DefaultLifecycle};
 
-use super::holders::to_std_range;
+use super::holders::Holders;
 
-const MAX_GENERATION_BYTES: usize = 64 << 20;
-/// The first this many grants of an offer are loans.
-const MAX_LOAN_COUNT: u64 = 8;
+const CACHE_BYTES: u64 = 32 << 20;
 
-fn compute_size(transfer: &Transfer) -> usize {
-    size_of::<Transfer>() + transfer.contents.iter().map(ItemRange::size_bytes).sum::<usize>()
+/// The transfers of one release.
+pub(super) struct Offer {
+    /// Of the revocation.
+    pub required: KeyRange,
+    pub requester: ClientId,
+    pub transfers: Vec<Transfer>,
 }
 
-struct Offer {
-    offer_number: u64,
-    requester: ClientId,
+struct SharedOffer {
+    tag: u64,
     grant_count: u64,
+    size_bytes: usize,
     transfers: Vec<Transfer>,
 }
 
-#[derive(Default)]
-struct Generation {
-    /// By the required range of the revocation.
-    offers: HashMap<KeyRange, Offer>,
-    /// The number of the offer that has the current contents of each range.
-    current_ranges: RangeMap<Key, u64>,
-    size_bytes: usize,
-    started_at: Duration,
-}
+#[derive(Clone)]
+struct OfferWeighter;
 
-impl Generation {
-    fn is_current(&self, range: &KeyRange, offer_number: u64) -> bool {
-        let current = self.current_ranges.get_key_value(&range.start);
-        current.is_some_and(|(current, number)| current.end >= range.end && *number == offer_number)
+impl Weighter<KeyRange, SharedOffer> for OfferWeighter {
+    fn weight(&self, _: &KeyRange, offer: &SharedOffer) -> u64 {
+        (size_of::<(KeyRange, SharedOffer)>() + offer.size_bytes) as u64
     }
 }
 
-/// The newer generation is first.
-#[derive(Default)]
-pub(super) struct TransferCache([Generation; 2]);
+pub(super) struct TransferCache {
+    /// Set only while its release is being handled.
+    pub current_offer: Option<Offer>,
+    shared_offers: Cache<KeyRange, SharedOffer, OfferWeighter, FixedState>,
+}
 
 impl TransferCache {
-    /// `offer_number` is unique.
-    pub fn insert_offer(
-        &mut self,
-        required: KeyRange,
-        offer_number: u64,
-        requester: ClientId,
-        transfers: Vec<Transfer>,
-    ) {
-        self.store_offer(required, Offer { offer_number, requester, grant_count: 0, transfers });
+    /// The first this many grants of a shared offer are loans.
+    const MAX_LOAN_COUNT: u64 = 8;
+
+    pub fn new() -> Self {
+        let shared_offers =
+            Cache::with(CACHE_BYTES, OfferWeighter, FixedState::default(), DefaultLifecycle::default());
+        Self { current_offer: None, shared_offers }
     }
 
-    fn store_offer(&mut self, required: KeyRange, offer: Offer) {
-        if self.0[0].size_bytes + self.0[0].current_ranges.len() * 2 * size_of::<KeyRange>()
-            > MAX_GENERATION_BYTES
+    /// Keeps the shared transfers of `offer` for later readers. `tag` is unique and not 0.
+    pub fn share_offer(&mut self, offer: &Offer, tag: u64, holders: &mut Holders) {
+        // One file seldom has a second reader, unlike the directories on its path.
+        let has_data = |contents: &ItemRange| {
+            contents.items.first().is_some_and(|item| item.0.kind() == Some(KeyKind::Data))
+        };
+        if offer.transfers.len() <= 2
+            && offer.transfers.iter().flat_map(|transfer| &transfer.contents).any(has_data)
         {
-            self.start_generation(self.0[0].started_at);
+            return;
         }
-        let generation = &mut self.0[0];
-        for transfer in &offer.transfers {
-            generation.size_bytes += compute_size(transfer);
-            if !generation.is_current(&transfer.range, offer.offer_number) {
-                generation.current_ranges.insert(to_std_range(&transfer.range), offer.offer_number);
-            }
+        let shared = offer
+            .transfers
+            .iter()
+            .filter(|transfer| transfer.mode == LockMode::Shared && !transfer.contents.is_empty());
+        let transfers = Vec::from_iter(shared.cloned());
+        let mut size_bytes = size_of_val(&transfers[..]);
+        for transfer in &transfers {
+            holders.tag_shared_range(&transfer.range, tag);
+            size_bytes += transfer.contents.iter().map(ItemRange::size_bytes).sum::<usize>();
         }
-        generation.offers.insert(required, offer);
+        if !transfers.is_empty() {
+            self.shared_offers
+                .insert(offer.required.clone(), SharedOffer { tag, grant_count: 0, size_bytes, transfers });
+        }
     }
 
-    /// Appends the current transfers that go with a lock on `required`, and returns whether they are a loan. The
-    /// shared ones stay for other clients, without their file data.
+    /// Appends the current transfers that go with a lock on `required`, and returns whether they are a loan.
     pub fn take_transfers(
         &mut self,
         client_id: ClientId,
         required: &KeyRange,
+        holders: &Holders,
         output: &mut Vec<Transfer>,
     ) -> bool {
-        let removed = self
-            .0
-            .iter_mut()
-            .find_map(|generation| Some((generation.offers.remove_entry(required)?, generation)));
-        let Some(((required, mut offer), generation)) = removed else { return false };
-        generation.size_bytes -= offer.transfers.iter().map(compute_size).sum::<usize>();
-        offer.transfers.retain(|transfer| generation.is_current(&transfer.range, offer.offer_number));
-        if offer.requester == client_id {
-            output.extend(offer.transfers.extract_if(.., |transfer| transfer.mode != LockMode::Shared));
+        if let Some(mut offer) =
+            self.current_offer.take_if(|offer| offer.requester == client_id && offer.required == *required)
+        {
+            std::mem::swap(output, &mut offer.transfers);
+            output.append(&mut offer.transfers);
+            return true;
         }
-        for transfer in offer.transfers.iter_mut().filter(|transfer| transfer.mode == LockMode::Shared) {
-            output.push(transfer.clone());
-            transfer.contents.retain(|contents| contents.keys.start.kind() != Some(KeyKind::Data));
-        }
+        let Some(mut offer) = self.shared_offers.get_mut(required) else { return false };
+        output.extend(
+            offer.transfers.iter().filter(|transfer| holders.has_tag(&transfer.range, offer.tag)).cloned(),
+        );
         offer.grant_count += 1;
-        let is_loan = offer.grant_count <= MAX_LOAN_COUNT;
-        if !offer.transfers.is_empty() {
-            self.store_offer(required, offer);
-        }
-        is_loan
-    }
-
-    pub fn invalidate_range(&mut self, range: &KeyRange) {
-        let range = to_std_range(range);
-        for generation in self.0.iter_mut().filter(|generation| generation.current_ranges.overlaps(&range)) {
-            generation.current_ranges.remove(range.clone());
-        }
-    }
-
-    pub fn remove_expired(&mut self, now: Duration, lifetime: Duration) {
-        if now >= self.0[0].started_at + lifetime / 2 {
-            self.start_generation(now);
-        }
-    }
-
-    fn start_generation(&mut self, started_at: Duration) {
-        self.0[1] = std::mem::replace(&mut self.0[0], Generation { started_at, ..Generation::default() });
+        offer.grant_count <= Self::MAX_LOAN_COUNT
     }
 }

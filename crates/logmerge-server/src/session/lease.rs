@@ -35,7 +35,7 @@ impl Lease {
         let is_renewable = self.state == LeaseState::Renewable
             && oldest_revocation_time.is_none_or(|sent_at| now < sent_at + self.duration);
         if is_renewable {
-            self.renewed_at = now;
+            self.renewed_at = self.renewed_at.max(now);
             self.is_awaited = false;
         }
         is_renewable

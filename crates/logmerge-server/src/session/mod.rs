@@ -31,12 +31,16 @@ use crate::state::{ClusterState, Command, Output};
 const TIMER_TICKS_PER_LEASE: u32 = 100;
 /// Streams are not read while this many messages wait for the soft state.
 const MAX_INBOX_MESSAGES: usize = 1024;
+/// Messages that are handled in one hold of the mutex.
+const MAX_BATCH_MESSAGES: usize = 16;
+
+type StateUpdate = Box<dyn FnOnce(&mut SoftState) + Send>;
 
 struct Context {
     environment: Environment,
     leadership: Leadership<ClusterState>,
     state: Mutex<SoftState>,
-    inbox: mpsc::Sender<(StreamId, ClientMessage)>,
+    inbox: mpsc::Sender<StateUpdate>,
     /// [`ClusterLoad::stored_bytes`].
     stored_bytes: AtomicU64,
     message_count: Counter,
@@ -78,26 +82,35 @@ impl Context {
         Ok(())
     }
 
-    /// One task handles the frequent messages of all streams. Streams that took the mutex themselves would block their
-    /// threads on it, and move the lock table from core to core.
-    async fn handle_messages(self: Arc<Self>, mut inbox: mpsc::Receiver<(StreamId, ClientMessage)>) {
-        while let Some((stream, message)) = inbox.recv().await {
+    /// Queues `update` behind the stream's earlier ones.
+    async fn queue_update(
+        &self,
+        stream: StreamId,
+        update: impl FnOnce(&mut SoftState) -> Result<(), StreamError> + Send + 'static,
+    ) {
+        let update = Box::new(move |state: &mut SoftState| {
             // After any other error the stream's outbox is already closed.
-            if let Err(StreamError::Protocol(reason)) =
-                self.update_state(|state| state.handle_message(stream, message))
-            {
-                self.evict_stream_client(stream, &reason);
+            if let Err(StreamError::Protocol(reason)) = update(state) {
+                state.evict_stream_client(stream, &reason);
             }
-        }
+        });
+        // A panic in a stream's task stops the server, whose soft state may be inconsistent.
+        self.inbox.send(update).await.expect("the message handler has panicked");
     }
 
-    fn evict_stream_client(&self, stream: StreamId, reason: &str) {
-        tracing::error!(
-            client_id = stream.client_id.0,
-            reason,
-            "evicting a client that violated the protocol"
-        );
-        self.update_state(|state| state.evict_stream_client(stream));
+    /// One task handles the frequent messages of all streams. Streams that took the mutex themselves would block their
+    /// threads on it, and move the lock table from core to core.
+    async fn handle_messages(self: Arc<Self>, mut inbox: mpsc::Receiver<StateUpdate>) {
+        let busy_nanos: Counter = self
+            .environment
+            .metrics
+            .register_metric("lock_busy_nanoseconds", "Time spent on lock messages, by one thread");
+        let mut batch = Vec::new();
+        while inbox.recv_many(&mut batch, MAX_BATCH_MESSAGES).await > 0 {
+            let start_time = self.get_time();
+            self.update_state(|state| batch.drain(..).for_each(|update| update(state)));
+            busy_nanos.inc_by((self.get_time().saturating_sub(start_time)).as_nanos() as u64);
+        }
     }
 
     async fn run_timers(self: Arc<Self>, merge_request: Arc<Notify>) {

@@ -27,6 +27,11 @@ impl Outbox {
         (OutboxSender(Arc::downgrade(&outbox)), outbox)
     }
 
+    /// Whether the stream has been replaced, or its client removed.
+    pub fn is_closed(&self) -> bool {
+        self.queue.lock().is_closed
+    }
+
     pub fn wake_stream(&self) {
         self.wakeup.notify_one();
     }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use logmerge_format::{ClientId, HybridTime, TreeId};
-use logmerge_rpc::messages::{ClientMessage, ClientReport, CommitRecord, ServerMessage};
+use logmerge_rpc::messages::{ClientMessage, ClientReport, ServerMessage};
 use logmerge_runtime::Settings;
 use smallvec::SmallVec;
 
@@ -185,16 +185,13 @@ impl SoftState {
         Ok(())
     }
 
-    pub fn record_commit(&mut self, stream: StreamId, record: &CommitRecord) -> Result<(), StreamError> {
-        self.get_client(stream)?;
-        for fields in record.summary.directory_times.iter().filter_map(|item| item.key.parse_fields()) {
-            self.locks.record_directory_commit(stream.client_id, fields.inode);
-        }
-        Ok(())
-    }
-
     /// Evicts the client for a protocol violation, unless `stream` is old and its messages were only delayed.
-    pub fn evict_stream_client(&mut self, stream: StreamId) {
+    pub fn evict_stream_client(&mut self, stream: StreamId, reason: &str) {
+        tracing::error!(
+            client_id = stream.client_id.0,
+            reason,
+            "evicting a client that violated the protocol"
+        );
         if let Ok(client) = self.get_client(stream) {
             client.outgoing = None;
             client.lease.stop_renewals();

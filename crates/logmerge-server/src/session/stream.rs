@@ -8,12 +8,13 @@ use futures::{FutureExt, StreamExt};
 use logmerge_format::{ClientId, KeyKind, KeyRange};
 use logmerge_rpc::messages::{ClientMessage, Grant, LockMode, ServerMessage};
 use logmerge_rpc::{StreamReceiver, StreamSender};
+use tokio::sync::oneshot;
 
 use super::Context;
 use super::admission::CreditRequest;
 use super::lease::Lease;
 use super::outbox::Outbox;
-use super::soft_state::{StreamError, StreamId};
+use super::soft_state::{SoftState, StreamError, StreamId};
 use super::validation::validate_message;
 use crate::state::{ClusterState, Command, Output};
 
@@ -44,7 +45,9 @@ pub(super) async fn serve_stream(
                 context.leadership.read(|state| state.get_last_applied_transaction(client_id));
             ServerMessage::Fenced { last_applied_transaction }
         }
-        StreamError::Protocol(reason) => return context.evict_stream_client(stream.id, &reason),
+        StreamError::Protocol(reason) => {
+            return context.update_state(|state| state.evict_stream_client(stream.id, &reason));
+        }
         StreamError::Superseded | StreamError::NotRenewable | StreamError::Connection(_) => return,
     };
     // A client that misses this message learns the same on its next stream.
@@ -122,7 +125,7 @@ impl<'a> Stream<'a> {
                     }
                 }
                 message = receiver.receive(), if self.replies.len() < MAX_PENDING_REPLIES => {
-                    self.handle_message(message?).await?;
+                    self.handle_message(message?, &outgoing).await?;
                 }
             }
         }
@@ -151,7 +154,7 @@ impl<'a> Stream<'a> {
         self.replies.push(async move { build_reply(output.await?).map_err(convert_refusal) }.boxed());
     }
 
-    async fn handle_message(&mut self, message: ClientMessage) -> Result<(), StreamError> {
+    async fn handle_message(&mut self, message: ClientMessage, outgoing: &Outbox) -> Result<(), StreamError> {
         let (context, id, client_id) = (self.context, self.id, self.id.client_id);
         context.message_count.inc();
         validate_message(&message).map_err(StreamError::Protocol)?;
@@ -162,7 +165,14 @@ impl<'a> Stream<'a> {
                 return Err(StreamError::Fenced);
             }
             ClientMessage::RenewLease { sent_at } => {
-                if context.update_state(|state| state.renew_lease(id, context.get_time()))? {
+                let (sender, renewed) = oneshot::channel();
+                let now = context.get_time();
+                context
+                    .queue_update(id, move |state| {
+                        state.renew_lease(id, now).map(|is_renewed| _ = sender.send(is_renewed))
+                    })
+                    .await;
+                if renewed.await == Ok(true) {
                     let confirmation = async move {
                         context.leadership.confirm_leadership().await?;
                         Ok(ServerMessage::LeaseRenewed { sent_at })
@@ -171,7 +181,20 @@ impl<'a> Stream<'a> {
                 }
             }
             ClientMessage::Commit(record) => {
-                context.update_state(|state| state.record_commit(id, &record))?;
+                let times = record.summary.directory_times.iter();
+                let directories =
+                    Vec::from_iter(times.filter_map(|item| Some(item.key.parse_fields()?.inode)));
+                let record_directories = move |state: &mut SoftState| {
+                    directories
+                        .into_iter()
+                        .for_each(|directory| state.locks.record_directory_commit(client_id, directory));
+                    Ok(())
+                };
+                context.queue_update(id, record_directories).await;
+                // A newer stream may have sent this record and the next, after which this one would be invalid.
+                if outgoing.is_closed() {
+                    return Ok(());
+                }
                 let transaction_number = record.transaction_number;
                 self.propose_command(Command::Commit { client_id, record }, move |output| match output {
                     Output::Committed(outcome) => {
@@ -208,7 +231,7 @@ impl<'a> Stream<'a> {
                     received_at: context.get_time(),
                 };
                 let load = context.read_load();
-                context.update_state(|state| state.request_credit(id, request, &load))?;
+                context.queue_update(id, move |state| state.request_credit(id, request, &load)).await;
             }
             message => {
                 // A directory time may be read without a lock, which is linearizable only on a current leader.
@@ -220,8 +243,7 @@ impl<'a> Stream<'a> {
                 {
                     context.leadership.check_leader_lease().await?;
                 }
-                // A panic in this task stops the server, whose soft state may be inconsistent.
-                context.inbox.send((id, message)).await.expect("the message handler has panicked");
+                context.queue_update(id, move |state| state.handle_message(id, message)).await;
             }
         }
         Ok(())
