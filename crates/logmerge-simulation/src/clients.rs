@@ -1,10 +1,11 @@
 //! The client processes. The first runs the model workload. Each of the others runs threads of the history workload,
-//! on contended names and on private files. In some seeds `fsck` runs as well.
+//! on contended names and on private files. Some seeds add the lock workload, or `fsck`.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::num::NonZeroU64;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use futures::future::{BoxFuture, join_all};
 use logmerge_check::fsck::{FsckOptions, ProblemKind, check_cluster};
@@ -16,11 +17,13 @@ use logmerge_rpc::{Role, Transport};
 use rand::prelude::*;
 use tokio::time::{sleep, timeout};
 
+use crate::lock_workload::{COUNTER_PATH, run_increments};
 use crate::model_workload::run_models;
 use crate::options::choose_value;
 use crate::{History, LEASE, Random, Simulation, connect_client};
 
 const WORKLOAD_DIRECTORY: &str = "/history";
+const PHASE_NANOSECONDS: NonZeroU64 = NonZeroU64::new(LEASE.as_nanos() as u64 / 3).unwrap();
 const POLLING_THREAD_COUNT: u32 = 2;
 /// An operation that has not finished this long after the cluster became healthy is stuck.
 const STUCK_LEASES: u32 = 10;
@@ -30,6 +33,8 @@ struct Workload {
     history: History,
     options: WorkloadOptions,
     is_stopped: Arc<AtomicBool>,
+    /// `None` if the seed does not run the lock workload.
+    increment_count: Option<Arc<AtomicU64>>,
 }
 
 impl Workload {
@@ -54,14 +59,19 @@ impl Workload {
         let _worker =
             transport.config().settings.mount_worker.then(|| Worker::start(transport.clone(), &name));
         let client = self.connect_client(transport, name, process_id).await;
-        let run_thread =
-            async |index| self.create_thread(&client, process_id, index).run_until(&self.is_stopped).await;
-        let poll_object = async |index| {
-            self.create_thread(&client, process_id, thread_count + index)
-                .poll_object_until(LEASE / 5, &self.is_stopped)
-                .await;
+        let run_thread = async |index| {
+            self.create_thread(&client, process_id, index)
+                .with_private_phases(PHASE_NANOSECONDS)
+                .run_until(&self.is_stopped)
+                .await
         };
+        let poll_object = async |index| {
+            self.create_thread(&client, process_id, thread_count + index).poll_until(&self.is_stopped).await;
+        };
+        let increments =
+            self.increment_count.as_ref().map(|count| run_increments(&client, count, &self.is_stopped));
         futures::join!(
+            join_all(increments),
             join_all((0..thread_count).map(run_thread)),
             join_all((0..POLLING_THREAD_COUNT).map(poll_object))
         );
@@ -99,6 +109,7 @@ impl<'a> Clients<'a> {
     pub async fn start(simulation: &'a Simulation, random: &mut Random) -> Self {
         let client = connect_client(&simulation.cluster).await;
         client.create_dir(WORKLOAD_DIRECTORY).await.expect("create the workload's directory");
+        client.write(COUNTER_PATH, "").await.expect("create the counter");
         client.close().await.expect("close");
 
         let (history_client_count, thread_count) = (random.random_range(2..=4), random.random_range(1..=3));
@@ -111,7 +122,12 @@ impl<'a> Clients<'a> {
         };
         let clients = Self {
             simulation,
-            workload: Workload { history: simulation.history.clone(), options, is_stopped: Arc::default() },
+            workload: Workload {
+                history: simulation.history.clone(),
+                options,
+                is_stopped: Arc::default(),
+                increment_count: random.random_bool(0.3).then(Arc::default),
+            },
             client_count: history_client_count as usize + 1,
             thread_count,
             last_process_id: Cell::new(0),

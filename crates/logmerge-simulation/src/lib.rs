@@ -10,6 +10,7 @@ mod checks;
 mod clients;
 mod faults;
 mod history;
+mod lock_workload;
 mod model_workload;
 mod options;
 
@@ -95,7 +96,8 @@ pub fn run_seed(seed: u64) -> SeedReport {
         cluster.network().set_latency(Duration::ZERO..=max_latency);
 
         let clients = Clients::start(simulation, &mut random).await;
-        let load_duration = LEASE * choose_value(&mut random, &[1, 1, 1, 2, 2, 6]);
+        let load_duration = LEASE
+            * if random.random_bool(0.01) { 30 } else { choose_value(&mut random, &[1, 1, 1, 2, 2, 4]) };
         let mut counts = BTreeMap::new();
         // A fault can end the wait of a stuck operation, so some seeds have none.
         let has_faults = random.random_bool(0.95);

@@ -151,22 +151,6 @@ impl WorkloadThread {
         })
     }
 
-    /// Reads one shared object until `is_stopped` is set. These reads mostly need no request, so they continue from
-    /// the cache of a client whose other threads wait for an unreachable leader.
-    pub fn poll_object_until<'a>(
-        &'a mut self,
-        interval: Duration,
-        is_stopped: &'a AtomicBool,
-    ) -> BoxFuture<'a, ()> {
-        let object = Object { group_id: 0, slot: self.random.random_range(0..SLOT_COUNT) };
-        Box::pin(async move {
-            while !is_stopped.load(Ordering::Relaxed) {
-                self.run_request(Request::Read(object)).await;
-                self.backend.sleep_for(interval).await;
-            }
-        })
-    }
-
     /// Reads every object of the groups whose id is `part_index` modulo `part_count`. Returns whether every
     /// request succeeded.
     pub fn read_all_objects(&mut self, part_index: u64, part_count: u64) -> BoxFuture<'_, bool> {

@@ -223,20 +223,20 @@ async fn advisory_lock_excludes_others_across_a_failover() {
 #[tokio::test(start_paused = true)]
 async fn operation_on_two_contended_names_keeps_their_inodes_between_its_requests() {
     use logmerge_format::{EntryValue, FixedValue};
-    let (_cluster, [client, other]) = start_cluster(Settings::default()).await;
-    let inodes = [create_inode(&other).await, create_inode(&other).await];
+    let (_cluster, [client, others @ ..]) = start_cluster::<5>(Settings::default()).await;
+    let inodes = [create_inode(&others[0]).await, create_inode(&others[1]).await];
     let write_entries = |operation: &mut Operation<'_>| {
         inodes.iter().try_for_each(|inode| {
             operation.put(create_name(inode), EntryValue { inode: inode.0, file_type: 8 }.encode())
         })
     };
-    run_operation(&other, write_entries).await;
-    let revoke_names = async {
+    run_operation(&others[0], write_entries).await;
+    let revoke_names = futures::future::join_all(others.iter().map(async |other| {
         loop {
-            run_operation(&other, write_entries).await;
+            run_operation(other, write_entries).await;
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
-    };
+    }));
     // The release of a name offers its inode as well.
     let read_files = run_operation(&client, |operation| {
         let mut keys = inodes.iter().flat_map(|inode| [create_name(inode), Key::for_inode(*inode)]);

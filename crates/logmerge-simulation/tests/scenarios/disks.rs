@@ -118,6 +118,7 @@ fn block_lost_on_every_replica_fails_reads_and_merge_wait() {
             let (writer, reader) = (connect_client(cluster).await, connect_client(cluster).await);
             cluster.merge_and_wait().await;
             commit_files(&writer, 0..1, length_bytes).await;
+            writer.close().await.unwrap();
             sleep(LEASE / 10).await;
             corrupt_every_replica(cluster, &generate_contents(0, 64));
             assert_eq!(reader.read("file-0").await.unwrap_err().errno(), libc::EIO);
