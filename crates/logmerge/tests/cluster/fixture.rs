@@ -20,14 +20,19 @@ const CLEANUP_SCRIPT: &str = r#"read -t "$2"; "$0" cluster down "$1"; cat; rm -r
 
 pub struct Cluster {
     directory: PathBuf,
+    /// The options of `cluster up`.
+    options: String,
     cleanup_process: Child,
 }
 
 impl Cluster {
     /// Returns an empty directory. Its name has a space, which `/proc/self/mounts` escapes.
     pub fn create_directory() -> Self {
-        let directory =
-            tempfile::TempDir::with_prefix_in("cluster ", env!("CARGO_TARGET_TMPDIR")).unwrap().keep();
+        Self::create_directory_in(env!("CARGO_TARGET_TMPDIR"), "cluster ")
+    }
+
+    pub fn create_directory_in(parent: &str, name_prefix: &str) -> Self {
+        let directory = tempfile::TempDir::with_prefix_in(name_prefix, parent).unwrap().keep();
         let cleanup_process = Command::new("bash")
             .args(["-c", CLEANUP_SCRIPT, BINARY_PATH])
             .arg(&directory)
@@ -38,14 +43,23 @@ impl Cluster {
             .process_group(0)
             .spawn()
             .unwrap();
-        Self { directory, cleanup_process }
+        Self { directory, options: String::new(), cleanup_process }
     }
 
     /// `options` are those of `cluster up`.
     pub fn start(options: &str) -> Self {
-        let cluster = Self::create_directory();
-        cluster.run_command(&format!("cluster up . {options}"));
-        cluster
+        Self::create_directory().start_nodes(options)
+    }
+
+    pub fn start_nodes(mut self, options: &str) -> Self {
+        self.options = options.into();
+        self.restart_nodes(&[]);
+        self
+    }
+
+    /// Starts the nodes that are not running, with the environment `variables`.
+    pub fn restart_nodes(&self, variables: &[(&str, &str)]) {
+        run_successfully(self.create_command(&format!("cluster up . {}", self.options)).envs(variables.iter().copied()));
     }
 
     pub fn get_path(&self, relative_path: impl AsRef<Path>) -> PathBuf {

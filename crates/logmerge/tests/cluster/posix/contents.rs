@@ -1,33 +1,13 @@
 use std::fs::{self, File};
 use std::io::{Read, Write};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 
-use memmap2::MmapRaw;
+use rustix::fs::{FallocateFlags, SeekFrom, fallocate, ftruncate, seek};
 use rustix::io::Errno;
 use rustix::process::Signal;
 
+use super::mappings::Mapping;
 use super::{open_read_write, run_in_each_kernel_mode, run_threads};
-
-/// A shared writable mapping of a whole file.
-struct Mapping(MmapRaw);
-
-impl Mapping {
-    fn new(file: &File) -> Self {
-        Self(MmapRaw::map_raw(file).unwrap())
-    }
-
-    fn read_byte(&self, offset: usize) -> u8 {
-        assert!(offset < self.0.len());
-        // SAFETY: `offset` is within the mapping, and no test shortens a mapped file.
-        unsafe { self.0.as_ptr().add(offset).read_volatile() }
-    }
-
-    fn write_byte(&self, offset: usize, value: u8) {
-        assert!(offset < self.0.len());
-        // SAFETY: as in `read_byte`.
-        unsafe { self.0.as_mut_ptr().add(offset).write_volatile(value) }
-    }
-}
 
 #[test]
 fn appends_from_several_nodes_keep_every_record() {
@@ -71,40 +51,6 @@ fn open_descriptor_sees_remote_writes_and_survives_remote_unlink() {
 }
 
 #[test]
-fn mappings_on_several_nodes_lose_no_store() {
-    const PAGE_COUNT: usize = 8;
-    run_in_each_kernel_mode("", |_, mounts| {
-        fs::write(mounts[0].join("file"), [0; PAGE_COUNT * 4096]).unwrap();
-        let mappings = mounts.each_ref().map(|mount| Mapping::new(&open_read_write(mount.join("file"))));
-        for value in 1..30 {
-            let writer = &mappings[usize::from(value) % 3];
-            writer.write_byte(100, value);
-            writer.0.flush().unwrap();
-            assert_eq!(mappings.each_ref().map(|mapping| mapping.read_byte(100)), [value; 3]);
-        }
-        run_threads(3, |index| {
-            for value in 0..50 {
-                for offset in (0..PAGE_COUNT).map(|page_index| page_index * 4096 + index) {
-                    assert_eq!(mappings[index].read_byte(offset), value);
-                    mappings[index].write_byte(offset, value + 1);
-                }
-                mappings[index].0.flush_range(0, 1).unwrap();
-            }
-            mappings[index].0.flush().unwrap();
-        });
-        assert!(fs::read(mounts[0].join("file")).unwrap().chunks(4096).all(|page| page[..3] == [50; 3]));
-    });
-}
-
-#[test]
-fn program_rewritten_on_another_node_executes() {
-    run_in_each_kernel_mode("", |cluster, _| {
-        let script = "cp /bin/echo mnt/0/program; mnt/1/program first; cp /bin/cat mnt/0/program; echo second | mnt/1/program";
-        assert_eq!(cluster.run_script(script), "first\nsecond\n");
-    });
-}
-
-#[test]
 fn fenced_mount_reports_its_losses_and_overwrites_nothing() {
     run_in_each_kernel_mode("--set lease=3s --set commit_interval=1h", |cluster, [fenced, other, _]| {
         let [written, mapped, clean] =
@@ -128,5 +74,35 @@ fn fenced_mount_reports_its_losses_and_overwrites_nothing() {
         assert_eq!([&written, &written, &mapped].map(sync_file), [Err(Errno::IO); 3]);
         assert_eq!(fs::read(other.join("mapped")).unwrap(), b"new");
         assert_eq!(fs::read(fenced.join("mapped")).unwrap(), b"new");
+    });
+}
+
+#[test]
+fn holes_are_visible_on_other_nodes_and_the_size_limit_loses_nothing() {
+    const OFFSET: u64 = 1 << 40;
+    const MAX_SIZE: u64 = i64::MAX as u64;
+    run_in_each_kernel_mode("", |_, [first, second, _]| {
+        let [writer, reader] = [first, second].map(|mount| open_read_write(mount.join("file")));
+        let read_pair = |offset| {
+            let mut bytes = [9; 2];
+            reader.read_exact_at(&mut bytes, offset).unwrap();
+            bytes
+        };
+        writer.write_all_at(&vec![1; 1 << 20], OFFSET).unwrap();
+        assert_eq!((read_pair(OFFSET - 1), reader.metadata().unwrap().blocks()), ([0, 1], 2048));
+        assert_eq!(seek(&reader, SeekFrom::Data(0)), Ok(OFFSET));
+        assert_eq!(seek(&reader, SeekFrom::Hole(OFFSET)), Ok(OFFSET + (1 << 20)));
+
+        fallocate(&writer, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, OFFSET, 1 << 19).unwrap();
+        assert_eq!((read_pair(OFFSET + (1 << 19) - 1), reader.metadata().unwrap().blocks()), ([0, 1], 1024));
+        writer.set_len(OFFSET + 600_000).unwrap();
+        fallocate(&writer, FallocateFlags::empty(), OFFSET, 1 << 30).unwrap();
+        assert_eq!((read_pair(OFFSET + 599_999), reader.metadata().unwrap().len()), ([1, 0], OFFSET + (1 << 30)));
+
+        ftruncate(&writer, MAX_SIZE).unwrap();
+        let appender = File::options().append(true).open(second.join("file")).unwrap();
+        assert_eq!(rustix::io::write(&appender, b"x"), Err(Errno::FBIG));
+        assert_eq!(fallocate(&writer, FallocateFlags::empty(), MAX_SIZE, 1), Err(Errno::FBIG));
+        assert_eq!((read_pair(OFFSET + 599_999), reader.metadata().unwrap().len()), ([1, 0], MAX_SIZE));
     });
 }

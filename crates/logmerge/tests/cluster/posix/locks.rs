@@ -46,3 +46,50 @@ fn fatal_signal_ends_a_wait_for_a_cluster_lock() {
         assert_eq!(client_count, 3, "the wait lasted until the lock's holder was fenced");
     });
 }
+
+/// The kernel sends RELEASE in the background. The test has its own process, since a child of this one would
+/// inherit its descriptors.
+#[test]
+fn lock_is_free_as_soon_as_the_last_descriptor_is_closed() {
+    run_in_each_kernel_mode("", |cluster, _| {
+        cluster.run_script(
+            r#"python3 -c 'if True:
+            import contextlib, fcntl, os, struct
+            for index in range(400):
+                def lock_file(descriptor: int) -> None:
+                    if index % 4 < 2:
+                        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                    else:
+                        fcntl.fcntl(descriptor, fcntl.F_OFD_SETLK, struct.pack("h30x", fcntl.F_WRLCK))
+                holder, waiter = (os.open(f"mnt/{mount}/file", os.O_CREAT | os.O_RDWR) for mount in (0, index % 2))
+                lock_file(holder)
+                os.close(os.dup(holder))
+                with contextlib.suppress(BlockingIOError):
+                    lock_file(waiter)
+                    raise AssertionError(f"closing a duplicate released the lock ({index=})")
+                os.close(holder)
+                lock_file(waiter)
+                os.close(waiter)'"#,
+        );
+    });
+}
+
+#[test]
+fn signal_interrupts_a_wait_for_a_byte_range() {
+    run_in_each_kernel_mode("", |cluster, _| {
+        let script = r#"python3 -c 'if True:
+            import fcntl, signal
+            holder, waiter = open("mnt/0/file", "w"), open("mnt/1/file", "w")
+            fcntl.lockf(holder, fcntl.LOCK_EX, 10, 0)
+            fcntl.lockf(waiter, fcntl.LOCK_EX | fcntl.LOCK_NB, 10, 10)
+            signal.signal(signal.SIGALRM, signal.default_int_handler)
+            try:
+                signal.setitimer(signal.ITIMER_REAL, 0.2)
+                fcntl.lockf(waiter, fcntl.LOCK_EX, 1, 9)
+            except KeyboardInterrupt:
+                print("interrupted")
+            holder.close()
+            fcntl.lockf(open("mnt/2/file", "w"), fcntl.LOCK_EX | fcntl.LOCK_NB, 10, 0)'"#;
+        assert_eq!(cluster.run_script(script), "interrupted\n");
+    });
+}

@@ -1,13 +1,23 @@
 //! POSIX behavior across mounts. Each test also runs with only the FUSE features of Linux 5.14.
 
+mod attributes;
+mod conformance;
 mod contents;
 mod kernel_cache;
+mod deletion;
 mod locks;
+mod mappings;
 mod names;
+mod permissions;
+mod pipelines;
+mod programs;
+mod races;
 
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use logmerge_model::{ModelRun, PosixTarget};
+use rustix::process::Signal;
 
 use crate::fixture::Cluster;
 
@@ -17,7 +27,8 @@ type Mounts = [PathBuf; 3];
 fn run_in_each_kernel_mode(options: &str, test: impl Fn(&Cluster, &Mounts)) {
     for kernel_option in ["", "--mount-option --legacy-kernel"] {
         println!("kernel_option={kernel_option:?}");
-        let cluster = Cluster::start(&format!("--mounts 3 {options} {kernel_option}"));
+        // Other users may be unable to reach Cargo's target directory.
+        let cluster = Cluster::create_directory_in("/var/tmp", "logmerge-test-").start_nodes(&format!("--mounts 3 {options} {kernel_option}"));
         test(&cluster, &[0, 1, 2].map(|index| cluster.get_path(format!("mnt/{index}"))));
         cluster.run_command("fsck");
     }
@@ -32,6 +43,40 @@ fn run_threads<T: Send>(thread_count: usize, function: impl Fn(usize) -> T + Syn
     })
 }
 
+/// Runs `test` as root. For another user, that repeats the current test through `sudo`.
+fn run_as_root(test: impl FnOnce()) {
+    if rustix::process::geteuid().is_root() {
+        return test();
+    }
+    let mut command = std::process::Command::new("sudo");
+    command.args(["env", &format!("PATH={}", std::env::var("PATH").unwrap())]);
+    command.arg(std::env::current_exe().unwrap()).args(["--exact", std::thread::current().name().unwrap()]);
+    assert!(command.status().unwrap().success(), "{command:?}");
+}
+
+/// Calls `foreground` once. Meanwhile each of `thread_count` threads repeatedly calls `background` with its index
+/// and a round number.
+fn run_with_background(thread_count: usize, background: impl Fn(usize, usize) + Sync, foreground: impl FnOnce()) {
+    std::thread::scope(|scope| {
+        // Dropped on a panic too.
+        let foreground_guard = Arc::new(());
+        for index in 0..thread_count {
+            let (guard, background) = (Arc::downgrade(&foreground_guard), &background);
+            scope.spawn(move || (0..).take_while(|_| guard.strong_count() > 0).for_each(|round| background(index, round)));
+        }
+        foreground();
+    });
+}
+
+fn kill_leader(cluster: &Cluster) {
+    cluster.send_signal(&format!("server-{}", cluster.get_status_number("leader")), Signal::KILL);
+}
+
+#[track_caller]
+fn assert_no_mount_was_fenced(cluster: &Cluster) {
+    assert_eq!(cluster.run_script("stat mnt/*/. >/dev/null; sed -n '/was fenced/p' mount-*/log"), "");
+}
+
 fn open_read_write(path: PathBuf) -> std::fs::File {
     std::fs::File::options().read(true).write(true).create(true).truncate(false).open(path).unwrap()
 }
@@ -42,6 +87,7 @@ fn operations_spread_over_mounts_match_model() {
         let (mut run, mut target) = (ModelRun::new(1), PosixTarget::new(mounts.to_vec()));
         futures::executor::block_on(async {
             run.run_steps(&mut target, 2000).await.unwrap();
+            assert!(cluster.get_status_number("main_tree.items") > 0, "no merge ran during the operations");
             cluster.run_command("merge wait --timeout 2min");
             run.verify_tree(&mut target).await.unwrap();
         });

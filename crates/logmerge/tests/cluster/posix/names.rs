@@ -1,10 +1,15 @@
+use std::ffi::OsStr;
+use std::os::fd::AsRawFd;
+use std::os::unix::ffi::OsStrExt;
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
 use std::os::unix::fs::{DirEntryExt, MetadataExt};
-use std::sync::Barrier;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use super::{run_in_each_kernel_mode, run_threads};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, RenameFlags, linkat, renameat_with};
+use rustix::io::Errno;
+
+use super::{run_in_each_kernel_mode, run_threads, run_with_background};
 
 #[test]
 fn polled_name_is_visible_as_soon_as_it_is_created() {
@@ -59,21 +64,6 @@ fn open_with_create_succeeds_while_other_nodes_create_and_unlink() {
 }
 
 #[test]
-fn exclusive_create_has_one_winner() {
-    run_in_each_kernel_mode("", |_, mounts| {
-        let barrier = Barrier::new(3);
-        for round in 0..50 {
-            let mut results = run_threads(3, |index| {
-                barrier.wait();
-                File::create_new(mounts[index].join(round.to_string())).err().map(|error| error.kind())
-            });
-            results.sort();
-            assert_eq!(results, [None, Some(ErrorKind::AlreadyExists), Some(ErrorKind::AlreadyExists)]);
-        }
-    });
-}
-
-#[test]
 fn listing_returns_each_name_once_while_another_node_removes_them() {
     run_in_each_kernel_mode("", |_, [writer, lister, _]| {
         let create_file = |index| {
@@ -117,6 +107,64 @@ fn working_directory_and_fifo_survive_changes_by_another_node() {
             [[ $(ls) == file && $(ls ../../renamed) == b && $(env pwd -P) == */mnt/0/renamed/b ]]
             mkfifo fifo; exec 3<>fifo; rm "$other/renamed/b/fifo"
             [[ $(stat -c %h - <&3) == 0 ]]"#,
+        );
+    });
+}
+
+#[test]
+fn listing_returns_each_unchanged_name_once_during_creates_deletes_merges_and_signals() {
+    run_in_each_kernel_mode("--set merge_interval=200ms", |cluster, mounts| {
+        cluster.run_script("mkdir mnt/0/directory; cd mnt/0/directory; seq -w 0 9999 | xargs touch");
+        let change_names = |index: usize, round: usize| {
+            let get_path = |round| mounts[index].join(format!("directory/{:04}-{index}-{round}", round * 617 % 10_000));
+            File::create(get_path(round)).unwrap();
+            if round >= 5 {
+                fs::remove_file(get_path(round - 5)).unwrap();
+            }
+        };
+        let script = r#"python3 -c 'if True:
+            import os, signal
+            signal.signal(signal.SIGALRM, lambda *_: None)
+            signal.setitimer(signal.ITIMER_REAL, 0.002, 0.002)
+            for _ in range(5):
+                names = sorted(name for name in os.listdir("mnt/2/directory") if "-" not in name)
+                assert names == [f"{index:04}" for index in range(10_000)]
+            signal.setitimer(signal.ITIMER_REAL, 0)'"#;
+        run_with_background(2, change_names, || drop(cluster.run_script(script)));
+        assert_eq!(cluster.run_script("rm -r mnt/2/directory; ls -A mnt/0"), "");
+    });
+}
+
+#[test]
+fn names_of_any_bytes_up_to_the_limit_are_linked_and_exchanged() {
+    run_in_each_kernel_mode("", |_, [first, second, third]| {
+        let bytes: Vec<u8> = (1..=255).filter(|byte| *byte != b'/').chain([0xff; 2]).collect();
+        let [name, long_name] = [255, 256].map(|length| OsStr::from_bytes(&bytes[..length]));
+        let unnamed = rustix::fs::open(first, OFlags::TMPFILE | OFlags::WRONLY, Mode::RWXU).unwrap();
+        rustix::io::write(&unnamed, b"contents").unwrap();
+        assert_eq!(second.read_dir().unwrap().count(), 0);
+        let descriptor_path = format!("/proc/self/fd/{}", unnamed.as_raw_fd());
+        linkat(CWD, descriptor_path, CWD, first.join(name), AtFlags::SYMLINK_FOLLOW).unwrap();
+        assert_eq!(rustix::fs::rename(second.join(name), second.join(long_name)), Err(Errno::NAMETOOLONG));
+        assert_eq!(third.read_dir().unwrap().map(|entry| entry.unwrap().file_name()).collect::<Vec<_>>(), [name]);
+
+        fs::create_dir_all(first.join("parent/directory/child")).unwrap();
+        renameat_with(CWD, second.join(name), CWD, second.join("parent/directory"), RenameFlags::EXCHANGE).unwrap();
+        assert_eq!(fs::read(first.join("parent/directory")).unwrap(), b"contents");
+        assert!(first.join(name).join("child").is_dir());
+    });
+}
+
+/// `env pwd -P` calls `getcwd`, which looks up no name.
+#[test]
+fn getcwd_follows_a_rename_by_another_node() {
+    run_in_each_kernel_mode("", |cluster, _| {
+        cluster.run_script(
+            r#"other=$PWD/mnt/1
+            wait_for_path() { until [[ $(env pwd -P) == */mnt/0/$1 ]]; do ((SECONDS < 60)); sleep 0.05; done; }
+            mkdir -p mnt/0/a/b "$other/c/d"; cd mnt/0/a/b
+            mv "$other/a/b" "$other/a/renamed"; wait_for_path a/renamed
+            mv "$other/a" "$other/c/d/moved"; wait_for_path c/d/moved/renamed"#,
         );
     });
 }

@@ -1,0 +1,127 @@
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::time::Duration;
+
+use memmap2::{MmapOptions, MmapRaw};
+use rustix::process::Signal;
+
+use super::{assert_no_mount_was_fenced, open_read_write, run_in_each_kernel_mode, run_threads, run_with_background};
+
+/// A shared writable mapping of a whole file.
+pub struct Mapping(MmapRaw);
+
+impl Mapping {
+    pub fn new(file: &File) -> Self {
+        Self(MmapRaw::map_raw(file).unwrap())
+    }
+
+    fn read_byte(&self, offset: usize) -> u8 {
+        assert!(offset < self.0.len());
+        // SAFETY: `offset` is within the mapping, and no test shortens a mapped file.
+        unsafe { self.0.as_ptr().add(offset).read_volatile() }
+    }
+
+    pub fn write_byte(&self, offset: usize, value: u8) {
+        assert!(offset < self.0.len());
+        // SAFETY: as in `read_byte`.
+        unsafe { self.0.as_mut_ptr().add(offset).write_volatile(value) }
+    }
+}
+
+#[test]
+fn mappings_on_several_nodes_lose_no_store() {
+    const PAGE_COUNT: usize = 8;
+    run_in_each_kernel_mode("", |_, mounts| {
+        fs::write(mounts[0].join("file"), [0; PAGE_COUNT * 4096]).unwrap();
+        let mappings = mounts.each_ref().map(|mount| Mapping::new(&open_read_write(mount.join("file"))));
+        for value in 1..30 {
+            let writer = &mappings[usize::from(value) % 3];
+            writer.write_byte(100, value);
+            writer.0.flush().unwrap();
+            assert_eq!(mappings.each_ref().map(|mapping| mapping.read_byte(100)), [value; 3]);
+        }
+        run_threads(3, |index| {
+            for value in 0..50 {
+                for offset in (0..PAGE_COUNT).map(|page_index| page_index * 4096 + index) {
+                    assert_eq!(mappings[index].read_byte(offset), value);
+                    mappings[index].write_byte(offset, value + 1);
+                }
+                mappings[index].0.flush_range(0, 1).unwrap();
+            }
+            mappings[index].0.flush().unwrap();
+        });
+        assert!(fs::read(mounts[0].join("file")).unwrap().chunks(4096).all(|page| page[..3] == [50; 3]));
+    });
+}
+
+#[test]
+fn program_rewritten_on_another_node_executes() {
+    run_in_each_kernel_mode("", |cluster, _| {
+        let script = "cp /bin/echo mnt/0/program; mnt/1/program first; cp /bin/cat mnt/0/program; echo second | mnt/1/program";
+        assert_eq!(cluster.run_script(script), "first\nsecond\n");
+    });
+}
+
+/// The paused stores delay the writeback, which exceeds the dirty limit, by almost half of the lease.
+#[test]
+fn slow_writeback_does_not_overwrite_a_later_write_by_another_node() {
+    const PAGE_COUNT: usize = 256;
+    run_in_each_kernel_mode("--set dirty_limit=64KiB", |cluster, [first, second, third]| {
+        fs::write(first.join("file"), vec![0; PAGE_COUNT * 4096]).unwrap();
+        let writer = open_read_write(second.join("file"));
+        let mapping = Mapping::new(&open_read_write(first.join("file")));
+        let offsets = (0..PAGE_COUNT).map(|page_index| page_index * 4096);
+        offsets.clone().for_each(|offset| mapping.write_byte(offset, 1));
+
+        let signal_stores = |signal| ["store-0", "store-1"].map(|store| cluster.send_signal(store, signal));
+        signal_stores(Signal::STOP);
+        std::thread::scope(|scope| {
+            scope.spawn(|| offsets.rev().for_each(|offset| writer.write_all_at(&[2], offset as u64 + 1).unwrap()));
+            std::thread::sleep(Duration::from_secs(4));
+            signal_stores(Signal::CONT);
+        });
+        mapping.0.flush().unwrap();
+        let contents = fs::read(third.join("file")).unwrap();
+        assert_eq!(contents.chunks(4096).filter(|page| page[..2] == [1, 2]).count(), PAGE_COUNT);
+    });
+}
+
+/// Each node caches pages through a read-only descriptor, and then needs the exclusive lock with a page locked.
+#[test]
+fn invalidation_does_not_deadlock_with_reads_writes_faults_and_renames() {
+    run_in_each_kernel_mode("", |cluster, mounts| {
+        let replace_file = |_, _| {
+            let get_path = |name| mounts[2].join(name);
+            fs::create_dir(get_path("new")).unwrap();
+            fs::write(get_path("new/file"), [0; 1 << 16]).unwrap();
+            fs::rename(get_path("new"), get_path("old")).unwrap();
+            fs::rename(get_path("old/file"), get_path("replaced")).unwrap();
+            fs::remove_dir(get_path("old")).unwrap();
+            for name in ["replaced", "rewritten"] {
+                open_read_write(get_path(name)).write_all_at(&[0; (1 << 16) - 4], 4).unwrap();
+            }
+        };
+        replace_file(0, 0);
+        let access_files = |index: usize| {
+            for value in 0..60 {
+                let mount = &mounts[index % 2];
+                let path = mount.join(["rewritten", "replaced"][usize::from(value) % 2]);
+                mount.join("old/file").try_exists().unwrap();
+                let reader = File::open(&path).unwrap();
+                let read_only = Mapping(MmapOptions::new().map_raw_read_only(&reader).unwrap());
+                let same_file = format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&reader));
+                assert_eq!(read_only.read_byte(4), 0);
+                let writer = File::options().read(index < 2).write(true).open(same_file).unwrap();
+                assert_eq!(read_only.read_byte(4), 0);
+                if index < 2 {
+                    Mapping::new(&writer).write_byte(index, value);
+                } else {
+                    writer.write_all_at(&[value], index as u64).unwrap();
+                }
+                assert_eq!(read_only.read_byte(index), value, "index={index}");
+            }
+        };
+        run_with_background(1, replace_file, || drop(run_threads(4, access_files)));
+        assert_no_mount_was_fenced(cluster);
+    });
+}

@@ -1,0 +1,73 @@
+//! Several users on several nodes. Users 1001 and 1002 have the supplementary group 2000, and user 1003 has none.
+
+use super::{run_as_root, run_in_each_kernel_mode};
+
+const FUNCTIONS: &str = r#"
+umask 002
+export LC_ALL=C
+trap 'echo "failed: $BASH_COMMAND" >&2' ERR
+run_as() { setpriv --reuid "$1" --regid "$1" --groups $(($1 == 1003 ? 1003 : 2000)) sh -ec "$2"; }
+assert_denied() { [[ $(run_as "$@" 2>&1) =~ 'Permission denied'|'not permitted' ]] || { echo "allowed: $*"; exit 1; }; }
+assert_stat() { [[ $(stat -c '%u:%g %a' "$1") == "$2" ]] || { stat "$1"; echo "expected=$2"; exit 1; }; }
+"#;
+
+fn run_user_script(script: &str) {
+    run_as_root(|| run_in_each_kernel_mode("", |cluster, _| drop(cluster.run_script(&format!("{FUNCTIONS}{script}")))));
+}
+
+#[test]
+fn setgid_directory_is_shared_by_a_supplementary_group() {
+    run_user_script(
+        "mkdir -m 2770 mnt/0/project; chgrp 2000 mnt/0/project
+        run_as 1001 'mkdir mnt/1/project/run; echo first > mnt/1/project/run/log'
+        assert_stat mnt/2/project/run '1001:2000 2775'
+        assert_stat mnt/2/project/run/log '1001:2000 664'
+        run_as 1002 'echo second >> mnt/2/project/run/log; touch mnt/2/project/run/log'
+        run_as 1002 'setfattr -n user.name -v value mnt/2/project/run/log'
+        assert_denied 1002 'setfattr -n trusted.name -v value mnt/2/project/run/log'
+        assert_denied 1002 'chmod 666 mnt/2/project/run/log'
+        assert_denied 1002 'touch -d @0 mnt/2/project/run/log'
+        assert_denied 1001 'chgrp 1003 mnt/1/project/run/log'
+        for mount in mnt/*; do assert_denied 1003 \"cat $mount/project/run/log\"; done",
+    );
+}
+
+#[test]
+fn sticky_directory_protects_the_files_of_other_users() {
+    run_user_script(
+        "mkdir -m 1777 mnt/0/tmp
+        run_as 1001 'touch mnt/0/tmp/first'; run_as 1002 'touch mnt/1/tmp/second'
+        assert_denied 1002 'rm -f mnt/1/tmp/first'
+        assert_denied 1002 'mv -f mnt/1/tmp/second mnt/1/tmp/first'
+        assert_denied 1002 'mv mnt/1/tmp/first mnt/1/tmp/third'
+        chown 1002 mnt/2/tmp/first
+        assert_denied 1001 'rm -f mnt/0/tmp/first'
+        run_as 1002 'rm mnt/1/tmp/first'
+        chmod -t mnt/2/tmp
+        run_as 1001 'rm -f mnt/0/tmp/second'",
+    );
+}
+
+#[test]
+fn permission_change_applies_at_once_on_other_nodes() {
+    run_user_script(
+        "mkdir -p mnt/0/a/b; echo contents > mnt/0/a/b/file; chown -R 1001 mnt/0/a
+        for path in a a/b a/b/file; do
+            run_as 1001 \"read line < mnt/1/a/b/file; chmod 0 mnt/0/$path; ! (read line < mnt/1/a/b/file)\"
+            assert_denied 1003 'cat mnt/1/a/b/file'
+            run_as 1001 \"chmod 755 mnt/0/$path; read line < mnt/1/a/b/file\"
+        done",
+    );
+}
+
+#[test]
+fn unprivileged_change_clears_set_id_bits_that_another_node_set() {
+    run_user_script(
+        "for change in 'echo x >&3' 'echo x >> mnt/1/file' ': > mnt/1/file' 'truncate -s 9 mnt/1/file' 'fallocate -l 99 mnt/1/file'; do
+            echo contents > mnt/0/file; exec 3<> mnt/1/file
+            chmod 6777 mnt/0/file; run_as 1001 \"$change\"; assert_stat mnt/2/file '0:0 777'
+            chmod 6777 mnt/0/file; sh -c \"$change\"; assert_stat mnt/2/file '0:0 6777'
+        done
+        chown 1001 mnt/1/file; assert_stat mnt/2/file '1001:0 777'",
+    );
+}
