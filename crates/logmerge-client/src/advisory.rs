@@ -31,7 +31,7 @@ impl Client {
             let changed = self.shared.signals.advisory_locks_changed.notified();
             let sent = self.shared.send_request(
                 |reply| PendingRequest::Advisory(action, lock, reply),
-                |request_id| ClientMessage::Advisory { request_id, action, lock },
+                |request_id| ClientMessage::Advisory { request_id, action, lock, confirms_conflict: false },
             );
             let reply = tokio::select! {
                 biased;
@@ -65,7 +65,8 @@ impl Client {
         action: AdvisoryAction,
         lock: AdvisoryLock,
     ) -> Result<Option<AdvisoryLock>, ClientError> {
-        let create_message = |request_id| ClientMessage::Advisory { request_id, action, lock };
+        let create_message =
+            |request_id| ClientMessage::Advisory { request_id, action, lock, confirms_conflict: true };
         self.shared.call_leader(|reply| PendingRequest::Advisory(action, lock, reply), create_message).await
     }
 }

@@ -50,6 +50,7 @@ struct OpenInode {
     is_reported: bool,
     /// The kernel may have cached pages since the last invalidation started.
     has_cached_pages: bool,
+    page_writer_count: i32,
 }
 
 /// Invariant: the client holds the lock of each open inode, or has reported the inode to the leader.
@@ -80,6 +81,18 @@ impl OpenInodes {
     pub fn iter_locked(&self, range: &KeyRange) -> impl Iterator<Item = InodeNumber> {
         let bounds = range.get_locked_inodes().into_iter();
         bounds.flat_map(|(first, last)| self.0.range(first..=last)).map(|(inode, _)| *inode)
+    }
+
+    pub fn has_cached_pages(&self, inode: InodeNumber) -> bool {
+        self.0.get(&inode).is_some_and(|open| open.has_cached_pages)
+    }
+
+    pub fn has_page_writer(&self, inode: InodeNumber) -> bool {
+        self.0.get(&inode).is_some_and(|open| open.page_writer_count > 0)
+    }
+
+    pub fn add_page_writers(&mut self, inode: InodeNumber, count: i32) {
+        self.0.entry(inode).and_modify(|open| open.page_writer_count += count);
     }
 
     pub fn mark_pages_cached(&mut self, inode: InodeNumber) {

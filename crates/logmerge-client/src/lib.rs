@@ -20,6 +20,7 @@ mod locks;
 mod metadata_cache;
 mod metrics;
 mod operation;
+mod pages;
 mod runner;
 mod session;
 mod state;

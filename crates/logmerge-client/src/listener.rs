@@ -5,8 +5,9 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use futures::{StreamExt, stream};
 use logmerge_format::InodeNumber;
+use logmerge_rpc::messages::ClientMessage;
 use tokio::sync::mpsc;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::client::Shared;
 
@@ -25,6 +26,13 @@ pub trait ClientListener: Send + Sync {
 
     /// The leader asks this client to delete the orphans that nobody has open. Calls do not overlap.
     async fn sweep_orphans(&self);
+
+    /// Returns when the advisory locks on `inodes` of every file that has been closed so far are released. Calls do
+    /// not overlap.
+    async fn finish_closes(&self, _inodes: Vec<InodeNumber>) {}
+
+    /// A hint that other clients have renamed `directories`. Calls do not overlap.
+    async fn handle_moved_directories(&self, _directories: Vec<InodeNumber>) {}
 }
 
 pub(crate) struct Invalidation {
@@ -37,19 +45,10 @@ impl Shared {
     }
 
     async fn invalidate_inodes(&self, Invalidation { inodes }: Invalidation) {
-        let first_inode = inodes[0];
-        let mut invalidation = std::pin::pin!(async {
-            if let Some(listener) = self.get_listener() {
-                listener.invalidate_inodes(inodes.clone()).await;
-            }
-        });
-        // The writeback of a mapped page may need a stronger lock, whose request waits for this very release.
-        let is_finished = timeout(self.settings().lease / 4, &mut invalidation).await.is_ok();
-        self.state.lock().finish_invalidation(&inodes);
-        if !is_finished {
-            tracing::warn!(%first_inode, "kernel cache invalidation is overdue");
-            invalidation.await;
+        if let Some(listener) = self.get_listener() {
+            listener.invalidate_inodes(inodes.clone()).await;
         }
+        self.state.lock().finish_invalidation(&inodes);
     }
 }
 
@@ -64,6 +63,40 @@ pub(crate) async fn run_orphan_sweeps(shared: Arc<Shared>) {
         shared.signals.sweep_requested.notified().await;
         if let Some(listener) = shared.get_listener() {
             listener.sweep_orphans().await;
+        }
+    }
+}
+
+pub(crate) async fn run_lock_confirmations(shared: Arc<Shared>) {
+    loop {
+        shared.signals.confirmation_requested.notified().await;
+        let mut inodes = Vec::new();
+        for (_, inode, is_started) in
+            shared.state.lock().stream.iter_mut().flat_map(|stream| &mut stream.confirmations)
+        {
+            inodes.push(*inode);
+            *is_started = true;
+        }
+        if let Some(listener) = shared.get_listener() {
+            listener.finish_closes(inodes).await;
+        }
+        let mut state = shared.state.lock();
+        let Some(stream) = &mut state.stream else { continue };
+        for (confirmation_id, ..) in
+            Vec::from_iter(stream.confirmations.extract_if(.., |(.., is_started)| *is_started))
+        {
+            state.send(&ClientMessage::AdvisoryLocksConfirmed { confirmation_id });
+        }
+    }
+}
+
+pub(crate) async fn forward_moved_directories(shared: Arc<Shared>) {
+    loop {
+        shared.signals.directories_moved.notified().await;
+        let directories =
+            shared.state.lock().stream.as_mut().map(|stream| std::mem::take(&mut stream.moved_directories));
+        if let Some((listener, directories)) = shared.get_listener().zip(directories) {
+            listener.handle_moved_directories(directories).await;
         }
     }
 }

@@ -18,8 +18,8 @@ pub trait MetadataCache: Send + Sync {
     /// environment's monotonic clock) at the latest.
     fn offer_items(&self, caller_id: u32, keys: &[Key], lease_expiry: Duration);
 
-    /// The current request of `caller_id` may move a cached entry from either of `keys` to the other.
-    fn record_rename(&self, caller_id: u32, keys: [&Key; 2]);
+    /// A running request may move a cached entry from either of `keys` to the other.
+    fn record_rename(&self, keys: [&Key; 2]);
 
     /// An operation of this client changes the items `keys`.
     fn record_writes(&self, keys: &mut dyn Iterator<Item = &Key>);
@@ -54,9 +54,9 @@ impl Operation<'_> {
     }
 
     /// See [`MetadataCache::record_rename`]. The operation must have locked both entries.
-    pub fn record_rename(&self, caller_id: u32, keys: [&Key; 2]) {
+    pub fn record_rename(&self, keys: [&Key; 2]) {
         if let Some(cache) = &self.state.metadata_cache {
-            cache.record_rename(caller_id, keys);
+            cache.record_rename(keys);
         }
     }
 

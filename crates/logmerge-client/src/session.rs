@@ -176,49 +176,51 @@ async fn run_stream(shared: &Shared, connection: LeaderConnection) -> StreamEnd 
     let mut search: Option<BoxFuture<'_, LeaderConnection>> = None;
     loop {
         tokio::select! {
-            biased;
-            () = &mut renewal_timer => {
-                renewal_timer.as_mut().reset(Instant::now() + lease / 10);
-                if unanswered_renewal_count == 2 {
-                    // The connection alone may be broken, so this server is probed too, before the lease expires.
-                    // A leader that is processing every client's report gets longer.
-                    let delay = if is_open { lease * 3 / 10 } else { lease / 2 };
-                    search = Some(find_leader(shared, move |index| (index == server_index).then_some(delay)).boxed());
-                }
-                unanswered_renewal_count += 1;
-                if is_open {
-                    let mut state = shared.state.lock();
-                    state.credit.decay_request_sizes();
-                    state.release_idle_locks();
-                    state.send(&ClientMessage::RenewLease { sent_at: clock.get_monotonic_time() });
-                }
-            }
-            message = receiver.receive() => {
-                let mut state = shared.state.lock();
-                match message {
-                    Ok(ServerMessage::Opened { client_id, lease: granted_lease }) => {
-                        tracing::debug!(%client_id, server_index, "session opened");
-                        (lease, is_open, unanswered_renewal_count, search) = (granted_lease, true, 0, None);
-                        state.client_id = Some(client_id);
-                        state.extend_lease(open_time + lease);
-                        renewal_timer.as_mut().reset(Instant::now() + lease / 10);
-                    }
-                    Ok(ServerMessage::LeaseRenewed { sent_at }) => {
-                        (unanswered_renewal_count, search) = (0, None);
-                        state.extend_lease(sent_at + lease);
-                    }
-                    Ok(ServerMessage::Fenced { last_applied_transaction }) => {
-                        state.lease_expiry = Duration::ZERO;
-                        return StreamEnd::Fenced { last_applied_transaction };
-                    }
-                    end @ (Ok(ServerMessage::NotLeader { .. }) | Err(_)) => {
-                        tracing::info!(server_index, ?end, "stream to the leader ended");
-                        return StreamEnd::Disconnected;
-                    }
-                    Ok(message) => state.apply_message(message),
-                }
-            }
-            Some(connection) = OptionFuture::from(search.as_mut()) => return StreamEnd::Replaced(connection),
-        }
+                            biased;
+                            () = &mut renewal_timer => {
+                                renewal_timer.as_mut().reset(Instant::now() + lease / 10);
+                                if unanswered_renewal_count == 2 {
+                                    // The connection alone may be broken, so this server is probed too, before the lease expires.
+                                    // A leader that is processing every client's report gets longer.
+                                    let delay = if is_open { lease * 3 / 10 } else { lease / 2 };
+                                    search = Some(find_leader(shared, move |index| (index == server_index).then_some(delay)).boxed());
+                                }
+                                unanswered_renewal_count += 1;
+                                if is_open {
+                                    let mut state = shared.state.lock();
+                                    state.credit.decay_request_sizes();
+                                    state.release_idle_locks();
+                state.extend_revocations();
+        state.log_overdue_revocation();
+                                    state.send(&ClientMessage::RenewLease { sent_at: clock.get_monotonic_time() });
+                                }
+                            }
+                            message = receiver.receive() => {
+                                let mut state = shared.state.lock();
+                                match message {
+                                    Ok(ServerMessage::Opened { client_id, lease: granted_lease }) => {
+                                        tracing::debug!(%client_id, server_index, "session opened");
+                                        (lease, is_open, unanswered_renewal_count, search) = (granted_lease, true, 0, None);
+                                        state.client_id = Some(client_id);
+                                        state.extend_lease(open_time + lease);
+                                        renewal_timer.as_mut().reset(Instant::now() + lease / 10);
+                                    }
+                                    Ok(ServerMessage::LeaseRenewed { sent_at }) => {
+                                        (unanswered_renewal_count, search) = (0, None);
+                                        state.extend_lease(sent_at + lease);
+                                    }
+                                    Ok(ServerMessage::Fenced { last_applied_transaction }) => {
+                                        state.lease_expiry = Duration::ZERO;
+                                        return StreamEnd::Fenced { last_applied_transaction };
+                                    }
+                                    end @ (Ok(ServerMessage::NotLeader { .. }) | Err(_)) => {
+                                        tracing::info!(server_index, ?end, "stream to the leader ended");
+                                        return StreamEnd::Disconnected;
+                                    }
+                                    Ok(message) => state.apply_message(message),
+                                }
+                            }
+                            Some(connection) = OptionFuture::from(search.as_mut()) => return StreamEnd::Replaced(connection),
+                        }
     }
 }

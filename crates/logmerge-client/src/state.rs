@@ -29,6 +29,8 @@ pub(crate) struct Signals {
     pub advisory_locks_changed: Notify,
     pub commit_needed: Notify,
     pub sweep_requested: Notify,
+    pub confirmation_requested: Notify,
+    pub directories_moved: Notify,
     /// Holds at most one entry for each revocation, lease expiry and fence.
     invalidations: mpsc::UnboundedSender<Invalidation>,
 }
@@ -36,7 +38,15 @@ pub(crate) struct Signals {
 impl Signals {
     pub fn new(invalidations: mpsc::UnboundedSender<Invalidation>) -> Self {
         let [state_changed, advisory_locks_changed, commit_needed, sweep_requested] = Default::default();
-        Self { state_changed, advisory_locks_changed, commit_needed, sweep_requested, invalidations }
+        Self {
+            state_changed,
+            advisory_locks_changed,
+            commit_needed,
+            sweep_requested,
+            confirmation_requested: Notify::new(),
+            directories_moved: Notify::new(),
+            invalidations,
+        }
     }
 }
 
@@ -94,6 +104,8 @@ pub(crate) struct State {
     pub stream: Option<Stream>,
     /// Oldest first.
     pub revocations: Vec<PendingRevocation>,
+    /// An invalidation has caused a writeback since the last lease renewal.
+    pub is_writing_back: bool,
 }
 
 impl State {
@@ -129,6 +141,7 @@ impl State {
             last_finalized_tree: None,
             stream: None,
             revocations: Vec::new(),
+            is_writing_back: false,
         }
     }
 

@@ -2,7 +2,7 @@
 //!
 //! Messages are sent and applied under the state mutex, so the leader sees the client's state changes in order.
 
-use logmerge_format::KeyRange;
+use logmerge_format::{InodeNumber, KeyRange};
 use logmerge_rpc::Sender;
 use logmerge_rpc::messages::{
     AdvisoryAction, AdvisoryLock, ClientMessage, ClientReport, RequestId, ServerMessage,
@@ -17,6 +17,8 @@ use crate::state::{Lifecycle, State};
 
 /// The leader ends a stream that has more requests outstanding.
 const MAX_OUTSTANDING_REQUESTS: usize = 4096;
+/// Further hints are dropped (I12).
+const MAX_MOVED_DIRECTORIES: usize = 1 << 16;
 
 /// A reply channel closes when its stream ends. The requester then sends the request again.
 pub(crate) enum PendingRequest {
@@ -33,6 +35,10 @@ pub(crate) struct Stream {
     sender: Sender<ClientMessage>,
     pub requests: HashMap<RequestId, PendingRequest>,
     pub grant_count: u64,
+    /// The ids and inodes of unanswered `ConfirmAdvisoryLocks`, and whether their confirmation has started.
+    pub confirmations: Vec<(u64, InodeNumber, bool)>,
+    /// Hints that the listener has not received.
+    pub moved_directories: Vec<InodeNumber>,
     /// The `grant_count` of the last release.
     pub reported_grant_count: u64,
 }
@@ -41,8 +47,14 @@ impl State {
     /// Makes `sender` the current stream, and sends the report on it.
     pub fn open_stream(&mut self, sender: Sender<ClientMessage>, name: String) {
         self.metrics.streams.inc();
-        self.stream =
-            Some(Stream { sender, requests: HashMap::default(), grant_count: 0, reported_grant_count: 0 });
+        self.stream = Some(Stream {
+            sender,
+            requests: HashMap::default(),
+            grant_count: 0,
+            reported_grant_count: 0,
+            confirmations: Vec::new(),
+            moved_directories: Vec::new(),
+        });
         let report = ClientReport {
             locks: self.locks.iter_held(&KeyRange::for_all_keys()).collect(),
             open_inodes: self.open_inodes.to_vec(),
@@ -170,6 +182,19 @@ impl State {
             ServerMessage::Credit { kind, result } => self.credit.apply_reply(kind, result),
             ServerMessage::RevokeCredit => self.return_all_credit(),
             ServerMessage::AdvisoryLocksChanged(_) => self.signals.advisory_locks_changed.notify_waiters(),
+            ServerMessage::ConfirmAdvisoryLocks { confirmation_id, inode } => {
+                self.stream
+                    .iter_mut()
+                    .for_each(|stream| stream.confirmations.push((confirmation_id, inode, false)));
+                self.signals.confirmation_requested.notify_one();
+            }
+            ServerMessage::DirectoriesMoved(directories) => {
+                if let Some(stream) = &mut self.stream {
+                    stream.moved_directories.extend(directories);
+                    stream.moved_directories.truncate(MAX_MOVED_DIRECTORIES);
+                }
+                self.signals.directories_moved.notify_one();
+            }
             ServerMessage::SweepOrphans => self.signals.sweep_requested.notify_one(),
             message => tracing::warn!(?message, "unexpected message from the leader"),
         }

@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
-use logmerge_client::AdvisoryLock;
+use logmerge_client::{AdvisoryLock, Client};
 use logmerge_format::InodeNumber;
 use logmerge_runtime::HashMap;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::error::ensure;
 use crate::file::FileDescription;
@@ -56,18 +57,39 @@ impl FileLock {
 struct LockHolder {
     owner: LockOwner,
     handle: Arc<HandleStatus>,
+    /// A descriptor of the file has been closed, and may have been the last.
+    has_closed_descriptor: bool,
+}
+
+/// The request that releases the locks of a removed holder. It counts as running until it is dropped.
+struct LockRelease {
+    lock: AdvisoryLock,
+    _completion_guard: DropGuard,
+}
+
+impl LockRelease {
+    async fn send(self, client: &Client) -> Result<()> {
+        Ok(client.release_advisory_lock(self.lock).await?)
+    }
 }
 
 /// Entries end with their open file at the latest.
 pub(crate) struct LockHolders {
     by_inode: Mutex<HashMap<InodeNumber, Vec<LockHolder>>>,
+    /// Each is cancelled when its [`LockRelease`] ends.
+    release_tokens: Mutex<Vec<CancellationToken>>,
     release_tasks: Mutex<JoinSet<()>>,
     runtime: Handle,
 }
 
 impl LockHolders {
     pub fn new() -> Self {
-        Self { by_inode: Mutex::default(), release_tasks: Mutex::default(), runtime: Handle::current() }
+        Self {
+            by_inode: Mutex::default(),
+            release_tokens: Mutex::default(),
+            release_tasks: Mutex::default(),
+            runtime: Handle::current(),
+        }
     }
 
     pub fn fail_handles(&self, lost_locks: &[AdvisoryLock]) {
@@ -79,17 +101,43 @@ impl LockHolders {
         }
     }
 
+    pub fn has_closed_descriptor(&self, inodes: &[InodeNumber]) -> bool {
+        let by_inode = self.by_inode.lock();
+        inodes
+            .iter()
+            .filter_map(|inode| by_inode.get(inode))
+            .flatten()
+            .any(|holder| holder.has_closed_descriptor)
+    }
+
+    /// Waits until the locks of every holder that has been removed so far are released.
+    pub async fn wait_for_releases(&self) {
+        let tokens = self.release_tokens.lock().clone();
+        for token in tokens {
+            token.cancelled().await;
+        }
+    }
+
+    fn start_release(&self, inode: InodeNumber, owner: LockOwner) -> LockRelease {
+        let (token, mut tokens) = (CancellationToken::new(), self.release_tokens.lock());
+        tokens.retain(|token| !token.is_cancelled());
+        tokens.push(token.clone());
+        LockRelease {
+            lock: FileLock::for_whole_file(owner, false).to_message(inode),
+            _completion_guard: token.drop_guard(),
+        }
+    }
+
     /// Removes the matching holders, and returns the requests that release their locks.
     fn remove_holders(
         &self,
         inode: InodeNumber,
-        is_match: impl Fn(&LockHolder) -> bool,
-    ) -> Vec<AdvisoryLock> {
+        is_match: impl Fn(&mut LockHolder) -> bool,
+    ) -> Vec<LockRelease> {
         let mut by_inode = self.by_inode.lock();
         let Some(holders) = by_inode.get_mut(&inode) else { return Vec::new() };
         let removed = holders.extract_if(.., |holder| is_match(holder));
-        let locks =
-            removed.map(|holder| FileLock::for_whole_file(holder.owner, false).to_message(inode)).collect();
+        let locks = removed.map(|holder| self.start_release(inode, holder.owner)).collect();
         if holders.is_empty() {
             by_inode.remove(&inode);
         }
@@ -102,23 +150,23 @@ impl FileDescription {
         let mut by_inode = self.shared.lock_holders.by_inode.lock();
         let holders = by_inode.entry(self.inode).or_default();
         if !holders.iter().any(|holder| holder.owner == owner && Arc::ptr_eq(&holder.handle, &self.status)) {
-            holders.push(LockHolder { owner, handle: self.status.clone() });
+            holders.push(LockHolder { owner, handle: self.status.clone(), has_closed_descriptor: false });
         }
     }
 
-    fn remove_holders(&self) -> Vec<AdvisoryLock> {
+    fn remove_holders(&self) -> Vec<LockRelease> {
         self.shared
             .lock_holders
             .remove_holders(self.inode, |holder| Arc::ptr_eq(&holder.handle, &self.status))
     }
 
     pub fn release_locks_in_background(&self) {
-        for lock in self.remove_holders() {
+        for release in self.remove_holders() {
             let client = self.shared.client.clone();
             let mut tasks = self.shared.lock_holders.release_tasks.lock();
             while tasks.try_join_next().is_some() {}
             // A release fails only if the client is closed or fenced, which also ends the lock.
-            let release = async move { drop(client.release_advisory_lock(lock).await) };
+            let release = async move { drop(release.send(&client).await) };
             tasks.spawn_on(release, &self.shared.lock_holders.runtime);
         }
     }
@@ -153,7 +201,7 @@ impl File {
     }
 
     /// Registers `owner` before `acquire`, for a fence just after the grant, and again after it, because a
-    /// concurrent `unlock_owner` removes the registration.
+    /// concurrent `close_descriptor` removes the registration.
     async fn run_as_holder<T>(&self, owner: LockOwner, acquire: impl Future<Output = T>) -> T {
         self.description.register_holder(owner);
         let output = acquire.await;
@@ -163,13 +211,17 @@ impl File {
 
     /// `F_UNLCK`: releases the byte range of `lock`.
     pub async fn unlock(&self, lock: FileLock) -> Result<()> {
-        self.release_locks(vec![self.build_lock_request(lock)?]).await
+        Ok(self.description.shared.client.release_advisory_lock(self.build_lock_request(lock)?).await?)
     }
 
-    /// Releases every lock of `owner` on this inode, through whichever handle it was acquired.
-    pub async fn unlock_owner(&self, owner: LockOwner) -> Result<()> {
+    /// `close`: releases every lock of `owner` on this inode, through whichever handle it was acquired.
+    pub async fn close_descriptor(&self, owner: LockOwner) -> Result<()> {
         let holders = &self.description.shared.lock_holders;
-        self.release_locks(holders.remove_holders(self.inode(), |holder| holder.owner == owner)).await
+        let releases = holders.remove_holders(self.inode(), |holder| {
+            holder.has_closed_descriptor |= Arc::ptr_eq(&holder.handle, &self.description.status);
+            holder.owner == owner
+        });
+        self.release_locks(releases).await
     }
 
     /// Releases every lock of each owner that locked through this handle. Dropping the handle does the same in the
@@ -178,9 +230,9 @@ impl File {
         self.release_locks(self.description.remove_holders()).await
     }
 
-    async fn release_locks(&self, locks: Vec<AdvisoryLock>) -> Result<()> {
-        for lock in locks {
-            self.description.shared.client.release_advisory_lock(lock).await?;
+    async fn release_locks(&self, releases: Vec<LockRelease>) -> Result<()> {
+        for release in releases {
+            release.send(&self.description.shared.client).await?;
         }
         Ok(())
     }

@@ -5,14 +5,16 @@
 
 use std::collections::BTreeMap;
 use std::ffi::{OsStr, OsString};
+use std::path::PathBuf;
 
 use logmerge_client::{LockMode, Operation};
 use logmerge_format::{InodeNumber, Key, KeyKind, KeyRange};
 use parking_lot::Mutex;
 
+use crate::error::ensure;
 use crate::inode::{Entry, Inode};
 use crate::xattr::extract_name;
-use crate::{Attributes, DirectoryEntry, FileSystem, FileType, Result};
+use crate::{Attributes, DirectoryEntry, Error, FileSystem, FileType, Result};
 
 /// Entries that one operation reads.
 const LIST_BATCH_COUNT: usize = 1024;
@@ -61,6 +63,37 @@ impl FileSystem {
         let attributes =
             self.run(|operation| Ok(Inode::load_directory(operation, inode)?.to_attributes())).await?;
         Ok(Directory { file_system: self.clone(), attributes, cursors: Mutex::default() })
+    }
+
+    /// Returns the path of `directory`, relative to the root. Lists the parent of each ancestor whose name
+    /// `guess_name` does not return. Not atomic: during a rename it may fail with `ENOENT`.
+    pub async fn find_directory_path(
+        &self,
+        mut directory: InodeNumber,
+        guess_name: impl Fn(InodeNumber) -> Option<OsString>,
+    ) -> Result<PathBuf> {
+        let mut names = Vec::new();
+        while directory != InodeNumber::ROOT {
+            ensure(names.len() < libc::PATH_MAX as usize, libc::ENAMETOOLONG)?;
+            let parent = self.get_parent(directory).await?;
+            names.push(match guess_name(directory) {
+                Some(name) if self.lookup_inode(parent, &name).await == Ok(directory) => name,
+                _ => self.find_name(parent, directory).await?,
+            });
+            directory = parent;
+        }
+        Ok(names.into_iter().rev().collect())
+    }
+
+    async fn find_name(&self, parent: InodeNumber, inode: InodeNumber) -> Result<OsString> {
+        let mut after_name = None;
+        loop {
+            let mut entries = self.list_entries(parent, after_name.as_deref(), LIST_BATCH_COUNT).await?;
+            if let Some(index) = entries.iter().position(|entry| entry.inode == inode) {
+                return Ok(entries.swap_remove(index).name);
+            }
+            after_name = Some(entries.pop().ok_or(Error::from_errno(libc::ENOENT))?.name);
+        }
     }
 
     /// Returns the `..` of a directory.

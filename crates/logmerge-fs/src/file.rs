@@ -1,6 +1,7 @@
 //! Open files.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 use logmerge_client::{LockMode, Operation};
@@ -11,22 +12,22 @@ use crate::error::ensure;
 use crate::file_system::Shared;
 use crate::inode::Inode;
 use crate::losses::HandleStatus;
+use crate::pages::BypassingWrite;
 use crate::{AttributeChanges, Attributes, Caller, Error, FileSystem, Result};
 
 /// The longest read, write or append that is one atomic operation. Longer ones are split.
 pub const MAX_ATOMIC_BYTES: usize = 1 << 20;
 
-/// Whether the [`PageCache`](crate::PageCache) keeps the result of a read.
+/// Whether the [`Kernel`](crate::Kernel) caches the result of a read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReadMode {
     Direct,
-    CleanPages,
-    /// The pages may be modified through a mapping. The read takes the exclusive lock, because their writeback
-    /// during a revocation could not wait for it.
-    WritablePages,
+    CachedPages,
+    /// A running invalidation is certain to drop the pages.
+    TransientPages,
 }
 
-/// Where a write goes, and how it relates to the [`PageCache`](crate::PageCache).
+/// Where a write goes, and how it relates to the pages that the [`Kernel`](crate::Kernel) caches.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum WriteMode {
     Direct {
@@ -36,7 +37,10 @@ pub enum WriteMode {
     Append,
     /// The page cache keeps the data.
     WriteThrough {
-        offset: u64,
+        /// `None` is the end of the file.
+        offset: Option<u64>,
+        /// Whether it keeps pages that it did not have before.
+        adds_pages: bool,
     },
     /// Modified pages of a mapping. Never extends the file.
     Writeback {
@@ -44,8 +48,6 @@ pub enum WriteMode {
         /// [`FileSystem::fence_count`] when the pages were read. After a later fence they may be older than the
         /// file, so the write fails with `EIO`.
         fence_count: u64,
-        /// A revocation waits for this write, so it is admitted on a full file system.
-        is_revocation: bool,
     },
 }
 
@@ -62,11 +64,15 @@ pub(crate) struct FileDescription {
     pub shared: Arc<Shared>,
     pub inode: InodeNumber,
     pub status: Arc<HandleStatus>,
+    pub is_page_writer: AtomicBool,
 }
 
 impl Drop for FileDescription {
     fn drop(&mut self) {
         self.release_locks_in_background();
+        if *self.is_page_writer.get_mut() {
+            self.shared.client.remove_page_writer(self.inode);
+        }
         self.shared.client.close_inode(self.inode);
         self.shared.orphans.handle_close(self.inode);
     }
@@ -113,8 +119,12 @@ impl FileSystem {
 impl File {
     /// Takes over the open count of a completed `Operation::open_inode`.
     pub(crate) fn new(file_system: &FileSystem, inode: InodeNumber) -> Self {
-        let description =
-            FileDescription { shared: file_system.shared.clone(), inode, status: Arc::default() };
+        let description = FileDescription {
+            shared: file_system.shared.clone(),
+            inode,
+            status: Arc::default(),
+            is_page_writer: false.into(),
+        };
         Self { description: Arc::new(description), caller: file_system.caller }
     }
 
@@ -136,14 +146,10 @@ impl File {
         self.description.status.check_usable(self.inode())
     }
 
-    async fn inspect_inode<T>(
-        &self,
-        mode: LockMode,
-        inspect: impl Fn(&mut Operation<'_>, &Inode) -> Result<T>,
-    ) -> Result<T> {
-        let FileDescription { shared, inode, status } = &*self.description;
+    async fn inspect_inode<T>(&self, inspect: impl Fn(&mut Operation<'_>, &Inode) -> Result<T>) -> Result<T> {
+        let FileDescription { shared, inode, status, .. } = &*self.description;
         let load_and_inspect = |operation: &mut Operation<'_>| {
-            let inode = Inode::load_open(operation, *inode, mode, status)?;
+            let inode = Inode::load_open(operation, *inode, LockMode::Shared, status)?;
             inspect(operation, &inode)
         };
         shared.client.run(load_and_inspect).await
@@ -173,14 +179,17 @@ impl File {
     /// One atomic read of up to [`MAX_ATOMIC_BYTES`], without copying.
     pub async fn read_slices(&self, offset: u64, length: usize, mode: ReadMode) -> Result<Vec<Bytes>> {
         let end = offset.saturating_add(length.min(MAX_ATOMIC_BYTES) as u64);
-        let lock_mode = if mode == ReadMode::WritablePages { LockMode::Exclusive } else { LockMode::Shared };
-        self.inspect_inode(lock_mode, |operation, inode| {
-            if mode != ReadMode::Direct {
+        let FileDescription { shared, inode, status, .. } = &*self.description;
+        let read = |operation: &mut Operation<'_>| {
+            let is_writable = mode != ReadMode::Direct && operation.has_page_writer(*inode);
+            let lock_mode = if is_writable { LockMode::Exclusive } else { LockMode::Shared };
+            let inode = Inode::load_open(operation, *inode, lock_mode, status)?;
+            if mode == ReadMode::CachedPages {
                 operation.mark_pages_cached(inode.number);
             }
             inode.read_range(operation, offset..end)
-        })
-        .await
+        };
+        shared.client.run(read).await
     }
 
     /// Writes all of `data`. A gap between the end of the file and `offset` becomes a hole.
@@ -208,35 +217,59 @@ impl File {
     /// `clear_setid` is as in [`AttributeChanges`].
     pub async fn write_bytes(&self, data: Bytes, mode: WriteMode, clear_setid: bool) -> Result<u64> {
         ensure(data.len() <= MAX_ATOMIC_BYTES, libc::EINVAL)?;
-        self.modify_inode(|operation, inode| {
+        let shared = &self.description.shared;
+        self.check_page_age(mode)?;
+        let write = |operation: &mut Operation<'_>, inode: &mut Inode| {
             let mut data = data.clone();
             let offset = match mode {
                 WriteMode::Direct { offset } => offset,
                 WriteMode::Append => inode.value.size_bytes,
-                WriteMode::WriteThrough { offset } => {
-                    operation.mark_pages_cached(inode.number);
-                    offset
+                WriteMode::WriteThrough { offset, adds_pages } => {
+                    if adds_pages {
+                        operation.mark_pages_cached(inode.number);
+                    }
+                    offset.unwrap_or(inode.value.size_bytes)
                 }
-                WriteMode::Writeback { offset, fence_count, is_revocation } => {
-                    if fence_count != self.to_file_system().fence_count() {
-                        self.description.status.mark_failed();
-                        self.check_usable()?;
-                    }
-                    if is_revocation {
-                        operation.use_delete_credit();
-                    }
+                WriteMode::Writeback { offset, .. } => {
+                    self.check_page_age(mode)?;
+                    operation.declare_writeback(inode.number);
                     data.truncate(inode.value.size_bytes.saturating_sub(offset) as usize);
+                    data = shared.bypassing_writes.update_pages(inode.number, offset, data);
                     offset
                 }
             };
+            let mut bypassing_write = None;
             if !data.is_empty() {
+                if matches!(mode, WriteMode::Direct { .. } | WriteMode::Append)
+                    && operation.has_cached_pages(inode.number)
+                {
+                    let write = BypassingWrite { inode: inode.number, offset, data: data.clone() };
+                    bypassing_write = Some(shared.bypassing_writes.register_write(write));
+                }
                 inode.write_range(operation, offset, data)?;
                 inode.remove_privileges(operation, clear_setid)?;
                 inode.update_mtime_and_ctime(operation);
             }
-            Ok(offset)
-        })
-        .await
+            Ok((offset, bypassing_write))
+        };
+        let (offset, bypassing_write) = self.modify_inode(write).await?;
+        if let Some(kernel) = bypassing_write.as_ref().and_then(|_| shared.get_kernel()) {
+            kernel.invalidate_range(self.inode(), offset..offset + data.len() as u64).await;
+        }
+        Ok(offset)
+    }
+
+    /// Fails the handle if `mode` is the writeback of pages that were read before a fence.
+    fn check_page_age(&self, mode: WriteMode) -> Result<()> {
+        match mode {
+            WriteMode::Writeback { fence_count, .. }
+                if fence_count != self.to_file_system().fence_count() =>
+            {
+                self.description.status.mark_failed();
+                self.check_usable()
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Like [`FileSystem::set_attributes`], and the handle fails if the change is lost.
@@ -305,7 +338,7 @@ impl File {
 
     /// Returns the indexes of the first `limit` stored chunks between `offset` and the end, and the file size.
     async fn list_chunks(&self, offset: u64, limit: usize) -> Result<(Vec<u64>, u64)> {
-        self.inspect_inode(LockMode::Shared, |operation, inode| {
+        self.inspect_inode(|operation, inode| {
             let size_bytes = inode.value.size_bytes;
             if offset >= size_bytes {
                 return Ok((Vec::new(), size_bytes));
@@ -323,7 +356,7 @@ impl File {
         let sequence = file_system.sync_inode(self.inode()).await?;
         if file_system.fence_count() > 0 {
             // Only the inode shows whether the creation of a file that was never written is lost.
-            self.inspect_inode(LockMode::Shared, |_, _| Ok(())).await?;
+            self.inspect_inode(|_, _| Ok(())).await?;
         }
         self.check_usable().map(|()| sequence)
     }

@@ -18,6 +18,7 @@ use crate::advisory::LockHolders;
 use crate::inode::Inode;
 use crate::losses::{LossTracker, Removal};
 use crate::orphans::Orphans;
+use crate::pages::BypassingWrites;
 use crate::{Error, FileType, Owner, Result};
 
 #[derive(Clone, Debug)]
@@ -52,11 +53,22 @@ pub struct Caller {
     pub uid: u32,
 }
 
-/// A cache of file contents outside the library, which in practice is the kernel's.
+/// The state that a mount's kernel keeps outside the library.
 #[async_trait]
-pub trait PageCache: Send + Sync {
+pub trait Kernel: Send + Sync {
     /// Writes back and drops the pages of `inodes`. Their locks are released when this returns.
     async fn invalidate_pages(&self, inodes: Vec<InodeNumber>);
+
+    /// Writes back and drops the pages of `bytes` that were read before the call.
+    async fn invalidate_range(&self, inode: InodeNumber, bytes: std::ops::Range<u64>);
+
+    /// Returns when [`File::unlock_all`](crate::File::unlock_all) has started for each file that was closed before
+    /// the call. `has_closed_descriptor` is whether a file in question has had a call of
+    /// [`File::close_descriptor`](crate::File::close_descriptor). Calls do not overlap.
+    async fn deliver_closes(&self, has_closed_descriptor: bool);
+
+    /// A hint that other clients have renamed the directories `moved`.
+    async fn update_directories(&self, moved: Vec<InodeNumber>);
 }
 
 /// One client of a cluster. Clones share it.
@@ -76,7 +88,8 @@ pub(crate) struct Shared {
     pub orphans: Orphans,
     pub lock_holders: LockHolders,
     fence_count: AtomicU64,
-    page_cache: Mutex<Option<Weak<dyn PageCache>>>,
+    pub bypassing_writes: BypassingWrites,
+    kernel: Mutex<Option<Weak<dyn Kernel>>>,
     server_client: OnceLock<ServerClient>,
 }
 
@@ -92,7 +105,8 @@ impl FileSystem {
             orphans: Orphans::start(client.clone()),
             lock_holders: LockHolders::new(),
             fence_count: AtomicU64::new(0),
-            page_cache: Mutex::new(None),
+            bypassing_writes: BypassingWrites::default(),
+            kernel: Mutex::new(None),
             server_client: OnceLock::new(),
             client,
         });
@@ -127,9 +141,9 @@ impl FileSystem {
         Ok(())
     }
 
-    /// Registers the cache that [`ReadMode`](crate::ReadMode) and [`WriteMode`](crate::WriteMode) refer to.
-    pub fn set_page_cache(&self, page_cache: Weak<dyn PageCache>) {
-        *self.shared.page_cache.lock() = Some(page_cache);
+    /// Registers the kernel whose pages [`ReadMode`](crate::ReadMode) and [`WriteMode`](crate::WriteMode) refer to.
+    pub fn set_kernel(&self, kernel: Weak<dyn Kernel>) {
+        *self.shared.kernel.lock() = Some(kernel);
     }
 
     /// Registers the cache to which [`Self::lookup_for_walk`] and [`Self::get_attributes_for_walk`] offer items.
@@ -237,12 +251,30 @@ impl FileSystem {
     }
 }
 
+impl Shared {
+    pub fn get_kernel(&self) -> Option<Arc<dyn Kernel>> {
+        self.kernel.lock().as_ref()?.upgrade()
+    }
+}
+
 #[async_trait]
 impl ClientListener for Shared {
     async fn invalidate_inodes(&self, inodes: Vec<InodeNumber>) {
-        let page_cache = self.page_cache.lock().as_ref().and_then(Weak::upgrade);
-        if let Some(page_cache) = page_cache {
-            page_cache.invalidate_pages(inodes).await;
+        if let Some(kernel) = self.get_kernel() {
+            kernel.invalidate_pages(inodes).await;
+        }
+    }
+
+    async fn finish_closes(&self, inodes: Vec<InodeNumber>) {
+        if let Some(kernel) = self.get_kernel() {
+            kernel.deliver_closes(self.lock_holders.has_closed_descriptor(&inodes)).await;
+        }
+        self.lock_holders.wait_for_releases().await;
+    }
+
+    async fn handle_moved_directories(&self, directories: Vec<InodeNumber>) {
+        if let Some(kernel) = self.get_kernel() {
+            kernel.update_directories(directories).await;
         }
     }
 

@@ -59,14 +59,14 @@ impl FileSystem {
             ensure(mode != RenameMode::NoReplace || target.is_none(), libc::EEXIST)?;
             ensure(mode != RenameMode::Exchange || target.is_some(), libc::ENOENT)?;
             if target == Some(source) {
-                return Ok(Removal::Done(Cleanup::None));
+                return Ok(Removal::Done((Cleanup::None, [None; 2])));
             }
             if self.shared.losses.is_removal_guarded(self.caller.id, Some(source.inode)) {
                 return Ok(Removal::Guarded { source: Some(source.inode) });
             }
             ensure(!is_ancestor(operation, source, parent, new_parent)?, libc::EINVAL)?;
 
-            operation.record_rename(self.caller.id, [&source_key, &target_key]);
+            operation.record_rename([&source_key, &target_key]);
             let mut cleanup = Cleanup::None;
             match target {
                 Some(target) if mode == RenameMode::Exchange => {
@@ -86,9 +86,12 @@ impl FileSystem {
             if new_parent != parent {
                 operation.touch_directory(new_parent)?;
             }
-            Ok(Removal::Done(cleanup))
+            Ok(Removal::Done((cleanup, [Some(source), target.filter(|_| mode == RenameMode::Exchange)])))
         };
-        let cleanup = self.finish_removal(self.run_change(&[parent, new_parent], rename).await?)?;
+        let (cleanup, moved) = self.finish_removal(self.run_change(&[parent, new_parent], rename).await?)?;
+        for entry in moved.into_iter().flatten().filter(|entry| entry.is_directory()) {
+            self.shared.client.announce_moved_directory(entry.inode);
+        }
         self.finish_cleanup(cleanup).await;
         Ok(())
     }

@@ -24,6 +24,7 @@ use crate::open::OpenFile;
 use crate::page_cache::KernelPageCache;
 use crate::placement::ThreadPlacement;
 use crate::process::ThreadStatus;
+use crate::request_barrier::RequestBarrier;
 use crate::stale::{RetainedAttributes, Retries};
 
 pub trait ErrorReply: Send + 'static {
@@ -73,6 +74,7 @@ pub struct MountState {
     pub directory_time_policy: DirectoryTimePolicy,
     pub mount_point: PathBuf,
     pub directory_locations: DirectoryLocations,
+    pub request_barrier: Arc<RequestBarrier>,
     pub retries: Arc<Retries>,
     pub retained_attributes: RetainedAttributes,
     /// Processes whose next `fsync` fails, because a fence discarded a change by one of their threads.
@@ -109,6 +111,7 @@ impl MountState {
             page_cache: Arc::new(KernelPageCache::new(file_system.environment())),
             mount_point,
             directory_locations: DirectoryLocations::default(),
+            request_barrier: Arc::default(),
             retries: Arc::default(),
             retained_attributes: RetainedAttributes::default(),
             processes_with_losses: Mutex::default(),

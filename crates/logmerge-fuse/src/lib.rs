@@ -7,6 +7,7 @@ mod convert;
 mod directory_times;
 mod dispatch;
 mod handles;
+mod kernel;
 mod metadata_cache;
 mod moved_directories;
 mod namespace;
@@ -16,6 +17,7 @@ mod page_cache;
 mod placement;
 mod process;
 mod replies;
+mod request_barrier;
 mod requests;
 mod stale;
 
@@ -78,8 +80,11 @@ pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountO
         MountOption::NoAtime,
     ];
 
-    let state =
-        Arc::new(MountState::new(file_system.clone(), std::path::absolute(mount_point)?, options.clone())?);
+    let state = Arc::new(MountState::new(
+        file_system.clone(),
+        std::path::absolute(mount_point)?,
+        MountOptions { thread_count: config.n_threads, ..options.clone() },
+    )?);
     let (adapter, path) = (Adapter(state.clone()), mount_point.to_owned());
     let start_session = move || {
         let session = Session::new(adapter, &path, &config).map_err(|error| {
@@ -89,7 +94,7 @@ pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountO
     };
     let (mut session, handshake_memory) = tokio::task::spawn_blocking(start_session).await??;
     state.page_cache.set_notifier(session.notifier());
-    file_system.set_page_cache(Arc::<MountState>::downgrade(&state));
+    file_system.set_kernel(Arc::<MountState>::downgrade(&state));
     let device = session.as_fd().try_clone_to_owned()?;
     let metadata_cache_task = AbortOnDropHandle::new(tokio::spawn(state.metadata_cache.clone().connect(
         file_system.clone(),

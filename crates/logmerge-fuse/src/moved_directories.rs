@@ -6,13 +6,15 @@
 //! GETATTR, under no kernel lock. Before answering it, this process looks up the new path, which moves the dentry.
 
 use std::ffi::{OsStr, OsString};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use logmerge_fs::InodeNumber;
-use logmerge_runtime::HashMap;
+use logmerge_runtime::{HashMap, HashSet};
 use parking_lot::Mutex;
 use rustix::io::Errno;
+
+use crate::process::run_without_descriptors;
 
 /// Further directories are not tracked until the kernel forgets some (I12).
 const MAX_DIRECTORY_COUNT: usize = 1 << 17;
@@ -99,6 +101,26 @@ impl DirectoryLocations {
         Some(names.into_iter().rev().collect())
     }
 
+    pub fn get_location(&self, directory: InodeNumber) -> Option<Location> {
+        self.0.lock().locations.get(&directory).cloned()
+    }
+
+    /// Returns those of `directories` that the kernel has cached.
+    pub fn filter_known(&self, directories: Vec<InodeNumber>) -> HashSet<InodeNumber> {
+        let dentries = self.0.lock();
+        directories.into_iter().filter(|directory| dentries.lookup_counts.contains_key(directory)).collect()
+    }
+
+    /// Whether the kernel may have `directory` at or below one of `ancestors`.
+    pub fn is_within(&self, directory: InodeNumber, ancestors: &HashSet<InodeNumber>) -> bool {
+        let path = std::iter::successors(Some(directory), |child| Some(self.get_location(*child)?.0));
+        // Outdated locations can form a cycle.
+        !path
+            .take(libc::PATH_MAX as usize)
+            .take_while(|inode| !ancestors.contains(inode))
+            .any(|inode| inode == InodeNumber::ROOT)
+    }
+
     /// The kernel moves the dentries of a rename on this mount by itself.
     pub fn record_rename(&self, from: Location, to: Location, is_exchange: bool) {
         let mut dentries = self.0.lock();
@@ -125,18 +147,10 @@ impl DirectoryLocations {
 /// Looks up `path`, which is on this process's own mount, until the kernel has moved its dentry.
 pub async fn move_dentry(path: PathBuf, timeout: Duration) {
     let deadline = Instant::now() + timeout;
-    let run_thread = move || std::thread::spawn(move || repeat_lookup(&path, deadline)).join();
-    // The first poll is on a FUSE thread, whose scheduling policy a new thread would inherit.
-    tokio::task::yield_now().await;
-    let _ = tokio::time::timeout(timeout, tokio::task::spawn_blocking(run_thread)).await;
-}
-
-/// Must be all that its thread does. The thread gives up its file descriptors first: if the process were killed
-/// during the lookup, it would otherwise keep `/dev/fuse` open and wait for its own request forever.
-fn repeat_lookup(path: &Path, deadline: Instant) {
-    // SAFETY: `CLOSE_RANGE_UNSHARE` closes the descriptors only for this thread, which uses none of them.
-    let result = unsafe { libc::syscall(libc::SYS_close_range, 3u32, u32::MAX, libc::CLOSE_RANGE_UNSHARE) };
-    while result == 0 && rustix::fs::lstat(path).err() == Some(Errno::STALE) && Instant::now() < deadline {
-        std::thread::sleep(LOOKUP_RETRY_INTERVAL);
-    }
+    let repeat_lookup = move || {
+        while rustix::fs::lstat(&path).err() == Some(Errno::STALE) && Instant::now() < deadline {
+            std::thread::sleep(LOOKUP_RETRY_INTERVAL);
+        }
+    };
+    let _ = tokio::time::timeout(timeout, tokio::spawn(run_without_descriptors(repeat_lookup))).await;
 }

@@ -30,23 +30,28 @@ impl Context {
         self.state.files.inspect(handle, |open_file| open_file.file.with_caller(self.file_system.caller()))
     }
 
-    pub fn register_file(&self, file: File, flags: OpenFlags) -> OpenReply {
+    pub async fn register_file(&self, file: File, flags: OpenFlags) -> Result<OpenReply> {
         let state = &self.state;
-        // The page cache would place an append at the size that the kernel last saw.
-        let uses_page_cache =
-            !state.has_direct_io_mmap.load(Ordering::Relaxed) && !has_flag(flags, libc::O_APPEND);
-        let mappable_handle = (flags.acc_mode() == OpenAccMode::O_RDWR)
-            .then(|| state.page_cache.register_mappable_handle(file.inode()));
+        // The page cache would place an append at the size that the kernel last saw. A write-only file
+        // cannot be mapped, so it needs no pages.
+        let uses_page_cache = !state.has_direct_io_mmap.load(Ordering::Relaxed)
+            && !has_flag(flags, libc::O_APPEND)
+            && flags.acc_mode() != OpenAccMode::O_WRONLY;
+        let mut mappable_handle = None;
+        if flags.acc_mode() == OpenAccMode::O_RDWR {
+            file.allow_page_writes().await?;
+            mappable_handle = Some(state.page_cache.register_mappable_handle(file.inode()));
+        }
         let mut reply_flags = FopenFlags::empty();
         reply_flags.set(FopenFlags::FOPEN_DIRECT_IO, !uses_page_cache);
         // FLUSH is the only notice that a `close` must release the process's `fcntl` locks.
         reply_flags
             .set(FopenFlags::FOPEN_NOFLUSH, state.options.local_posix_locks && !state.options.legacy_kernel);
         state.retries.finish_retry(self.thread_id());
-        (
+        Ok((
             state.files.insert(OpenFile { file, uses_page_cache, _mappable_handle: mappable_handle }),
             reply_flags,
-        )
+        ))
     }
 
     pub async fn open_file(
@@ -57,7 +62,7 @@ impl Context {
     ) -> Result<OpenReply> {
         let file = self.file_system.open(inode).await?;
         truncate_on_open(&file, flags, clear_setid).await?;
-        Ok(self.register_file(file, flags))
+        self.register_file(file, flags).await
     }
 
     /// The kernel sends CREATE after a lookup that found nothing, and checks no permission on the result. If the
@@ -82,7 +87,7 @@ impl Context {
         if is_exclusive || !self.state.retries.is_retrying(self.thread_id()) {
             let (file, attributes) =
                 self.file_system.create(parent, name, options).await.map_err(convert_conflict)?;
-            return Ok((attributes, self.register_file(file, flags)));
+            return Ok((attributes, self.register_file(file, flags).await?));
         }
         // If the name is now a symlink or a special file, only the kernel can open it, so `ESTALE` must reach it.
         self.state.retries.finish_retry(self.thread_id());
@@ -101,7 +106,7 @@ impl Context {
             }
             attributes = truncate_on_open(&file, flags, clear_setid).await?.unwrap_or(attributes);
         }
-        Ok((attributes, self.register_file(file, flags)))
+        Ok((attributes, self.register_file(file, flags).await?))
     }
 
     pub async fn close_file(&self, handle: FileHandle) -> Result<()> {
@@ -120,7 +125,7 @@ impl Context {
         if !fills_pages {
             return file.read_slices(offset, length, ReadMode::Direct).await;
         }
-        let mode = self.state.page_cache.prepare_fill(file.inode()).await;
+        let mode = self.state.page_cache.prepare_read(file.inode()).await;
         let slices = file.read_slices(offset, length, mode).await?;
         self.state.page_cache.record_fill(file.inode(), self.file_system.fence_count());
         Ok(slices)
@@ -140,13 +145,24 @@ impl Context {
             return file.write_bytes(data, mode, false).await.map(drop);
         }
         let clear_setid = write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
-        if has_flag(flags, libc::O_APPEND) {
-            file.write_bytes(data, WriteMode::Append, clear_setid).await?;
-        } else if self.state.files.inspect(handle, |open_file| open_file.uses_page_cache)?
-            && page_cache.prepare_fill(file.inode()).await != ReadMode::Direct
-        {
-            file.write_bytes(data, WriteMode::WriteThrough { offset }, clear_setid).await?;
+        let is_append = has_flag(flags, libc::O_APPEND);
+        if self.state.files.inspect(handle, |open_file| open_file.uses_page_cache)? {
+            let bytes = offset..offset + data.len() as u64;
+            // `fcntl` can add `O_APPEND` to such a file.
+            let write = |adds_pages| {
+                file.write_bytes(
+                    data,
+                    WriteMode::WriteThrough { offset: (!is_append).then_some(offset), adds_pages },
+                    clear_setid,
+                )
+            };
+            if page_cache.write_through(file.inode(), bytes, write).await? != offset {
+                // The pages have the data at the wrong offset, and one of them may be locked until the reply.
+                tokio::spawn(page_cache.clone().invalidate_inode(file.inode()));
+            }
             page_cache.record_fill(file.inode(), self.file_system.fence_count());
+        } else if is_append {
+            file.write_bytes(data, WriteMode::Append, clear_setid).await?;
         } else {
             file.write_bytes(data, WriteMode::Direct { offset }, clear_setid).await?;
         }

@@ -1,28 +1,32 @@
 //! Coherence of the kernel's page cache, which serves mappings and, on older kernels, ordinary reads.
 //!
 //! 1. Pages exist only for an open file whose lock this client holds: an open drops older pages, and the client
-//!    calls [`PageCache::invalidate_pages`] before a release, repeating it if pages were filled meanwhile.
+//!    calls `Kernel::invalidate_pages` before a release, repeating it if pages were filled meanwhile.
 //! 2. Pages that can become dirty are read under the exclusive lock, so their writeback waits for no other node.
-//! 3. An invalidation is a series of passes over the file. A pass waits for each page that an unanswered READ or
-//!    WRITE (a **fill**) has locked, and then drops it. So a fill that arrived before a pass began is harmless.
+//! 3. An invalidation is a series of passes over the file. A pass waits for each page that an unanswered request has
+//!    locked, and then drops it. So a **fill** (a READ, or a WRITE of whole pages) that arrived before a pass began
+//!    is harmless.
 //! 4. A fill that arrives during a pass may or may not be in its way. It waits briefly; if the pass is then still
-//!    running, it is answered and another pass follows. Fills also wait between passes and just after the last
-//!    one, so that a process that keeps faulting falls under 3 and the series ends.
+//!    running, it is answered. Such a READ causes another pass, and a WRITE drops its own pages. Fills also wait between
+//!    passes and just after the last one, so that a process that keeps faulting falls under 3 and the series ends.
+//!    The wait doubles with each pass, so that the process cannot modify pages as fast as they are written back.
+//! 5. The kernel updates and unlocks a cached page before it sends the WRITE. If the page is then dropped, its next
+//!    READ must not overtake that WRITE.
 
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use async_trait::async_trait;
 use fuser::{INodeNo, Notifier};
-use logmerge_fs::{InodeNumber, PageCache, ReadMode, WriteMode};
+use logmerge_fs::{InodeNumber, ReadMode, WriteMode};
 use logmerge_runtime::{Counter, Environment, HashMap};
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::time::sleep;
-
-use crate::dispatch::MountState;
 
 /// 2 ms at the default lease.
 const FILL_DELAYS_PER_LEASE: u32 = 5000;
+const MAX_DELAY_DOUBLINGS: u32 = 8;
 
 #[derive(Clone, Copy, Default)]
 struct InodePages {
@@ -31,7 +35,13 @@ struct InodePages {
     invalidation_count: u32,
     started_pass_count: u64,
     running_pass_count: u32,
-    /// Fills that arrived during a pass and were answered during it.
+    /// Passes of the current series that have had to be repeated.
+    repeated_pass_count: u32,
+    /// Odd until a WRITE through the page cache is applied. The kernel sends one at a time.
+    write_phase: u64,
+    /// A WRITE that was started during a pass has yet to drop its pages.
+    has_transient_write: bool,
+    /// READ requests that arrived during a pass and were answered during it.
     refill_count: u64,
     /// The client's fence count at the first fill since the last invalidation.
     fill_fence_count: Option<u64>,
@@ -41,6 +51,7 @@ pub struct KernelPageCache {
     notifier: OnceLock<Notifier>,
     /// Only inodes with a nonzero count.
     inodes: Mutex<HashMap<InodeNumber, InodePages>>,
+    write_applied: Notify,
     fill_delay: Duration,
     invalidation_counter: Counter,
 }
@@ -54,11 +65,26 @@ impl Drop for MappableHandle {
     }
 }
 
+/// Calls `update` when a WRITE reaches its next step or is aborted.
+struct UpdateGuard<'a> {
+    cache: &'a KernelPageCache,
+    inode: InodeNumber,
+    update: fn(&mut InodePages),
+}
+
+impl Drop for UpdateGuard<'_> {
+    fn drop(&mut self) {
+        self.cache.update_pages(self.inode, self.update);
+        self.cache.write_applied.notify_waiters();
+    }
+}
+
 impl KernelPageCache {
     pub fn new(environment: &Environment) -> Self {
         Self {
             notifier: OnceLock::new(),
             inodes: Mutex::default(),
+            write_applied: Notify::new(),
             fill_delay: environment.settings.lease / FILL_DELAYS_PER_LEASE,
             invalidation_counter: environment
                 .metrics
@@ -70,9 +96,13 @@ impl KernelPageCache {
         self.notifier.get_or_init(|| notifier);
     }
 
-    async fn run_pass(&self, inode: InodeNumber) {
+    /// A `length` of 0 extends to the end of the file.
+    pub async fn run_pass(&self, inode: InodeNumber, offset: u64, length: u64) {
         let Some(notifier) = self.notifier.get().cloned() else { return };
-        let result = tokio::task::spawn_blocking(move || notifier.inval_inode(INodeNo(inode.0), 0, 0)).await;
+        let result = tokio::task::spawn_blocking(move || {
+            notifier.inval_inode(INodeNo(inode.0), offset as i64, length as i64)
+        })
+        .await;
         if let Ok(Err(error)) = result {
             tracing::warn!(%inode, %error, "page invalidation failed");
         }
@@ -99,22 +129,65 @@ impl KernelPageCache {
         MappableHandle(self.clone(), inode)
     }
 
-    /// Called before a fill. Returns `Direct` if an invalidation in progress is certain to drop its pages.
-    pub async fn prepare_fill(&self, inode: InodeNumber) -> ReadMode {
+    /// Returns `false` if no invalidation is in progress. Otherwise calls `admit` during a pass, with whether that pass
+    /// began before the fill arrived.
+    async fn delay_fill(&self, inode: InodeNumber, admit: impl Fn(&mut InodePages, bool)) -> bool {
         let mut pages = self.get_pages(inode);
         let pass_count_at_arrival = pages.started_pass_count;
-        while pages.invalidation_count > 0 {
+        let mut remaining_delay_count = 1u32 << pages.repeated_pass_count.min(MAX_DELAY_DOUBLINGS);
+        let mut is_admitted = false;
+        while pages.invalidation_count > 0 && !is_admitted {
             sleep(self.fill_delay).await;
+            remaining_delay_count = remaining_delay_count.saturating_sub(1);
             pages = self.update_pages(inode, |pages| {
-                pages.refill_count += u64::from(
-                    pages.running_pass_count > 0 && pages.started_pass_count == pass_count_at_arrival,
-                );
+                let is_late = pages.started_pass_count == pass_count_at_arrival;
+                is_admitted = pages.running_pass_count > 0 && (remaining_delay_count == 0 || !is_late);
+                if is_admitted {
+                    admit(pages, is_late);
+                }
             });
-            if pages.running_pass_count > 0 {
-                return ReadMode::Direct;
-            }
         }
-        if pages.mappable_handle_count > 0 { ReadMode::WritablePages } else { ReadMode::CleanPages }
+        is_admitted
+    }
+
+    /// Called before a READ that fills pages.
+    pub async fn prepare_read(&self, inode: InodeNumber) -> ReadMode {
+        let is_transient =
+            self.delay_fill(inode, |pages, is_late| pages.refill_count += u64::from(is_late)).await;
+        let phase = self.get_pages(inode).write_phase;
+        while !phase.is_multiple_of(2) {
+            let write_applied = self.write_applied.notified();
+            if self.get_pages(inode).write_phase != phase {
+                break;
+            }
+            write_applied.await;
+        }
+        if is_transient { ReadMode::TransientPages } else { ReadMode::CachedPages }
+    }
+
+    /// Runs the WRITE of `bytes` that the kernel has copied to its pages. `write` receives `adds_pages`.
+    pub async fn write_through<F: Future>(
+        &self,
+        inode: InodeNumber,
+        bytes: Range<u64>,
+        write: impl FnOnce(bool) -> F,
+    ) -> F::Output {
+        self.update_pages(inode, |pages| pages.write_phase += 1);
+        let apply_guard = UpdateGuard { cache: self, inode, update: |pages| pages.write_phase += 1 };
+        let _answer_guard =
+            UpdateGuard { cache: self, inode, update: |pages| pages.has_transient_write = false };
+        // SAFETY: `sysconf` has no preconditions.
+        let page_bytes = unsafe { libc::sysconf(libc::_SC_PAGESIZE) } as u64;
+        let whole_pages = bytes.start.next_multiple_of(page_bytes)..bytes.end / page_bytes * page_bytes;
+        let is_transient = !whole_pages.is_empty()
+            && self.delay_fill(inode, |pages, _| pages.has_transient_write = true).await;
+        let adds_pages = !whole_pages.is_empty() && !is_transient;
+        let output = write(adds_pages).await;
+        drop(apply_guard);
+        if is_transient {
+            self.run_pass(inode, whole_pages.start, whole_pages.end - whole_pages.start).await;
+        }
+        output
     }
 
     pub fn record_fill(&self, inode: InodeNumber, fence_count: u64) {
@@ -126,37 +199,31 @@ impl KernelPageCache {
     pub fn get_writeback_mode(&self, inode: InodeNumber, offset: u64, fence_count: u64) -> WriteMode {
         let pages = self.get_pages(inode);
         let fence_count = pages.fill_fence_count.unwrap_or(fence_count);
-        WriteMode::Writeback { offset, fence_count, is_revocation: pages.invalidation_count > 0 }
+        WriteMode::Writeback { offset, fence_count }
     }
 
-    async fn invalidate_inode(self: Arc<Self>, inode: InodeNumber) {
+    pub async fn invalidate_inode(self: Arc<Self>, inode: InodeNumber) {
         self.update_pages(inode, |pages| pages.invalidation_count += 1);
         loop {
             let before = self.update_pages(inode, |pages| {
                 pages.started_pass_count += 1;
                 pages.running_pass_count += 1;
             });
-            self.run_pass(inode).await;
-            if self.update_pages(inode, |pages| pages.running_pass_count -= 1).refill_count
-                == before.refill_count
-            {
+            self.run_pass(inode, 0, 0).await;
+            let after = self.update_pages(inode, |pages| pages.running_pass_count -= 1);
+            let is_refilled = after.refill_count != before.refill_count;
+            if is_refilled || after.has_transient_write {
+                sleep(self.fill_delay).await;
+            }
+            if !is_refilled && !self.get_pages(inode).has_transient_write {
                 break;
             }
-            sleep(self.fill_delay).await;
+            self.update_pages(inode, |pages| pages.repeated_pass_count += 1);
         }
-        self.update_pages(inode, |pages| pages.fill_fence_count = None);
+        self.update_pages(inode, |pages| (pages.fill_fence_count, pages.repeated_pass_count) = (None, 0));
         tokio::spawn(async move {
             sleep(self.fill_delay).await;
             self.update_pages(inode, |pages| pages.invalidation_count -= 1);
         });
-    }
-}
-
-#[async_trait]
-impl PageCache for MountState {
-    async fn invalidate_pages(&self, inodes: Vec<InodeNumber>) {
-        for inode in inodes {
-            self.page_cache.clone().invalidate_inode(inode).await;
-        }
     }
 }

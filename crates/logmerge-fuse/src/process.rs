@@ -146,6 +146,19 @@ impl ThreadStatus {
     }
 }
 
+/// Runs `system_calls`, which access this process's own mount and use no file descriptor, on a new thread. The thread
+/// gives up its descriptors first: if the process were killed during a call, it would otherwise keep `/dev/fuse` open
+/// and wait for its own request forever. Must not be polled on a FUSE thread, whose scheduling policy would be inherited.
+pub async fn run_without_descriptors(system_calls: impl FnOnce() + Send + 'static) {
+    let run_thread = move || {
+        // SAFETY: `CLOSE_RANGE_UNSHARE` closes the descriptors only for this thread, which uses none of them.
+        if unsafe { libc::syscall(libc::SYS_close_range, 3u32, u32::MAX, libc::CLOSE_RANGE_UNSHARE) } == 0 {
+            system_calls();
+        }
+    };
+    let _ = tokio::task::spawn_blocking(move || std::thread::spawn(run_thread).join()).await;
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -229,9 +229,7 @@ impl Filesystem for Adapter {
             _ => return reply.error(Errno::EINVAL),
         };
         let (from, to) = ((to_inode(parent), name.to_owned()), (to_inode(new_parent), new_name.to_owned()));
-        let (cache, thread_id) = (self.0.metadata_cache.clone(), request.pid());
-        let send = move |reply: ReplyEmpty, ()| cache.send_reply(thread_id, |_| (), |_| reply.ok());
-        self.respond(request, reply, send, |context| async move {
+        self.respond(request, reply, send_empty, |context| async move {
             let ((parent, name), (new_parent, new_name)) = (&from, &to);
             let rename = |file_system: logmerge_fs::FileSystem| async move {
                 file_system.rename(*parent, name, *new_parent, new_name, mode).await
@@ -295,7 +293,7 @@ impl Filesystem for Adapter {
         self.respond(request, reply, send_created, |context| async move {
             let options = context.build_file_options(to_inode(parent), mode, owner).await?;
             let (file, attributes) = context.file_system.create_unnamed(to_inode(parent), options).await?;
-            Ok((attributes, context.register_file(file, flags)))
+            Ok((attributes, context.register_file(file, flags).await?))
         });
     }
 
@@ -355,7 +353,7 @@ impl Filesystem for Adapter {
         // The locks of a killed process must be released too.
         self.respond_with_policy(SignalPolicy::Ignore, request, reply, send_empty, |context| async move {
             let file = context.get_file(handle)?;
-            file.unlock_owner(logmerge_fs::LockOwner::Posix(owner.0)).await?;
+            file.close_descriptor(logmerge_fs::LockOwner::Posix(owner.0)).await?;
             file.check_usable()
         });
     }
@@ -470,6 +468,13 @@ impl Filesystem for Adapter {
     }
 
     fn statfs(&self, request: &Request, _: INodeNo, reply: ReplyStatfs) {
+        if self
+            .0
+            .request_barrier
+            .block_thread(request.pid(), self.0.file_system.environment().settings.lease / 4)
+        {
+            return reply.error(Errno::EAGAIN);
+        }
         self.respond(
             request,
             reply,

@@ -27,7 +27,6 @@ type Restriction = (KeyRange, Option<LockMode>);
 pub(crate) struct PendingRevocation {
     revocation: Revocation,
     pub received_time: Duration,
-    invalidation_deadline: Option<Duration>,
     is_invalidating_metadata: bool,
 }
 
@@ -52,7 +51,6 @@ impl State {
         self.widen_revocation(&mut revocation);
         let mut pending = PendingRevocation {
             revocation,
-            invalidation_deadline: None,
             is_invalidating_metadata: false,
             received_time: self.get_monotonic_time(),
         };
@@ -80,7 +78,7 @@ impl State {
                 .is_some_and(|(first, last)| self.invalidation_counts.range(first..=last).next().is_some())
     }
 
-    /// Resumes the revocations that wait for an invalidation which has finished or timed out.
+    /// Resumes the revocations that wait for an invalidation which has finished.
     pub fn finish_invalidation(&mut self, inodes: &[InodeNumber]) {
         for inode in inodes {
             if let Some(count @ 2..) = self.invalidation_counts.remove(inode) {
@@ -88,6 +86,23 @@ impl State {
             }
         }
         self.answer_revocations();
+    }
+
+    pub fn log_overdue_revocation(&self) {
+        if let Some(PendingRevocation { revocation, received_time, is_invalidating_metadata, .. }) =
+            self.revocations.first()
+            && self.get_monotonic_time() > *received_time + self.environment.settings.lease / 2
+        {
+            let Revocation { required, retained, .. } = revocation;
+            tracing::warn!(
+                ?required,
+                is_invalidating_metadata,
+                is_invalidating_pages = self.is_invalidating(required),
+                is_pinned = self.is_pinned(required, *retained),
+                needs_commit = self.needs_commit(required, *retained),
+                "another client has waited half of the lease for a lock"
+            );
+        }
     }
 
     /// Advances every pending revocation. Call it whenever a pin ends or a commit finishes.
@@ -113,16 +128,12 @@ impl State {
         {
             return false;
         }
-        // A read during an invalidation may cache a page again, so it is repeated. Past this deadline the release
-        // is sent regardless, and one more invalidation follows it.
-        let now = self.get_monotonic_time();
-        if now < *pending.invalidation_deadline.get_or_insert(now + self.environment.settings.lease / 4) {
-            let inodes = self.open_inodes.take_cached_inodes(required);
-            if self.start_invalidation(inodes) {
-                self.resume_satisfied_requests(required);
-                self.signals.state_changed.notify_waiters();
-                return false;
-            }
+        // A read during an invalidation may cache a page again, so it is repeated.
+        let inodes = self.open_inodes.take_cached_inodes(required);
+        if self.start_invalidation(inodes) {
+            self.resume_satisfied_requests(required);
+            self.signals.state_changed.notify_waiters();
+            return false;
         }
         if self.needs_commit(required, retained) {
             if self.items.has_open_changes(required) {
@@ -143,8 +154,6 @@ impl State {
         }
         let restrictions = offers.into_iter().map(|(range, mode)| (range, get_retained_mode(mode)));
         self.release_locks(Some(revocation_id), restrictions.collect(), transfers);
-        let inodes = self.open_inodes.take_cached_inodes(required);
-        self.start_invalidation(inodes);
         true
     }
 
@@ -190,6 +199,7 @@ impl State {
     /// Whether `range` can be restricted to `retained` at once, and contains no unallocated inode.
     pub(super) fn is_releasable(&self, range: &KeyRange, retained: Option<LockMode>) -> bool {
         self.open_inodes.iter_locked(range).next().is_none()
+            && !self.is_invalidating(range)
             && !self.needs_commit(range, retained)
             && !self.is_pinned_or_requested_again(range, retained)
             && !self.get_affected_cache(retained).is_some_and(|cache| cache.contains_items(range))

@@ -14,6 +14,8 @@ use super::*;
 /// Behaves like a kernel with a dirty mapped page of each file.
 pub struct RecordingListener {
     client: Client,
+    /// Further writebacks, of one second each.
+    slow_page_count: Mutex<usize>,
     pub invalidated_inodes: Mutex<Vec<InodeNumber>>,
     pub lost_advisory_locks: Mutex<Vec<AdvisoryLock>>,
 }
@@ -23,7 +25,18 @@ impl ClientListener for RecordingListener {
     async fn invalidate_inodes(&self, inodes: Vec<InodeNumber>) {
         self.invalidated_inodes.lock().extend(&inodes);
         for inode in inodes {
-            run_operation(&self.client, |operation| operation.write_chunk(inode, 0, "page".into())).await;
+            let write_page = || {
+                run_operation(&self.client, |operation| {
+                    operation.declare_writeback(inode);
+                    operation.write_chunk(inode, 0, "page".into())
+                })
+            };
+            write_page().await;
+            let slow_page_count = *self.slow_page_count.lock();
+            for _ in 0..slow_page_count {
+                sleep(Duration::from_secs(1)).await;
+                write_page().await;
+            }
         }
     }
 
@@ -35,9 +48,13 @@ impl ClientListener for RecordingListener {
 }
 
 pub async fn map_inode(client: &Client, inode: InodeNumber) -> Arc<RecordingListener> {
-    let (invalidated_inodes, lost_advisory_locks) = Default::default();
-    let listener =
-        Arc::new(RecordingListener { client: client.clone(), invalidated_inodes, lost_advisory_locks });
+    let (slow_page_count, invalidated_inodes, lost_advisory_locks) = Default::default();
+    let listener = Arc::new(RecordingListener {
+        client: client.clone(),
+        slow_page_count,
+        invalidated_inodes,
+        lost_advisory_locks,
+    });
     client.set_listener(Arc::<RecordingListener>::downgrade(&listener));
     run_operation(client, |operation| {
         operation.open_inode(inode).map(|()| operation.mark_pages_cached(inode))
@@ -193,14 +210,15 @@ async fn writeback_during_an_invalidation_is_committed_before_the_release() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn writebacks_that_need_each_others_lock_do_not_deadlock() {
-    let (_cluster, [first, second, writer]) = start_cluster(Settings::default()).await;
-    let inode = create_inode(&writer).await;
-    let _listeners = [map_inode(&first, inode).await, map_inode(&second, inode).await];
-    put_item(&writer, &Key::for_inode(inode), "changed").await;
-    sleep(Settings::default().lease).await;
-    assert_eq!(run_operation(&writer, |operation| operation.read_chunk(inode, 0)).await.unwrap(), "page");
-    assert_eq!(get_counter(&first, "client_fences") + get_counter(&second, "client_fences"), 0);
+async fn writeback_longer_than_the_lease_delays_the_release_without_a_fence() {
+    let (_cluster, [mapper, writer]) = start_cluster(Settings::default()).await;
+    let inode = create_inode(&mapper).await;
+    let listener = map_inode(&mapper, inode).await;
+    *listener.slow_page_count.lock() = 50;
+    run_operation(&writer, |operation| operation.write_chunk(inode, 0, "later".into())).await;
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!(run_operation(&writer, |operation| operation.read_chunk(inode, 0)).await.unwrap(), "later");
+    assert_eq!(get_counter(&mapper, "client_fences"), 0);
 }
 
 /// Hazard 48.

@@ -106,7 +106,7 @@ async fn pages_read_before_a_fence_are_not_written_back() {
 
     fence_first_client(&cluster, &client, &other).await;
     other.write("mapped", "new").await.unwrap();
-    let mode = WriteMode::Writeback { offset: 0, fence_count: 0, is_revocation: true };
+    let mode = WriteMode::Writeback { offset: 0, fence_count: 0 };
     assert_eq!(get_errno(file.write_bytes("OLD".into(), mode, false).await), libc::EIO);
     assert_eq!(other.read("mapped").await.unwrap(), b"new");
 }

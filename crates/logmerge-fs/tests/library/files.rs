@@ -166,4 +166,8 @@ async fn advisory_locks_exclude_other_clients_until_close() {
         drop(holder);
     };
     tokio::join!(waiter.lock(posix_lock, pending()), close_holder).0.unwrap();
+
+    let next = first.open_path("file").await.unwrap();
+    drop(waiter);
+    assert!(next.try_lock(posix_lock).await.unwrap());
 }

@@ -214,7 +214,7 @@ impl KernelMetadataCache {
     }
 
     /// Sends the reply to a request that may have added items.
-    pub fn send_reply<T>(
+    fn send_reply<T>(
         &self,
         thread_id: u32,
         inspect: impl FnOnce(&UnconfirmedReply) -> T,
@@ -352,10 +352,10 @@ impl MetadataCache for KernelMetadataCache {
         }
     }
 
-    fn record_rename(&self, thread_id: u32, [source_key, target_key]: [&Key; 2]) {
+    fn record_rename(&self, [source_key, target_key]: [&Key; 2]) {
         let mut table = self.table.lock();
-        table.record_rename(thread_id, target_key, source_key);
-        table.record_rename(thread_id, source_key, target_key);
+        table.record_rename(target_key, source_key);
+        table.record_rename(source_key, target_key);
     }
 
     fn record_writes(&self, keys: &mut dyn Iterator<Item = &Key>) {

@@ -17,7 +17,7 @@ pub struct CachedItem {
     /// When the TTLs of all confirmed replies have ended.
     pub expiry: Duration,
     pub is_invalidating: bool,
-    /// Changes whenever a reply is added.
+    /// Changes whenever a reply or a rename adds the item.
     last_reply_id: u64,
 }
 
@@ -71,13 +71,16 @@ impl CacheTable {
     }
 
     /// A dentry keeps its TTL when it is renamed, and an unconfirmed reply applies to it under its new name.
-    pub fn record_rename(&mut self, thread_id: u32, old_key: &Key, new_key: &Key) {
-        if self.items.contains_key(old_key) {
-            let replies = self.replies.iter().filter(|(_, reply)| reply.keys.contains(old_key));
-            for thread_id in replies.map(|(thread_id, _)| *thread_id).chain([thread_id]).collect::<Vec<_>>() {
-                self.add_item(thread_id, new_key);
-            }
+    /// The expiry must not advance, or repeated renames would postpone a revocation forever.
+    pub fn record_rename(&mut self, old_key: &Key, new_key: &Key) {
+        let Some(old_item) = self.items.get(old_key).copied() else { return };
+        let replies = self.replies.iter().filter(|(_, reply)| reply.keys.contains(old_key));
+        for thread_id in replies.map(|(thread_id, _)| *thread_id).collect::<Vec<_>>() {
+            self.add_item(thread_id, new_key);
         }
+        self.last_reply_id += 1;
+        let item = self.items.entry(new_key.clone()).or_default();
+        (item.expiry, item.last_reply_id) = (item.expiry.max(old_item.expiry), self.last_reply_id);
     }
 
     /// Records that the kernel has applied the thread's last reply, whose TTLs therefore end by `expiry`.
@@ -121,10 +124,10 @@ mod tests {
         let [old_key, new_key] = [b"old", b"new"].map(|name| Key::for_entry(InodeNumber::ROOT, name));
         let mut table = CacheTable::default();
         table.add_item(1, &old_key);
-        table.record_rename(2, &old_key, &new_key);
-        table.confirm_reply(2, || Duration::from_secs(1));
+        table.record_rename(&old_key, &new_key);
         assert!(is_cached(&mut table, &new_key, 100));
         table.confirm_reply(1, || Duration::from_secs(102));
+        table.record_rename(&new_key, &old_key);
         assert!(is_cached(&mut table, &new_key, 101));
         assert!(!is_cached(&mut table, &new_key, 102));
         assert!(table.items.is_empty());

@@ -296,7 +296,17 @@ pub enum ClientMessage {
         request_id: RequestId,
         action: AdvisoryAction,
         lock: AdvisoryLock,
+        /// A conflict is answered only after its holder has confirmed that it is not closing the file.
+        confirms_conflict: bool,
     },
+    /// Follows the unlocks of every file that was closed when `ConfirmAdvisoryLocks` arrived on this stream.
+    AdvisoryLocksConfirmed {
+        confirmation_id: u64,
+    },
+    /// Restarts the deadlines of the client's revocations, which wait for a writeback that is progressing.
+    ExtendRevocations,
+    /// The client has renamed this directory.
+    DirectoryMoved(InodeNumber),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -358,6 +368,12 @@ pub enum ServerMessage {
         conflict: Option<AdvisoryLock>,
     },
     AdvisoryLocksChanged(InodeNumber),
+    ConfirmAdvisoryLocks {
+        confirmation_id: u64,
+        inode: InodeNumber,
+    },
+    /// A hint, which may be dropped, that other clients have renamed these directories.
+    DirectoriesMoved(Vec<InodeNumber>),
     /// Asks this client to delete the orphans that nobody has open.
     SweepOrphans,
 }

@@ -1,9 +1,13 @@
-//! `flock` and `fcntl` locks. A request never waits here: its client retries when it is notified of a change.
+//! `flock` and `fcntl` locks. A request never waits here for a lock: its client retries when it is notified of a
+//! change.
+//!
+//! The kernel reports the last `close` of a file after that call has returned. So a conflict that would fail a
+//! system call is first confirmed by its holder, which sends the unlocks of its closed files before it answers.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use logmerge_format::{ClientId, InodeNumber};
-use logmerge_rpc::messages::{AdvisoryAction, AdvisoryLock};
+use logmerge_rpc::messages::{AdvisoryAction, AdvisoryLock, RequestId, ServerMessage};
 
 #[derive(Default)]
 struct InodeLocks {
@@ -12,13 +16,74 @@ struct InodeLocks {
     watchers: BTreeSet<ClientId>,
 }
 
+#[derive(Clone, Copy)]
+pub(crate) struct AdvisoryRequest {
+    pub client_id: ClientId,
+    pub request_id: RequestId,
+    pub action: AdvisoryAction,
+    pub lock: AdvisoryLock,
+    pub confirms_conflict: bool,
+}
+
+struct PendingConfirmation {
+    request: AdvisoryRequest,
+    /// The holders that have been asked. Only the last has not answered.
+    holder_ids: Vec<ClientId>,
+}
+
+impl PendingConfirmation {
+    fn waits_for(&self, client_id: ClientId) -> bool {
+        self.holder_ids.last() == Some(&client_id)
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct AdvisoryTable {
     inodes: BTreeMap<InodeNumber, InodeLocks>,
-    notifications: Vec<(ClientId, InodeNumber)>,
+    confirmations: BTreeMap<u64, PendingConfirmation>,
+    last_confirmation_id: u64,
+    messages: Vec<(ClientId, ServerMessage)>,
 }
 
 impl AdvisoryTable {
+    /// Returns the holder of a conflicting lock.
+    pub fn handle_request(&mut self, request: AdvisoryRequest) -> Option<ClientId> {
+        self.evaluate_request(PendingConfirmation { request, holder_ids: Vec::new() })
+    }
+
+    fn evaluate_request(&mut self, mut pending: PendingConfirmation) -> Option<ClientId> {
+        let AdvisoryRequest { client_id, request_id, action, lock, confirms_conflict } = pending.request;
+        let (holder_id, conflict) = self.apply_action(client_id, action, lock).unzip();
+        if let Some(holder_id) = holder_id.filter(|id| confirms_conflict && !pending.holder_ids.contains(id))
+        {
+            self.last_confirmation_id += 1;
+            let confirmation_id = self.last_confirmation_id;
+            pending.holder_ids.push(holder_id);
+            self.confirmations.insert(confirmation_id, pending);
+            self.messages.push((
+                holder_id,
+                ServerMessage::ConfirmAdvisoryLocks { confirmation_id, inode: lock.inode },
+            ));
+        } else {
+            self.messages.push((client_id, ServerMessage::Advisory { request_id, conflict }));
+        }
+        holder_id
+    }
+
+    pub fn confirm_locks(&mut self, confirmation_id: u64) {
+        if let Some(pending) = self.confirmations.remove(&confirmation_id) {
+            self.evaluate_request(pending);
+        }
+    }
+
+    pub fn iter_awaited_clients(&self) -> impl Iterator<Item = ClientId> {
+        self.confirmations.values().filter_map(|pending| pending.holder_ids.last().copied())
+    }
+
+    pub fn count_client_requests(&self, client_id: ClientId) -> usize {
+        self.confirmations.values().filter(|pending| pending.request.client_id == client_id).count()
+    }
+
     /// Applies `action`, or returns a conflicting lock and its client.
     pub fn apply_action(
         &mut self,
@@ -45,12 +110,9 @@ impl AdvisoryTable {
         None
     }
 
-    /// Adds a reported lock. It may conflict with another until its client repeats an unanswered unlock.
-    pub fn restore_lock(&mut self, client_id: ClientId, lock: AdvisoryLock) {
-        self.update_locks(client_id, lock.inode, |held| AdvisoryAction::Lock.apply_to(held, lock));
-    }
-
-    pub fn remove_client(&mut self, client_id: ClientId) {
+    /// Replaces all state of the client. A reported lock may conflict with another until its client repeats an
+    /// unanswered unlock.
+    pub fn replace_client(&mut self, client_id: ClientId, reported_locks: &[AdvisoryLock]) {
         let mut locked_inodes = Vec::new();
         for (inode, locks) in &mut self.inodes {
             locks.watchers.remove(&client_id);
@@ -59,11 +121,20 @@ impl AdvisoryTable {
         for inode in locked_inodes {
             self.update_locks(client_id, inode, Vec::clear);
         }
+        for lock in reported_locks {
+            self.update_locks(client_id, lock.inode, |held| AdvisoryAction::Lock.apply_to(held, *lock));
+        }
+        self.confirmations.retain(|_, pending| pending.request.client_id != client_id);
+        let unanswered =
+            Vec::from_iter(self.confirmations.extract_if(.., |_, pending| pending.waits_for(client_id)));
+        for (_, mut pending) in unanswered {
+            pending.holder_ids.pop();
+            self.evaluate_request(pending);
+        }
     }
 
-    /// Returns the clients to notify, each with the inode whose locks changed.
-    pub fn take_notifications(&mut self) -> Vec<(ClientId, InodeNumber)> {
-        std::mem::take(&mut self.notifications)
+    pub fn take_messages(&mut self) -> Vec<(ClientId, ServerMessage)> {
+        std::mem::take(&mut self.messages)
     }
 
     fn update_locks(
@@ -78,7 +149,8 @@ impl AdvisoryTable {
         if held.is_empty() {
             locks.held.remove(&client_id);
         }
-        self.notifications.extend(std::mem::take(&mut locks.watchers).into_iter().map(|id| (id, inode)));
+        let watchers = std::mem::take(&mut locks.watchers).into_iter();
+        self.messages.extend(watchers.map(|id| (id, ServerMessage::AdvisoryLocksChanged(inode))));
         if locks.held.is_empty() {
             self.inodes.remove(&inode);
         }

@@ -11,5 +11,5 @@ mod table;
 mod tests;
 mod transfers;
 
-pub(crate) use advisory::AdvisoryTable;
+pub(crate) use advisory::{AdvisoryRequest, AdvisoryTable};
 pub(crate) use table::{LockEvent, LockRequest, LockTable};

@@ -125,9 +125,11 @@ impl LockTable {
         Some(self.streams.get(&client_id)?.revocations.first_key_value()?.1.sent_at)
     }
 
-    /// Gives every holder its full time again, after a pause in which this leader could not receive releases.
-    pub fn restart_revocation_deadlines(&mut self, now: Duration) {
-        for pending in self.streams.values_mut().flat_map(|stream| stream.revocations.values_mut()) {
+    /// Gives the client its full time again for each revocation.
+    pub fn restart_revocation_deadlines(&mut self, client_id: ClientId, now: Duration) {
+        for pending in
+            self.streams.get_mut(&client_id).into_iter().flat_map(|stream| stream.revocations.values_mut())
+        {
             pending.sent_at = now;
         }
     }

@@ -231,8 +231,11 @@ fn advisory_conflict_is_notified_when_the_holder_is_removed() {
     assert_eq!(table.apply_action(ClientId(2), AdvisoryAction::Lock, middle), None);
     let conflict = table.apply_action(ClientId(2), AdvisoryAction::Lock, lock);
     assert_eq!(conflict, Some((ClientId(1), AdvisoryLock { last_byte: 3, ..lock })));
-    table.remove_client(ClientId(1));
-    assert_eq!(table.take_notifications(), [(ClientId(2), FILE)]);
+    table.replace_client(ClientId(1), &[]);
+    assert_eq!(
+        table.take_messages(),
+        [(ClientId(2), logmerge_rpc::messages::ServerMessage::AdvisoryLocksChanged(FILE))]
+    );
     assert_eq!(table.apply_action(ClientId(2), AdvisoryAction::Lock, lock), None);
 }
 

@@ -2,6 +2,7 @@
 
 mod admission;
 mod lease;
+mod moved_directories;
 mod outbox;
 mod soft_state;
 mod stream;

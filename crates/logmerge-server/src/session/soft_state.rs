@@ -14,9 +14,10 @@ use smallvec::SmallVec;
 
 use super::admission::{Admission, ClusterLoad, CreditRequest};
 use super::lease::Lease;
+use super::moved_directories::MovedDirectories;
 use super::outbox::{Outbox, OutboxSender};
 use super::validation::MAX_REQUEST_COUNT;
-use crate::locks::{AdvisoryTable, LockEvent, LockRequest, LockTable};
+use crate::locks::{AdvisoryRequest, AdvisoryTable, LockEvent, LockRequest, LockTable};
 
 /// Identifies one stream of one client.
 #[derive(Clone, Copy, Debug)]
@@ -65,6 +66,7 @@ pub(super) struct SoftState {
     unreported: BTreeSet<ClientId>,
     pub locks: LockTable,
     advisory: AdvisoryTable,
+    moved_directories: MovedDirectories,
     pub admission: Admission,
     /// The latest clock reading of any release or report.
     time: HybridTime,
@@ -82,6 +84,7 @@ impl SoftState {
             unreported: registered.clone(),
             locks: LockTable::new(settings, now),
             advisory: AdvisoryTable::default(),
+            moved_directories: MovedDirectories::default(),
             admission: Admission::new(settings.clone()),
             time: 0,
             announced_tree_id: TreeId::default(),
@@ -106,7 +109,7 @@ impl SoftState {
             client.send_message(ServerMessage::Fenced { last_applied_transaction });
         }
         self.locks.remove_client(client_id);
-        self.advisory.remove_client(client_id);
+        self.advisory.replace_client(client_id, &[]);
         self.admission.remove_client(client_id);
         self.mark_reported(client_id);
     }
@@ -149,8 +152,7 @@ impl SoftState {
 
         self.time = self.time.max(report.time);
         self.admission.replace_client(client_id, report.credit);
-        self.advisory.remove_client(client_id);
-        report.advisory_locks.iter().for_each(|lock| self.advisory.restore_lock(client_id, *lock));
+        self.advisory.replace_client(client_id, &report.advisory_locks);
         self.mark_reported(client_id);
         if is_renewed { Ok(receiver) } else { Err(StreamError::NotRenewable) }
     }
@@ -203,6 +205,10 @@ impl SoftState {
         let client_id = stream.client_id;
         let (is_recovering, waiter_count) =
             (!self.unreported.is_empty(), self.locks.count_client_waiters(client_id));
+        let waiter_count = match message {
+            ClientMessage::Advisory { .. } => waiter_count + self.advisory.count_client_requests(client_id),
+            _ => waiter_count,
+        };
         let client = self.get_client(stream)?;
         match message {
             ClientMessage::Release(release) => {
@@ -210,6 +216,15 @@ impl SoftState {
                 self.locks.release_locks(client_id, release);
             }
             ClientMessage::CloseInodes(inodes) => self.locks.open_inodes.remove_inodes(client_id, &inodes),
+            ClientMessage::AdvisoryLocksConfirmed { confirmation_id } => {
+                self.advisory.confirm_locks(confirmation_id)
+            }
+            ClientMessage::ExtendRevocations => {
+                self.locks.restart_revocation_deadlines(client_id, self.advanced_at)
+            }
+            ClientMessage::DirectoryMoved(directory) => {
+                self.moved_directories.record_move(client_id, directory)
+            }
             ClientMessage::ReturnCredit(credit) => self.admission.return_credit(client_id, credit),
             ClientMessage::Open { .. } => {
                 return Err(StreamError::Protocol("second Open on one stream".into()));
@@ -227,7 +242,7 @@ impl SoftState {
 
     /// Handles a request whose answer depends on what the other clients hold.
     fn apply_lock_request(&mut self, client_id: ClientId, message: ClientMessage) {
-        let (holder_id, reply) = match message {
+        let holder_id = match message {
             ClientMessage::RequestLocks { request_id, ticket, locks } => {
                 return self.locks.request_locks(client_id, LockRequest { request_id, ticket, locks });
             }
@@ -239,18 +254,18 @@ impl SoftState {
                     .iter_other_opens(client_id, inode..=inode)
                     .next()
                     .map(|open| open.1);
-                (holder_id, ServerMessage::OpenElsewhere { request_id, is_open: holder_id.is_some() })
+                self.clients[&client_id]
+                    .send_message(ServerMessage::OpenElsewhere { request_id, is_open: holder_id.is_some() });
+                holder_id
             }
-            ClientMessage::Advisory { request_id, action, lock } => {
-                let (holder_id, conflict) = self.advisory.apply_action(client_id, action, lock).unzip();
-                (holder_id, ServerMessage::Advisory { request_id, conflict })
-            }
+            ClientMessage::Advisory { request_id, action, lock, confirms_conflict } => self
+                .advisory
+                .handle_request(AdvisoryRequest { client_id, request_id, action, lock, confirms_conflict }),
             message => unreachable!("the stream task handles {message:?}"),
         };
         if let Some(lease) = holder_id.and_then(|holder_id| self.get_lease(holder_id)) {
             lease.mark_awaited();
         }
-        self.clients[&client_id].send_message(reply);
     }
 
     /// Runs the timers, and returns the clients whose fence the caller must propose.
@@ -261,17 +276,24 @@ impl SoftState {
         last_finalized_tree_id: TreeId,
     ) -> Vec<ClientId> {
         if now > std::mem::replace(&mut self.advanced_at, now) + self.lease_duration / 2 {
-            self.clients.values_mut().for_each(|client| client.lease.extend_after_pause(now));
-            self.locks.restart_revocation_deadlines(now);
+            for (client_id, client) in &mut self.clients {
+                client.lease.extend_after_pause(now);
+                self.locks.restart_revocation_deadlines(*client_id, now);
+            }
         }
         self.locks.advance_time(now);
         self.admission.advance_time(load, now);
-        for client_id in self.admission.iter_awaited_clients() {
+        for client_id in self.admission.iter_awaited_clients().chain(self.advisory.iter_awaited_clients()) {
             self.clients.entry(client_id).and_modify(|client| client.lease.mark_awaited());
         }
         if std::mem::replace(&mut self.announced_tree_id, last_finalized_tree_id) != last_finalized_tree_id {
             for client in self.clients.values() {
                 client.send_message(ServerMessage::TreesFinalized { last_tree_id: last_finalized_tree_id });
+            }
+        }
+        if let Some(batch) = self.moved_directories.take_batch(now, self.lease_duration / 20) {
+            for (client_id, client) in &self.clients {
+                batch.build_message(*client_id).into_iter().for_each(|message| client.send_message(message));
             }
         }
         if now >= self.last_sweep.1 + self.lease_duration / 4 && self.unreported.is_empty() {
@@ -313,9 +335,7 @@ impl SoftState {
             }
             LockEvent::Revoke(revocation) => (client_id, ServerMessage::Revoke(revocation)),
         });
-        let notifications = self.advisory.take_notifications().into_iter();
-        let notifications =
-            notifications.map(|(client_id, inode)| (client_id, ServerMessage::AdvisoryLocksChanged(inode)));
+        let notifications = self.advisory.take_messages();
         for (client_id, message) in
             lock_messages.chain(notifications).chain(self.admission.messages.drain(..))
         {

@@ -59,7 +59,9 @@ impl Cluster {
 
     /// Starts the nodes that are not running, with the environment `variables`.
     pub fn restart_nodes(&self, variables: &[(&str, &str)]) {
-        run_successfully(self.create_command(&format!("cluster up . {}", self.options)).envs(variables.iter().copied()));
+        run_successfully(
+            self.create_command(&format!("cluster up . {}", self.options)).envs(variables.iter().copied()),
+        );
     }
 
     pub fn get_path(&self, relative_path: impl AsRef<Path>) -> PathBuf {

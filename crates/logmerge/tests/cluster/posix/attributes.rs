@@ -23,7 +23,8 @@ fn derived_file_is_newer_than_its_input_despite_clock_skew() {
         cluster.restart_nodes(&CLOCK_SKEW_VARIABLES);
         cluster.run_script("touch mnt/2/touched; echo input > mnt/0/input; cp mnt/1/input mnt/1/copied");
         cluster.run_script("test -e mnt/2/copied; touch mnt/2/touched");
-        let mtimes = ["input", "copied", "touched"].map(|name| mounts[1].join(name).metadata().unwrap().modified().unwrap());
+        let mtimes = ["input", "copied", "touched"]
+            .map(|name| mounts[1].join(name).metadata().unwrap().modified().unwrap());
         assert!(mtimes[0] > SystemTime::now() + Duration::from_secs(1800), "the clock is not skewed");
         assert!(mtimes.is_sorted_by(|earlier, later| earlier < later), "{mtimes:?}");
     });
@@ -36,9 +37,13 @@ fn inode_numbers_and_nanosecond_times_survive_a_rename_a_merge_and_a_restart() {
             "mkdir -p mnt/0/old/directory; cd mnt/0/old; echo contents > directory/file; ln directory/file link
             ln -s link symlink; touch -d @-1.000000001 past; touch -d @9999999999.123456789 future",
         );
-        let list_attributes = |path| cluster.run_script(&format!("cd {path}; stat -c '%n %i %h %.9X %.9Y %.9Z' * */*"));
+        let list_attributes =
+            |path| cluster.run_script(&format!("cd {path}; stat -c '%n %i %h %.9X %.9Y %.9Z' * */*"));
         let expected = list_attributes("mnt/0/old");
-        assert!(expected.contains(" -1.000000001 ") && expected.contains(" 9999999999.123456789 "), "{expected}");
+        assert!(
+            expected.contains(" -1.000000001 ") && expected.contains(" 9999999999.123456789 "),
+            "{expected}"
+        );
         cluster.run_script("mv mnt/1/old mnt/1/new");
         assert_eq!(list_attributes("mnt/2/new"), expected);
         cluster.run_command("merge wait --timeout 2min");
@@ -80,7 +85,10 @@ fn xattrs_are_shared_and_a_call_past_a_limit_changes_nothing() {
 #[test]
 fn fifo_and_socket_work_within_a_node() {
     run_in_each_kernel_mode("", |cluster, [first, second, _]| {
-        assert_eq!(cluster.run_script("mkfifo mnt/0/fifo; echo record > mnt/1/fifo & cat mnt/1/fifo"), "record\n");
+        assert_eq!(
+            cluster.run_script("mkfifo mnt/0/fifo; echo record > mnt/1/fifo & cat mnt/1/fifo"),
+            "record\n"
+        );
         let _listener = UnixListener::bind(first.join("socket")).unwrap();
         assert!(second.join("socket").metadata().unwrap().file_type().is_socket());
         fs::rename(second.join("socket"), second.join("renamed")).unwrap();

@@ -97,7 +97,10 @@ fn holes_are_visible_on_other_nodes_and_the_size_limit_loses_nothing() {
         assert_eq!((read_pair(OFFSET + (1 << 19) - 1), reader.metadata().unwrap().blocks()), ([0, 1], 1024));
         writer.set_len(OFFSET + 600_000).unwrap();
         fallocate(&writer, FallocateFlags::empty(), OFFSET, 1 << 30).unwrap();
-        assert_eq!((read_pair(OFFSET + 599_999), reader.metadata().unwrap().len()), ([1, 0], OFFSET + (1 << 30)));
+        assert_eq!(
+            (read_pair(OFFSET + 599_999), reader.metadata().unwrap().len()),
+            ([1, 0], OFFSET + (1 << 30))
+        );
 
         ftruncate(&writer, MAX_SIZE).unwrap();
         let appender = File::options().append(true).open(second.join("file")).unwrap();

@@ -5,7 +5,9 @@ use std::time::Duration;
 use memmap2::{MmapOptions, MmapRaw};
 use rustix::process::Signal;
 
-use super::{assert_no_mount_was_fenced, open_read_write, run_in_each_kernel_mode, run_threads, run_with_background};
+use super::{
+    assert_no_mount_was_fenced, open_read_write, run_in_each_kernel_mode, run_threads, run_with_background,
+};
 
 /// A shared writable mapping of a whole file.
 pub struct Mapping(MmapRaw);
@@ -76,7 +78,9 @@ fn slow_writeback_does_not_overwrite_a_later_write_by_another_node() {
         let signal_stores = |signal| ["store-0", "store-1"].map(|store| cluster.send_signal(store, signal));
         signal_stores(Signal::STOP);
         std::thread::scope(|scope| {
-            scope.spawn(|| offsets.rev().for_each(|offset| writer.write_all_at(&[2], offset as u64 + 1).unwrap()));
+            scope.spawn(|| {
+                offsets.rev().for_each(|offset| writer.write_all_at(&[2], offset as u64 + 1).unwrap())
+            });
             std::thread::sleep(Duration::from_secs(4));
             signal_stores(Signal::CONT);
         });

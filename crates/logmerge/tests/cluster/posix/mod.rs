@@ -3,8 +3,8 @@
 mod attributes;
 mod conformance;
 mod contents;
-mod kernel_cache;
 mod deletion;
+mod kernel_cache;
 mod locks;
 mod mappings;
 mod names;
@@ -28,7 +28,8 @@ fn run_in_each_kernel_mode(options: &str, test: impl Fn(&Cluster, &Mounts)) {
     for kernel_option in ["", "--mount-option --legacy-kernel"] {
         println!("kernel_option={kernel_option:?}");
         // Other users may be unable to reach Cargo's target directory.
-        let cluster = Cluster::create_directory_in("/var/tmp", "logmerge-test-").start_nodes(&format!("--mounts 3 {options} {kernel_option}"));
+        let cluster = Cluster::create_directory_in("/var/tmp", "logmerge-test-")
+            .start_nodes(&format!("--mounts 3 {options} {kernel_option}"));
         test(&cluster, &[0, 1, 2].map(|index| cluster.get_path(format!("mnt/{index}"))));
         cluster.run_command("fsck");
     }
@@ -56,13 +57,19 @@ fn run_as_root(test: impl FnOnce()) {
 
 /// Calls `foreground` once. Meanwhile each of `thread_count` threads repeatedly calls `background` with its index
 /// and a round number.
-fn run_with_background(thread_count: usize, background: impl Fn(usize, usize) + Sync, foreground: impl FnOnce()) {
+fn run_with_background(
+    thread_count: usize,
+    background: impl Fn(usize, usize) + Sync,
+    foreground: impl FnOnce(),
+) {
     std::thread::scope(|scope| {
         // Dropped on a panic too.
         let foreground_guard = Arc::new(());
         for index in 0..thread_count {
             let (guard, background) = (Arc::downgrade(&foreground_guard), &background);
-            scope.spawn(move || (0..).take_while(|_| guard.strong_count() > 0).for_each(|round| background(index, round)));
+            scope.spawn(move || {
+                (0..).take_while(|_| guard.strong_count() > 0).for_each(|round| background(index, round))
+            });
         }
         foreground();
     });

@@ -1,15 +1,15 @@
 use std::ffi::OsStr;
-use std::os::fd::AsRawFd;
-use std::os::unix::ffi::OsStrExt;
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
+use std::os::fd::AsRawFd;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirEntryExt, MetadataExt};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, RenameFlags, linkat, renameat_with};
 use rustix::io::Errno;
 
-use super::{run_in_each_kernel_mode, run_threads, run_with_background};
+use super::{assert_no_mount_was_fenced, run_in_each_kernel_mode, run_threads, run_with_background};
 
 #[test]
 fn polled_name_is_visible_as_soon_as_it_is_created() {
@@ -116,7 +116,8 @@ fn listing_returns_each_unchanged_name_once_during_creates_deletes_merges_and_si
     run_in_each_kernel_mode("--set merge_interval=200ms", |cluster, mounts| {
         cluster.run_script("mkdir mnt/0/directory; cd mnt/0/directory; seq -w 0 9999 | xargs touch");
         let change_names = |index: usize, round: usize| {
-            let get_path = |round| mounts[index].join(format!("directory/{:04}-{index}-{round}", round * 617 % 10_000));
+            let get_path =
+                |round| mounts[index].join(format!("directory/{:04}-{index}-{round}", round * 617 % 10_000));
             File::create(get_path(round)).unwrap();
             if round >= 5 {
                 fs::remove_file(get_path(round - 5)).unwrap();
@@ -146,10 +147,14 @@ fn names_of_any_bytes_up_to_the_limit_are_linked_and_exchanged() {
         let descriptor_path = format!("/proc/self/fd/{}", unnamed.as_raw_fd());
         linkat(CWD, descriptor_path, CWD, first.join(name), AtFlags::SYMLINK_FOLLOW).unwrap();
         assert_eq!(rustix::fs::rename(second.join(name), second.join(long_name)), Err(Errno::NAMETOOLONG));
-        assert_eq!(third.read_dir().unwrap().map(|entry| entry.unwrap().file_name()).collect::<Vec<_>>(), [name]);
+        assert_eq!(
+            third.read_dir().unwrap().map(|entry| entry.unwrap().file_name()).collect::<Vec<_>>(),
+            [name]
+        );
 
         fs::create_dir_all(first.join("parent/directory/child")).unwrap();
-        renameat_with(CWD, second.join(name), CWD, second.join("parent/directory"), RenameFlags::EXCHANGE).unwrap();
+        renameat_with(CWD, second.join(name), CWD, second.join("parent/directory"), RenameFlags::EXCHANGE)
+            .unwrap();
         assert_eq!(fs::read(first.join("parent/directory")).unwrap(), b"contents");
         assert!(first.join(name).join("child").is_dir());
     });
@@ -166,5 +171,18 @@ fn getcwd_follows_a_rename_by_another_node() {
             mv "$other/a/b" "$other/a/renamed"; wait_for_path a/renamed
             mv "$other/a" "$other/c/d/moved"; wait_for_path c/d/moved/renamed"#,
         );
+    });
+}
+
+#[test]
+fn repeated_renames_of_a_directory_do_not_starve_another_node() {
+    run_in_each_kernel_mode("", |cluster, [first, second, _]| {
+        let get_path = |round: usize| first.join((round % 2).to_string());
+        fs::create_dir(get_path(0)).unwrap();
+        let rename_directory = |_, round| fs::rename(get_path(round), get_path(round + 1)).unwrap();
+        run_with_background(1, rename_directory, || {
+            (0..20).for_each(|_| assert!(second.read_dir().unwrap().count() > 0));
+        });
+        assert_no_mount_was_fenced(cluster);
     });
 }

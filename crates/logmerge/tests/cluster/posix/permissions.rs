@@ -12,7 +12,9 @@ assert_stat() { [[ $(stat -c '%u:%g %a' "$1") == "$2" ]] || { stat "$1"; echo "e
 "#;
 
 fn run_user_script(script: &str) {
-    run_as_root(|| run_in_each_kernel_mode("", |cluster, _| drop(cluster.run_script(&format!("{FUNCTIONS}{script}")))));
+    run_as_root(|| {
+        run_in_each_kernel_mode("", |cluster, _| drop(cluster.run_script(&format!("{FUNCTIONS}{script}"))))
+    });
 }
 
 #[test]

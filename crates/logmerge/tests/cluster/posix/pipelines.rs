@@ -14,7 +14,8 @@ const EXAMPLE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../exam
 fn check_snakemake_example(inject_fault: impl Fn(&Cluster)) {
     let local_directory = tempfile::tempdir().unwrap();
     run_in_each_kernel_mode("", |cluster, [head, ..]| {
-        let script = format!("'{EXAMPLE_DIRECTORY}/run' mnt/0 mnt/1 mnt/2 2>&1 || ! cat mnt/0/pipeline/jobs.log");
+        let script =
+            format!("'{EXAMPLE_DIRECTORY}/run' mnt/0 mnt/1 mnt/2 2>&1 || ! cat mnt/0/pipeline/jobs.log");
         std::thread::scope(|scope| {
             let workflow = scope.spawn(|| cluster.run_script(&script));
             wait_until(|| head.join("pipeline/results/reference.fa.pac").exists() || workflow.is_finished());
@@ -55,15 +56,19 @@ fn tasks_that_hard_link_and_sync_keep_the_backlog_bounded() {
     const TASK_COUNT: usize = 1500;
     const THREAD_COUNT: usize = 12;
     const HARD_TREE_LIMIT: u64 = 16;
-    let options = format!("--set log_tree_limit=256KiB --set backlog_soft_trees=8 --set backlog_hard_trees={HARD_TREE_LIMIT}");
+    let options = format!(
+        "--set log_tree_limit=256KiB --set backlog_soft_trees=8 --set backlog_hard_trees={HARD_TREE_LIMIT}"
+    );
     run_in_each_kernel_mode(&options, |cluster, mounts| {
         fs::write(mounts[0].join("reference"), "ACGT").unwrap();
         let run_task = |task_index: usize| {
-            let [head, compute] = [0, 1 + task_index % 2].map(|index| mounts[index].join(format!("call/shard-{task_index}")));
+            let [head, compute] =
+                [0, 1 + task_index % 2].map(|index| mounts[index].join(format!("call/shard-{task_index}")));
             fs::create_dir_all(head.join("inputs")).unwrap();
             fs::hard_link(mounts[0].join("reference"), head.join("inputs/reference")).unwrap();
 
-            let output = fs::read_to_string(compute.join("inputs/reference")).unwrap() + &task_index.to_string();
+            let output =
+                fs::read_to_string(compute.join("inputs/reference")).unwrap() + &task_index.to_string();
             fs::write(compute.join("output"), output).unwrap();
             fs::write(compute.join("rc.tmp"), "0").unwrap();
             fs::create_dir(compute.join("glob")).unwrap();
@@ -73,7 +78,11 @@ fn tasks_that_hard_link_and_sync_keep_the_backlog_bounded() {
             fs::rename(compute.join("rc.tmp"), compute.join("rc")).unwrap();
 
             assert_eq!(fs::read(head.join("rc")).unwrap(), b"0");
-            let outputs = head.join("glob").read_dir().unwrap().map(|entry| fs::read_to_string(entry.unwrap().path()).unwrap());
+            let outputs = head
+                .join("glob")
+                .read_dir()
+                .unwrap()
+                .map(|entry| fs::read_to_string(entry.unwrap().path()).unwrap());
             assert_eq!(outputs.collect::<Vec<_>>(), [format!("ACGT{task_index}")]);
         };
         let check_backlog = |_, _| {

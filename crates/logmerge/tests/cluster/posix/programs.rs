@@ -48,7 +48,8 @@ fn cargo_builds_and_rebuilds_only_after_a_change() {
             sed -i s/Hello/Goodbye/ mnt/0/program/src/main.rs
             run_program mnt/1; mnt/2/program/target/debug/program"#,
         );
-        let expected = "Compiling\nHello, world!\nHello, world!\nCompiling\nGoodbye, world!\nGoodbye, world!\n";
+        let expected =
+            "Compiling\nHello, world!\nHello, world!\nCompiling\nGoodbye, world!\nGoodbye, world!\n";
         assert_eq!(output, expected);
     });
 }

@@ -4,7 +4,9 @@ use std::fs::{self, File};
 use std::path::Path;
 use std::sync::Barrier;
 
-use rustix::fs::{AtFlags, Mode, OFlags, RenameFlags, linkat, mkdirat, openat, renameat, renameat_with, symlinkat};
+use rustix::fs::{
+    AtFlags, Mode, OFlags, RenameFlags, linkat, mkdirat, openat, renameat, renameat_with, symlinkat,
+};
 use rustix::io::{Errno, Result};
 
 use super::{run_in_each_kernel_mode, run_threads};
@@ -13,13 +15,18 @@ const ROUND_COUNT: usize = 100;
 
 /// Requires that one call succeeds, and that the others fail with one of `expected_errors`. Returns its index.
 #[track_caller]
-fn find_only_winner(thread_count: usize, expected_errors: &[Errno], call: impl Fn(usize) -> Result<()> + Sync) -> usize {
+fn find_only_winner(
+    thread_count: usize,
+    expected_errors: &[Errno],
+    call: impl Fn(usize) -> Result<()> + Sync,
+) -> usize {
     let barrier = Barrier::new(thread_count);
     let results = run_threads(thread_count, |index| {
         barrier.wait();
         call(index)
     });
-    let loser_count = results.iter().filter(|result| result.is_err_and(|error| expected_errors.contains(&error))).count();
+    let loser_count =
+        results.iter().filter(|result| result.is_err_and(|error| expected_errors.contains(&error))).count();
     let winner = results.iter().position(Result::is_ok).filter(|_| loser_count == thread_count - 1);
     winner.unwrap_or_else(|| panic!("expected one winner (results={results:?})"))
 }
@@ -42,7 +49,9 @@ fn exclusive_creation_of_a_name_has_one_winner() {
         for round in 0..ROUND_COUNT {
             let sources = [0, 1, 2].map(|index| mounts[index].join(format!("source-{round}-{index}")));
             sources.iter().for_each(|source| fs::write(source, "").unwrap());
-            find_only_winner(3, &[Errno::EXIST], |index| add_name(round, &sources[index], &roots[index], &round.to_string()));
+            find_only_winner(3, &[Errno::EXIST], |index| {
+                add_name(round, &sources[index], &roots[index], &round.to_string())
+            });
         }
     });
 }
@@ -72,9 +81,13 @@ fn renames_of_one_source_have_one_winner() {
     run_in_each_kernel_mode("", |_, mounts| {
         fs::create_dir(mounts[0].join("queue")).unwrap();
         for round in 0..ROUND_COUNT {
-            add_name(round % 2, Path::new(""), &File::open(mounts[round % 3].join("queue")).unwrap(), "job").unwrap();
+            add_name(round % 2, Path::new(""), &File::open(mounts[round % 3].join("queue")).unwrap(), "job")
+                .unwrap();
             let winner = find_only_winner(3, &[Errno::NOENT], |index| {
-                rustix::fs::rename(mounts[index].join("queue/job"), mounts[index].join(format!("{round}-{index}")))
+                rustix::fs::rename(
+                    mounts[index].join("queue/job"),
+                    mounts[index].join(format!("{round}-{index}")),
+                )
             });
             assert!(mounts[0].join(format!("{round}-{winner}")).exists());
         }
@@ -88,9 +101,12 @@ fn renames_of_two_directories_into_each_other_form_no_cycle() {
     run_in_each_kernel_mode("", |_, mounts| {
         for round in 0..ROUND_COUNT {
             let get_path = |index: usize, name| mounts[index].join(round.to_string()).join(name);
-            NAMES.iter().for_each(|name| fs::create_dir_all(get_path(round % 3, *name).join("child")).unwrap());
+            NAMES
+                .iter()
+                .for_each(|name| fs::create_dir_all(get_path(round % 3, *name).join("child")).unwrap());
             // An open descriptor still refers to the destination after it has moved.
-            let destinations = [0, 1].map(|index| File::open(get_path(index, NAMES[1 - index]).join("child")).unwrap());
+            let destinations =
+                [0, 1].map(|index| File::open(get_path(index, NAMES[1 - index]).join("child")).unwrap());
             let winner = find_only_winner(2, &[Errno::INVAL], |index| {
                 renameat(rustix::fs::CWD, get_path(index, NAMES[index]), &destinations[index], "moved")
             });

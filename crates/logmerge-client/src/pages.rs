@@ -1,0 +1,56 @@
+//! The locks of pages that the kernel caches.
+//!
+//! A release waits for the invalidation of its pages without a timeout, so an invalidation must not wait for another
+//! client. It waits for the reads and writebacks of those pages. Hence, while an inode has a **page writer** (a handle
+//! through which pages can be modified), its pages are cached only under the exclusive lock.
+
+use logmerge_format::InodeNumber;
+use logmerge_rpc::messages::ClientMessage;
+
+use crate::state::State;
+use crate::{Client, Operation};
+
+impl Operation<'_> {
+    pub fn has_cached_pages(&self, inode: InodeNumber) -> bool {
+        self.state.open_inodes.has_cached_pages(inode) || self.state.invalidation_counts.contains_key(&inode)
+    }
+
+    pub fn has_page_writer(&self, inode: InodeNumber) -> bool {
+        self.state.open_inodes.has_page_writer(inode)
+    }
+
+    /// `inode` must be open, and locked exclusively if it has cached pages. Takes effect at once, so call it last, in
+    /// an operation that writes nothing.
+    pub fn add_page_writer(&mut self, inode: InodeNumber) {
+        self.state.open_inodes.add_page_writers(inode, 1);
+    }
+
+    /// Declares that this operation writes modified pages of `inode` back. If an invalidation waits for it, it is
+    /// admitted on a full file system.
+    pub fn declare_writeback(&mut self, inode: InodeNumber) {
+        if self.state.invalidation_counts.contains_key(&inode) {
+            self.state.is_writing_back = true;
+            self.use_delete_credit();
+        }
+    }
+}
+
+impl Client {
+    pub fn remove_page_writer(&self, inode: InodeNumber) {
+        self.shared.state.lock().open_inodes.add_page_writers(inode, -1);
+    }
+}
+
+impl State {
+    /// Called before each lease renewal. The writeback of a large mapping can outlast a revocation's deadline. A
+    /// client that cannot commit gets no extension, so it is still fenced.
+    pub fn extend_revocations(&mut self) {
+        let commit_start_time =
+            self.items.frozen.as_ref().and_then(|frozen| frozen.contents.first_write_time);
+        let can_commit = commit_start_time
+            .is_none_or(|time| self.get_monotonic_time() < time + self.environment.settings.lease);
+        if std::mem::take(&mut self.is_writing_back) && can_commit {
+            self.send(&ClientMessage::ExtendRevocations);
+        }
+    }
+}

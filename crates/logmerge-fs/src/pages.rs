@@ -1,0 +1,67 @@
+//! Writes to files whose pages the [`Kernel`](crate::Kernel) caches.
+//!
+//! A write that bypasses cached pages invalidates them before it returns. A modified one is written back first, and
+//! may have been read before the write. So until the write returns, its bytes replace those of each writeback.
+
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+use logmerge_client::{LockMode, Operation};
+use logmerge_format::InodeNumber;
+use parking_lot::Mutex;
+
+use crate::inode::Inode;
+use crate::{File, Result};
+
+pub(crate) struct BypassingWrite {
+    pub inode: InodeNumber,
+    pub offset: u64,
+    pub data: Bytes,
+}
+
+/// At most one live entry for each running write.
+#[derive(Default)]
+pub(crate) struct BypassingWrites(Mutex<Vec<Weak<BypassingWrite>>>);
+
+impl BypassingWrites {
+    /// The registration ends when the result is dropped.
+    pub fn register_write(&self, write: BypassingWrite) -> Arc<BypassingWrite> {
+        let (write, mut writes) = (Arc::new(write), self.0.lock());
+        writes.retain(|write| write.strong_count() > 0);
+        writes.push(Arc::downgrade(&write));
+        write
+    }
+
+    /// Returns `pages`, which start at `offset`, with the bytes of every running write.
+    pub fn update_pages(&self, inode: InodeNumber, offset: u64, mut pages: Bytes) -> Bytes {
+        for write in self.0.lock().iter().filter_map(Weak::upgrade).filter(|write| write.inode == inode) {
+            let start = offset.max(write.offset);
+            let end = (offset + pages.len() as u64).min(write.offset + write.data.len() as u64);
+            if start < end {
+                let get_overlap = |base: u64| (start - base) as usize..(end - base) as usize;
+                let mut updated = Vec::from(pages);
+                updated[get_overlap(offset)].copy_from_slice(&write.data[get_overlap(write.offset)]);
+                pages = updated.into();
+            }
+        }
+        pages
+    }
+}
+
+impl File {
+    /// Declares, once, that cached pages may be modified through this handle. Until it is closed, they are read under
+    /// the exclusive lock, because their writeback during a revocation could not wait for that lock.
+    pub async fn allow_page_writes(&self) -> Result<()> {
+        let add_writer = |operation: &mut Operation<'_>| {
+            if operation.has_cached_pages(self.inode()) {
+                Inode::load_open(operation, self.inode(), LockMode::Exclusive, &self.description.status)?;
+            }
+            if !self.description.is_page_writer.swap(true, Ordering::Relaxed) {
+                operation.add_page_writer(self.inode());
+            }
+            Ok(())
+        };
+        self.description.shared.client.run(add_writer).await
+    }
+}
