@@ -261,7 +261,8 @@ impl Dispatcher {
         match outcome {
             Ok(result) => {
                 let (node_count, read_bytes) = (result.nodes.len(), result.read_bytes);
-                tracing::info!(target: EVENT_TARGET, event = "attempt_completed", attempt_id = attempt_id.0, node_count, read_bytes);
+                let edit_count: usize = result.nodes.iter().map(|child| child.delta.edits().len()).sum();
+                tracing::info!(target: EVENT_TARGET, event = "attempt_completed", attempt_id = attempt_id.0, node_count, edit_count, read_bytes);
                 self.totals.task_count += 1;
                 self.totals.read_bytes = self.totals.read_bytes.saturating_add(read_bytes);
                 self.totals.add_writes(&result.writes);
