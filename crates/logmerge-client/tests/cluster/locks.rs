@@ -239,10 +239,10 @@ async fn advisory_lock_excludes_others_across_a_failover() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn operation_on_two_contended_names_keeps_their_inodes_between_its_requests() {
+async fn operation_on_contended_names_keeps_their_inodes_between_its_requests() {
     use logmerge_format::{EntryValue, FixedValue};
     let (_cluster, [client, others @ ..]) = start_cluster::<5>(Settings::default()).await;
-    let inodes = [create_inode(&others[0]).await, create_inode(&others[1]).await];
+    let inodes = futures::future::join_all(others.iter().map(create_inode)).await;
     let write_entries = |operation: &mut Operation<'_>| {
         inodes.iter().try_for_each(|inode| {
             operation.put(create_name(inode), EntryValue { inode: inode.0, file_type: 8 }.encode())
@@ -261,5 +261,5 @@ async fn operation_on_two_contended_names_keeps_their_inodes_between_its_request
         keys.try_for_each(|key| operation.get(&key, LockMode::Exclusive).map(drop))
     });
     tokio::select! { () = read_files => {}, _ = revoke_names => {} }
-    assert!(get_counter(&client, "client_lock_requests") <= 4);
+    assert!(get_counter(&client, "client_lock_requests") <= 2 * inodes.len() as u64);
 }

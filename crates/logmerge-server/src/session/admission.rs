@@ -99,6 +99,8 @@ struct Account {
     credit: Credit,
     /// `RevokeCredit` has been sent since the last grant.
     is_revoked: bool,
+    /// The last grant is not revoked before this time. The client would otherwise return it unused.
+    revocable_at: Duration,
 }
 
 fn compute_space_cost(credit: &Credit) -> u64 {
@@ -142,7 +144,7 @@ impl Admission {
     pub fn replace_client(&mut self, client_id: ClientId, credit: Credit) {
         self.remove_client(client_id);
         self.outstanding_bytes += compute_space_cost(&credit);
-        self.accounts.insert(client_id, Account { credit, is_revoked: false });
+        self.accounts.insert(client_id, Account { credit, ..Account::default() });
     }
 
     pub fn return_credit(&mut self, client_id: ClientId, returned: Credit) {
@@ -166,7 +168,7 @@ impl Admission {
         // Small commits write more bytes of tree nodes than their credit, so space can shrink without a request.
         let is_overcommitted = self.outstanding_bytes > load.get_available_bytes(CreditKind::Items);
         if pressure >= 1.0 || is_overcommitted {
-            self.revoke_all_credit();
+            self.revoke_all_credit(now);
         }
         // Merge rounds add dead blocks also while no client asks for credit.
         self.is_space_requested |= load.get_available_bytes(CreditKind::Deletes) == 0;
@@ -176,9 +178,12 @@ impl Admission {
         self.pending = pending;
     }
 
-    fn revoke_all_credit(&mut self) {
+    fn revoke_all_credit(&mut self, now: Duration) {
         for (client_id, account) in &mut self.accounts {
-            if account.credit != Credit::default() && !std::mem::replace(&mut account.is_revoked, true) {
+            if account.credit != Credit::default()
+                && now >= account.revocable_at
+                && !std::mem::replace(&mut account.is_revoked, true)
+            {
                 self.messages.push((*client_id, ServerMessage::RevokeCredit));
             }
         }
@@ -192,6 +197,7 @@ impl Admission {
             let account = self.accounts.entry(request.client_id).or_default();
             account.credit[request.kind as usize] += granted_bytes;
             account.is_revoked = false;
+            account.revocable_at = now + self.settings.lease / 200;
             self.outstanding_bytes += granted_bytes * SPACE_COSTS[request.kind as usize];
         }
         self.messages.push((request.client_id, ServerMessage::Credit { kind: request.kind, result }));
@@ -232,7 +238,7 @@ impl Admission {
 
         // Idle credit, uncommitted deletes, unmerged trees and dead blocks may each give space back.
         self.is_space_requested = true;
-        self.revoke_all_credit();
+        self.revoke_all_credit(request.received_at + waited);
         let can_merge = load.get_unmerged_bytes() > 0 && !load.is_merge_paused;
         self.is_merge_requested |= can_merge;
         if request.kind == CreditKind::Deletes {

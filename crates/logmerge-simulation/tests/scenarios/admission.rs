@@ -80,6 +80,27 @@ fn file_system_full_of_inline_files_deletes_and_fills_as_far_again() {
 }
 
 #[test]
+fn concurrent_clients_fill_the_file_system_to_its_reserves_and_empty_it() {
+    run_scenario(create_options_with_capacity(40), async |Simulation { cluster, .. }| {
+        cluster.network().set_latency(Duration::ZERO..=Duration::from_millis(2));
+        let clients = join_all((0..20).map(|_| connect_client(cluster))).await;
+        let fills = clients.iter().enumerate().map(async |(index, client)| {
+            client.create_dir(index.to_string()).await.unwrap();
+            fill_file_system(client, &format!("{index}/file"), [3000, 50_000][index % 2]).await
+        });
+        join_all(fills).await;
+        assert_eq!(cluster.merge_and_wait().await.space.available_bytes, 0);
+        let removals = clients.iter().enumerate().map(async |(index, client)| {
+            remove_contents(client, index.to_string().as_ref()).await.unwrap();
+            assert_eq!(client.fence_count(), 0);
+            client.close().await.unwrap();
+        });
+        join_all(removals).await;
+        assert_no_write_refused(cluster);
+    });
+}
+
+#[test]
 fn unevenly_filled_stores_give_enospc_and_refuse_no_write() {
     let mut options = ClusterOptions { store_count: 8, ..create_options_with_capacity(64) };
     options.settings.dirty_limit = ByteSize::mib(2);
