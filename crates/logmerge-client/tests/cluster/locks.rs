@@ -256,10 +256,17 @@ async fn operation_on_contended_names_keeps_their_inodes_between_its_requests() 
         }
     }));
     // The release of a name offers its inode as well.
-    let read_files = run_operation(&client, |operation| {
-        let mut keys = inodes.iter().flat_map(|inode| [create_name(inode), Key::for_inode(*inode)]);
-        keys.try_for_each(|key| operation.get(&key, LockMode::Exclusive).map(drop))
-    });
+    let read_files = async {
+        for _ in 0..50 {
+            let max_count = get_counter(&client, "client_lock_requests") + 2 * inodes.len() as u64;
+            run_operation(&client, |operation| {
+                let mut keys = inodes.iter().flat_map(|inode| [create_name(inode), Key::for_inode(*inode)]);
+                keys.try_for_each(|key| operation.get(&key, LockMode::Exclusive).map(drop))
+            })
+            .await;
+            assert!(get_counter(&client, "client_lock_requests") <= max_count, "a lock was requested twice");
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
     tokio::select! { () = read_files => {}, _ = revoke_names => {} }
-    assert!(get_counter(&client, "client_lock_requests") <= 2 * inodes.len() as u64);
 }

@@ -99,7 +99,8 @@ struct Account {
     credit: Credit,
     /// `RevokeCredit` has been sent since the last grant.
     is_revoked: bool,
-    /// The last grant is not revoked before this time. The client would otherwise return it unused.
+    /// The last grant is not revoked before this time. The client would otherwise return it unused, while its
+    /// operation waits for a lock or for another kind of credit.
     revocable_at: Duration,
 }
 
@@ -197,7 +198,7 @@ impl Admission {
             let account = self.accounts.entry(request.client_id).or_default();
             account.credit[request.kind as usize] += granted_bytes;
             account.is_revoked = false;
-            account.revocable_at = now + self.settings.lease / 200;
+            account.revocable_at = now + self.settings.lease / 50;
             self.outstanding_bytes += granted_bytes * SPACE_COSTS[request.kind as usize];
         }
         self.messages.push((request.client_id, ServerMessage::Credit { kind: request.kind, result }));

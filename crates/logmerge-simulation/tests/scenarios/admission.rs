@@ -82,11 +82,11 @@ fn file_system_full_of_inline_files_deletes_and_fills_as_far_again() {
 #[test]
 fn concurrent_clients_fill_the_file_system_to_its_reserves_and_empty_it() {
     run_scenario(create_options_with_capacity(40), async |Simulation { cluster, .. }| {
-        cluster.network().set_latency(Duration::ZERO..=Duration::from_millis(2));
+        cluster.network().set_latency(Duration::ZERO..=Duration::from_millis(10));
         let clients = join_all((0..20).map(|_| connect_client(cluster))).await;
         let fills = clients.iter().enumerate().map(async |(index, client)| {
             client.create_dir(index.to_string()).await.unwrap();
-            fill_file_system(client, &format!("{index}/file"), [3000, 50_000][index % 2]).await
+            fill_file_system(client, &format!("{index}/file"), [3000, 50_000, 300_000][index % 3]).await
         });
         join_all(fills).await;
         assert_eq!(cluster.merge_and_wait().await.space.available_bytes, 0);
