@@ -3,8 +3,8 @@
 //! An operation **pins** its locks from their grant, or from the start of a load, and revocations wait for pins.
 //!
 //! - No deadlock: an operation holds no pin while it waits for a lock, for credit or for a commit.
-//! - No starvation: each request lists every lock that the operation has needed so far, and is sent under its
-//!   first ticket before the pins end. So the oldest operation loses nothing that it has been granted.
+//! - No starvation: each request after the first lists every lock that the operation has needed so far, and is
+//!   sent under its first ticket before the pins end. So the oldest operation loses nothing that it has been granted.
 
 use std::sync::Arc;
 
@@ -176,7 +176,7 @@ impl<'a> Runner<'a> {
             return None;
         }
         let mut locks = Vec::from_iter(context.locks.iter().cloned());
-        if locks.len() > MAX_REQUEST_LOCKS {
+        if context.ticket.is_none() || locks.len() > MAX_REQUEST_LOCKS {
             locks.retain(|(range, mode)| !state.locks.is_held(range, *mode));
             locks.truncate(MAX_REQUEST_LOCKS);
         }

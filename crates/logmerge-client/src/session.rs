@@ -61,17 +61,14 @@ async fn probe_server(shared: &Shared, server_index: usize) -> Result<LeaderConn
     }
 }
 
-/// With `relay_sessions`, replaces `direct` by a connection through a random server, if that answers promptly.
+/// With `relay_sessions`, replaces `direct` by a connection through a random follower, if that answers promptly.
 async fn choose_route(shared: &Shared, direct: LeaderConnection) -> LeaderConnection {
-    if !shared.settings().relay_sessions {
+    let server_count = shared.transport.server_addresses().len();
+    if !shared.settings().relay_sessions || server_count == 1 {
         return direct;
     }
-    let transport = &shared.transport;
-    let relay_index =
-        transport.environment().random.generate_u64() as usize % transport.server_addresses().len();
-    if relay_index == direct.server_index {
-        return direct;
-    }
+    let offset = 1 + shared.transport.environment().random.generate_u64() as usize % (server_count - 1);
+    let relay_index = (direct.server_index + offset) % server_count;
     match timeout(shared.settings().lease / 20, connect_session(shared, relay_index, Service::RelayedSession))
         .await
     {

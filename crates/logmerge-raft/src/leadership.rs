@@ -302,8 +302,13 @@ impl<S: StateMachine> Leadership<S> {
                 std::mem::take(&mut self.0.queues.lock().as_mut().ok_or(NotLeader)?.confirmation_senders);
             let start_nanos = self.confirm_with_quorum(raft).await?;
             self.0.lease_expiry_nanos.store(start_nanos + lease_nanos, Ordering::Release);
+            let sender_count = senders.len();
             for sender in senders {
                 let _ = sender.send(());
+            }
+            // The renewals of hundreds of clients would otherwise keep a round in flight at all times.
+            if sender_count > 1 {
+                tokio::time::sleep(timeouts.retry_interval / 4).await;
             }
             let _ = timeout(timeouts.heartbeat_interval, self.0.confirmation_requested.notified()).await;
         }

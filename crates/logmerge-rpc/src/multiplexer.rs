@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::{Receiver, RpcError, Sender};
 
 /// A packet is sent when it has this many messages, or after `FLUSH_DELAY`.
-const PACKET_MESSAGE_COUNT: usize = 4;
+const PACKET_MESSAGE_COUNT: usize = 10;
 /// tokio rounds the deadline up to a whole millisecond.
 const FLUSH_DELAY: Duration = Duration::from_micros(100);
 /// A stream with more unread messages ends, so that it does not delay the others.

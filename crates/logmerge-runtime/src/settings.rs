@@ -69,8 +69,8 @@ pub struct Settings {
 
     /// A server takes a snapshot when its Raft log has grown by this size and by half of the last snapshot's.
     pub raft_log_size: ByteSize,
-    /// Whether clients spread their sessions over all servers, which pass them on to the leader in batches. It
-    /// divides the leader's packets by up to four. It is off because it adds a network hop to each message; turn it
+    /// Whether clients spread their sessions over the followers, which pass them on to the leader in batches. It
+    /// divides the leader's packets by up to ten. It is off because it adds a network hop to each message; turn it
     /// on when the leader's packet rate is the limit (`journal/lock-transfer.md`).
     pub relay_sessions: bool,
 }

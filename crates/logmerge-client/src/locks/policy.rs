@@ -1,7 +1,7 @@
 //! How much the client requests beyond what it needs, and releases beyond what it must. No choice made here
 //! affects correctness: `State::is_releasable` guards every voluntary release.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
 use logmerge_format::{EntryValue, FixedValue, InodeNumber, Key, KeyFields, KeyKind, KeyRange};
@@ -19,7 +19,11 @@ const BLOCK_MISS_THRESHOLD: u32 = 8;
 /// Revocations of absent names in one directory, within `ABSENT_NAME_PERIODS`, at which all its names are released.
 const ABSENT_NAME_THRESHOLD: u32 = 4;
 const ABSENT_NAME_PERIODS: u64 = 8;
+/// An idle writer shares its locks, and takes them back, in aligned regions of this many inodes.
+const REGION_INODE_COUNT: u64 = 1024;
 const MAX_TRACKED_INODES: usize = 1 << 16;
+const IDLE_READ_THRESHOLD: u64 = 4;
+const MAX_SHARED_REGIONS: usize = 64;
 const MAX_CREATED_NAMES: usize = 2048;
 /// Held ranges examined for each range that a grant adds while the lock cache is over its limit.
 const RELEASE_STEPS_PER_RANGE: usize = 32;
@@ -34,6 +38,10 @@ pub(crate) struct LockUsage {
     /// The single names that are kept after their commit.
     created_names: BTreeSet<Key>,
     period_count: u64,
+    /// Consecutive revocations for readers, in groups that were not being written.
+    idle_read_count: u64,
+    /// The regions that this client shared most recently.
+    shared_regions: VecDeque<u64>,
     /// For each block, a bit for each inode whose lock was missing in this period.
     missed_inodes: HashMap<u64, u64>,
     /// For each directory, the number of its absent names that were revoked in this period.
@@ -78,9 +86,13 @@ impl LockUsage {
     }
 }
 
-fn get_block_range(inode: InodeNumber) -> KeyRange {
-    let first = inode.0 - inode.0 % BLOCK_INODE_COUNT;
-    KeyRange::for_inodes(InodeNumber(first), InodeNumber(first + BLOCK_INODE_COUNT - 1))
+fn get_aligned_range(inode: InodeNumber, inode_count: u64) -> KeyRange {
+    let first = inode.0 - inode.0 % inode_count;
+    KeyRange::for_inodes(InodeNumber(first), InodeNumber(first + inode_count - 1))
+}
+
+pub(super) fn get_block_range(inode: InodeNumber) -> KeyRange {
+    get_aligned_range(inode, BLOCK_INODE_COUNT)
 }
 
 /// The time item and all entries of `directory`.
@@ -106,6 +118,10 @@ impl State {
             return unallocated;
         }
         let KeyFields { inode, kind, .. } = parse_item_key(&required.start);
+        let region = inode.0 / REGION_INODE_COUNT;
+        if mode == LockMode::Exclusive && self.lock_usage.shared_regions.contains(&region) {
+            return get_aligned_range(inode, REGION_INODE_COUNT);
+        }
         match kind {
             KeyKind::DirectoryEntry => get_directory_range(inode),
             KeyKind::DirectoryTime if mode != LockMode::Shared => get_directory_range(inode),
@@ -142,6 +158,40 @@ impl State {
         }
     }
 
+    /// The range around `required` to downgrade for a reader, if this client has stopped writing in that inode
+    /// group. Otherwise each first read of its old files would be a revocation.
+    pub(super) fn choose_idle_region(&mut self, required: &KeyRange) -> Option<KeyRange> {
+        let inode = required.start.parse_fields()?.inode;
+        let group = get_spanned_inodes(&KeyRange::for_group(inode.group()));
+        let mut used_inodes =
+            self.lock_usage.used_inodes.iter().flat_map(|used| used.range(group.clone()).rev());
+        if used_inodes.any(|(_, is_written)| *is_written) {
+            self.lock_usage.idle_read_count = 0;
+            return None;
+        }
+        // Every walker would get all names of a directory, and the next create there would revoke them all.
+        if !self.locks.is_next_to_exclusive_range(required) || self.is_path_walk(required) {
+            return None;
+        }
+        self.lock_usage.idle_read_count += 1;
+        if self.lock_usage.idle_read_count < IDLE_READ_THRESHOLD {
+            return None;
+        }
+        let mut range = get_aligned_range(inode, REGION_INODE_COUNT);
+        if let Some(unallocated) =
+            self.free_inodes.iter_ranges().find(|unallocated| unallocated.overlaps(&range))
+        {
+            range.end = unallocated.start;
+        }
+        if range.is_empty() || !self.is_releasable(&range, Some(LockMode::Shared)) {
+            return None;
+        }
+        let regions = &mut self.lock_usage.shared_regions;
+        regions.truncate(MAX_SHARED_REGIONS - 1);
+        regions.push_front(inode.0 / REGION_INODE_COUNT);
+        Some(range)
+    }
+
     /// Releases the single names that a commit deleted.
     pub fn release_committed_names(&mut self, changes: &Changes) {
         let LockUsage { single_names, created_names, .. } = &mut self.lock_usage;
@@ -175,8 +225,7 @@ impl State {
     fn release_single_names(&mut self, names: Vec<Key>) {
         let mut released = Vec::new();
         for mut name in names {
-            let entry = self.items.get_committed(&name, self.tick).flatten();
-            let child = entry.and_then(|entry| EntryValue::decode(&entry).ok());
+            let child = self.get_cached_entry(&name);
             let child_mode =
                 child.and_then(|child| self.locks.get_mode(&Key::for_inode(InodeNumber(child.inode))));
             if child_mode == Some(LockMode::Exclusive) {

@@ -143,17 +143,24 @@ impl State {
         }
         let mut offers = self.choose_offers(&pending.revocation);
         offers.insert(0, (required.clone(), retained.unwrap_or(LockMode::Exclusive)));
+        let idle_region =
+            if retained == Some(LockMode::Shared) { self.choose_idle_region(required) } else { None };
         let mut transfers = Vec::new();
         if pending.revocation.requester.is_some() {
             transfers = self.build_transfers(&offers);
-            for (range, mode) in
-                offers.iter().filter(|offer| self.locks.is_held(&offer.0, LockMode::Exclusive))
+            for (range, mode) in offers
+                .iter()
+                .filter(|offer| idle_region.is_none() && self.locks.is_held(&offer.0, LockMode::Exclusive))
             {
                 self.loans.record_lent_range(range, *mode);
             }
         }
         let restrictions = offers.into_iter().map(|(range, mode)| (range, get_retained_mode(mode)));
-        self.release_locks(Some(revocation_id), restrictions.collect(), transfers);
+        self.release_locks(
+            Some(revocation_id),
+            restrictions.chain(idle_region.map(|range| (range, retained))).collect(),
+            transfers,
+        );
         true
     }
 

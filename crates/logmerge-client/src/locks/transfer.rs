@@ -10,7 +10,7 @@ use logmerge_format::{
 use logmerge_rpc::messages::{ItemRange, LockMode, MAX_TRANSFER_BYTES, Revocation, Transfer};
 use logmerge_runtime::HashMap;
 
-use super::policy::BLOCK_INODE_COUNT;
+use super::policy::get_block_range;
 use super::{get_spanned_inodes, is_single_name, iter_protected_ranges, join_ranges};
 use crate::items::Changes;
 use crate::loader::validate_value;
@@ -100,9 +100,7 @@ impl State {
         // Names that it holds one by one conflict with nobody, and stay.
         let adjacent_mode = self.locks.get_mode(&name.end);
         let is_reader = adjacent_mode == Some(LockMode::Shared) && mode == LockMode::Exclusive;
-        let value = self.items.get_committed(&name.start, self.tick).flatten();
-        let Some((entry, requester)) = value.and_then(|value| EntryValue::decode(&value).ok()).zip(requester)
-        else {
+        let Some((entry, requester)) = self.get_cached_entry(&name.start).zip(requester) else {
             return Vec::from_iter(is_reader.then_some((names, mode)));
         };
 
@@ -157,8 +155,11 @@ impl State {
         desired: &KeyRange,
         mode: LockMode,
     ) -> Vec<Offer> {
-        let (first, last) = get_spanned_inodes(desired).into_inner();
-        let inodes = (first.0..=last.0).take(BLOCK_INODE_COUNT as usize).map(InodeNumber);
+        let (first, last) = get_spanned_inodes(
+            &get_block_range(required_inode).intersect(desired).unwrap_or(desired.clone()),
+        )
+        .into_inner();
+        let inodes = (first.0..=last.0).map(InodeNumber);
         let is_idle = |inode| match mode {
             LockMode::Shared => !self.lock_usage.is_recently_written(inode),
             _ => !self.lock_usage.is_recently_used(inode..=inode),
@@ -175,6 +176,20 @@ impl State {
             .collect();
         join_ranges(&mut ranges);
         ranges.into_iter().map(|range| (range, mode)).collect()
+    }
+
+    /// Whether `required` is known to be the name or the attributes of a directory.
+    pub(super) fn is_path_walk(&self, required: &KeyRange) -> bool {
+        match required.start.parse_fields() {
+            Some(KeyFields { inode, kind: KeyKind::Inode, .. }) => self.is_cached_directory(inode),
+            _ => self
+                .get_cached_entry(&required.start)
+                .is_some_and(|entry| entry.file_type == DIRECTORY_FILE_TYPE),
+        }
+    }
+
+    pub(super) fn get_cached_entry(&self, name: &Key) -> Option<EntryValue> {
+        EntryValue::decode(&self.items.get_committed(name, self.tick)??).ok()
     }
 
     fn is_cached_directory(&self, inode: InodeNumber) -> bool {

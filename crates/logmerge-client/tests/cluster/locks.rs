@@ -140,6 +140,35 @@ async fn creates_in_a_contended_directory_cause_no_revocations() {
     assert_eq!(count_revocations(), revocation_count + 1);
 }
 
+#[tokio::test(start_paused = true)]
+async fn idle_writer_shares_its_files_after_a_few_revocations_and_regains_them_in_one_request() {
+    let (_cluster, [writer, reader]) = start_cluster(Settings::default()).await;
+    let inodes = join_all((0..500).map(|_| create_inode(&writer))).await;
+    sleep(Settings::default().lease / 2).await;
+    for inode in inodes.iter().step_by(50) {
+        assert!(get_item(&reader, &Key::for_inode(*inode)).await.is_some());
+    }
+    assert_eq!(get_counter(&writer, "client_revocations"), 4);
+    reader.close().await.unwrap();
+    let request_count = get_counter(&writer, "client_lock_requests");
+    for inode in inodes {
+        put_item(&writer, &Key::for_inode(inode), "changed").await;
+    }
+    assert_eq!(get_counter(&writer, "client_lock_requests"), request_count + 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn lent_locks_return_to_a_busy_writer_without_a_request() {
+    let (_cluster, [writer, reader]) = start_cluster(Settings::default()).await;
+    let key = Key::for_inode(create_inode(&writer).await);
+    assert!(get_item(&reader, &key).await.is_some());
+    sleep(Settings::default().lease / 2).await;
+    let request_count = get_counter(&writer, "client_lock_requests");
+    put_item(&writer, &key, "changed").await;
+    assert_eq!(get_counter(&writer, "client_lock_requests"), request_count);
+    assert_eq!(get_item(&reader, &key).await.unwrap(), "changed");
+}
+
 /// Hazard 36.
 #[tokio::test(start_paused = true)]
 async fn continuous_local_writes_do_not_starve_a_revocation() {

@@ -194,7 +194,6 @@ impl Harness {
         run_unit: impl AsyncFn(usize, u64),
     ) -> Costs {
         let (initial, total_count) = (self.read_counters().await, unit_count * CLIENT_COUNT as u64);
-        println!("measuring {workload}");
         let units = (0..total_count).map(async |seed| {
             let jitter: f64 = StdRng::seed_from_u64(!seed).random();
             sleep(interval.mul_f64((seed % unit_count) as f64 + jitter)).await;

@@ -51,7 +51,7 @@ async fn churn_stays_within_its_costs() {
         harness.time_call("rmdir", mount.remove_entry(&directory, true)).await;
     };
     let costs = harness.measure_units("churn", 12, FILE_INTERVAL * 20, FILE_COUNT, run_directory).await;
-    costs.assert_at_most(&[("leader_packets", 4.0), ("client_commits", 0.2), ("store_read_blocks", 1.0)]);
+    costs.assert_at_most(&[("leader_packets", 3.3), ("client_commits", 0.2), ("store_read_blocks", 1.0)]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -248,7 +248,8 @@ pub enum ClientMessage {
     RenewLease {
         sent_at: Duration,
     },
-    /// Lists every lock that an operation is known to need, held or not. They are granted together, and the
+    /// Lists the locks that an operation lacks and, under a ticket, also those that it holds.
+    /// They are granted together, and the
     /// client pins nothing while it waits, so requests cannot deadlock. An operation that turns out to need
     /// more sends a larger request under its ticket before it unpins, so the oldest operation always finishes.
     RequestLocks {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use logmerge_format::{IndexUnit, InodeGroup, KeyKind, KeyRange, NodeRef, SegmentId};
+use logmerge_format::{IndexUnit, InodeGroup, InodeRun, KeyKind, KeyRange, NodeRef, SegmentId};
 use logmerge_rpc::messages::{DirectorySources, LogSource, MAX_VIEW_NAMES, View};
 use proptest::collection::vec;
 use proptest::prelude::*;
