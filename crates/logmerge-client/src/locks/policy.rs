@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
-use logmerge_format::{EntryValue, FixedValue, InodeNumber, Key, KeyFields, KeyKind, KeyRange};
+use logmerge_format::{InodeNumber, Key, KeyFields, KeyKind, KeyRange};
 use logmerge_rpc::messages::{LockMode, Revocation};
 use logmerge_runtime::HashMap;
 
