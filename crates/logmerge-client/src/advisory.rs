@@ -16,6 +16,7 @@ impl Client {
         &self,
         lock: AdvisoryLock,
     ) -> Result<Option<AdvisoryLock>, ClientError> {
+        self.release_before_upgrade(lock).await?;
         self.apply_advisory_action(AdvisoryAction::Lock, lock).await
     }
 
@@ -25,6 +26,7 @@ impl Client {
         lock: AdvisoryLock,
         interrupt: impl Future<Output = ()>,
     ) -> Result<bool, ClientError> {
+        self.release_before_upgrade(lock).await?;
         let action = AdvisoryAction::Lock;
         let mut interrupt = std::pin::pin!(interrupt);
         loop {
@@ -43,11 +45,23 @@ impl Client {
                 return Ok(true);
             }
             tokio::select! {
-                biased;
-                () = &mut interrupt => return Ok(false),
-                () = changed => {}
-            }
+                            biased;
+                            () = &mut interrupt => return Ok(false),
+                            () = changed => {}
+            // The leader fences a silent holder only if a request has met it since its last renewal.
+            () = tokio::time::sleep(self.shared.settings().lease / 2) => {}
+                        }
         }
+    }
+
+    /// As on Linux, an upgrade of a `flock` first drops the shared lock, so that two upgrades cannot deadlock.
+    async fn release_before_upgrade(&self, lock: AdvisoryLock) -> Result<(), ClientError> {
+        let is_replaced =
+            |held: &AdvisoryLock| held.owner == lock.owner && held.overlaps(&lock) && !held.is_exclusive;
+        let is_upgrade = lock.is_flock
+            && lock.is_exclusive
+            && self.shared.state.lock().advisory_locks.iter().any(is_replaced);
+        if is_upgrade { self.release_advisory_lock(lock).await } else { Ok(()) }
     }
 
     /// Sends nothing if the owner holds no lock in the range.

@@ -250,6 +250,17 @@ async fn writeback_longer_than_the_lease_delays_the_release_without_a_fence() {
     assert_eq!(get_counter(&mapper, "client_fences"), 0);
 }
 
+#[tokio::test(start_paused = true)]
+async fn advisory_lock_holder_that_dies_during_a_wait_is_fenced_after_one_lease() {
+    let (_cluster, [holder, waiter]) = start_cluster(Settings::default()).await;
+    let (lock, lease) = (create_advisory_lock(InodeNumber(7)), Settings::default().lease);
+    assert_eq!(holder.try_acquire_advisory_lock(lock).await, Ok(None));
+    let mut acquired = std::pin::pin!(waiter.acquire_advisory_lock(lock, std::future::pending()));
+    assert!(timeout(lease, &mut acquired).await.is_err());
+    drop(holder);
+    assert_eq!(timeout(lease * 3 / 2, acquired).await, Ok(Ok(true)));
+}
+
 /// Hazard 48.
 #[tokio::test(start_paused = true)]
 async fn advisory_lock_excludes_others_across_a_failover() {

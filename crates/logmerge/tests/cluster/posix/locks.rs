@@ -93,3 +93,14 @@ fn signal_interrupts_a_wait_for_a_byte_range() {
         assert_eq!(cluster.run_script(script), "interrupted\n");
     });
 }
+
+#[test]
+fn two_nodes_that_upgrade_a_shared_flock_do_not_deadlock() {
+    run_in_each_kernel_mode("", |cluster, _| {
+        cluster.run_script(
+            "exec 3> mnt/0/file 4> mnt/1/file; flock --shared 3; flock --shared 4
+            upgrade_lock() { flock --timeout 30 $1; flock --unlock $1; }
+            upgrade_lock 3 & upgrade_lock 4; wait $!",
+        );
+    });
+}

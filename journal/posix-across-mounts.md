@@ -1,0 +1,71 @@
+# POSIX behavior across mounts
+
+Linux 7.3, debug builds, on a 32-core host with a load average of 55 to 85, so times are upper bounds. `--legacy-kernel` only leaves
+features unnegotiated: no real 5.14 kernel was run.
+
+## Writeback of mapped pages
+
+A release used to wait a quarter of the lease for an invalidation. With two stores paused for 4 s, the late writeback overwrote another
+node's write in 126 of 256 pages. The timeout existed because an invalidation could wait for a request that needed a stronger lock.
+
+- Rejected: failing a late writeback with `EIO`. It loses data under a slow disk.
+- Kept: no timeout. While a file is open `O_RDWR`, its pages are cached only under the exclusive lock, so nothing needs an upgrade.
+  `ExtendRevocations` moves the deadline while writeback progresses. A remote write to a 128 MiB mapping under constant modification
+  waited at most 5.8 s, and nothing was lost.
+
+What removing the timeout exposed:
+
+| Symptom | Cause | Change |
+|---|---|---|
+| Legacy mode: 16 writers and a remote `ls -l` got the writing node fenced (before: 84 s for the test) | Each WRITE during a pass caused another pass, and the writer locked the page again before the pass woke | A partial page is no fill; a WRITE of whole pages drops them itself. The test takes 12 s |
+| Legacy mode: a mapping missed a `write` of its own thread | Inferred: the kernel unlocks the page before it sends WRITE, and a READ overtook it | READ waits for a received WRITE; write-only files use direct I/O; a direct write invalidates its range and patches writebacks meanwhile |
+| A node that renamed directories in a loop was fenced. Wrong guess: the page cache again | Each rename renewed the expiry of the cached name | A rename copies the expiry. An overdue revocation now logs what it waits for |
+| The model test hung | My range invalidation waited for a page that its own WRITE had locked, after `fcntl` added `O_APPEND` | Such an append is a write through the page cache |
+
+Not closed: in legacy mode a READ can still overtake a WRITE that the kernel has not queued yet. It was not observed after the change.
+
+## `close` and `flock`
+
+RELEASE is a background request, and FLUSH does not say whether it is the last close. The new test failed on the old code.
+
+- Rejected: a grace period before `EAGAIN`. It is slow and still a race.
+- Kept: the leader asks the holder to confirm a conflict. If a descriptor of that file has been closed, the holder first passes a barrier
+  through its own FUSE queue. A failing attempt costs one more round trip; a successful one costs nothing.
+
+Found by reading, then reproduced: two upgrades of a shared `flock` deadlocked, and a holder that died after the waiter had begun to wait
+was not fenced after its lease.
+
+## `getcwd`
+
+`getcwd` reads dentries and sends no request, and no notification moves a dentry. Only a lookup of the new path does. Doing that before the
+remote `rename` returns is impossible in general: the lookup needs this mount's rename mutex, and the renaming kernel holds its own while
+it waits, so two nodes that rename at once would wait for each other.
+
+- Rejected: polling each working directory. It would keep locks on all of them.
+- Kept: the leader forwards renamed directories every 500 ms. A mount that has one cached scans `/proc/*/cwd` and looks up the new paths.
+
+`copy_file_range` and `sendfile` have the same shape: both returned 0 on an old descriptor after a remote append, from the cached size. That
+is documented.
+
+## Hazards
+
+The tests are in `crates/logmerge/tests/cluster/posix/`. Each runs on three mounts in both modes and ends with `fsck`.
+
+| Hazard | Tests | Smaller than proposed |
+|---|---|---|
+| 36 Starvation | `deletion::listing_and_writers_progress_during_a_large_delete`, `names::repeated_renames_of_a_directory_do_not_starve_another_node` | Not timed. By hand, `ls -l` took 0.36 to 0.51 s, and 0.47 to 0.85 s in legacy mode |
+| 38 Unreachable files | `races::rmdir_and_a_new_name_in_the_directory_have_one_winner` | |
+| 39 Stale checks, cycles | The other three in `races`, `names::directory_moved_by_another_node_can_be_moved_again` | |
+| 40 Open file, orphan | `deletion::unlinked_open_file_survives_a_failover_and_is_freed_when_its_node_dies` | |
+| 41 Double free | `deletion::sweeper_and_a_slow_truncation_free_each_block_once` | 16,384 blocks |
+| 42 Mount deadlock | `mappings::invalidation_does_not_deadlock_with_reads_writes_faults_and_renames` | |
+| 43 Appends | `contents::appends_from_several_nodes_keep_every_record` | 6 threads on 3 nodes |
+| 44 Short output | `contents::open_descriptor_sees_remote_writes_and_survives_remote_unlink` | |
+| 45 Missing output | `names::polled_name_is_visible_as_soon_as_it_is_created`, `pipelines::snakemake_*` | |
+| 46 Atomic replace | `names::name_under_atomic_replacement_always_opens` | |
+| 47 readdir | `names::listing_returns_*` | 10,000 entries |
+| 48 File locks | All of `locks` | |
+| 49 mtime | `attributes::derived_file_is_newer_than_its_input_despite_clock_skew` (libfaketime in one mount process), `attributes::inode_numbers_and_*` | |
+| 50 Shared mmap | `mappings::mappings_on_several_nodes_lose_no_store`, `mappings::slow_writeback_*`, `programs::sqlite_with_a_write_ahead_log_*` | |
+| 51 getcwd, st_ino | `names::getcwd_follows_a_rename_by_another_node`, `names::working_directory_and_*`, `attributes::inode_numbers_and_*` | |
+| 52 Cromwell | `pipelines::tasks_that_hard_link_and_sync_keep_the_backlog_bounded` | Its file operations, not Cromwell itself |
