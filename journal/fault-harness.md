@@ -63,5 +63,7 @@ from a name change if the fence came after that thread's last successful one, or
 
 Uniformly random bytes rarely decode. Padding a mutated input with zeros and keeping what decodes needs no samples and follows new
 message types. File mutations mostly get a valid checksum. That found a store that trusted the lengths in a zone summary (154 MB used on
-an 8 MiB store); reading the code beside it found an unchecked zone size and generation. Commands and snapshots are only decoded, not
+an 8 MiB store); reading the code beside it found an unchecked zone size and generation. At 20 times the cases it found a panic on
+Raft index 2^64 - 1, and a record that was valid by accident: the CRC of no bytes is zero, so a header torn after its id passed as an empty
+block when the id equalled the zone's generation. Empty blocks are now invalid. Commands and snapshots are only decoded, not
 applied, and the fuzzers have no coverage feedback.

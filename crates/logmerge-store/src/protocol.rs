@@ -26,9 +26,10 @@ impl Block {
         BlockRef { id: self.id, length_bytes: self.contents.len() as u32, checksum: self.checksum }
     }
 
+    /// The CRC of no bytes is zero, so a torn record that ends in zeros could pass for an empty block.
     pub fn is_valid(&self) -> bool {
         self.id.block_index < MAX_SEGMENT_BLOCKS
-            && self.contents.len() <= MAX_BLOCK_BYTES
+            && (1..=MAX_BLOCK_BYTES).contains(&self.contents.len())
             && BlockRef::new(self.id, &self.contents).checksum == self.checksum
     }
 }

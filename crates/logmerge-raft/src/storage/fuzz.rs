@@ -34,9 +34,12 @@ fn create_files(identity: Identity) -> [(&'static str, Vec<Vec<u8>>); 4] {
     ]
 }
 
-#[tokio::test(start_paused = true)]
-async fn mutated_data_directory_loads_or_is_refused() {
-    run_cases(10_000, |random| {
+#[test]
+fn mutated_data_directory_loads_or_is_refused() {
+    run_cases(20_000, |random| {
+        // Receives the background jobs of this case.
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+        let _guard = runtime.enter();
         let server_count = if random.random() { 1 } else { 3 };
         let identity = Identity { cluster_id: ClusterId(7), server_index: 0, server_count };
         let (disk, files) = (SimulatedDisk::new(0), create_files(identity));

@@ -24,6 +24,16 @@ pub(super) enum Record {
     Marker,
 }
 
+impl Record {
+    pub fn get_log_id(&self) -> Option<LogId> {
+        match self {
+            Self::Append(Entry { log_id, .. }) | Self::Purge(log_id) => Some(*log_id),
+            Self::Reset(log_id) => *log_id,
+            Self::Truncate(_) | Self::Marker => None,
+        }
+    }
+}
+
 pub(super) struct SizedEntry {
     entry: Entry,
     /// The total size of the log's entries before this one, from an arbitrary origin.

@@ -32,7 +32,7 @@ pub(crate) use snapshot::{Snapshot, SnapshotFile, SnapshotStore, SnapshotWriter}
 use crate::StateMachine;
 use crate::applier::AppliedState;
 use crate::restart_rule::Activation;
-use crate::types::{RaftId, create_generation_entry};
+use crate::types::{LogId, RaftId, create_generation_entry};
 
 const FILE_PREFIX: &str = "raft-";
 const TEMPORARY_SUFFIX: &str = ".tmp";
@@ -104,6 +104,14 @@ fn tolerate_corruption<T>(identity: Identity, result: io::Result<T>) -> io::Resu
     }
 }
 
+/// Refuses an index whose successors could overflow.
+fn check_index(log_id: Option<LogId>) -> io::Result<()> {
+    match log_id.filter(|log_id| log_id.index > u64::MAX / 2) {
+        Some(log_id) => Err(io::Error::other(format!("Raft index is out of range (index={})", log_id.index))),
+        None => Ok(()),
+    }
+}
+
 /// What a disk holds. Reading it changes nothing.
 #[derive(Default)]
 struct DiskContents<S> {
@@ -119,6 +127,7 @@ impl<S: StateMachine> DiskContents<S> {
         match SnapshotFile::open(directory) {
             Ok(file) => {
                 contents.applied = file.decode()?;
+                check_index(contents.applied.meta.last_log_id)?;
                 contents.snapshot =
                     Some(Snapshot { meta: contents.applied.meta.clone(), snapshot: Arc::new(file) });
             }
@@ -127,7 +136,9 @@ impl<S: StateMachine> DiskContents<S> {
         }
         contents.log_end = read_segments(&*directory.disk, |mut payload| {
             while !payload.is_empty() {
-                contents.log.apply_record(decode_value(&mut payload)?);
+                let record: Record = decode_value(&mut payload)?;
+                check_index(record.get_log_id())?;
+                contents.log.apply_record(record);
             }
             Ok(contents.log.get_last_log_id().next_index())
         })?;

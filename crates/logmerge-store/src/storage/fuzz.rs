@@ -19,7 +19,7 @@ const OPTIONS: StorageOptions =
 fn create_block(block_index: u32) -> Block {
     Block::new(
         BlockId { block_index, ..FIRST_BLOCK_ID },
-        vec![FORMAT_VERSION; 20_000 * block_index as usize].into(),
+        vec![FORMAT_VERSION; 1 + 20_000 * block_index as usize].into(),
     )
 }
 
@@ -75,7 +75,14 @@ fn mutated_data_directory_is_refused_or_serves_only_intact_blocks() {
             .unwrap();
         let Ok(storage) = limit_allocations(MIN_FILE_BYTES as usize, open_storage) else { return false };
         for block in &blocks {
-            assert!(!matches!(storage.read_block(block.id), ReadResult::Found(found) if found != *block));
+            if let ReadResult::Found(found) = storage.read_block(block.id) {
+                assert!(
+                    found == *block,
+                    "expected={:?}, actual={:?}",
+                    block.to_reference(),
+                    found.to_reference()
+                );
+            }
         }
         runtime.block_on(storage.write_blocks(blocks.clone())).unwrap();
         storage.compact_zones().unwrap();

@@ -131,7 +131,7 @@ impl Fixture {
             _ => {
                 let max_length = [600, 20_000, MAX_BLOCK_BYTES][self.random.random_range(0..3)];
                 let lengths: Vec<_> = (0..self.random.random_range(1..8))
-                    .map(|_| self.random.random_range(0..=max_length))
+                    .map(|_| self.random.random_range(1..=max_length))
                     .collect();
                 self.write_blocks(lengths).await
             }
@@ -341,4 +341,17 @@ async fn foreign_data_directory_is_refused_unchanged() {
     assert_refused(options, "unsupported format version");
     disk.remove_file(IDENTITY_FILE_NAME).unwrap();
     assert_refused(options, "neither empty nor a store's");
+}
+
+#[tokio::test(start_paused = true)]
+async fn record_that_is_torn_after_its_id_is_not_an_empty_block() {
+    const ID_END_BYTES: u32 = 11;
+    let mut fixture = Fixture::new(9, MIN_FILE_BYTES);
+    // The id equals the zone's generation, so they cancel in the checksum.
+    let id = BlockId { block_index: 1, ..FIRST_BLOCK_ID };
+    fixture.storage.write_blocks(vec![Block::new(id, "contents".into())]).await.unwrap();
+    let offset = fixture.storage.index.lock().get_entry(id).unwrap().location.offset;
+    fixture.storage.file.write_bytes(0, offset + ID_END_BYTES, &[0; 64]).unwrap();
+    fixture.reopen_storage();
+    assert_eq!(fixture.storage.read_block(id), ReadResult::Absent);
 }
