@@ -1,6 +1,6 @@
 # fsck on a running cluster, in bounded memory
 
-The options below were compared on paper. Nothing has been measured on a large tree yet.
+The options below were compared on paper. `docs/merge-performance.md` has its time and memory on large trees.
 
 ## One snapshot
 

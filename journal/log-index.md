@@ -8,7 +8,7 @@ cuts and retirements change it under one lock, and a Raft snapshot clones it.
 
 ## Options
 
-Only the last was built. The figures for the others are arithmetic.
+The last was built, and filters were measured alone (below). The other figures are arithmetic.
 
 | Option | Why not |
 |---|---|
@@ -42,6 +42,20 @@ rough; the sizes are exact. Views are of random files, so they miss the CPU cach
 
 A file is two rows, so a row takes about 5 bytes with its share of the chunk overhead. Small directories add their time entries.
 At 10,000 trees the index counts 580 MB and the snapshot is 340 to 360 MB; the process peaked at 1,034 MiB holding both.
+
+### A filter for each tree
+
+`cargo run --release -p logmerge-server --example measure_tree_filters`: blocked Bloom filters, all in the memory of one process, which
+is their best case. Lookups are of absent keys, on the same loaded host. Filters were not built into a cluster.
+
+| Trees | Lookup, at 4 bytes a file | False positives | Lookup, at 16 bytes a file | False positives |
+|---|---|---|---|---|
+| 30 | 0.4 µs | 0.025 | 0.4 µs | 0 |
+| 300 | 6.3 µs | 0.27 | 4.9 µs | 0 |
+| 3,000 | 89 µs | 2.7 | 82 µs | 0 |
+| 10,000 | 355 µs | 9.1 | 410 µs | 0.003 |
+
+At 3,000 trees a lookup costs 20 times the index's, and filters are smaller only if each lookup may read almost three trees in vain.
 
 ## Changes after the first measurement
 

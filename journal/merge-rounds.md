@@ -45,4 +45,3 @@ Main tree items have sequence 0, except directory times; `rewriter.rs` has the a
 
 - Splicing the finished tasks of one large parent early.
 - Rewriting the few live leaves of old segments. Each attempt has its own segment, so the ledger can approach one record for each leaf.
-- Delta runs for scattered deletes.

@@ -39,5 +39,5 @@ On a real cluster (`docs/merging.md`), 300 trees took 18.9 MB of reads for 2.9 M
 ## RSS is mostly not the window
 
 We expected about 20 MiB. A worker process peaked at 35 MiB for both 300 and 1,286 trees, and takes 18 MiB idle. 20 MiB of the 35 were
-transparent huge pages that mimalloc requests; without them the peak was 27 MiB. RSS at 3,000 and 10,000 trees is not measured yet. The
+transparent huge pages that mimalloc requests; without them the peak was 27 MiB. `logmerge worker` now disables them; `docs/merge-performance.md` has the result. The
 test suite asserts a heap below 14 MiB at 30 and 3,000 inputs of 64 KiB, and at 30,000 inputs of 2 KiB.
