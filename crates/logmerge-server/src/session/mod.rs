@@ -99,6 +99,16 @@ impl Context {
         self.inbox.send(update).await.expect("the message handler has panicked");
     }
 
+    /// Called at the first refused commit. Waiting for the timer would refuse the commits of a whole tick.
+    async fn announce_cut(&self, stream: StreamId) {
+        let tree_id = self.leadership.read(ClusterState::last_finalized_tree_id);
+        self.queue_update(stream, move |state| {
+            state.announce_cut(tree_id);
+            Ok(())
+        })
+        .await;
+    }
+
     /// One task handles the frequent messages of all streams. Streams that took the mutex themselves would block their
     /// threads on it, and move the lock table from core to core.
     async fn handle_messages(self: Arc<Self>, mut inbox: mpsc::Receiver<StateUpdate>) {

@@ -286,11 +286,7 @@ impl SoftState {
         for client_id in self.admission.iter_awaited_clients().chain(self.advisory.iter_awaited_clients()) {
             self.clients.entry(client_id).and_modify(|client| client.lease.mark_awaited());
         }
-        if std::mem::replace(&mut self.announced_tree_id, last_finalized_tree_id) != last_finalized_tree_id {
-            for client in self.clients.values() {
-                client.send_message(ServerMessage::TreesFinalized { last_tree_id: last_finalized_tree_id });
-            }
-        }
+        self.announce_cut(last_finalized_tree_id);
         if let Some(batch) = self.moved_directories.take_batch(now, self.lease_duration / 20) {
             for (client_id, client) in &self.clients {
                 batch.build_message(*client_id).into_iter().for_each(|message| client.send_message(message));
@@ -310,6 +306,16 @@ impl SoftState {
             }
         }
         due
+    }
+
+    /// Tells every client of a new cut, so that its next commit is not refused.
+    pub fn announce_cut(&mut self, last_finalized_tree_id: TreeId) {
+        if self.announced_tree_id < last_finalized_tree_id {
+            self.announced_tree_id = last_finalized_tree_id;
+            for client in self.clients.values() {
+                client.send_message(ServerMessage::TreesFinalized { last_tree_id: last_finalized_tree_id });
+            }
+        }
     }
 
     /// Asks the connected clients in turn.

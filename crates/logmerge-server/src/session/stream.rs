@@ -6,7 +6,7 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use logmerge_format::{ClientId, KeyKind, KeyRange};
-use logmerge_rpc::messages::{ClientMessage, Grant, LockMode, ServerMessage};
+use logmerge_rpc::messages::{ClientMessage, CommitOutcome, Grant, LockMode, ServerMessage};
 use logmerge_rpc::{StreamReceiver, StreamSender};
 use tokio::sync::oneshot;
 
@@ -118,7 +118,14 @@ impl<'a> Stream<'a> {
         loop {
             tokio::select! {
                 biased;
-                Some(reply) = self.replies.next() => self.send_message(reply?)?,
+                Some(reply) = self.replies.next() => {
+                    let is_refused =
+                        matches!(reply, Ok(ServerMessage::Committed { outcome: CommitOutcome::TreeFinalized, .. }));
+                    self.send_message(reply?)?;
+                    if is_refused {
+                        self.context.announce_cut(self.id).await;
+                    }
+                }
                 messages = outgoing.receive_messages() => {
                     for message in messages.ok_or(StreamError::Superseded)? {
                         self.send_message(message)?;
