@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use logmerge_format::{ClientId, InodeNumber, KeyKind, KeyRange};
+use logmerge_format::{ClientId, InodeNumber, KeyFields, KeyKind, KeyRange};
 use logmerge_rpc::messages::{
     ClientReport, Grant, LockMode, LockSpec, Release, RequestId, Revocation, Ticket, Transfer,
 };
@@ -139,9 +139,13 @@ impl LockTable {
         client_id: ClientId,
         LockRequest { request_id, ticket, locks }: LockRequest,
     ) {
-        for lock in locks.iter().filter(|lock| lock.mode == LockMode::ConcurrentWrite) {
-            if let Some(directory) = get_time_directory(lock) {
-                self.contention.record_write_request(directory, client_id, self.now);
+        // A writer that already holds the directory's time requests only the name.
+        for lock in &locks {
+            if let Some(KeyFields { inode, kind, .. }) = lock.required.start.parse_fields()
+                && let (KeyKind::DirectoryTime, LockMode::ConcurrentWrite)
+                | (KeyKind::DirectoryEntry, LockMode::Exclusive) = (kind, lock.mode)
+            {
+                self.contention.record_write_request(inode, client_id, self.now);
             }
         }
         self.last_number += 1;

@@ -145,6 +145,24 @@ fn contended_directory_time_is_read_unlocked_until_its_writers_stop() {
 }
 
 #[test]
+fn name_requests_alone_make_lookups_exclusive() {
+    let mut table = create_table();
+    for client in 1..5 {
+        request_locks(
+            &mut table,
+            client,
+            None,
+            vec![specify_exact(specify_name(&client.to_string(), Shared).required, Exclusive)],
+        );
+    }
+    let lookup = specify_name("a", Shared);
+    assert_eq!(
+        request_locks(&mut table, 9, None, vec![lookup.clone()]).grants[0].1.locks,
+        [(lookup.required, Exclusive)]
+    );
+}
+
+#[test]
 fn reconnecting_keeps_the_revocation_deadline_and_the_open_inodes() {
     let mut table = create_table();
     request_locks(&mut table, 1, None, vec![specify_file(Shared)]);
