@@ -149,17 +149,14 @@ fn has_caught_up(status: &ClusterStatus, node: NodeId) -> bool {
     }
 }
 
-/// Inverts a few nonzero bytes of the largest file, or of any file if `is_any_file`.
-fn corrupt_disk(disk: &SimulatedDisk, is_any_file: bool, random: &mut Random) -> std::io::Result<()> {
-    let mut files = Vec::new();
-    for name in disk.list_files()? {
-        files.push((disk.open_file(&name)?.get_length()?, name));
-    }
-    let file = if is_any_file { files.choose(random) } else { files.iter().max() };
-    let Some((length_bytes @ 1.., name)) = file else { return Ok(()) };
-    let (file, mut remaining_count) = (disk.open_file(name)?, choose_value(random, &[1, 30]));
-    for _ in 0..1000 {
-        let (offset, mut byte) = (random.random_range(0..*length_bytes), [0]);
+/// Inverts a few nonzero bytes of one file. A store refuses to start with a corrupt `identity`, so that is left out.
+fn corrupt_disk(disk: &SimulatedDisk, random: &mut Random) -> std::io::Result<()> {
+    let names = disk.list_files()?;
+    let Some(name) = names.iter().filter(|name| *name != "identity").choose(random) else { return Ok(()) };
+    let file = disk.open_file(name)?;
+    let (length_bytes, mut remaining_count) = (file.get_length()?, choose_value(random, &[1, 30]));
+    for _ in 0..length_bytes.min(1000) {
+        let (offset, mut byte) = (random.random_range(0..length_bytes), [0]);
         file.read_exact_at(&mut byte, offset)?;
         if byte != [0] && remaining_count > 0 {
             disk.corrupt_byte(name, offset)?;
@@ -420,11 +417,8 @@ impl<'a> FaultInjector<'a> {
                 }
             }
             (FaultKind::Corruption, Target::Node(node)) => {
-                // A store refuses to start with a corrupt identity file.
-                let is_server = matches!(node, NodeId::Server(_));
-                let is_restarted = is_server || random.random();
-                let mut corrupt =
-                    |disk: &SimulatedDisk| corrupt_disk(disk, is_server, random).expect("corrupt disk");
+                let is_restarted = matches!(node, NodeId::Server(_)) || random.random();
+                let mut corrupt = |disk: &SimulatedDisk| corrupt_disk(disk, random).expect("corrupt disk");
                 if is_restarted {
                     self.restart_process(fault, corrupt).await;
                 } else {

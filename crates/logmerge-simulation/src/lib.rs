@@ -20,7 +20,7 @@ use std::time::Duration;
 use futures::future::LocalBoxFuture;
 use logmerge_check::history::Record;
 use logmerge_runtime::ByteSize;
-use logmerge_testkit::{ClusterOptions, Scheduler, TestCluster};
+use logmerge_testkit::{ClusterOptions, NodeId, Scheduler, TestCluster};
 use rand::prelude::*;
 use tokio::time::{sleep, timeout};
 
@@ -112,16 +112,30 @@ pub fn run_seed(seed: u64) -> SeedReport {
         // Scrubbing finds the corrupt blocks that no read has.
         let scrub_end = sleep(cluster.config().settings.scrub_interval * 3 / 2);
         cluster.wait_until_healthy().await;
+        // Nothing may depend on a silent minority. A corrupt block may have its only intact copy there.
+        let has_corruption = counts.contains_key("faults.Corruption");
+        let mut silent_hosts = Vec::new();
+        if has_faults && !has_corruption && random.random_bool(0.15) {
+            silent_hosts.extend(
+                [NodeId::Server, NodeId::Store].map(|role| role(random.random_range(0..3)).to_host()),
+            );
+        }
+        silent_hosts.iter().for_each(|host| scheduler.set_paused(host, true));
         // Clients that were fenced rejoin, and find out what they lost.
         sleep(LEASE / 3).await;
         clients.stop_and_read_all().await;
+        if !silent_hosts.is_empty() {
+            let cut_number = cluster.finalize_trees().await;
+            cluster.wait_for_status(|status| status.merge.retired_cut_number >= cut_number).await;
+            silent_hosts.iter().for_each(|host| scheduler.set_paused(host, false));
+        }
         let report = history.check_promises();
         assert!(report.is_clean(), "the history breaks a promise:\n{report}");
         // A request may wait for three leases before `ENOSPC`.
         if !has_faults && cluster.config().stores[0].capacity > ByteSize::mib(40) {
             assert_no_request_stalled(&history.get_records());
         }
-        if counts.contains_key("faults.Corruption") {
+        if has_corruption {
             scrub_end.await;
         }
         assert_clean_and_reclaimable(cluster).await;

@@ -1,0 +1,69 @@
+# Deterministic simulation
+
+## Pausing and killing a node
+
+The first test cluster ran all nodes on one paused tokio runtime. That cannot pause a node: a partition leaves its timers running.
+And a node could be stopped only when the test's own task ran, usually after all others had gone idle.
+
+| Option | Result |
+|---|---|
+| Wrap every `tokio::spawn` in a gate | Not tried: it changes node code, and misses library tasks |
+| turmoil | Not tried: it has no pause |
+| One `LocalEventLoop` per process, driven by a seeded scheduler | Chosen. A pause is "not ticked", a kill is a drop, and a fault can follow any task poll |
+
+What went wrong on the way:
+
+- An event loop with a paused clock advances it by itself, and hides its next timer. A parked `spawn_blocking` task inhibits both.
+- Each runtime has its own `Instant` origin, taken from the real clock. The network now keeps durations from one shared source.
+- A stream's timer was created on the connecting side's runtime, and the accepting side spun on it.
+- `UnhandledPanic::ShutdownRuntime` aborts the process (`RefCell already borrowed`) when a destructor wakes a task. A panic hook replaces it.
+
+## Cost of a seed
+
+Release build at `opt-level=2`, on a shared and overloaded 32-core host.
+
+| Change | CPU-seconds |
+|---|---|
+| 8 leases of load | 2.3 |
+| Mostly 1 or 2 leases, with faults twice as dense | 1.0 |
+| No public key arithmetic in TLS, which was 35% of the profile | 0.66 |
+
+zstd was expected to matter and did not. The rest of the profile is flat.
+
+## Bugs found
+
+| Bug | Found by | Fix |
+|---|---|---|
+| A read gave `EIO` while the only reachable store had missed the write | Reading, then `read_waits_while_only_a_store_that_missed_the_write_is_up` | "Not found" needs an answer from every replica |
+| Each failed commit attempt left its blocks in open segments. Retries of a 1 MiB commit filled the one writable store (53 MB), and only an applied record could free them | `repeated_commit_attempts_do_not_fill_the_only_writable_store` | `SealSegments` after each failure; at most 64 open batches |
+| Admission used only the ledger, so stores refused admitted writes: after a mass delete (12), under an `fsck` snapshot (17), with eight unevenly filled stores (109) | Three scenarios that assert `store_refused_writes == 0` | Admission also counts the fullest store's report |
+| Credit livelock: the leader granted credit to one waiting client and revoked it for the next in the same pass, so it came back unused. Deletes on a full file system never ran | The 95% scenario; one random seed in 2,500 (2,199 requests, inferred to be the same) | A grant is not revoked for `lease / 50` |
+| Lock livelock: an operation that repeated its request released another of its locks unasked, which the grant then omitted. It alternated between two names for 30,000 requests | `concurrent_operations_match_the_model`, once it ran under the seeded scheduler (1 of 12 seeds; 0 of 269 after the fix) | No voluntary release of a lock that a repeated request lists |
+| `merge wait` hung on a block that was lost everywhere | Known | Stores report `lost_blocks` |
+
+Admission stops at 89%, so the 95% scenario shrinks the stores under a backlog. Its first version had 3,000 trees in one cut, whose main
+tree copy did not fit in the remaining space, and the round failed forever. A round now takes only the cuts whose copies fit, and the
+scenario makes five cuts. **One cut whose copy exceeds the free space still cannot be merged** until capacity is added. Admission reserves
+that space, so only a loss of capacity leads there.
+
+The random seeds found no violation of a promise.
+
+## Planted bugs
+
+All were in one build behind an environment variable, never committed. Seeds ran from 0, and pass without the variable.
+
+| Bug | First failing seed | Check |
+|---|---|---|
+| No `fdatasync` of store blocks | 1 | Model workload: result differs |
+| No `fdatasync` of the Raft log | 2 | Events: servers diverged |
+| A log tree drops a delete marker together with the item that it replaces | 1 | History: `ESTALE` from a name that came back |
+| An intermediate tree drops delete markers | 69 | `fsck`: an extent refers to a freed block |
+| A log tree is freed before the round's last splice | 0 | Lock workload: `EIO` without a fence; in an earlier run, events: early free |
+| The result of an abandoned attempt is accepted | 35 | Model workload: `EIO`; in earlier runs, events: abandoned attempt spliced |
+| The cache is used past the lease | 58 | History: not linearizable |
+| A majority that includes an empty disk forms a generation | 224 | A client reads a freed block |
+
+The first workload caught none of the last three, nor the intermediate tree bug, in a minute each. Counting log lines showed why: 42 seeds
+had one expired attempt, one client that rejoined and no intermediate tree. A client that is cut off blocks at its first cache miss, and
+so never reads stale data. These were added: threads that only poll one object, more faults longer than a lease on clients and workers,
+merge pauses with many cuts, and staggered outages. The runner prints such counts, so that a loss of coverage shows.
