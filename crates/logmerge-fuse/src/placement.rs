@@ -23,7 +23,8 @@ use rustix::thread::{CpuSet, Pid, gettid, sched_getaffinity, sched_setaffinity};
 
 use crate::process::ThreadStatistics;
 
-const MONITOR_PERIOD: Duration = Duration::from_millis(1);
+/// Bounds a starvation. Each wake-up of the monitor may make the scheduler move the caller.
+const MONITOR_PERIOD: Duration = Duration::from_millis(3);
 /// How often the follower checks whether the caller has moved.
 const CORE_CHECK_PERIOD: Duration = Duration::from_millis(1);
 /// A longer time between two requests ends a burst.
@@ -32,7 +33,7 @@ const MIN_BURST_REQUESTS: u32 = 32;
 /// On a machine whose cores are all busy, one request in this many waits for the monitor.
 const MAX_BURST_REQUESTS: u32 = 1 << 14;
 /// Following for this many requests saves more time than one starvation costs.
-const BREAK_EVEN_REQUESTS: u32 = 128;
+const BREAK_EVEN_REQUESTS: u32 = 256;
 
 thread_local! {
     static THREAD_ID: Pid = gettid();
@@ -195,7 +196,7 @@ impl ThreadPlacement {
             restore_follower();
             match burst {
                 Some(burst) => break burst,
-                None => thread::sleep(MONITOR_PERIOD / 10),
+                None => thread::sleep(MONITOR_PERIOD / 30),
             }
         };
         if is_starved && let Some(core) = burst.core {

@@ -261,8 +261,10 @@ impl KernelMetadataCache {
             self.first_item_added.notified().await;
             let mut probes = HashMap::default();
             while !self.table.lock().is_empty() {
+                // A busy thread confirms its own replies.
+                let last_reply_id = self.table.lock().replies.values().map(|reply| reply.id).max();
                 sleep(self.ttl).await;
-                self.probe_threads(&mut probes, |_| true).await;
+                self.probe_threads(&mut probes, |reply| Some(reply.id) <= last_reply_id).await;
                 self.table.lock().remove_expired(read_coarse_clock());
             }
         }
