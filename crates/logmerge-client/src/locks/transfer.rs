@@ -82,6 +82,12 @@ impl State {
             _ => Vec::new(),
         };
         offers.retain(|(range, mode)| {
+            // Cached attributes, unlike cached names, are invalidated at once and without side effects.
+            if let Some(cache) = self.get_affected_cache(get_retained_mode(*mode))
+                && let Some(KeyFields { inode, kind: KeyKind::Inode, .. }) = range.start.parse_fields()
+            {
+                cache.invalidate_items(&KeyRange::for_attributes(inode));
+            }
             self.locks.iter_held(range).next().is_some()
                 && self.is_releasable(range, get_retained_mode(*mode))
         });
