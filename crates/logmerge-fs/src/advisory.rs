@@ -19,22 +19,29 @@ use crate::{File, MAX_FILE_BYTES, Result};
 /// families do not conflict with each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LockOwner {
+    /// An open file description, as for `flock`.
     Flock(u64),
+    /// A process or an open file description, as for `fcntl`.
     Posix(u64),
 }
 
 /// An advisory lock on the bytes `first_byte..=last_byte`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct FileLock {
+    /// The holder of the lock.
     pub owner: LockOwner,
     /// Reported to callers whose lock conflicts with this one.
     pub process_id: u32,
+    /// The offset of the first locked byte.
     pub first_byte: u64,
+    /// The offset of the last locked byte. [`MAX_FILE_BYTES`] extends the lock to any end of the file.
     pub last_byte: u64,
+    /// Whether this is a write lock. Read locks do not conflict with each other.
     pub is_exclusive: bool,
 }
 
 impl FileLock {
+    /// Returns a lock on every byte, with a `process_id` of 0.
     pub fn for_whole_file(owner: LockOwner, is_exclusive: bool) -> Self {
         Self { owner, process_id: 0, first_byte: 0, last_byte: MAX_FILE_BYTES, is_exclusive }
     }

@@ -103,6 +103,7 @@ impl FileSystem {
         .await
     }
 
+    /// Returns the target of the symlink `inode`.
     pub async fn read_link(&self, inode: InodeNumber) -> Result<PathBuf> {
         let target = self.run(|operation| read_symlink_target(operation, inode)).await?;
         Ok(OsString::from_vec(target.into()).into())

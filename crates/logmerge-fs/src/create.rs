@@ -90,6 +90,7 @@ impl FileSystem {
         Ok((File::new(self, attributes.inode), attributes))
     }
 
+    /// Creates the directory `name` in `parent`. Fails with `EEXIST` if the name exists.
     pub async fn mkdir(
         &self,
         parent: InodeNumber,

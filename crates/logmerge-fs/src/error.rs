@@ -5,6 +5,7 @@ use std::{fmt, io};
 use logmerge_client::{Blocked, ClientError};
 use logmerge_format::FormatError;
 
+/// The result of a file system operation.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 /// An errno, with a message where the cause is not a plain POSIX condition such as a missing name.
@@ -15,10 +16,12 @@ pub struct Error {
 }
 
 impl Error {
+    /// Returns an error that displays as `message`.
     pub fn new(errno: i32, message: impl fmt::Display) -> Self {
         Self { errno, message: Some(format!("{message:#}").into()) }
     }
 
+    /// Returns an error that displays as the system's description of `errno`.
     pub const fn from_errno(errno: i32) -> Self {
         Self { errno, message: None }
     }
@@ -33,6 +36,7 @@ impl Error {
         self.errno == libc::EAGAIN
     }
 
+    /// Whether the errno is `ENOENT`.
     pub fn is_not_found(&self) -> bool {
         self.errno == libc::ENOENT
     }

@@ -21,7 +21,9 @@ pub const MAX_ATOMIC_BYTES: usize = 1 << 20;
 /// Whether the [`Kernel`](crate::Kernel) caches the result of a read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReadMode {
+    /// The read bypasses the page cache.
     Direct,
+    /// The page cache keeps the data until it is invalidated.
     CachedPages,
     /// A running invalidation is certain to drop the pages.
     TransientPages,
@@ -30,7 +32,9 @@ pub enum ReadMode {
 /// Where a write goes, and how it relates to the pages that the [`Kernel`](crate::Kernel) caches.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum WriteMode {
+    /// The write bypasses the page cache.
     Direct {
+        /// The file offset of the first byte.
         offset: u64,
     },
     /// At the end of the file, which is determined under the exclusive lock.
@@ -44,6 +48,7 @@ pub enum WriteMode {
     },
     /// Modified pages of a mapping. Never extends the file.
     Writeback {
+        /// The file offset of the first byte.
         offset: u64,
         /// [`FileSystem::fence_count`] when the pages were read. After a later fence they may be older than the
         /// file, so the write fails with `EIO`.
@@ -128,6 +133,7 @@ impl File {
         Self { description: Arc::new(description), caller: file_system.caller }
     }
 
+    /// The file's inode number.
     pub fn inode(&self) -> InodeNumber {
         self.description.inode
     }

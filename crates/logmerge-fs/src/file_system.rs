@@ -21,6 +21,7 @@ use crate::orphans::Orphans;
 use crate::pages::BypassingWrites;
 use crate::{Error, FileType, Owner, Result};
 
+/// The options of [`FileSystem::connect`].
 #[derive(Clone, Debug)]
 pub struct Options {
     /// Identifies this client in the servers' logs.
@@ -161,10 +162,12 @@ impl FileSystem {
         Self { shared: self.shared.clone(), caller }
     }
 
+    /// The caller on whose behalf this value acts.
     pub fn caller(&self) -> Caller {
         self.caller
     }
 
+    /// This client's settings, clock and metrics.
     pub fn environment(&self) -> &Environment {
         self.shared.client.transport().environment()
     }

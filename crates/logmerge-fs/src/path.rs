@@ -117,6 +117,7 @@ impl FileSystem {
         self.create_path(path).await?.write_at(0, contents.as_ref()).await
     }
 
+    /// Creates a directory with the permissions 0o755. Its parent must exist.
     pub async fn create_dir(&self, path: impl AsRef<Path>) -> Result<InodeNumber> {
         let (parent, name) = self.resolve_parent(path.as_ref()).await?;
         Ok(self.mkdir(parent, name, DIRECTORY_PERMISSIONS).await?.inode)
@@ -148,11 +149,13 @@ impl FileSystem {
         self.list_entries(self.resolve_directory(path.as_ref()).await?, None, usize::MAX).await
     }
 
+    /// Removes a name that is not a directory. A symlink is removed itself, and its target stays.
     pub async fn remove_file(&self, path: impl AsRef<Path>) -> Result<()> {
         let (parent, name) = self.resolve_parent(path.as_ref()).await?;
         self.unlink(parent, name).await
     }
 
+    /// Removes an empty directory.
     pub async fn remove_dir(&self, path: impl AsRef<Path>) -> Result<()> {
         let (parent, name) = self.resolve_parent(path.as_ref()).await?;
         self.rmdir(parent, name).await

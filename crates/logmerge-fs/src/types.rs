@@ -15,12 +15,19 @@ pub(crate) const PERMISSION_MASK: u32 = 0o7777;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 #[repr(u8)]
 pub enum FileType {
+    /// `S_IFIFO`
     Fifo = 1,
+    /// `S_IFCHR`
     CharacterDevice = 2,
+    /// `S_IFDIR`
     Directory = 4,
+    /// `S_IFBLK`
     BlockDevice = 6,
+    /// `S_IFREG`
     Regular = 8,
+    /// `S_IFLNK`
     Symlink = 10,
+    /// `S_IFSOCK`
     Socket = 12,
 }
 
@@ -33,6 +40,7 @@ impl FileType {
             .find(|file_type| *file_type as u8 == code)
     }
 
+    /// Whether an inode of this type has a device number.
     pub fn is_device(self) -> bool {
         matches!(self, Self::BlockDevice | Self::CharacterDevice)
     }
@@ -41,21 +49,29 @@ impl FileType {
 /// The result of `stat`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Attributes {
+    /// The same on every client, and never reused.
     pub inode: InodeNumber,
+    /// The high bits of `st_mode`.
     pub file_type: FileType,
     /// The low 12 bits of `st_mode`.
     pub permissions: u32,
+    /// The owner's user id.
     pub uid: u32,
+    /// The owner's group id.
     pub gid: u32,
     /// 1 for every linked directory.
     pub link_count: u32,
+    /// The length of a file or of a symlink's target. 0 for a directory.
     pub size_bytes: u64,
     /// Bytes stored, which excludes holes.
     pub allocated_bytes: u64,
     /// The device number of a device file, otherwise 0.
     pub device: u64,
+    /// The access time. Reads do not update it.
     pub atime: Timestamp,
+    /// The time of the last change to the contents.
     pub mtime: Timestamp,
+    /// The time of the last change to the contents or the attributes.
     pub ctime: Timestamp,
 }
 
@@ -81,7 +97,9 @@ impl Attributes {
 /// A user and a group. The default is root.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Owner {
+    /// The user id.
     pub uid: u32,
+    /// The group id.
     pub gid: u32,
 }
 
@@ -97,6 +115,7 @@ impl Owner {
 /// Bare permission bits convert to this type: `file_system.mkdir(parent, "name", 0o755)`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CreateOptions {
+    /// The low 12 bits of `st_mode`. No umask is applied.
     pub permissions: u32,
     /// `None` is [`Options::owner`](crate::Options::owner).
     pub owner: Option<Owner>,
@@ -108,20 +127,29 @@ impl From<u32> for CreateOptions {
     }
 }
 
+/// A new atime or mtime.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TimeChange {
+    /// The time of the operation.
     Now,
+    /// The given time.
     At(Timestamp),
 }
 
 /// `chmod`, `chown`, `truncate` and `utimensat` as one atomic change. `None` keeps the current value.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct AttributeChanges {
+    /// The new low 12 bits of `st_mode`.
     pub permissions: Option<u32>,
+    /// The new owner's user id.
     pub uid: Option<u32>,
+    /// The new owner's group id.
     pub gid: Option<u32>,
+    /// The new length of a regular file. Added bytes read as zeros.
     pub size_bytes: Option<u64>,
+    /// The new access time.
     pub atime: Option<TimeChange>,
+    /// The new modification time.
     pub mtime: Option<TimeChange>,
     /// Clears setuid, and setgid if the file is group-executable.
     pub clear_setid: bool,
@@ -130,6 +158,7 @@ pub struct AttributeChanges {
 /// What `rename` does with an existing destination.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum RenameMode {
+    /// Replaces it atomically.
     #[default]
     Replace,
     /// Fails with `EEXIST`.
@@ -141,6 +170,7 @@ pub enum RenameMode {
 /// The precondition of `set_xattr`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum XattrMode {
+    /// No precondition.
     #[default]
     CreateOrReplace,
     /// Fails with `EEXIST` if the attribute exists.
@@ -149,9 +179,13 @@ pub enum XattrMode {
     Replace,
 }
 
+/// One name in a directory.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct DirectoryEntry {
+    /// The name, without its directory's path.
     pub name: OsString,
+    /// The inode that the name refers to.
     pub inode: InodeNumber,
+    /// The type of that inode.
     pub file_type: FileType,
 }
