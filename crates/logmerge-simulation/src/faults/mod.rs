@@ -6,6 +6,9 @@
 //! Most faults start a random number of task polls after a server event, and target a node that takes part in it.
 //! Over many seeds that puts a fault between any two steps of a commit, cut, task, splice, retirement and free.
 
+mod network;
+mod process;
+
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -13,8 +16,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::join_all;
 use logmerge_rpc::messages::{ClusterStatus, StoreMembership};
-use logmerge_runtime::Disk;
-use logmerge_runtime::simulated::{DiskSnapshot, SimulatedDisk};
+use logmerge_runtime::simulated::DiskSnapshot;
 use logmerge_testkit::{NodeId, Scheduler, TestCluster};
 use rand::prelude::*;
 use tokio::time::{sleep, timeout};
@@ -147,23 +149,6 @@ fn has_caught_up(status: &ClusterStatus, node: NodeId) -> bool {
         NodeId::Store(index) => status.stores[index as usize].caught_up,
         NodeId::Worker(_) => true,
     }
-}
-
-/// Inverts a few nonzero bytes of one file. A store refuses to start with a corrupt `identity`, so that is left out.
-fn corrupt_disk(disk: &SimulatedDisk, random: &mut Random) -> std::io::Result<()> {
-    let names = disk.list_files()?;
-    let Some(name) = names.iter().filter(|name| *name != "identity").choose(random) else { return Ok(()) };
-    let file = disk.open_file(name)?;
-    let (length_bytes, mut remaining_count) = (file.get_length()?, choose_value(random, &[1, 30]));
-    for _ in 0..length_bytes.min(1000) {
-        let (offset, mut byte) = (random.random_range(0..length_bytes), [0]);
-        file.read_exact_at(&mut byte, offset)?;
-        if byte != [0] && remaining_count > 0 {
-            disk.corrupt_byte(name, offset)?;
-            remaining_count -= 1;
-        }
-    }
-    Ok(())
 }
 
 impl<'a> FaultInjector<'a> {
@@ -355,137 +340,6 @@ impl<'a> FaultInjector<'a> {
             }
         });
         join_all(outages).await;
-    }
-
-    async fn partition_network(&self, Fault { kind, target, duration }: Fault, random: &mut Random) {
-        let host = Some(target.to_host());
-        let peers = match (kind, random.random_range(0..3)) {
-            (FaultKind::Isolation | FaultKind::LostReplies, _) => vec![None],
-            (_, selection) => {
-                let peers = self.targets.iter().filter(|peer| match selection {
-                    0 => matches!(peer, Target::Node(NodeId::Store(_))),
-                    1 => matches!(peer, Target::Node(NodeId::Server(_))),
-                    _ => random.random_bool(0.4),
-                });
-                peers.map(|peer| Some(peer.to_host())).collect()
-            }
-        };
-        let mut links = Vec::new();
-        let (is_inbound, is_outbound) = match kind {
-            FaultKind::LostReplies => (true, false),
-            FaultKind::OneWayPartition => choose_value(random, &[(true, false), (false, true)]),
-            _ => (true, true),
-        };
-        for peer in &peers {
-            links.extend(is_inbound.then_some((peer.as_deref(), host.as_deref())));
-            links.extend(is_outbound.then_some((host.as_deref(), peer.as_deref())));
-        }
-        tracing::info!(?links, "partitioning");
-        let network = self.cluster.network();
-        links.iter().for_each(|&(source, destination)| network.add_partition(source, destination));
-        sleep(duration).await;
-        if kind == FaultKind::LostReplies {
-            network.reset_connections(&target.to_host());
-        }
-        links.iter().for_each(|&(source, destination)| network.remove_partition(source, destination));
-    }
-
-    async fn interrupt_process(&self, fault: Fault, random: &mut Random) {
-        let Fault { kind, target, duration } = fault;
-        match (kind, target) {
-            (FaultKind::Pause, _) => {
-                self.scheduler.set_paused(&target.to_host(), true);
-                sleep(duration).await;
-                self.scheduler.set_paused(&target.to_host(), false);
-            }
-            (FaultKind::FailingDisk, Target::Node(node)) => {
-                self.cluster.get_disk(node).inject_errors(random.random_range(0..20), u64::MAX);
-                self.wait_for_server_failure(node, duration).await;
-                self.restart_process(Fault { duration: duration / 4, ..fault }, |disk| {
-                    disk.inject_errors(0, 0)
-                })
-                .await;
-            }
-            (FaultKind::FullDisk, Target::Node(node)) => {
-                let disk = self.cluster.get_disk(node);
-                disk.set_capacity(Some(disk.get_allocated_bytes()));
-                self.wait_for_server_failure(node, duration).await;
-                disk.set_capacity(None);
-                // A server exits after a failed write, and a store continues.
-                if matches!(node, NodeId::Server(_)) {
-                    self.restart_process(Fault { duration: duration / 4, ..fault }, |_| {}).await;
-                }
-            }
-            (FaultKind::Corruption, Target::Node(node)) => {
-                let is_restarted = matches!(node, NodeId::Server(_)) || random.random();
-                let mut corrupt = |disk: &SimulatedDisk| corrupt_disk(disk, random).expect("corrupt disk");
-                if is_restarted {
-                    self.restart_process(fault, corrupt).await;
-                } else {
-                    corrupt(self.cluster.get_disk(node));
-                }
-            }
-            (FaultKind::OldDisk, Target::Node(node)) => {
-                self.restart_process(fault, |disk| disk.restore_snapshot(&self.old_disks.borrow()[&node]))
-                    .await;
-            }
-            (FaultKind::EmptyDisk, _) => {
-                self.restart_process(fault, |disk| disk.restore_snapshot(&DiskSnapshot::default())).await;
-            }
-            _ => self.restart_process(fault, |_| {}).await,
-        }
-    }
-
-    /// Stops the target for the fault's duration, and calls `modify_disk` before it starts again.
-    async fn restart_process(
-        &self,
-        Fault { kind, target, duration }: Fault,
-        modify_disk: impl FnOnce(&SimulatedDisk),
-    ) {
-        let (host, network) = (target.to_host(), self.cluster.network());
-        let is_power_loss = !matches!(kind, FaultKind::Kill | FaultKind::FullDisk);
-        if is_power_loss {
-            network.isolate_host(&host);
-        } else {
-            network.reset_connections(&host);
-        }
-        match target {
-            Target::Client(index) => self.clients.kill_client(index),
-            Target::Node(node) => {
-                if !matches!(kind, FaultKind::FailingDisk | FaultKind::FullDisk) {
-                    let failure = self.cluster.find_server_failure(node);
-                    assert!(
-                        failure.is_none(),
-                        "server failed without a disk error (node={node:?}): {failure:?}"
-                    );
-                }
-                self.cluster.kill_node(node);
-                if is_power_loss {
-                    self.cluster.get_disk(node).lose_power();
-                }
-            }
-        }
-        sleep(duration).await;
-        if is_power_loss {
-            network.reset_connections(&host);
-            network.remove_partition(Some(&host), None);
-            network.remove_partition(None, Some(&host));
-        }
-        tracing::info!(host, "restarting");
-        match target {
-            Target::Client(index) => self.clients.start_client(index),
-            Target::Node(node) => {
-                modify_disk(self.cluster.get_disk(node));
-                self.cluster.start_node(node).await;
-            }
-        }
-    }
-
-    async fn wait_for_server_failure(&self, node: NodeId, max_duration: Duration) {
-        let end_time = self.scheduler.get_time() + max_duration;
-        while self.scheduler.get_time() < end_time && self.cluster.find_server_failure(node).is_none() {
-            sleep(LEASE / 100).await;
-        }
     }
 
     /// A replica that is being filled counts as its group's one damaged store.

@@ -1,0 +1,48 @@
+//! Partitions and lost replies.
+
+use logmerge_testkit::NodeId;
+use rand::prelude::*;
+use tokio::time::sleep;
+
+use super::{Fault, FaultInjector, FaultKind, Target};
+use crate::Random;
+use crate::options::choose_value;
+
+impl FaultInjector<'_> {
+    pub(super) async fn partition_network(
+        &self,
+        Fault { kind, target, duration }: Fault,
+        random: &mut Random,
+    ) {
+        let host = Some(target.to_host());
+        let peers = match (kind, random.random_range(0..3)) {
+            (FaultKind::Isolation | FaultKind::LostReplies, _) => vec![None],
+            (_, selection) => {
+                let peers = self.targets.iter().filter(|peer| match selection {
+                    0 => matches!(peer, Target::Node(NodeId::Store(_))),
+                    1 => matches!(peer, Target::Node(NodeId::Server(_))),
+                    _ => random.random_bool(0.4),
+                });
+                peers.map(|peer| Some(peer.to_host())).collect()
+            }
+        };
+        let mut links = Vec::new();
+        let (is_inbound, is_outbound) = match kind {
+            FaultKind::LostReplies => (true, false),
+            FaultKind::OneWayPartition => choose_value(random, &[(true, false), (false, true)]),
+            _ => (true, true),
+        };
+        for peer in &peers {
+            links.extend(is_inbound.then_some((peer.as_deref(), host.as_deref())));
+            links.extend(is_outbound.then_some((host.as_deref(), peer.as_deref())));
+        }
+        tracing::info!(?links, "partitioning");
+        let network = self.cluster.network();
+        links.iter().for_each(|&(source, destination)| network.add_partition(source, destination));
+        sleep(duration).await;
+        if kind == FaultKind::LostReplies {
+            network.reset_connections(&target.to_host());
+        }
+        links.iter().for_each(|&(source, destination)| network.remove_partition(source, destination));
+    }
+}
