@@ -53,3 +53,14 @@ hazard list proposes wherever the row says so.
 | The hard limit | `at_each_hard_limit_mounts_wait_the_library_retries_reads_continue_and_all_resumes`. The "mount" is a library client with a mount's admission option |
 | A full file system | Hazard 19. A 1 GiB store holds 83% user data |
 | Old, then empty disks | `each_server_and_store_in_turn_returns_with_an_old_disk_then_an_empty_one` |
+
+Hazards 35 and up are in posix-across-mounts.md. These also have a test on simulated clients:
+
+| Hazard | Test |
+|---|---|
+| 35 | `idle_locks_above_the_limit_are_released` |
+| 36 | `continuous_local_writes_do_not_starve_a_revocation` |
+| 37 | `creates_in_a_contended_directory_cause_no_revocations` |
+| 40 | `inode_is_open_elsewhere_across_a_failover_until_it_is_closed` |
+| 42 | `writeback_during_an_invalidation_is_committed_before_the_release` |
+| 48 | `advisory_lock_excludes_others_across_a_failover` |

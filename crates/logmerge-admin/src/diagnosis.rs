@@ -1,11 +1,10 @@
 //! Describes what is wrong with a cluster, and what its administrator should do.
 
 use futures::future::join_all;
-use logmerge_rpc::messages::{ClusterStatus, StoreMembership, StoreStatus};
+use logmerge_rpc::messages::{ClusterStatus, REPLICA_COUNT, StoreMembership, StoreStatus};
 use logmerge_rpc::{RpcError, Service, Transport};
 use logmerge_runtime::{ByteSize, Settings};
 
-const REPLICA_COUNT: usize = 3;
 const LOW_SPACE_PERCENT: u64 = 10;
 /// Merging counts as stalled when a commit stays unmerged for this long after its cut was due.
 const MERGE_STALL_SECONDS: f64 = 300.0;

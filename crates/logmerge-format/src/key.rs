@@ -13,7 +13,8 @@ use smallvec::SmallVec;
 
 use crate::{InodeGroup, InodeNumber};
 
-const GROUP_BYTES: usize = 6;
+/// The length of the inode group, which starts a key.
+pub const KEY_GROUP_BYTES: usize = 6;
 pub const KEY_PREFIX_BYTES: usize = 10;
 pub const MAX_NAME_BYTES: usize = 255;
 /// The longest item key, plus one byte for its successor.
@@ -155,7 +156,7 @@ impl Key {
 
     /// A bound above every item key.
     pub fn maximum() -> Self {
-        Self::from_bytes(&[0xff; GROUP_BYTES + 1])
+        Self::from_bytes(&[0xff; KEY_GROUP_BYTES + 1])
     }
 
     pub fn for_inode(inode: InodeNumber) -> Self {
@@ -187,7 +188,7 @@ impl Key {
     }
 
     fn for_zone_start(group: InodeGroup, zone: u8) -> Self {
-        Self::from_parts(&group.0.to_be_bytes()[8 - GROUP_BYTES..], &[zone])
+        Self::from_parts(&group.0.to_be_bytes()[8 - KEY_GROUP_BYTES..], &[zone])
     }
 
     #[inline]
@@ -206,7 +207,7 @@ impl Key {
 
     /// The inode group, with missing bytes of a short bound read as zeros.
     pub fn group(&self) -> InodeGroup {
-        InodeGroup(self.head[..GROUP_BYTES].iter().fold(0, |group, byte| group << 8 | u64::from(*byte)))
+        InodeGroup(self.head[..KEY_GROUP_BYTES].iter().fold(0, |group, byte| group << 8 | u64::from(*byte)))
     }
 
     /// The smallest byte string above this key.
@@ -280,6 +281,10 @@ impl KeyRange {
         Self { start, end }
     }
 
+    pub fn to_std_range(&self) -> std::ops::Range<Key> {
+        self.start.clone()..self.end.clone()
+    }
+
     pub fn for_all_keys() -> Self {
         Self::new(Key::minimum(), Key::maximum())
     }
@@ -344,7 +349,7 @@ impl KeyRange {
     pub fn get_locked_inodes(&self) -> Option<(InodeNumber, InodeNumber)> {
         let group = self.start.group();
         let count_inodes_below = |bound: &Key| -> u32 {
-            let get_byte = |index| bound.as_bytes().get(GROUP_BYTES + index).copied().unwrap_or(0u8);
+            let get_byte = |index| bound.as_bytes().get(KEY_GROUP_BYTES + index).copied().unwrap_or(0u8);
             if get_byte(0) != METADATA_ZONE {
                 return 1 << 16;
             }

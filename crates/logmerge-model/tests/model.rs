@@ -1,5 +1,4 @@
-//! Compares library clients, and a local file system, with the model. `LOGMERGE_MODEL_SEEDS=FIRST..END` selects
-//! other seeds.
+//! Compares library clients, and a local file system, with the model.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -7,16 +6,12 @@ use std::time::Duration;
 use futures::future::join_all;
 use logmerge_fs::{FileSystem, Options};
 use logmerge_model::{LibraryTarget, ModelRun, PosixTarget};
+use logmerge_runtime::simulated::list_test_seeds;
 use logmerge_runtime::{ByteSize, Settings};
 use logmerge_testkit::{ClusterOptions, TestCluster};
 
 const CLIENT_COUNT: usize = 3;
-
-fn get_seeds() -> Range<u64> {
-    let text = std::env::var("LOGMERGE_MODEL_SEEDS").unwrap_or("0..4".into());
-    let (first, end) = text.split_once("..").expect("LOGMERGE_MODEL_SEEDS is FIRST..END");
-    first.parse().unwrap()..end.parse().unwrap()
-}
+const SEEDS: Range<u64> = 0..4;
 
 /// Small nodes make the trees deep, and frequent cuts keep merges running. Odd seeds also evict constantly.
 async fn start_cluster(seed: u64) -> TestCluster {
@@ -41,7 +36,6 @@ async fn connect_client(cluster: &TestCluster) -> FileSystem {
 
 /// Runs `run_count` models at once, each in its own directory, over the same clients.
 async fn check_clients_against_models(seed: u64, run_count: u64, step_count: u64) {
-    println!("seed={seed}");
     let cluster = start_cluster(seed).await;
     let clients = join_all((0..CLIENT_COUNT).map(|_| connect_client(&cluster))).await;
     let run_model = async |run_index: u64| {
@@ -86,21 +80,21 @@ async fn check_clients_against_models(seed: u64, run_count: u64, step_count: u64
 
 #[tokio::test(start_paused = true)]
 async fn operations_spread_over_clients_match_model() {
-    for seed in get_seeds() {
+    for seed in list_test_seeds(SEEDS) {
         check_clients_against_models(seed, 1, 2000).await;
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn concurrent_operation_sequences_match_models() {
-    for seed in get_seeds() {
+    for seed in list_test_seeds(SEEDS) {
         check_clients_against_models(seed, 4, 600).await;
     }
 }
 
 #[tokio::test]
 async fn model_matches_local_file_system() {
-    for seed in get_seeds() {
+    for seed in list_test_seeds(SEEDS) {
         let directory = tempfile::tempdir().unwrap();
         let (mut run, mut target) = (ModelRun::new(seed), PosixTarget::new(vec![directory.path().into()]));
         run.run_steps(&mut target, 5000).await.unwrap();

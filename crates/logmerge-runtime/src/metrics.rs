@@ -27,6 +27,11 @@ impl Metrics {
         metric.downcast_ref::<M>().expect("a metric name has one type").clone()
     }
 
+    /// Returns the value of the counter `logmerge_{name}`, or `None` if no such counter is registered.
+    pub fn read_counter(&self, name: &str) -> Option<u64> {
+        Some(self.metrics_by_name.lock().get(name)?.downcast_ref::<Counter>()?.get())
+    }
+
     /// Returns every metric in the OpenMetrics text format.
     pub fn encode_text(&self) -> String {
         let mut text = String::new();

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use logmerge_btree::NodeReader;
-use logmerge_format::{BlockReader, BlockRef, Child, Key, KeyKind, KeyRange, NodeRef};
+use logmerge_format::{BlockReader, BlockRef, Child, KEY_GROUP_BYTES, Key, KeyKind, KeyRange, NodeRef};
 use logmerge_rpc::messages::{SegmentKind, SegmentState, SnapshotRoots};
 use tokio::task::JoinSet;
 
@@ -29,8 +29,6 @@ const RANGES_PER_TASK: usize = 4;
 const MAX_CONCURRENT_READS: usize = 32;
 /// The log tree leaves that one task reads ahead, divided among the trees.
 const LOG_READAHEAD_LEAF_COUNT: usize = 1024;
-/// The length of the inode group at the start of a key.
-const GROUP_PREFIX_BYTES: usize = 6;
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The state that all tasks of one check share.
@@ -152,7 +150,7 @@ impl Checker {
         }
         let first_keys = nodes.iter().step_by(nodes.len().div_ceil(range_count).max(1)).skip(1);
         let mut bounds: Vec<Key> = first_keys
-            .filter_map(|child| child.first_key.as_bytes().get(..GROUP_PREFIX_BYTES).map(Key::from_bytes))
+            .filter_map(|child| child.first_key.as_bytes().get(..KEY_GROUP_BYTES).map(Key::from_bytes))
             .chain([Key::minimum(), Key::maximum()])
             .collect();
         bounds.sort();

@@ -12,8 +12,6 @@ use logmerge_rpc::messages::{DirectorySources, View};
 use rangemap::RangeMap;
 use tokio::sync::OnceCell;
 
-use crate::locks::to_std_range;
-
 pub(crate) struct ViewSlot {
     /// The range to request if `view` is empty.
     pub range: KeyRange,
@@ -54,7 +52,7 @@ impl ViewCache {
     pub fn insert(&mut self, range: &KeyRange, slot: Arc<ViewSlot>) {
         self.generation_bytes += 2 * size_of::<KeyRange>() + size_of::<ViewSlot>();
         self.newest_tick = slot.created_tick;
-        self.slots.insert(to_std_range(range), slot);
+        self.slots.insert(range.to_std_range(), slot);
     }
 
     /// Counts a view that has been stored in a slot against the capacity.
@@ -71,12 +69,12 @@ impl ViewCache {
     }
 
     pub fn remove_range(&mut self, range: &KeyRange) {
-        self.slots.remove(to_std_range(range));
+        self.slots.remove(range.to_std_range());
     }
 
     /// Removes, without splitting them, the ranges that overlap `range` and whose slot is older than `tick`.
     pub fn remove_older_slots(&mut self, range: &KeyRange, tick: u64) {
-        let older = self.slots.overlapping(to_std_range(range)).filter(|(_, slot)| slot.created_tick < tick);
+        let older = self.slots.overlapping(range.to_std_range()).filter(|(_, slot)| slot.created_tick < tick);
         for covered in older.map(|(covered, _)| covered.clone()).collect::<Vec<_>>() {
             self.slots.remove(covered);
         }

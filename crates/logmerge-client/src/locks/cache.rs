@@ -4,8 +4,6 @@ use logmerge_format::{Key, KeyRange};
 use logmerge_rpc::messages::LockMode;
 use rangemap::RangeMap;
 
-use super::to_std_range;
-
 /// Enough to pass over the other transferred parts of one directory.
 const ADJACENT_RANGE_COUNT: usize = 16;
 
@@ -32,14 +30,16 @@ impl LockCache {
 
     /// The held parts of `range`, in key order.
     pub fn iter_held<'a>(&'a self, range: &'a KeyRange) -> impl Iterator<Item = (KeyRange, LockMode)> {
-        self.modes.overlapping(to_std_range(range)).filter_map(|(held, mode)| {
+        self.modes.overlapping(range.to_std_range()).filter_map(|(held, mode)| {
             Some((KeyRange::new(held.start.clone(), held.end.clone()).intersect(range)?, *mode))
         })
     }
 
     /// Whether restricting `range` to `retained` would change anything.
     pub fn exceeds_mode(&self, range: &KeyRange, retained: Option<LockMode>) -> bool {
-        self.modes.overlapping(to_std_range(range)).any(|(_, mode)| mode.restrict_to(retained) != Some(*mode))
+        self.modes
+            .overlapping(range.to_std_range())
+            .any(|(_, mode)| mode.restrict_to(retained) != Some(*mode))
     }
 
     /// Whether one of the first held ranges after `range`, in the same inode group, is exclusive and has inodes.
@@ -55,7 +55,7 @@ impl LockCache {
     /// Extends `range`, which is readable, over the held ranges at its two ends, but not beyond `bounds`.
     pub fn extend_readable_range(&self, range: &KeyRange, bounds: &KeyRange) -> KeyRange {
         let mut extended = range.clone();
-        for (held, _) in self.modes.overlapping(to_std_range(range)) {
+        for (held, _) in self.modes.overlapping(range.to_std_range()) {
             extended.start = extended.start.min((&held.start).max(&bounds.start).clone());
             extended.end = extended.end.max((&held.end).min(&bounds.end).clone());
         }
@@ -68,7 +68,7 @@ impl LockCache {
 
     pub fn add_lock(&mut self, range: &KeyRange, mode: LockMode) {
         let different: Vec<_> = self.iter_held(range).filter(|(_, held)| !mode.includes(*held)).collect();
-        self.modes.insert(to_std_range(range), mode);
+        self.modes.insert(range.to_std_range(), mode);
         for (part, held) in different {
             self.modes.insert(part.start..part.end, held.union(mode));
         }

@@ -1,12 +1,8 @@
 //! Conversions between item keys and the lock ranges that protect them.
 
-use std::ops::{Range, RangeInclusive};
+use std::ops::RangeInclusive;
 
 use logmerge_format::{InodeNumber, KEY_PREFIX_BYTES, Key, KeyFields, KeyKind, KeyRange};
-
-pub(crate) fn to_std_range(range: &KeyRange) -> Range<Key> {
-    range.start.clone()..range.end.clone()
-}
 
 pub(crate) fn parse_item_key(key: &Key) -> KeyFields<'_> {
     key.parse_fields().unwrap_or_else(|| panic!("malformed item key (key={key})"))

@@ -113,7 +113,6 @@ async fn clean_names_and_directory_time_writers_force_no_commit() {
     assert_eq!(get_counter(&second, "client_commits"), 1);
 }
 
-/// Hazard 37.
 #[tokio::test(start_paused = true)]
 async fn creates_in_a_contended_directory_cause_no_revocations() {
     let (_cluster, clients) = start_cluster::<24>(Settings::default()).await;
@@ -169,7 +168,6 @@ async fn lent_locks_return_to_a_busy_writer_without_a_request() {
     assert_eq!(get_item(&reader, &key).await.unwrap(), "changed");
 }
 
-/// Hazard 36.
 #[tokio::test(start_paused = true)]
 async fn continuous_local_writes_do_not_starve_a_revocation() {
     let (_cluster, [writer, reader]) = start_cluster(Settings::default()).await;
@@ -188,7 +186,6 @@ async fn continuous_local_writes_do_not_starve_a_revocation() {
     assert_eq!(get_counter(&writer, "client_commits"), 1);
 }
 
-/// Hazard 35.
 #[tokio::test(start_paused = true)]
 async fn idle_locks_above_the_limit_are_released() {
     let (_cluster, [reader, writer]) =
@@ -213,7 +210,6 @@ async fn declared_locks_are_requested_together() {
     assert_eq!(get_counter(&reader, "client_lock_requests"), 1);
 }
 
-/// Hazard 40.
 #[tokio::test(start_paused = true)]
 async fn inode_is_open_elsewhere_across_a_failover_until_it_is_closed() {
     let (cluster, [opener, remover]) = start_cluster(Settings::default()).await;
@@ -228,7 +224,6 @@ async fn inode_is_open_elsewhere_across_a_failover_until_it_is_closed() {
     assert!(!is_open_elsewhere().await);
 }
 
-/// Hazard 42.
 #[tokio::test(start_paused = true)]
 async fn writeback_during_an_invalidation_is_committed_before_the_release() {
     let (_cluster, [mapper, reader]) = start_cluster(Settings::default()).await;
@@ -261,7 +256,6 @@ async fn advisory_lock_holder_that_dies_during_a_wait_is_fenced_after_one_lease(
     assert_eq!(timeout(lease * 3 / 2, acquired).await, Ok(Ok(true)));
 }
 
-/// Hazard 48.
 #[tokio::test(start_paused = true)]
 async fn advisory_lock_excludes_others_across_a_failover() {
     let (cluster, [holder, waiter]) = start_cluster(Settings::default()).await;

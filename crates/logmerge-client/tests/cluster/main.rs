@@ -13,7 +13,7 @@ use logmerge_client::{BacklogPolicy, Blocked, Client, ClientError, ClientOptions
 use logmerge_format::{InodeNumber, Key, StoreId};
 use logmerge_rpc::ServerClient;
 use logmerge_rpc::messages::{ServerRequest, ServerResponse};
-use logmerge_runtime::{Counter, Settings};
+use logmerge_runtime::Settings;
 use logmerge_testkit::{ClusterOptions, NodeId, TestCluster};
 
 /// Simulated time after which an operation counts as deadlocked.
@@ -80,7 +80,7 @@ async fn create_inode(client: &Client) -> InodeNumber {
 }
 
 fn get_counter(client: &Client, name: &'static str) -> u64 {
-    client.transport().environment().metrics.register_metric::<Counter>(name, "").get()
+    client.transport().environment().metrics.read_counter(name).expect(name)
 }
 
 /// Merges everything, and checks that only the main tree occupies space.

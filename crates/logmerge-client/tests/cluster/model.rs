@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use futures::future::join_all;
 use logmerge_format::{EntryValue, FixedValue, HybridTime, KeyKind, KeyRange};
 use logmerge_runtime::ByteSize;
+use logmerge_runtime::simulated::list_test_seeds;
 use logmerge_testkit::NodeId;
 use logmerge_testkit::Scheduler;
 use rand::prelude::*;
@@ -283,23 +284,16 @@ async fn compare_with_model(seed: u64, has_faults: bool) {
     );
 }
 
-/// `LOGMERGE_SEEDS=100..200` selects other seeds.
-fn get_seeds() -> std::ops::Range<u64> {
-    let seeds = std::env::var("LOGMERGE_SEEDS").unwrap_or("1..5".into());
-    let (start, end) = seeds.split_once("..").expect("LOGMERGE_SEEDS is START..END");
-    start.parse().unwrap()..end.parse().unwrap()
-}
-
 #[test]
 fn concurrent_operations_match_the_model() {
-    for seed in get_seeds() {
+    for seed in list_test_seeds(1..5) {
         Scheduler::run_main(seed, move |_| compare_with_model(2 * seed, false));
     }
 }
 
 #[test]
 fn concurrent_operations_match_the_model_through_failovers() {
-    for seed in get_seeds() {
+    for seed in list_test_seeds(1..5) {
         Scheduler::run_main(seed, move |_| compare_with_model(2 * seed + 1, true));
     }
 }

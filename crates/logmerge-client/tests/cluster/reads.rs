@@ -22,7 +22,6 @@ async fn list_names(client: &Client) -> Vec<Key> {
     }
 }
 
-/// Hazard 22.
 #[tokio::test(start_paused = true)]
 async fn paused_read_does_not_restore_a_deleted_item() {
     let (_cluster, [client]) = start_cluster(create_uncached_settings()).await;
@@ -40,7 +39,6 @@ async fn paused_read_does_not_restore_a_deleted_item() {
     }
 }
 
-/// Hazard 23.
 #[tokio::test(start_paused = true)]
 async fn view_whose_blocks_are_freed_is_replaced() {
     let settings = Settings { block_cache_size: ByteSize(0), ..Settings::default() };
@@ -56,7 +54,6 @@ async fn view_whose_blocks_are_freed_is_replaced() {
     assert_eq!(get_counter(&reader, "client_view_requests"), 1);
 }
 
-/// Hazard 26.
 #[tokio::test(start_paused = true)]
 async fn lookup_reads_only_the_newest_tree_that_holds_its_name() {
     for names_per_tree in [1, MAX_VIEW_NAMES / 20] {

@@ -12,7 +12,6 @@ async fn get_open_transaction(client: &Client) -> TransactionHandle {
     run_operation(client, |operation| Ok(operation.get_transaction())).await
 }
 
-/// Hazard 27.
 #[tokio::test(start_paused = true)]
 async fn fenced_client_loses_only_uncommitted_changes_and_rejoins() {
     let (cluster, [fenced, other]) = start_cluster(Settings::default()).await;
@@ -70,7 +69,7 @@ async fn client_that_reaches_no_store_is_fenced() {
     assert_eq!(tokio::join!(fenced.commit(), get_item(&other, &key)), (Err(ClientError::Fenced), None));
 }
 
-/// Hazard 30. The time is simulated.
+/// The time is simulated.
 #[tokio::test(start_paused = true)]
 async fn commit_resumes_within_half_a_lease_of_a_silent_leader_death() {
     let (cluster, [client]) = start_cluster(Settings::default()).await;

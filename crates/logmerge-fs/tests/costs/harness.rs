@@ -8,7 +8,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use logmerge_fs::{FileSystem, InodeNumber, Options, RenameMode};
 use logmerge_rpc::Transport;
-use logmerge_runtime::{Counter, Settings};
+use logmerge_runtime::Settings;
 use logmerge_testkit::{NodeId, TestCluster};
 use rand::prelude::*;
 use tokio::time::{Instant, sleep};
@@ -116,8 +116,8 @@ pub struct Harness {
     latencies: RefCell<BTreeMap<&'static str, Vec<Duration>>>,
 }
 
-fn get_counter(transport: &Transport, name: &'static str) -> f64 {
-    transport.environment().metrics.register_metric::<Counter>(name, "").get() as f64
+fn get_counter(transport: &Transport, name: &str) -> Option<f64> {
+    Some(transport.environment().metrics.read_counter(name)? as f64)
 }
 
 impl Harness {
@@ -168,8 +168,10 @@ impl Harness {
         let transports = nodes.iter().map(|node| self.cluster.get_transport(*node));
         let transports: Vec<_> =
             transports.chain(self.mounts.iter().map(|mount| mount.transport.clone())).collect();
-        let sum_counter =
-            |name| (name, transports.iter().map(|transport| get_counter(transport, name)).sum());
+        let sum_counter = |name| {
+            let values = transports.iter().filter_map(|transport| get_counter(transport, name));
+            (name, values.reduce(|sum, value| sum + value).expect(name))
+        };
         let mut counters = BTreeMap::from(COUNTER_NAMES.map(sum_counter));
         // Subtracting the followers' traffic leaves out Raft, whose batches grow with the load.
         let leader = self.cluster.wait_for_leader().await;
@@ -177,8 +179,8 @@ impl Harness {
             let (transport, sign) =
                 (self.cluster.get_transport(node), if node == leader { 1.0 } else { -1.0 });
             *counters.entry("leader_packets").or_default() += sign
-                * (get_counter(&transport, "rpc_sent_batches")
-                    + get_counter(&transport, "rpc_received_batches"));
+                * (get_counter(&transport, "rpc_sent_batches").unwrap()
+                    + get_counter(&transport, "rpc_received_batches").unwrap());
         }
         counters
     }

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use logmerge_fs::FileType;
-use logmerge_runtime::Counter;
 
 use super::*;
 
@@ -16,10 +15,12 @@ async fn connect_client(cluster: &TestCluster) -> FileSystem {
 
 /// Returns the output of `future`, and the numbers of log trees and of blocks that `client` read meanwhile.
 async fn count_reads<T>(client: &FileSystem, future: impl Future<Output = T>) -> (T, u64, u64) {
-    let [trees, blocks] = ["client_lookup_log_trees", "block_reads"]
-        .map(|name| client.environment().metrics.register_metric::<Counter>(name, ""));
-    let (tree_count, block_count) = (trees.get(), blocks.get());
-    (future.await, trees.get() - tree_count, blocks.get() - block_count)
+    let read_counts = || {
+        ["client_lookup_log_trees", "block_reads"]
+            .map(|name| client.environment().metrics.read_counter(name).expect(name))
+    };
+    let (before, output, after) = (read_counts(), future.await, read_counts());
+    (output, after[0] - before[0], after[1] - before[1])
 }
 
 #[tokio::test(start_paused = true)]

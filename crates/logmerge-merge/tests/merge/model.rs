@@ -1,4 +1,4 @@
-//! Seeded rounds against a model. `MERGE_TEST_SEEDS` sets the number of seeds.
+//! Seeded rounds against a model.
 
 use std::collections::BTreeMap;
 
@@ -8,15 +8,12 @@ use logmerge_format::{
     BlockWriter, DirectoryTimeValue, FixedValue, InodeNumber, Item, Key, KeyKind, KeyRange, LeafEdit,
 };
 use logmerge_merge::{MergeOptions, ParentPlan};
+use logmerge_runtime::simulated::list_test_seeds;
 use rand::prelude::*;
 
 use crate::fixture::{Fixture, create_items, create_key};
 
-fn list_seeds() -> impl Iterator<Item = u64> {
-    let seed_count = std::env::var("MERGE_TEST_SEEDS").map_or(60, |count| count.parse().unwrap());
-    (0..seed_count).inspect(|seed| println!("seed={seed}"))
-}
-
+const SEEDS: std::ops::Range<u64> = 0..60;
 const WINDOW_SIZES: [usize; 7] = [0, 1, 500, 3_000, 10_000, 60_000, 8 << 20];
 const INODE_COUNT: u64 = 600;
 
@@ -120,7 +117,7 @@ fn verify_plan(fixture: &Fixture, parents: &[ParentPlan], spliced_ranges: &[KeyR
 async fn rounds_match_the_model_for_any_window_split_order_and_batching() {
     let (mut intermediate_count, mut shrink_count, mut max_level) = (0, 0, 0);
     let mut edits = Vec::new();
-    for seed in list_seeds() {
+    for seed in list_test_seeds(SEEDS) {
         let random = &mut StdRng::seed_from_u64(seed);
         let mut fixture = Fixture::new(generate_options(random));
         for _ in 0..8 {
@@ -171,7 +168,7 @@ async fn rounds_match_the_model_for_any_window_split_order_and_batching() {
 
 #[tokio::test]
 async fn task_output_is_identical_for_every_window_size() {
-    for seed in list_seeds() {
+    for seed in list_test_seeds(SEEDS) {
         let random = &mut StdRng::seed_from_u64(seed);
         let mut fixture = Fixture::new(generate_options(random));
         for _ in 0..2 {

@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 use logmerge_raft::{Leadership, Replica, ReplicaError};
 use logmerge_rpc::{ClusterCredentials, Role, Transport};
 use logmerge_runtime::simulated::{DiskSnapshot, SimulatedDisk, SimulatedNetwork};
-use logmerge_runtime::{ByteSize, ClusterConfig, ClusterId, Counter, Disk, Environment, Settings};
+use logmerge_runtime::{ByteSize, ClusterConfig, ClusterId, Disk, Environment, Settings};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tracing::Instrument;
@@ -159,7 +159,7 @@ impl Cluster {
     }
 
     pub fn get_counter(&self, index: usize, name: &'static str) -> u64 {
-        self.servers[index].as_ref().unwrap().environment.metrics.register_metric::<Counter>(name, "").get()
+        self.servers[index].as_ref().unwrap().environment.metrics.read_counter(name).expect(name)
     }
 
     /// Returns the server index and leadership of the latest term that has not ended.

@@ -1,7 +1,4 @@
 //! Seeded faults under load, followed by a phase without faults in which the cluster must converge.
-//!
-//! `LOGMERGE_SEEDS=FIRST..END` selects the seeds. A seed replays exactly only with `--cfg tokio_unstable`: without
-//! it, tokio wakes the receivers of a watch channel in an order that cannot be seeded.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -11,6 +8,7 @@ use futures::future::join_all;
 use logmerge_raft::Replica;
 use logmerge_runtime::Disk;
 use logmerge_runtime::simulated::DiskSnapshot;
+use logmerge_runtime::simulated::list_test_seeds;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -172,10 +170,7 @@ async fn inject_faults(seed: u64) -> Prefix {
 
 #[test]
 fn random_faults_lose_no_acknowledged_command() {
-    let seeds = std::env::var("LOGMERGE_SEEDS").unwrap_or_else(|_| "0..16".into());
-    let (first_seed, end_seed) = seeds.split_once("..").expect("LOGMERGE_SEEDS has the form FIRST..END");
-    for seed in first_seed.parse().unwrap()..end_seed.parse().unwrap() {
-        println!("seed={seed}");
+    for seed in list_test_seeds(0..16) {
         println!("command_count={}", run_seed(seed).length);
     }
 }

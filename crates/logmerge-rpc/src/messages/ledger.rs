@@ -7,6 +7,9 @@ use logmerge_format::{SegmentId, StoreId};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
+/// The number of stores in a placement group, if the cluster has that many.
+pub const REPLICA_COUNT: usize = 3;
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ClusterMap {
     /// At least the highest group epoch. It rises with each store start and each placement change.

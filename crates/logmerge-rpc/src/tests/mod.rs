@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use logmerge_runtime::simulated::SimulatedNetwork;
-use logmerge_runtime::{ClusterConfig, ClusterId, Counter, Settings};
+use logmerge_runtime::{ClusterConfig, ClusterId, Settings};
 use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -76,7 +76,7 @@ impl Fixture {
 }
 
 fn get_counter(transport: &Transport, name: &'static str) -> u64 {
-    transport.environment().metrics.register_metric::<Counter>(name, "").get()
+    transport.environment().metrics.read_counter(name).expect(name)
 }
 
 #[track_caller]

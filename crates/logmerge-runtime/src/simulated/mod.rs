@@ -11,4 +11,4 @@ mod stream;
 pub use clock::{SimulatedClock, TimeSource};
 pub use disk::{DiskSnapshot, SimulatedDisk};
 pub use network::SimulatedNetwork;
-pub use random::SeededRandom;
+pub use random::{SeededRandom, list_test_seeds};

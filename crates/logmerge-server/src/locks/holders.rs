@@ -66,10 +66,6 @@ pub(super) struct Holders {
     by_client: HashMap<ClientId, ClientLocks>,
 }
 
-pub(super) fn to_std_range(range: &KeyRange) -> Range<Key> {
-    range.start.clone()..range.end.clone()
-}
-
 impl Holders {
     /// The parts of `range` that each have one set, from the last. Only their ends are clipped, and a part before the
     /// group's first lock is omitted.
@@ -159,9 +155,9 @@ impl Holders {
         let Some(locks) = self.by_client.get_mut(&client_id) else { return };
         locks.recent_grants.drain(..locks.recent_grants.partition_point(|grant| grant.0 <= grant_count));
         let in_transit: RangeSet<Key> =
-            locks.recent_grants.iter().map(|grant| to_std_range(&grant.1)).collect();
+            locks.recent_grants.iter().map(|grant| grant.1.to_std_range()).collect();
         for (range, retained) in ranges {
-            for gap in in_transit.gaps(&to_std_range(range)) {
+            for gap in in_transit.gaps(&range.to_std_range()) {
                 self.update_modes(client_id, &KeyRange::new(gap.start, gap.end), |_, held| {
                     held?.restrict_to(*retained)
                 });

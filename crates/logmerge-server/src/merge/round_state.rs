@@ -204,8 +204,7 @@ fn apply_splice(state: &mut ClusterState, record: &SpliceRecord) -> Result<Merge
             record.old_root, state.main_root
         ));
     }
-    let to_std_range = |range: &KeyRange| range.start.clone()..range.end.clone();
-    let is_spliced = |range: &KeyRange| state.round.spliced_ranges.overlaps(&to_std_range(range));
+    let is_spliced = |range: &KeyRange| state.round.spliced_ranges.overlaps(&range.to_std_range());
     if let Some(range) = record.input_ranges.iter().find(|range| range.is_empty() || is_spliced(range)) {
         return Err(format!("input range is empty or already spliced (range={range:?})"));
     }
@@ -247,7 +246,8 @@ fn apply_splice(state: &mut ClusterState, record: &SpliceRecord) -> Result<Merge
     state.ledger = ledger;
     state.main_root = record.new_root;
     close_attempts(state, attempts.clone().map(|(attempt_id, _)| *attempt_id));
-    Arc::make_mut(&mut state.round.spliced_ranges).extend(record.input_ranges.iter().map(to_std_range));
+    Arc::make_mut(&mut state.round.spliced_ranges)
+        .extend(record.input_ranges.iter().map(KeyRange::to_std_range));
     if let Some(input) = &mut state.round.remaining_input {
         input.item_count = input.item_count.wrapping_sub(record.input_item_count);
     }

@@ -15,7 +15,7 @@ use logmerge_rpc::messages::{
     Assignment, AttemptReport, AttemptResult, ClusterStatus, LockMode, ServerRequest, ServerResponse,
     WorkerRequest, WorkerResponse,
 };
-use logmerge_runtime::{ByteSize, Counter, Settings};
+use logmerge_runtime::{ByteSize, Settings};
 use logmerge_store::{BlockClient, SegmentAllocator};
 use logmerge_testkit::{ClusterOptions, NodeId, TestCluster};
 use rand::prelude::*;
@@ -171,7 +171,7 @@ impl Fixture {
 
     pub fn count_completed_attempts(&self, worker_index: u32) -> u64 {
         let transport = self.cluster.get_transport(NodeId::Worker(worker_index));
-        transport.environment().metrics.register_metric::<Counter>("worker_completed_attempts", "").get()
+        transport.environment().metrics.read_counter("worker_completed_attempts").unwrap()
     }
 
     fn create_reader(&self) -> NodeReader {

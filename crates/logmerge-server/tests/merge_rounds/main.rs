@@ -7,6 +7,7 @@ use std::time::Duration;
 use logmerge_client::ClientError;
 use logmerge_merge::Worker;
 use logmerge_rpc::messages::{AttemptReport, MergeTarget, WorkerRequest, WorkerResponse};
+use logmerge_runtime::simulated::list_test_seeds;
 use logmerge_runtime::{ByteSize, Settings};
 use logmerge_testkit::{ClusterOptions, NodeId};
 use rand::prelude::*;
@@ -241,11 +242,9 @@ async fn round_that_rewrites_every_leaf_completes_on_a_full_store() {
     assert_eq!(count_attempts(&fixture), after.merge.progress.tasks, "no result was discarded");
 }
 
-/// `MERGE_TEST_SEEDS` sets the number of seeds.
 #[tokio::test(start_paused = true)]
 async fn rounds_converge_while_random_nodes_restart() {
-    for seed in 0..std::env::var("MERGE_TEST_SEEDS").map_or(4, |count| count.parse().unwrap()) {
-        println!("seed={seed}");
+    for seed in list_test_seeds(0..4) {
         let mut options = ClusterOptions { seed, worker_count: 3, ..create_options() };
         options.settings.merge_task_size = ByteSize::kib(3);
         options.settings.merge_window_size = ByteSize::kib(16);

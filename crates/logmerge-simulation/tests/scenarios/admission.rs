@@ -5,7 +5,6 @@ use std::path::Path;
 
 use futures::future::join_all;
 use logmerge_rpc::messages::{ServerRequest, ServerResponse, SnapshotRequest, SnapshotResponse};
-use logmerge_runtime::Counter;
 use logmerge_simulation::{LEASE, Simulation, connect_client, remove_contents};
 use logmerge_testkit::NodeId;
 use tokio::time::sleep;
@@ -35,9 +34,9 @@ async fn fill_file_system(client: &FileSystem, prefix: &str, file_bytes: usize) 
 /// Asserts that admission has kept each store from filling since its last start.
 fn assert_no_write_refused(cluster: &TestCluster) {
     for store in (0..cluster.config().stores.len() as u32).map(NodeId::Store) {
-        let counter: Counter =
-            cluster.get_transport(store).environment().metrics.register_metric("store_refused_writes", "");
-        assert_eq!(counter.get(), 0, "store was full (store={store:?})");
+        let refused_count =
+            cluster.get_transport(store).environment().metrics.read_counter("store_refused_writes");
+        assert_eq!(refused_count, Some(0), "store was full (store={store:?})");
     }
 }
 

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use logmerge_runtime::Counter;
 use logmerge_simulation::{LEASE, Simulation, assert_fsck_clean, connect_client};
 use logmerge_testkit::{ClusterOptions, NodeId};
 use tokio::time::sleep;
@@ -208,9 +207,7 @@ fn listing_reads_no_deleted_entry_once_the_deletes_are_merged() {
         let count_reads = || -> u64 {
             let transports = (0..3).map(|index| cluster.get_transport(NodeId::Store(index)));
             transports
-                .map(|store| {
-                    store.environment().metrics.register_metric::<Counter>("store_read_blocks", "").get()
-                })
+                .map(|store| store.environment().metrics.read_counter("store_read_blocks").unwrap())
                 .sum()
         };
         let initial_count = count_reads();

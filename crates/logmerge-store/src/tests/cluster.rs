@@ -10,7 +10,7 @@ use logmerge_format::{BlockError, BlockReader, BlockRef, BlockWriter, SegmentId,
 use logmerge_rpc::messages::*;
 use logmerge_rpc::{ClusterCredentials, Role, ServerClient, Transport};
 use logmerge_runtime::simulated::{SimulatedDisk, SimulatedNetwork};
-use logmerge_runtime::{ClusterConfig, ClusterId, Counter, Settings};
+use logmerge_runtime::{ClusterConfig, ClusterId, Settings};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -258,6 +258,6 @@ impl Cluster {
     }
 
     pub fn get_client_counter(&self, name: &'static str) -> u64 {
-        self.client_transport.environment().metrics.register_metric::<Counter>(name, "").get()
+        self.client_transport.environment().metrics.read_counter(name).expect(name)
     }
 }

@@ -17,7 +17,8 @@ use crate::process::print_line;
 
 /// Below the ephemeral ports, which any process may be assigned while a node is down.
 const PORT_RANGE: Range<u16> = 10_000..30_000;
-const DEFAULT_REPLICA_COUNT: u32 = 3;
+const DEFAULT_SERVER_COUNT: u32 = 3;
+const DEFAULT_STORE_COUNT: u32 = 3;
 const DEFAULT_WORKER_COUNT: u32 = 2;
 const DEFAULT_MOUNT_COUNT: u32 = 2;
 
@@ -125,8 +126,11 @@ async fn start_cluster(mut arguments: UpArguments) -> anyhow::Result<()> {
 impl UpArguments {
     fn create_config_text(&self) -> anyhow::Result<String> {
         let mut addresses = find_free_addresses();
-        let [servers, stores] = [self.server_count, self.store_count]
-            .map(|count| addresses.by_ref().take(count.unwrap_or(DEFAULT_REPLICA_COUNT) as usize).collect());
+        let [servers, stores] = [
+            self.server_count.unwrap_or(DEFAULT_SERVER_COUNT),
+            self.store_count.unwrap_or(DEFAULT_STORE_COUNT),
+        ]
+        .map(|count| addresses.by_ref().take(count as usize).collect());
         let store_capacity = self.store_capacity.unwrap_or(DEFAULT_STORE_CAPACITY);
         ClusterSpec { servers, stores, store_capacity, overrides: self.overrides.clone() }
             .create_config_text()

@@ -7,7 +7,7 @@ use crate::options::{DaemonOptions, GlobalOptions, NodeOptions};
 use crate::process::watch_termination;
 
 const EXAMPLES: &str = "Examples:
-  logmerge server --config /etc/logmerge/cluster.toml --index 0 --data-directory /var/lib/logmerge/server";
+  logmerge server --config /etc/logmerge/cluster.toml --index 0 --data-directory /var/lib/logmerge/server-0";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]

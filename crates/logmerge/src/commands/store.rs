@@ -9,7 +9,7 @@ use crate::options::{DaemonOptions, GlobalOptions, NodeOptions};
 use crate::process::watch_termination;
 
 const EXAMPLES: &str = "Examples:
-  logmerge store --config /etc/logmerge/cluster.toml --index 0 --data-directory /var/lib/logmerge/store";
+  logmerge store --config /etc/logmerge/cluster.toml --index 0 --data-directory /var/lib/logmerge/store-0";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]

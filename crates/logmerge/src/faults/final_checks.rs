@@ -2,14 +2,12 @@
 
 use anyhow::ensure;
 use logmerge_check::fsck::{FsckOptions, check_cluster};
-use logmerge_rpc::messages::ClusterStatus;
+use logmerge_rpc::messages::{ClusterStatus, REPLICA_COUNT};
 use rustix::process::Signal;
 
 use super::harness::{Harness, print_step};
 use super::load::DEFAULT_DIRECTORY_NAME;
 use crate::local_cluster::NodeRole;
-
-const REPLICA_COUNT: u64 = 3;
 
 impl Harness {
     pub(super) async fn run_final_checks(&mut self) -> anyhow::Result<()> {
@@ -67,7 +65,7 @@ impl Harness {
             let max_overhead_bytes = status.main_tree.items * u64::from(logmerge_store::BLOCK_OVERHEAD_BYTES);
             status.backlog.trees + status.backlog.active_trees == 0
                 && status.space.used_bytes <= status.main_tree.bytes + max_overhead_bytes
-                && stored_bytes == REPLICA_COUNT * status.space.used_bytes
+                && stored_bytes == REPLICA_COUNT as u64 * status.space.used_bytes
         };
         let admin = self.admin.clone();
         let status = self.run_step("all space to return", admin.wait_for_status(has_no_leak)).await?;

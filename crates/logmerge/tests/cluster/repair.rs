@@ -74,10 +74,11 @@ fn commands_explain_a_missing_leader() {
 #[test]
 fn top_names_a_directory_with_two_writers() {
     let cluster = Cluster::start("--workers 0");
-    cluster.run_script("mkdir -p mnt/0/work/shared");
+    cluster.run_script("mkdir -p mnt/0/results/shared");
     wait_until(|| {
-        cluster.run_script("for index in {1..10}; do sync $(mktemp -p mnt/$((index % 2))/work/shared); done");
-        cluster.run_command("top --once --paths --interval 50ms").contains(r#"contended   "/work/shared""#)
+        cluster
+            .run_script("for index in {1..10}; do sync $(mktemp -p mnt/$((index % 2))/results/shared); done");
+        cluster.run_command("top --once --paths --interval 50ms").contains(r#"contended   "/results/shared""#)
     });
 }
 

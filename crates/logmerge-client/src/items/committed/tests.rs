@@ -35,7 +35,7 @@ fn collect_range(items: &BTreeMap<Key, Bytes>, range: &KeyRange) -> Vec<(Key, By
 }
 
 proptest! {
-    /// The view is refreshed only where the cache says that it must be (hazards 22 and 25).
+    /// The view is refreshed only where the cache says that it must be.
     #[test]
     fn loads_from_an_old_view_never_expose_replaced_items(
         capacity_entries in 0..30usize,

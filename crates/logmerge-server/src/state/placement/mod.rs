@@ -5,14 +5,13 @@ mod planner;
 use std::collections::BTreeMap;
 
 use logmerge_format::StoreId;
-use logmerge_rpc::messages::{ClusterMap, PlacementGroup, StoreMembership};
+use logmerge_rpc::messages::{ClusterMap, PlacementGroup, REPLICA_COUNT, StoreMembership};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use self::planner::{PlacementPlanner, ReconciledEpochs};
 
 const GROUP_COUNT: usize = 256;
-const REPLICA_COUNT: usize = 3;
 /// Segments hash to groups, so a store that holds only some groups can receive more than its expected share.
 const IMBALANCE_MARGIN_PERCENT: u128 = 10;
 
