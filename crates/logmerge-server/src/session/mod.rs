@@ -20,7 +20,7 @@ use logmerge_rpc::messages::{ClientMessage, ContendedDirectory, CreditKind, Serv
 use logmerge_rpc::{StreamReceiver, StreamSender};
 use logmerge_runtime::{Counter, Environment, Gauge};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::{Notify, mpsc, oneshot};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::admission::ClusterLoad;
@@ -34,6 +34,9 @@ const TIMER_TICKS_PER_LEASE: u32 = 100;
 const MAX_INBOX_MESSAGES: usize = 1024;
 /// Messages that are handled in one hold of the mutex.
 const MAX_BATCH_MESSAGES: usize = 16;
+
+/// Repeating the panic in a stream's task stops the server, whose soft state may be inconsistent.
+const HANDLER_PANIC: &str = "the message handler has panicked";
 
 type StateUpdate = Box<dyn FnOnce(&mut SoftState) + Send>;
 
@@ -95,8 +98,17 @@ impl Context {
                 state.evict_stream_client(stream, &reason);
             }
         });
-        // A panic in a stream's task stops the server, whose soft state may be inconsistent.
-        self.inbox.send(update).await.expect("the message handler has panicked");
+        self.inbox.send(update).await.expect(HANDLER_PANIC);
+    }
+
+    /// Like `queue_update`, and waits for the result.
+    async fn run_update<T: Send + 'static>(
+        &self,
+        update: impl FnOnce(&mut SoftState) -> T + Send + 'static,
+    ) -> T {
+        let (sender, result) = oneshot::channel();
+        self.inbox.send(Box::new(move |state| drop(sender.send(update(state))))).await.expect(HANDLER_PANIC);
+        result.await.expect(HANDLER_PANIC)
     }
 
     /// Called at the first refused commit. Waiting for the timer would refuse the commits of a whole tick.

@@ -8,7 +8,6 @@ use futures::{FutureExt, StreamExt};
 use logmerge_format::{ClientId, KeyKind, KeyRange};
 use logmerge_rpc::messages::{ClientMessage, CommitOutcome, Grant, LockMode, ServerMessage};
 use logmerge_rpc::{StreamReceiver, StreamSender};
-use tokio::sync::oneshot;
 
 use super::Context;
 use super::admission::CreditRequest;
@@ -104,8 +103,9 @@ impl<'a> Stream<'a> {
             },
         };
         self.id = StreamId { client_id, stream_number };
-        let outgoing =
-            context.update_state(|state| state.open_stream(self.id, &report, context.get_time()))?;
+        // After a failover the reports of all clients take seconds, during which Raft must keep its threads.
+        let (id, now) = (self.id, context.get_time());
+        let outgoing = context.run_update(move |state| state.open_stream(id, &report, now)).await?;
         self.sender.send(&ServerMessage::Opened { client_id, lease: context.environment.settings.lease })?;
         Ok(outgoing)
     }
@@ -172,14 +172,8 @@ impl<'a> Stream<'a> {
                 return Err(StreamError::Fenced);
             }
             ClientMessage::RenewLease { sent_at } => {
-                let (sender, renewed) = oneshot::channel();
                 let now = context.get_time();
-                context
-                    .queue_update(id, move |state| {
-                        state.renew_lease(id, now).map(|is_renewed| _ = sender.send(is_renewed))
-                    })
-                    .await;
-                if renewed.await == Ok(true) {
+                if context.run_update(move |state| state.renew_lease(id, now)).await? {
                     let confirmation = async move {
                         context.leadership.confirm_leadership().await?;
                         Ok(ServerMessage::LeaseRenewed { sent_at })
