@@ -37,7 +37,7 @@ hazard list proposes wherever the row says so.
 | 31 Bad connections | `listener_continues_after_empty_silent_malformed_and_oversized_handshakes` |
 | 32 Lock modes disagree | `lock_moves_only_after_the_commit_when_the_leader_dies_twice_during_a_revocation` |
 | 33 Lock never granted | `clients_that_connect_and_close_during_failovers_leave_no_lock` |
-| 34 Deadlock | `creates_renames_and_removals_of_32_clients_in_nested_directories_do_not_deadlock`, `writebacks_that_need_each_others_lock_do_not_deadlock`, `operation_on_contended_names_keeps_their_inodes_between_its_requests`. `readdir` into a mapped file cannot deadlock: the kernel copies the entries after the reply, when no lock is pinned |
+| 34 Deadlock | `creates_renames_and_removals_of_32_clients_in_nested_directories_do_not_deadlock`, `invalidation_does_not_deadlock_with_reads_writes_faults_and_renames`, `operation_on_contended_names_keeps_their_inodes_between_its_requests`. `readdir` into a mapped file cannot deadlock: the kernel copies the entries after the reply, when no lock is pinned |
 
 ## Named scenarios
 
