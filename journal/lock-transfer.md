@@ -44,6 +44,7 @@ What failed:
 - Moving an idle directory whole was the first policy. A node's `work` directory then goes to every walker, and its next `mkdir`
   revokes them all. Downgrading idle regions brought that back until path walks stopped counting; the cost test caught it.
 - Not keeping large offers for later readers slowed `pipeline`'s removal from 28 to 53 ms, and keeping them without file data to 39.
+- Halving the uncommitted Raft entries, to save packets, made overlapping commits take more than one round trip. It was reverted.
 - An operation could livelock when each of its releases gave up, unasked, another lock of its next request.
 
 ## The leader's cost

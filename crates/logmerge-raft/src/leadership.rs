@@ -29,7 +29,7 @@ use crate::{NotLeader, StateMachine};
 /// The size at which a batch takes no more commands.
 const BATCH_BYTES: usize = 256 << 10;
 /// The most batches that Raft holds uncommitted. Commands that arrive meanwhile share the next batch.
-const MAX_UNCOMMITTED_BATCHES: usize = 4;
+const MAX_UNCOMMITTED_BATCHES: usize = 8;
 /// The most bytes of commands that wait for Raft. A leader with more cannot commit them, and its term ends. This
 /// also keeps an append request below the limit of a message.
 const MAX_QUEUED_BYTES: usize = logmerge_rpc::MAX_FRAME_BYTES / 2;
