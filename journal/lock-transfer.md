@@ -63,8 +63,10 @@ So these changes were made without a figure for each:
 - One task handles all lock messages, in batches, and wakes streams after it has unlocked the mutex.
 - With `relay_sessions` the followers terminate the clients' connections and batch their messages. The extra hop raised the simulated
   first lookup from 16.5 / 18 ms to 26 / 38, with two clients in three relayed and 4 messages per packet. The one task and relays together
-  took the real machines from 8,200 to 18,000 files/s. Now every client is relayed, with 10 messages per packet.
+  took the real machines from 8,200 to 18,000 files/s. Relaying now starts at 128 clients, with 10 messages per packet.
 - Cloning a key allocates nothing, a range update searches the table once, and a first request lists only the missing locks.
+  With these, every client relayed and 4 server threads, the real machines reached 24,000 files/s with the clients' 40 cores 80% busy.
+  The lock task was 62% busy, at 20 µs per message.
 
 The first 100 s of `churn` on 600 clients cost about twice as many requests as the rest, because each of 360,000 pairs of clients looks
 up two directories once.

@@ -20,6 +20,7 @@ use crate::state::Lifecycle;
 /// A connection on which a server has said `Ready`.
 pub(crate) struct LeaderConnection {
     server_index: usize,
+    needs_relay: bool,
     sender: Sender<ClientMessage>,
     receiver: Receiver<ServerMessage>,
 }
@@ -39,11 +40,9 @@ async fn connect_session(
     let address = &shared.transport.server_addresses()[server_index];
     let (sender, mut receiver) = shared.transport.connect(address, service).await?;
     let answer = timeout(shared.settings().lease / 2, receiver.receive()).await;
-    Ok(matches!(answer, Ok(Ok(ServerMessage::Ready))).then_some(LeaderConnection {
-        server_index,
-        sender,
-        receiver,
-    }))
+    let needs_relay = matches!(answer, Ok(Ok(ServerMessage::ReadyForRelay)));
+    let is_ready = needs_relay || matches!(answer, Ok(Ok(ServerMessage::Ready)));
+    Ok(is_ready.then_some(LeaderConnection { server_index, needs_relay, sender, receiver }))
 }
 
 /// Connects to one server repeatedly until it is the leader. Fails only if it refuses the handshake.
@@ -61,10 +60,10 @@ async fn probe_server(shared: &Shared, server_index: usize) -> Result<LeaderConn
     }
 }
 
-/// With `relay_sessions`, replaces `direct` by a connection through a random follower, if that answers promptly.
+/// If the leader asks for it, replaces `direct` by a connection through a random follower, if that answers promptly.
 async fn choose_route(shared: &Shared, direct: LeaderConnection) -> LeaderConnection {
     let server_count = shared.transport.server_addresses().len();
-    if !shared.settings().relay_sessions || server_count == 1 {
+    if !direct.needs_relay || server_count == 1 {
         return direct;
     }
     let offset = 1 + shared.transport.environment().random.generate_u64() as usize % (server_count - 1);
@@ -160,7 +159,7 @@ async fn run_registration(shared: &Shared, mut connection: LeaderConnection) -> 
 }
 
 async fn run_stream(shared: &Shared, connection: LeaderConnection) -> StreamEnd {
-    let LeaderConnection { server_index, sender, mut receiver } = connection;
+    let LeaderConnection { server_index, sender, mut receiver, .. } = connection;
     let clock = &shared.transport.environment().clock;
     let open_time = clock.get_monotonic_time();
     shared.state.lock().open_stream(sender, shared.options.name.clone());

@@ -98,7 +98,7 @@ pub struct Key {
 }
 
 impl Ord for Key {
-    #[inline]
+    #[inline(always)]
     fn cmp(&self, other: &Self) -> Ordering {
         let [left_words, right_words] = [self, other].map(|key| key.head.as_chunks::<8>().0);
         for (left, right) in left_words.iter().zip(right_words) {
@@ -111,7 +111,7 @@ impl Ord for Key {
 }
 
 impl PartialOrd for Key {
-    #[inline]
+    #[inline(always)]
     fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
         Some(self.cmp(other))
     }

@@ -69,9 +69,9 @@ pub struct Settings {
 
     /// A server takes a snapshot when its Raft log has grown by this size and by half of the last snapshot's.
     pub raft_log_size: ByteSize,
-    /// Whether clients spread their sessions over the followers, which pass them on to the leader in batches. It
-    /// divides the leader's packets by up to ten. It is off because it adds a network hop to each message; turn it
-    /// on when the leader's packet rate is the limit (`journal/lock-transfer.md`).
+    /// Clients from which further sessions are relayed. A relay adds a network hop to each message.
+    pub direct_session_limit: usize,
+    /// Whether the followers pass sessions on to the leader in batches, which saves the leader packets and CPU.
     pub relay_sessions: bool,
 }
 
@@ -110,7 +110,8 @@ impl Default for Settings {
             log_index_limit: ByteSize::gib(4),
 
             raft_log_size: ByteSize::mib(64),
-            relay_sessions: false,
+            direct_session_limit: 128,
+            relay_sessions: true,
         }
     }
 }

@@ -36,6 +36,7 @@ pub(crate) fn generate_options(seed: u64, random: &mut Random) -> ClusterOptions
         merge_interval: choose_millis(random, &[200, 500, 1500]),
         merge_window_size: choose_size(random, &[1 << 10, 16 << 10, 8 << 20]),
         merge_task_size: choose_size(random, &[1 << 10, 1 << 10, 16 << 10, 8 << 20]),
+        direct_session_limit: 0,
         relay_sessions: random.random_bool(0.3),
         mount_worker: random.random(),
         backlog_soft_trees: backlog_hard_trees / 2,

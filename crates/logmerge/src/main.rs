@@ -79,7 +79,7 @@ impl Command {
     fn get_max_thread_count(&self) -> usize {
         match self {
             Self::Bench(_) | Self::Fsck(_) => usize::MAX,
-            Self::Server(_) => 16,
+            Self::Server(_) => 4,
             Self::Store(_) => 8,
             Self::Mount(_) => 2,
             _ => 1,

@@ -124,8 +124,12 @@ async fn transaction_of_a_dropped_client_is_lost() {
 
 #[tokio::test(start_paused = true)]
 async fn clients_of_an_isolated_relay_reconnect_without_a_fence() {
-    let (cluster, clients) =
-        start_cluster::<12>(Settings { relay_sessions: true, ..Settings::default() }).await;
+    let (cluster, clients) = start_cluster::<12>(Settings {
+        direct_session_limit: 0,
+        relay_sessions: true,
+        ..Settings::default()
+    })
+    .await;
     let leader = cluster.wait_for_leader().await;
     let relay = (0..3).map(NodeId::Server).find(|node| *node != leader).unwrap();
     for (index, client) in clients.iter().enumerate() {

@@ -314,6 +314,8 @@ pub enum ClientMessage {
 pub enum ServerMessage {
     /// The first message from a server that considers itself the leader.
     Ready,
+    /// Like `Ready`, from a leader with so many clients that this one should connect through a follower.
+    ReadyForRelay,
     /// Also a lease renewal, counted from the time at which `Open` was sent.
     Opened {
         client_id: ClientId,

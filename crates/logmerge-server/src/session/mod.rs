@@ -44,6 +44,8 @@ struct Context {
     environment: Environment,
     leadership: Leadership<ClusterState>,
     state: Mutex<SoftState>,
+    /// Each stream holds a clone.
+    stream_counter: Arc<()>,
     inbox: mpsc::Sender<StateUpdate>,
     /// [`ClusterLoad::stored_bytes`].
     stored_bytes: AtomicU64,
@@ -55,6 +57,14 @@ struct Context {
 impl Context {
     fn get_time(&self) -> Duration {
         self.environment.clock.get_monotonic_time()
+    }
+
+    /// Streams count too, since clients that start together all connect before the first is registered.
+    fn needs_relays(&self) -> bool {
+        let (settings, client_count) =
+            (&self.environment.settings, self.leadership.read(|state| state.get_clients().len()));
+        let other_stream_count = Arc::strong_count(&self.stream_counter) - 2;
+        settings.relay_sessions && client_count.max(other_stream_count) >= settings.direct_session_limit
     }
 
     fn read_load(&self) -> ClusterLoad {
@@ -188,6 +198,7 @@ impl SessionService {
         let (inbox, inbox_receiver) = mpsc::channel(MAX_INBOX_MESSAGES);
         let context = Arc::new(Context {
             inbox,
+            stream_counter: Arc::default(),
             state: Mutex::new(state),
             stored_bytes: AtomicU64::new(0),
             message_count: metrics.register_metric("session_messages", "Messages received from clients"),
@@ -211,6 +222,7 @@ impl SessionService {
         sender: StreamSender<ServerMessage, ClientMessage>,
         receiver: StreamReceiver<ClientMessage>,
     ) {
+        let _counted = self.context.stream_counter.clone();
         stream::serve_stream(&self.context, sender, receiver).await;
     }
 

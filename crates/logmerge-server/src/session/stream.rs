@@ -86,7 +86,11 @@ impl<'a> Stream<'a> {
         receiver: &mut StreamReceiver<ClientMessage>,
     ) -> Result<Arc<Outbox>, StreamError> {
         let context = self.context;
-        self.sender.send(&ServerMessage::Ready)?;
+        self.sender.send(&if context.needs_relays() {
+            ServerMessage::ReadyForRelay
+        } else {
+            ServerMessage::Ready
+        })?;
         let message = receiver.receive().await?;
         validate_message(&message).map_err(StreamError::Protocol)?;
         let ClientMessage::Open { client_id, stream_number, name, report } = message else {
