@@ -8,7 +8,7 @@ directory's writer and forced a commit. The counts below are from `strace` of a 
 | Step | Requests |
 |---|---|
 | TTL 0 | 51 |
-| Directory names and all attributes cached | 13 |
+| Directory names and all attributes cached | About 13 |
 | The CREATE reply's attributes too: `open` checks permissions on the new file | 12 |
 
 The 12 are four LOOKUP of files, one of the task directory at the delete, and one each of CREATE, WRITE, FLUSH, RELEASE, RENAME, UNLINK

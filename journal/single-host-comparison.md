@@ -1,0 +1,52 @@
+# One host, 24 mounts, beside the peers
+
+Commit ce96559, default settings, through mounts, on a quiet 32-core EPYC virtual machine with Linux 6.18 and one disk. The systems ran
+alternately: logmerge three times, MooseFS twice, CephFS once. The runs are short and are not sustained figures.
+
+```sh
+logmerge cluster up DIR --mounts 24 --store-capacity 12GiB
+options='--time-scale 0.05 --warmup 4 --duration 4 --keep'
+scripts/benchmark-mounts DIR "private $options" "churn $options" 'shared-directory --duration 3 --keep' \
+    'pipeline --duration 3 --keep' 'fsync --duration 3 --time-scale 0.05 --keep' 'populate --items 60k' 'scan --duration 3' 'sequential 4096'
+```
+
+| Files or operations a second | logmerge | MooseFS | CephFS | Median against the best peer's best run |
+|---|---|---|---|---|
+| `private` | 20,100 to 22,800 | 1,400 to 1,750 | 530 | 12x |
+| `churn` | 7,360 to 8,760 | 1,490 to 1,570 | 307 | 5.5x |
+| `shared-directory` | 3,000 to 3,910 | 1,460 to 1,600 | | 2.3x |
+| `pipeline` | 3,120 to 3,580 | 1,080 to 1,210, with 13 to 17 wrong answers | | 2.7x |
+| `fsync` | 3,640 to 4,410 | 1,520 to 1,560 | | 2.7x |
+| `scan` | 8,660 to 9,330 | 15,300 to 16,700 | | 0.55x |
+| Write of 4 GiB, MB/s | 313, 336, 478 | 317 to 371 | 363 (2 GiB) | 0.9x |
+| Read of it on another mount, MB/s | 1,100 to 1,200 | 254 to 746 | 725 (2 GiB) | 1.6x |
+| `tar -x` of 792 entries, s | 0.23 to 0.25 | 2.4 to 2.5 | | 10x |
+| `diff -r` of them on another mount, s | 0.59 to 0.67 | 0.9 to 1.0 | | 1.5x |
+| First lookup at peak `churn`, p99, ms | 9.2 to 11.6 | 2.2 to 2.7 | 109 | |
+| The same at half that rate | 17 to 19 | | | |
+
+MooseFS does not sync its metadata log. CephFS had 8 MDS ranks, but the benchmark's directories were not pinned to them. The `scan` tree is
+smaller than the caches, and its creators still held their locks. The stores and chunk servers read from the page cache.
+
+## Roofline of `private`
+
+With each caller pinned to a core, logmerge ran 70,900 to 74,000 files/s. `examples/memory_file_system.rs`, with each daemon pinned to its
+caller's core, ran 191,000 to 197,000. That is 37%.
+
+A caller waits about 6 times per file for that file system, and 13 times for ours on this kernel. Coherence adds the lookups of the rename's source
+and of the deleted file, and cluster-wide `fcntl` locks add FLUSH. The rest is presumably the parent's GETATTR after each change, which Linux 7.3
+does not send. At equal cost per request the limit is thus 46%. Caching a created file's name would remove one wait in 13; see
+[kernel-metadata-cache.md](kernel-metadata-cache.md).
+
+## The other limits
+
+- `churn`, `shared-directory`, `pipeline`, `fsync` and the first lookup each wait for a commit. `fsync` puts that at about 5 ms, with three stores
+  and three servers syncing to one disk.
+- `scan` waits for lock requests. At first each one also revoked the idle creator, and it ran at 5,500 to 6,000.
+- A sequential write puts three copies on one disk, to which `dd` writes 1.7 GB/s: a limit of 570 MB/s. Two runs with 2 GiB reached 489 and 554.
+  A store starts the writeback of each MiB at once, and a client keeps 8 MiB in flight. Neither change was measured by itself.
+
+## Memory
+
+An idle mount has an RSS of 23 to 24 MiB. The highest peak in these runs was 262 MiB. After 340,000 files per mount, `private`, `scan` and a
+500 MiB write, which fills the caches, it was 356 MiB.
