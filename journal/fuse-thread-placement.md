@@ -1,8 +1,8 @@
 # Serving a request on its caller's core
 
 After kernel caching, `private` on 24 mounts ran at 19,000 files/s: 1.2 ms for 12 to 15 requests. The scheduler wakes the daemon, and then
-the caller, on a halted core. Measured on a quiet 32-core EPYC virtual machine with Linux 6.18. Its speed varies between series, so compare
-only within a table row or column.
+the caller, on a halted core. Measured on a quiet 32-core EPYC virtual machine with Linux 6.18. Its speed varied by up to 3x
+between series.
 
 FUSE over io_uring needs the module parameter `enable_uring`, which is off by default, so it was not tried.
 
@@ -22,7 +22,7 @@ Pinning alone fails because the reply finds the caller's core busy, and wakes th
 
 ## The real daemon
 
-`private`, files/s. The first three rows are single runs of 2 to 3 s; the last two are three runs each.
+`private`, files/s. The first three rows are single runs of 2 to 3 s from different series; the last two are three alternating runs each.
 
 | | No placement | Pinned only | Polling for 200 µs | Pinned and `SCHED_IDLE` (kept) | Caller pinned too, by `taskset` |
 |---|---|---|---|---|---|
