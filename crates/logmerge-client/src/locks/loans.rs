@@ -55,7 +55,9 @@ impl State {
             !is_single_name(range) && self.lock_usage.is_used_in_period(get_spanned_inodes(range))
         };
         let grants = std::mem::take(&mut self.loans.borrowed[0]).into_iter();
-        let mut ranges = grants.filter(|ranges| !ranges.iter().any(is_used)).flatten().collect();
+        let (used, unused): (Vec<_>, Vec<_>) = grants.partition(|ranges| ranges.iter().any(is_used));
+        self.loans.borrowed[1].extend(used);
+        let mut ranges = unused.into_iter().flatten().collect();
         join_ranges(&mut ranges);
         // Releasing part of a larger held range would split that range.
         ranges.retain(|range| {
@@ -63,7 +65,8 @@ impl State {
         });
         let (idle, busy): (Vec<_>, Vec<_>) =
             ranges.into_iter().partition(|range| self.is_releasable(range, None));
-        self.loans.borrowed[1].extend(busy.into_iter().take(MAX_PERIOD_RANGES).map(|range| vec![range]));
+        self.loans.borrowed[1].extend(busy.into_iter().map(|range| vec![range]));
+        self.loans.borrowed[1].truncate(MAX_PERIOD_RANGES);
         self.release_voluntarily(idle);
     }
 

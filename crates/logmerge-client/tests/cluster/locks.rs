@@ -160,8 +160,11 @@ async fn idle_writer_shares_its_files_after_a_few_revocations_and_regains_them_i
 async fn lent_locks_return_to_a_busy_writer_without_a_request() {
     let (_cluster, [writer, reader]) = start_cluster(Settings::default()).await;
     let key = Key::for_inode(create_inode(&writer).await);
-    assert!(get_item(&reader, &key).await.is_some());
-    sleep(Settings::default().lease / 2).await;
+    for _ in 0..3 {
+        assert!(get_item(&reader, &key).await.is_some());
+        sleep(Settings::default().lease / 10).await;
+    }
+    sleep(Settings::default().lease).await;
     let request_count = get_counter(&writer, "client_lock_requests");
     put_item(&writer, &key, "changed").await;
     assert_eq!(get_counter(&writer, "client_lock_requests"), request_count);
