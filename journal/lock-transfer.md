@@ -47,6 +47,8 @@ What failed:
 - Halving the uncommitted Raft entries, to save packets, made overlapping commits take more than one round trip. It was reverted.
 - An operation could livelock when each of its releases gave up, unasked, another lock of its next request.
 
+Both of the client's model tests fail if the leader passes on a kept transfer without checking that it is current.
+
 ## The leader's cost
 
 On real machines 600 library clients ran `churn` at 8,500 files/s, and at 5,600 after the transfers, with no CPU saturated.
