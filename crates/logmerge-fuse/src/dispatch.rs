@@ -22,6 +22,7 @@ use crate::metadata_cache::KernelMetadataCache;
 use crate::moved_directories::DirectoryLocations;
 use crate::open::OpenFile;
 use crate::page_cache::KernelPageCache;
+use crate::permission_refresh::KernelPermissions;
 use crate::placement::ThreadPlacement;
 use crate::process::ThreadStatus;
 use crate::request_barrier::RequestBarrier;
@@ -72,6 +73,7 @@ pub struct MountState {
     pub page_cache: Arc<KernelPageCache>,
     pub metadata_cache: Arc<KernelMetadataCache>,
     pub directory_time_policy: DirectoryTimePolicy,
+    pub permissions: KernelPermissions,
     pub mount_point: PathBuf,
     pub directory_locations: DirectoryLocations,
     pub request_barrier: Arc<RequestBarrier>,
@@ -104,6 +106,7 @@ impl MountState {
                 options.legacy_kernel,
             )),
             directory_time_policy: DirectoryTimePolicy::default(),
+            permissions: KernelPermissions::default(),
             options,
             has_direct_io_mmap: AtomicBool::new(false),
             files: HandleTable::new(),

@@ -14,6 +14,7 @@ mod namespace;
 mod negotiate;
 mod open;
 mod page_cache;
+mod permission_refresh;
 mod placement;
 mod process;
 mod replies;

@@ -18,6 +18,7 @@ impl Context {
         if let Some(file) = file {
             self.state.retries.pin_file(self.thread_id(), file);
         }
+        self.refresh_permissions(&attributes).await;
         if attributes.file_type == FileType::Directory
             && self.state.directory_locations.record_lookup(self.thread_id(), attributes.inode, parent, name)
         {
@@ -45,9 +46,13 @@ impl Context {
         };
         let mut result = self.file_system.get_attributes_for_walk(inode, false).await;
         if matches!(result, Ok((_, false)))
+            && !self.state.permissions.is_refresh_thread(self.thread_id())
             && self.state.directory_time_policy.should_lock_time(inode, self.thread_id())
         {
             result = self.file_system.get_attributes_for_walk(inode, true).await;
+        }
+        if let Ok((attributes, _)) = &result {
+            self.refresh_permissions(attributes).await;
         }
         match result.map(|(attributes, _)| attributes) {
             Err(error) if error.errno() == libc::ESTALE => {

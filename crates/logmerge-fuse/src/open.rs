@@ -144,6 +144,7 @@ impl Context {
             let mode = page_cache.get_writeback_mode(file.inode(), offset, self.file_system.fence_count());
             return file.write_bytes(data, mode, false).await.map(drop);
         }
+        self.state.permissions.wait_for_refresh(file.inode()).await;
         let clear_setid = write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
         let is_append = has_flag(flags, libc::O_APPEND);
         if self.state.files.inspect(handle, |open_file| open_file.uses_page_cache)? {

@@ -146,7 +146,7 @@ impl ThreadStatus {
     }
 }
 
-/// Runs `system_calls`, which access this process's own mount and use no file descriptor, on a new thread. The thread
+/// Runs `system_calls`, which access this process's own mount and use no inherited descriptor, on a new thread. The thread
 /// gives up its descriptors first: if the process were killed during a call, it would otherwise keep `/dev/fuse` open
 /// and wait for its own request forever. Must not be polled on a FUSE thread, whose scheduling policy would be inherited.
 pub async fn run_without_descriptors(system_calls: impl FnOnce() + Send + 'static) {

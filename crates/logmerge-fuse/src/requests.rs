@@ -130,6 +130,11 @@ impl Filesystem for Adapter {
                 Some(handle) => context.get_file(handle)?.set_attributes(changes).await?,
                 None => context.file_system.set_attributes(to_inode(inode), changes).await?,
             };
+            if changes.permissions.or(changes.uid).or(changes.gid).is_some() {
+                context.state.permissions.record_local_change(&attributes);
+            } else {
+                context.state.permissions.record_reply(&attributes);
+            }
             Ok(context.retain_attributes(attributes))
         });
     }
@@ -243,7 +248,9 @@ impl Filesystem for Adapter {
     fn link(&self, request: &Request, inode: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let name = name.to_owned();
         self.respond(request, reply, send_entry, |context| async move {
-            context.file_system.link(to_inode(inode), to_inode(parent), name).await
+            let attributes = context.file_system.link(to_inode(inode), to_inode(parent), name).await?;
+            context.state.permissions.record_reply(&attributes);
+            Ok(attributes)
         });
     }
 
@@ -274,7 +281,9 @@ impl Filesystem for Adapter {
         };
         self.respond(request, reply, send, |context| async move {
             let options = context.build_file_options(to_inode(parent), mode, owner).await?;
-            context.create_file(to_inode(parent), &name, options, flags, clear_setid).await
+            let created = context.create_file(to_inode(parent), &name, options, flags, clear_setid).await?;
+            context.state.permissions.record_reply(&created.0);
+            Ok(created)
         });
     }
 
@@ -293,6 +302,7 @@ impl Filesystem for Adapter {
         self.respond(request, reply, send_created, |context| async move {
             let options = context.build_file_options(to_inode(parent), mode, owner).await?;
             let (file, attributes) = context.file_system.create_unnamed(to_inode(parent), options).await?;
+            context.state.permissions.record_reply(&attributes);
             Ok((attributes, context.register_file(file, flags).await?))
         });
     }

@@ -19,7 +19,6 @@ use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
 use logmerge_check::history::Record;
-use logmerge_runtime::ByteSize;
 use logmerge_testkit::{ClusterOptions, NodeId, Scheduler, TestCluster};
 use rand::prelude::*;
 use tokio::time::{sleep, timeout};
@@ -28,7 +27,7 @@ pub use self::checks::{assert_clean_and_reclaimable, assert_fsck_clean, connect_
 use self::clients::Clients;
 use self::faults::FaultInjector;
 pub use self::history::History;
-use self::options::{choose_value, generate_options};
+use self::options::{can_fill_stores, choose_value, generate_options};
 
 /// The shortest lease with which every timeout has its default proportion.
 pub const LEASE: Duration = Duration::from_secs(3);
@@ -131,8 +130,10 @@ pub fn run_seed(seed: u64) -> SeedReport {
         }
         let report = history.check_promises();
         assert!(report.is_clean(), "the history breaks a promise:\n{report}");
+        let has_enospc = report.counts_by_errno.contains_key(&libc::ENOSPC);
+        assert!(!has_enospc || can_fill_stores(cluster.config()), "ENOSPC although space is free:\n{report}");
         // A request may wait for three leases before `ENOSPC`.
-        if !has_faults && cluster.config().stores[0].capacity > ByteSize::mib(40) {
+        if !has_faults && !has_enospc {
             assert_no_request_stalled(&history.get_records());
         }
         if has_corruption {

@@ -13,6 +13,7 @@ use logmerge_rpc::Transport;
 use rand::prelude::*;
 use tokio::time::sleep;
 
+use crate::options::can_fill_stores;
 use crate::{LEASE, Random};
 
 pub(crate) async fn run_models(
@@ -24,12 +25,13 @@ pub(crate) async fn run_models(
     let options = Options { name, wait_for_admission: true, ..Options::default() };
     let connect = |_| FileSystem::connect(transport.clone(), options.clone());
     let clients = try_join_all((0..2).map(connect)).await.expect("connect");
+    let is_expected_refusal = |errno| errno == libc::ENOSPC && can_fill_stores(transport.config());
     let count_fences = || clients.iter().map(FileSystem::fence_count).sum::<u64>();
     while !is_stopped.load(Ordering::Relaxed) {
         let (seed, fence_count) = (random.random(), count_fences());
         let directory = format!("/model-{seed:x}");
         if let Err(error) = clients[0].create_dir(&directory).await {
-            assert_eq!(error.errno(), libc::ENOSPC, "create the model's directory: {error}");
+            assert!(is_expected_refusal(error.errno()), "create the model's directory: {error}");
             break;
         }
         let (mut run, mut target) = (ModelRun::new(seed), LibraryTarget::new(clients.to_vec(), directory));
@@ -41,7 +43,7 @@ pub(crate) async fn run_models(
             run.verify_tree(&mut target).await
         };
         if let Err(mismatch) = result.await
-            && mismatch.actual != Err(libc::ENOSPC)
+            && !mismatch.actual.as_ref().is_err_and(|errno| is_expected_refusal(*errno))
         {
             // A client with uncommitted changes has learned of its fence when its commit returns.
             join_all(clients.iter().map(FileSystem::commit)).await;

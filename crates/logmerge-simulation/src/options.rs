@@ -56,3 +56,8 @@ pub(crate) fn generate_options(seed: u64, random: &mut Random) -> ClusterOptions
         settings,
     }
 }
+
+/// Whether the workloads can use all space, so that `ENOSPC` may be a correct result.
+pub(crate) fn can_fill_stores(config: &logmerge_runtime::ClusterConfig) -> bool {
+    config.stores[0].capacity <= ByteSize::mib(40)
+}

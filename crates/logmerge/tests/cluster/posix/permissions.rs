@@ -1,6 +1,12 @@
 //! Several users on several nodes. Users 1001 and 1002 have the supplementary group 2000, and user 1003 has none.
 
-use super::{run_as_root, run_in_each_kernel_mode};
+use std::fs::{self, File, Permissions};
+use std::io::ErrorKind;
+use std::os::unix::fs::{FileExt, PermissionsExt};
+
+use rustix::process::Uid;
+
+use super::{open_read_write, run_as_root, run_in_each_kernel_mode, run_threads, run_with_background};
 
 const FUNCTIONS: &str = r#"
 umask 002
@@ -60,6 +66,33 @@ fn permission_change_applies_at_once_on_other_nodes() {
             run_as 1001 \"chmod 755 mnt/0/$path; read line < mnt/1/a/b/file\"
         done",
     );
+}
+
+/// The kernel discards an attribute reply that overlaps a write to the file or an invalidation of the directory.
+#[test]
+fn permission_change_applies_at_once_on_a_node_that_is_writing() {
+    run_as_root(|| {
+        run_in_each_kernel_mode("", |_, [changer, writer, _]| {
+            fs::create_dir(changer.join("directory")).unwrap();
+            let file = open_read_write(writer.join("directory/file"));
+            let write = |thread_index, round| match thread_index {
+                0 | 1 => file.write_all_at(b"x", 0).unwrap(),
+                _ => fs::create_dir(writer.join(format!("directory/{thread_index}-{round}"))).unwrap(),
+            };
+            let open_as_user = |_| {
+                rustix::thread::set_thread_uid(Uid::from_raw(1003)).unwrap();
+                File::open(writer.join("directory/file")).err().map(|error| error.kind())
+            };
+            run_with_background(4, write, || {
+                for path in ["directory", "directory/file"].repeat(20) {
+                    for (mode, expected) in [(0o700, Some(ErrorKind::PermissionDenied)), (0o755, None)] {
+                        fs::set_permissions(changer.join(path), Permissions::from_mode(mode)).unwrap();
+                        assert_eq!(run_threads(1, open_as_user), [expected], "path={path}, mode={mode:o}");
+                    }
+                }
+            });
+        })
+    });
 }
 
 #[test]
