@@ -47,6 +47,16 @@ it waits, so two nodes that rename at once would wait for each other.
 `copy_file_range` and `sendfile` have the same shape: both returned 0 on an old descriptor after a remote append, from the cached size. That
 is documented.
 
+## Runs by hand
+
+- The original pjdfstest runs 8,798 cases on a file system that it does not know, and 8,827 with `fs=EXT4` in `tests/conf`. In both runs and
+  both modes only the four link counts of `rename/24.t` failed.
+- 8 GiB written on one mount and verified on another, in steps of 512 MiB whose space was then deallocated: peak RSS of the writer was 163 MiB
+  after 1 GiB and 170 MiB after 8 GiB, and of the reader 82 and 92 MiB (legacy mode: 171 and 107 MiB at the end).
+- `fsx` 0.3.2 never unmaps after `mapread`. Runs with the weights of `fsx.toml` slowed to about 110 operations a second at 45,000 mappings
+  and would have reached `vm.max_map_count`, so they were stopped, without an error, near 250,000 operations.
+- `rm -r` of 10,000 files that an idle node created took 41 s. A trace showed two lock requests for each inode after the first second. Not fixed.
+
 ## Hazards
 
 The tests are in `crates/logmerge/tests/cluster/posix/`. Each runs on three mounts in both modes and ends with `fsck`.

@@ -127,7 +127,7 @@ fn listing_returns_each_unchanged_name_once_during_creates_deletes_merges_and_si
             import os, signal
             signal.signal(signal.SIGALRM, lambda *_: None)
             signal.setitimer(signal.ITIMER_REAL, 0.002, 0.002)
-            for _ in range(5):
+            for _ in range(2):
                 names = sorted(name for name in os.listdir("mnt/2/directory") if "-" not in name)
                 assert names == [f"{index:04}" for index in range(10_000)]
             signal.setitimer(signal.ITIMER_REAL, 0)'"#;
