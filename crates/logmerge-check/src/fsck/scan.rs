@@ -241,8 +241,12 @@ impl RangeScan {
                     self.checker.problems.add_problem(ProblemKind::SequenceConflict, detail);
                 }
             }
-            if !walker.advance_item() && !walker.read_leaves().await {
-                PeekMut::pop(top);
+            if !walker.advance_item() {
+                // A cancellation during the read would make `PeekMut` compare a walker that has no item.
+                let mut entry = PeekMut::pop(top);
+                if entry.0.read_leaves().await {
+                    walkers.push(entry);
+                }
             }
             if unread_extents.len() == MAX_CONCURRENT_READS {
                 self.read_extents(&mut unread_extents).await;

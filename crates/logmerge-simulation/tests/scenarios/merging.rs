@@ -216,3 +216,19 @@ fn listing_reads_no_deleted_entry_once_the_deletes_are_merged() {
         assert!((1..=8).contains(&read_count), "read_count={read_count}");
     });
 }
+
+#[test]
+fn fsck_of_several_trees_can_be_cancelled_during_any_read() {
+    run_scenario(create_deep_tree_options(), async |Simulation { cluster, .. }| {
+        let client = connect_client(cluster).await;
+        commit_files(&client, 0..2000, 0).await;
+        cluster.merge_and_wait().await;
+        commit_files(&client, 0..2000, 10).await;
+        cluster.network().set_latency(Duration::from_millis(1)..=Duration::from_millis(1));
+        let mut duration = Duration::ZERO;
+        while tokio::time::timeout(duration, assert_fsck_clean(cluster)).await.is_err() {
+            duration += Duration::from_millis(3);
+        }
+        assert!(duration > Duration::from_millis(20), "duration={duration:?}");
+    });
+}
