@@ -61,7 +61,6 @@ fn generate_archive() {
 }
 
 #[test]
-#[ignore = "the archive is not committed yet"]
 fn cluster_of_format_version_1_opens_whole_and_merges() {
     let cluster = Cluster::create_directory();
     let host = format!("127.{}.{}.1", rand::random_range(1..255), rand::random::<u8>());
