@@ -216,7 +216,8 @@ impl RangeScan {
         let mut namespace = NamespaceChecker::new(self);
         let (mut previous_key, mut previous_sequence) = (Vec::new(), None);
         let mut unread_extents = Vec::new();
-        while let Some(mut top) = walkers.peek_mut() {
+        loop {
+            let Some(mut top) = walkers.peek_mut() else { break };
             let walker = &mut top.0;
             let item = walker.get_item();
             if item.key != previous_key || previous_key.is_empty() {
