@@ -17,10 +17,14 @@ use crate::client::Shared;
 use crate::commit::run_commits;
 use crate::state::Lifecycle;
 
+/// For each lock range to report, the longest extra delay before a report to a leader with many clients.
+const REPORT_DELAY_PER_RANGE: Duration = Duration::from_micros(500);
+
 /// A connection on which a server has said `Ready`.
 pub(crate) struct LeaderConnection {
     server_index: usize,
     needs_relay: bool,
+    is_relayed: bool,
     sender: Sender<ClientMessage>,
     receiver: Receiver<ServerMessage>,
 }
@@ -42,7 +46,8 @@ async fn connect_session(
     let answer = timeout(shared.settings().lease / 2, receiver.receive()).await;
     let needs_relay = matches!(answer, Ok(Ok(ServerMessage::ReadyForRelay)));
     let is_ready = needs_relay || matches!(answer, Ok(Ok(ServerMessage::Ready)));
-    Ok(is_ready.then_some(LeaderConnection { server_index, needs_relay, sender, receiver }))
+    let is_relayed = service == Service::RelayedSession;
+    Ok(is_ready.then_some(LeaderConnection { server_index, needs_relay, is_relayed, sender, receiver }))
 }
 
 /// Connects to one server repeatedly until it is the leader. Fails only if it refuses the handshake.
@@ -60,20 +65,43 @@ async fn probe_server(shared: &Shared, server_index: usize) -> Result<LeaderConn
     }
 }
 
-/// If the leader asks for it, replaces `direct` by a connection through a random follower, if that answers promptly.
-async fn choose_route(shared: &Shared, direct: LeaderConnection) -> LeaderConnection {
+async fn sleep_randomly(shared: &Shared, max_delay: Duration) {
+    let random = shared.transport.environment().random.generate_u64();
+    sleep(max_delay.mul_f64(random as f64 / u64::MAX as f64)).await;
+}
+
+/// Connects to the leader through a random follower.
+async fn connect_through_relay(shared: &Shared, leader_index: usize) -> Option<LeaderConnection> {
     let server_count = shared.transport.server_addresses().len();
-    if !direct.needs_relay || server_count == 1 {
+    let random = shared.transport.environment().random.generate_u64() as usize;
+    let relay_index = (leader_index + 1 + random.checked_rem(server_count - 1)?) % server_count;
+    let relayed = connect_session(shared, relay_index, Service::RelayedSession).await.ok()??;
+    Some(LeaderConnection { server_index: leader_index, ..relayed })
+}
+
+/// Each move costs the leader a report, so the clients spread theirs over a lease.
+async fn find_relay(shared: &Shared, leader_index: usize) -> LeaderConnection {
+    loop {
+        sleep_randomly(shared, shared.settings().lease).await;
+        if let Some(relayed) = connect_through_relay(shared, leader_index).await {
+            return relayed;
+        }
+    }
+}
+
+/// If the leader asks for it, replaces `direct` by a connection through a follower, if one answers promptly.
+async fn choose_route(shared: &Shared, direct: LeaderConnection) -> LeaderConnection {
+    if !direct.needs_relay || direct.is_relayed {
         return direct;
     }
-    let offset = 1 + shared.transport.environment().random.generate_u64() as usize % (server_count - 1);
-    let relay_index = (direct.server_index + offset) % server_count;
-    match timeout(shared.settings().lease / 20, connect_session(shared, relay_index, Service::RelayedSession))
+    // The simultaneous reports of hundreds of clients would delay a new leader's heartbeats until it is deposed.
+    let (lease, range_count) = (shared.settings().lease, shared.state.lock().locks.count_ranges() as u32);
+    sleep_randomly(shared, (REPORT_DELAY_PER_RANGE * range_count).min(lease / 4)).await;
+    timeout(lease / 20, connect_through_relay(shared, direct.server_index))
         .await
-    {
-        Ok(Ok(Some(relayed))) => LeaderConnection { server_index: direct.server_index, ..relayed },
-        _ => direct,
-    }
+        .ok()
+        .flatten()
+        .unwrap_or(direct)
 }
 
 /// Fails if every server refuses the handshake.
@@ -159,7 +187,7 @@ async fn run_registration(shared: &Shared, mut connection: LeaderConnection) -> 
 }
 
 async fn run_stream(shared: &Shared, connection: LeaderConnection) -> StreamEnd {
-    let LeaderConnection { server_index, sender, mut receiver, .. } = connection;
+    let LeaderConnection { server_index, is_relayed, sender, mut receiver, .. } = connection;
     let clock = &shared.transport.environment().clock;
     let open_time = clock.get_monotonic_time();
     shared.state.lock().open_stream(sender, shared.options.name.clone());
@@ -170,53 +198,58 @@ async fn run_stream(shared: &Shared, connection: LeaderConnection) -> StreamEnd 
     // `Open` counts as a renewal.
     let mut unanswered_renewal_count = 1;
     let mut search: Option<BoxFuture<'_, LeaderConnection>> = None;
+    let mut relay_search: Option<BoxFuture<'_, LeaderConnection>> = None;
     loop {
         tokio::select! {
-                            biased;
-                            () = &mut renewal_timer => {
-                                renewal_timer.as_mut().reset(Instant::now() + lease / 10);
-                                if unanswered_renewal_count == 2 {
-                                    // The connection alone may be broken, so this server is probed too, before the lease expires.
-                                    // A leader that is processing every client's report gets longer.
-                                    let delay = if is_open { lease * 3 / 10 } else { lease / 2 };
-                                    search = Some(find_leader(shared, move |index| (index == server_index).then_some(delay)).boxed());
-                                }
-                                unanswered_renewal_count += 1;
-                                if is_open {
-                                    let mut state = shared.state.lock();
-                                    state.credit.decay_request_sizes();
-                                    state.release_idle_locks();
-                state.extend_revocations();
-        state.log_overdue_revocation();
-                                    state.send(&ClientMessage::RenewLease { sent_at: clock.get_monotonic_time() });
-                                }
-                            }
-                            message = receiver.receive() => {
-                                let mut state = shared.state.lock();
-                                match message {
-                                    Ok(ServerMessage::Opened { client_id, lease: granted_lease }) => {
-                                        tracing::debug!(%client_id, server_index, "session opened");
-                                        (lease, is_open, unanswered_renewal_count, search) = (granted_lease, true, 0, None);
-                                        state.client_id = Some(client_id);
-                                        state.extend_lease(open_time + lease);
-                                        renewal_timer.as_mut().reset(Instant::now() + lease / 10);
-                                    }
-                                    Ok(ServerMessage::LeaseRenewed { sent_at }) => {
-                                        (unanswered_renewal_count, search) = (0, None);
-                                        state.extend_lease(sent_at + lease);
-                                    }
-                                    Ok(ServerMessage::Fenced { last_applied_transaction }) => {
-                                        state.lease_expiry = Duration::ZERO;
-                                        return StreamEnd::Fenced { last_applied_transaction };
-                                    }
-                                    end @ (Ok(ServerMessage::NotLeader { .. }) | Err(_)) => {
-                                        tracing::info!(server_index, ?end, "stream to the leader ended");
-                                        return StreamEnd::Disconnected;
-                                    }
-                                    Ok(message) => state.apply_message(message),
-                                }
-                            }
-                            Some(connection) = OptionFuture::from(search.as_mut()) => return StreamEnd::Replaced(connection),
-                        }
+            biased;
+            () = &mut renewal_timer => {
+                renewal_timer.as_mut().reset(Instant::now() + lease / 10);
+                if unanswered_renewal_count == 2 {
+                    // The connection alone may be broken, so this server is probed too, before the lease expires.
+                    // A leader that is processing every client's report gets longer.
+                    let delay = if is_open { lease * 3 / 10 } else { lease / 2 };
+                    search = Some(find_leader(shared, move |index| (index == server_index).then_some(delay)).boxed());
+                }
+                unanswered_renewal_count += 1;
+                if is_open {
+                    let mut state = shared.state.lock();
+                    state.credit.decay_request_sizes();
+                    state.release_idle_locks();
+                    state.extend_revocations();
+                    state.log_overdue_revocation();
+                    state.send(&ClientMessage::RenewLease { sent_at: clock.get_monotonic_time() });
+                }
+            }
+            message = receiver.receive() => {
+                let mut state = shared.state.lock();
+                match message {
+                    Ok(ServerMessage::Opened { client_id, lease: granted_lease }) => {
+                        tracing::debug!(%client_id, server_index, "session opened");
+                        (lease, is_open, unanswered_renewal_count, search) = (granted_lease, true, 0, None);
+                        state.client_id = Some(client_id);
+                        state.extend_lease(open_time + lease);
+                        renewal_timer.as_mut().reset(Instant::now() + lease / 10);
+                    }
+                    Ok(ServerMessage::LeaseRenewed { sent_at }) => {
+                        (unanswered_renewal_count, search) = (0, None);
+                        state.extend_lease(sent_at + lease);
+                    }
+                    Ok(ServerMessage::ReadyForRelay) => {
+                        relay_search = (!is_relayed).then(|| find_relay(shared, server_index).boxed());
+                    }
+                    Ok(ServerMessage::Fenced { last_applied_transaction }) => {
+                        state.lease_expiry = Duration::ZERO;
+                        return StreamEnd::Fenced { last_applied_transaction };
+                    }
+                    end @ (Ok(ServerMessage::NotLeader { .. }) | Err(_)) => {
+                        tracing::info!(server_index, ?end, "stream to the leader ended");
+                        return StreamEnd::Disconnected;
+                    }
+                    Ok(message) => state.apply_message(message),
+                }
+            }
+            Some(connection) = OptionFuture::from(search.as_mut()) => return StreamEnd::Replaced(connection),
+            Some(connection) = OptionFuture::from(relay_search.as_mut()) => return StreamEnd::Replaced(connection),
+        }
     }
 }

@@ -143,3 +143,14 @@ async fn clients_of_an_isolated_relay_reconnect_without_a_fence() {
     assert!((13..24).contains(&sum_counters("client_streams")));
     assert_eq!(sum_counters("client_fences"), 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn direct_clients_move_to_a_relay_once_at_the_session_limit() {
+    let (_cluster, clients) =
+        start_cluster::<6>(Settings { direct_session_limit: 4, ..Settings::default() }).await;
+    put_item(&clients[0], &create_name(0), "value").await;
+    tokio::time::sleep(Settings::default().lease * 5).await;
+    let stream_counts = clients.each_ref().map(|client| get_counter(client, "client_streams"));
+    assert_eq!(stream_counts, [2, 2, 2, 2, 1, 1]);
+    assert_eq!(get_item(&clients[5], &create_name(0)).await.unwrap(), "value");
+}

@@ -315,6 +315,7 @@ pub enum ServerMessage {
     /// The first message from a server that considers itself the leader.
     Ready,
     /// Like `Ready`, from a leader with so many clients that this one should connect through a follower.
+    /// It is also sent once on an open stream, whose client then moves to a follower unless it uses one.
     ReadyForRelay,
     /// Also a lease renewal, counted from the time at which `Open` was sent.
     Opened {

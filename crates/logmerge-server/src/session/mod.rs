@@ -9,7 +9,7 @@ mod stream;
 mod validation;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -49,6 +49,8 @@ struct Context {
     inbox: mpsc::Sender<StateUpdate>,
     /// [`ClusterLoad::stored_bytes`].
     stored_bytes: AtomicU64,
+    /// Copied from admission at each tick, so that store reports do not block their threads on `state`.
+    is_space_requested: AtomicBool,
     message_count: Counter,
     grant_count: Counter,
     revocation_count: Counter,
@@ -165,6 +167,8 @@ impl Context {
                 let due = state.advance_time(self.get_time(), &load, tree_id);
                 range_count.set(state.locks.count_ranges() as i64);
                 waiter_count.set(state.locks.count_waiters() as i64);
+                self.is_space_requested
+                    .fetch_or(std::mem::take(&mut state.admission.is_space_requested), Ordering::Relaxed);
                 if std::mem::take(&mut state.admission.is_merge_requested) {
                     merge_request.notify_one();
                 }
@@ -201,6 +205,7 @@ impl SessionService {
             stream_counter: Arc::default(),
             state: Mutex::new(state),
             stored_bytes: AtomicU64::new(0),
+            is_space_requested: AtomicBool::new(false),
             message_count: metrics.register_metric("session_messages", "Messages received from clients"),
             grant_count: metrics.register_metric("lock_grants", "Lock requests granted"),
             revocation_count: metrics.register_metric("lock_revocations", "Lock revocations sent"),
@@ -234,7 +239,7 @@ impl SessionService {
     /// Returns whether space has been short since the last call.
     pub fn update_stored_bytes(&self, stored_bytes: u64) -> bool {
         self.context.stored_bytes.store(stored_bytes, Ordering::Relaxed);
-        std::mem::take(&mut self.context.state.lock().admission.is_space_requested)
+        self.context.is_space_requested.swap(false, Ordering::Relaxed)
     }
 
     /// Returns the time since the client's last renewal.

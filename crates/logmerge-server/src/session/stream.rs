@@ -26,7 +26,8 @@ pub(super) async fn serve_stream(
     mut receiver: StreamReceiver<ClientMessage>,
 ) {
     let id = StreamId { client_id: ClientId::default(), stream_number: 0 };
-    let mut stream = Stream { context, sender, id, replies: FuturesUnordered::new() };
+    let mut stream =
+        Stream { context, sender, id, has_requested_relay: false, replies: FuturesUnordered::new() };
     let Err(error) = tokio::select! {
         biased;
         () = context.leadership.wait_for_end() => Err(logmerge_raft::NotLeader.into()),
@@ -76,6 +77,7 @@ struct Stream<'a> {
     context: &'a Context,
     sender: StreamSender<ServerMessage, ClientMessage>,
     id: StreamId,
+    has_requested_relay: bool,
     /// Replies that wait for Raft.
     replies: FuturesUnordered<BoxFuture<'a, Result<ServerMessage, StreamError>>>,
 }
@@ -176,6 +178,10 @@ impl<'a> Stream<'a> {
                 return Err(StreamError::Fenced);
             }
             ClientMessage::RenewLease { sent_at } => {
+                if !self.has_requested_relay && context.needs_relays() {
+                    self.has_requested_relay = true;
+                    self.send_message(ServerMessage::ReadyForRelay)?;
+                }
                 let now = context.get_time();
                 if context.run_update(move |state| state.renew_lease(id, now)).await? {
                     let confirmation = async move {
