@@ -39,7 +39,7 @@ zstd was expected to matter and did not. The rest of the profile is flat.
 | Admission used only the ledger, so stores refused admitted writes: after a mass delete (12), under an `fsck` snapshot (17), with eight unevenly filled stores (109) | Three scenarios that assert `store_refused_writes == 0` | Admission also counts the fullest store's report |
 | Credit livelock: the leader granted credit to one waiting client and revoked it for the next in the same pass, so it came back unused. Deletes on a full file system never ran | The 95% scenario; one random seed in 2,500 (2,199 requests, inferred to be the same) | A grant is not revoked for `lease / 50` |
 | Lock livelock: an operation that repeated its request released another of its locks unasked, which the grant then omitted. It alternated between two names for 30,000 requests | `concurrent_operations_match_the_model`, once it ran under the seeded scheduler (1 of 12 seeds; 0 of 269 after the fix) | No voluntary release of a lock that a repeated request lists |
-| `fsck` panicked in a task when it lost its snapshot during a read: a heap's `PeekMut` was held across an `await` | One random seed in 4,000 | Pop before the read |
+| `fsck` panicked in a task when it lost its snapshot during a read: a heap's `PeekMut` was held across an `await` | Two random seeds in 5,000 | Pop before the read |
 | `merge wait` hung on a block that was lost everywhere | Known | Stores report `lost_blocks` |
 
 Admission stops at 89%, so the 95% scenario shrinks the stores under a backlog. Its first version had 3,000 trees in one cut, whose main
