@@ -19,7 +19,7 @@ The last was built, and filters were measured alone (below). The other figures a
 
 A row is (inode, fingerprint, tree id, sequence). A chunk holds up to 128 rows, each column as offsets from its minimum in the
 fewest whole bytes. Tree ids are consecutive and retire in order, so a retirement raises one watermark. The leader proposes the sweep
-as separate commands, because a sweep driven by commits would stop exactly when the index limit stops the commits.
+as separate commands, because a sweep driven only by commits would stop exactly when the index limit stops the commits.
 
 The planner's key ranges are derived from the same rows, on a clone, so a tree stores only its sampled keys.
 
@@ -67,6 +67,14 @@ Each was compared in one pair of simultaneous runs.
   cache misses. Not tried: wider map nodes, huge pages, prefetching the chunks of a commit together.
 - The guess that a sweep step costs the same in every table was wrong. A step over directory times also removes a map entry for each
   row, and held the lock for 16 ms (p99, 3,000 trees). With 16 chunks a step in that table, instead of 256, it is 0.8 ms.
+
+## The sweep fell behind at 2 billion items
+
+The first try of `bench populate --items 2G`, on 40 client machines, was throttled from 4.3 to about 1.3 million items/s. The sweep
+took one step per Raft round trip and fell behind: the index held 2.8 GiB with no backlog, and RSS was 5.5 GiB.
+
+Since 5839cf9 a large commit also sweeps, in proportion to the rows that it adds. In the next run the index was 117 and 183 MiB in two
+samples, and nothing was throttled. The test is `large_commits_keep_the_index_bounded_without_sweep_commands`.
 
 ## Remaining costs
 

@@ -28,12 +28,16 @@ fn generate_keys(random: &mut StdRng) -> BTreeSet<Key> {
     let key_count = 1 << random.random_range(0..7);
     let generate_key = |_| {
         let inode = InodeNumber(random.random_range(240..270));
-        match random.random_range(0..8) {
+        match random.random_range(0..9) {
             0 => Key::from_bytes(&generate_bytes(random, 12)),
             1 => Key::from_bytes(&generate_bytes(random, MAX_KEY_BYTES)),
             2 => Key::for_entry(inode, &generate_bytes(random, 30)),
             3 => Key::for_directory_time(inode),
             4 => Key::for_data(inode, 0),
+            5 => {
+                let hash = random.random::<u128>() >> random.random_range(0..80);
+                Key::for_entry(inode, format!("{hash:x}").as_bytes())
+            }
             _ => Key::for_inode(inode),
         }
     };
@@ -168,6 +172,48 @@ fn consecutive_inodes_cost_only_their_time_deltas() {
         Item { key: Key::for_inode(InodeNumber(inode)), sequence: 9, value: Some(value.encode()) }
     };
     assert!(check_round_trip(&(0..160).map(create_item).collect::<Vec<_>>()) <= 160 * 3 + 80);
+}
+
+#[test]
+fn hexadecimal_names_cost_half_a_byte_per_digit() {
+    let random = &mut StdRng::seed_from_u64(0);
+    let names: BTreeSet<_> = (0..100).map(|_| format!("{:032x}", random.random::<u128>())).collect();
+    let create_item = |(inode, name): (u64, String)| Item {
+        key: Key::for_entry(InodeNumber::ROOT, name.as_bytes()),
+        sequence: 0,
+        value: Some(EntryValue { inode, file_type: 4 }.encode()),
+    };
+    let block_bytes = check_round_trip(&(2..).zip(names).map(create_item).collect::<Vec<_>>());
+    assert!(block_bytes <= 100 * 16 + 150, "block_bytes={block_bytes}");
+}
+
+#[test]
+fn nearly_empty_directories_cost_little_more_than_their_time_deltas() {
+    const YEAR_NANOS: u64 = 365 * 86_400_000_000_000;
+    let random = &mut StdRng::seed_from_u64(0);
+    let get_creation_time = |inode: u64| 50 * YEAR_NANOS + inode * 10_000;
+    let create_inode = |inode, mode, parent_or_device| {
+        let [atime, mtime, ctime] = [get_creation_time(inode).into(); 3];
+        let value = InodeValue { mode, parent_or_device, atime, mtime, ctime, ..Default::default() };
+        (Key::for_inode(InodeNumber(inode)), 0, value.encode())
+    };
+    let create_directory = |directory: u64| {
+        let file = directory + random.random_range(1..20);
+        let ctime = get_creation_time(directory) + YEAR_NANOS;
+        let time_value = DirectoryTimeValue { ctime, mtime: ctime.into() }.encode();
+        let entry_value = EntryValue { inode: file, file_type: 8 }.encode();
+        [
+            create_inode(directory, 0o040_755, 70_000),
+            (Key::for_directory_time(InodeNumber(directory)), ctime, time_value),
+            (Key::for_entry(InodeNumber(directory), b".exitcode"), 0, entry_value),
+            create_inode(file, 0o100_644, 0),
+        ]
+        .map(|(key, sequence, value)| Item { key, sequence, value: Some(value) })
+    };
+    let items: Vec<_> = (80_000..).step_by(20).take(100).flat_map(create_directory).collect();
+    let block_bytes = check_round_trip(&items);
+    // Each directory has three time deltas of 3 bytes.
+    assert!(block_bytes <= 100 * (9 + 7), "block_bytes={block_bytes}");
 }
 
 #[test]

@@ -7,6 +7,9 @@ pub(super) trait ColumnWriter {
     /// Appends `value` as LEB128.
     fn write_varint(&mut self, value: u64);
 
+    /// Appends two `digits` per byte, the first in the low bits. They must satisfy [`is_lowercase_hex`].
+    fn write_hex_digits(&mut self, digits: &[u8]);
+
     fn write_length(&mut self, length: usize) {
         self.write_varint(length as u64);
     }
@@ -27,6 +30,13 @@ impl ColumnWriter for Vec<u8> {
         }
         self.push(value as u8);
     }
+
+    fn write_hex_digits(&mut self, digits: &[u8]) {
+        let parse_digit = |digit: u8| if digit <= b'9' { digit - b'0' } else { digit - b'a' + 10 };
+        self.extend(
+            digits.chunks(2).map(|pair| pair.iter().rfold(0, |byte, &digit| byte << 4 | parse_digit(digit))),
+        );
+    }
 }
 
 /// The unread part of a column.
@@ -44,6 +54,14 @@ impl<'a> ColumnReader<'a> {
     #[inline]
     pub(super) fn read_bytes(&mut self, length: usize) -> DecodeResult<&'a [u8]> {
         self.0.split_off(..length).ok_or(Self::TRUNCATED)
+    }
+
+    pub(super) fn read_hex_digits(&mut self, digits: &mut [u8]) -> DecodeResult<()> {
+        let packed = self.read_bytes(digits.len().div_ceil(2))?;
+        for (index, digit) in digits.iter_mut().enumerate() {
+            *digit = b"0123456789abcdef"[usize::from(packed[index / 2] >> (index % 2 * 4) & 0xf)];
+        }
+        Ok(())
     }
 
     pub(super) fn read_fixed_u64(&mut self) -> DecodeResult<u64> {
@@ -88,4 +106,8 @@ impl<'a> ColumnReader<'a> {
 #[inline]
 pub(super) fn count_shared_bytes(left: &[u8], right: &[u8]) -> usize {
     left.iter().zip(right).take_while(|(left, right)| left == right).count()
+}
+
+pub(super) fn is_lowercase_hex(bytes: &[u8]) -> bool {
+    bytes.iter().all(|byte| matches!(byte, b'0'..=b'9' | b'a'..=b'f'))
 }

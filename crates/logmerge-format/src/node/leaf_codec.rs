@@ -1,14 +1,14 @@
 //! The columnar encoding of a leaf. `docs/format.md` gives the layout.
 //!
 //! Each item is encoded against the items before it. A typed value format is used only where it reproduces the
-//! value exactly, so any key and value round-trip. Time deltas and high-entropy values go to the raw column,
-//! which bypasses compression.
+//! value exactly, so any key and value round-trip. Time deltas, hashes in names and high-entropy values go to the
+//! raw column, which bypasses compression.
 
 use std::cell::RefCell;
 
 use zerocopy::{FromBytes, IntoBytes};
 
-use super::column::{ColumnReader, ColumnWriter, DecodeResult, count_shared_bytes};
+use super::column::{ColumnReader, ColumnWriter, DecodeResult, count_shared_bytes, is_lowercase_hex};
 use super::compression::{compress_bytes, decompress_bytes};
 use super::leaf::{Leaf, Slot};
 use crate::{
@@ -37,6 +37,8 @@ const FORMAT_RAW_BYTES: u8 = 2;
 const FORMAT_INODE: u8 = 3;
 const FORMAT_ENTRY: u8 = 4;
 const FORMAT_DIRECTORY_TIME: u8 = 5;
+/// Like `FORMAT_INODE`, but the attributes are predicted from the previous item of this format.
+const FORMAT_DIRECTORY_INODE: u8 = 6;
 
 /// The key is the previous key with the byte at `INODE_LOW_BYTE_INDEX` incremented.
 const NEXT_INODE_KEY: u8 = 1 << 3;
@@ -45,17 +47,53 @@ const HAS_SEQUENCE: u8 = 1 << 4;
 const HAS_MTIME: u8 = 1 << 5;
 const HAS_ATIME: u8 = 1 << 6;
 const HAS_FILE_TYPE: u8 = 1 << 7;
+// Formats that lack one of those fields reuse its bit.
+/// Inodes and directory times: the key is stored as the increase of the byte at `INODE_LOW_BYTE_INDEX`.
+const INODE_GAP_KEY: u8 = HAS_FILE_TYPE;
+/// Directory times: the ctime is predicted from the previous directory time, and predicts no inode's ctime.
+const RELATIVE_TO_DIRECTORY_TIME: u8 = HAS_ATIME;
+/// Entries: the unshared part of the key is in the raw column, as two hexadecimal digits per byte.
+const HEX_KEY: u8 = HAS_MTIME;
+/// Entries: the inode number is predicted from that of the directory.
+const RELATIVE_TO_DIRECTORY_INODE: u8 = HAS_ATIME;
 
 const INODE_LOW_BYTE_INDEX: usize = KEY_PREFIX_BYTES - 2;
+/// Fewer digits are more likely a counter or a date, which zstd compresses, than a hash.
+const MIN_HEX_DIGIT_COUNT: usize = 16;
+
+/// The kind of the key of an item with `header`, if its format has the bit `INODE_GAP_KEY`.
+fn get_implied_kind(header: u8) -> Option<KeyKind> {
+    match header & FORMAT_MASK {
+        FORMAT_INODE | FORMAT_DIRECTORY_INODE => Some(KeyKind::Inode),
+        FORMAT_DIRECTORY_TIME => Some(KeyKind::DirectoryTime),
+        _ => None,
+    }
+}
 
 /// The last value of each field, which predicts the next one.
 #[derive(Default)]
 struct PreviousFields {
     sequence: Sequence,
     ctime: HybridTime,
+    directory_time: Option<HybridTime>,
     attributes: InodeAttributes,
+    directory_attributes: InodeAttributes,
     entry_inode: u64,
     file_type: u8,
+}
+
+impl PreviousFields {
+    fn select_attributes(&mut self, format: u8) -> &mut InodeAttributes {
+        if format == FORMAT_DIRECTORY_INODE { &mut self.directory_attributes } else { &mut self.attributes }
+    }
+
+    fn select_ctime(&mut self, header: u8) -> &mut HybridTime {
+        if header & FORMAT_MASK == FORMAT_DIRECTORY_TIME && header & RELATIVE_TO_DIRECTORY_TIME != 0 {
+            self.directory_time.get_or_insert(self.ctime)
+        } else {
+            &mut self.ctime
+        }
+    }
 }
 
 /// The fields of an inode other than its times. The allocated size is relative to the size, so it is usually 0.
@@ -125,7 +163,8 @@ impl Encoder {
         self.previous = PreviousFields::default();
         let mut previous_key: &[u8] = &[];
         for item in leaf.iter() {
-            let mut header = self.write_key(previous_key, item.key) | self.write_value(item);
+            let mut header = self.write_value(previous_key, item);
+            header |= self.write_key(previous_key, item.key, header);
             if header & FORMAT_MASK != FORMAT_DIRECTORY_TIME && item.sequence != self.previous.sequence {
                 self.columns[SEQUENCES].write_delta(self.previous.sequence, item.sequence);
                 self.previous.sequence = item.sequence;
@@ -145,7 +184,7 @@ impl Encoder {
         block.extend_from_slice(&compressed);
     }
 
-    fn write_key(&mut self, previous_key: &[u8], key: &[u8]) -> u8 {
+    fn write_key(&mut self, previous_key: &[u8], key: &[u8], value_header: u8) -> u8 {
         let shared_bytes = count_shared_bytes(previous_key, key);
         let suffix = &key[shared_bytes..];
         if shared_bytes == INODE_LOW_BYTE_INDEX
@@ -155,15 +194,30 @@ impl Encoder {
         {
             return NEXT_INODE_KEY;
         }
+        if shared_bytes >= INODE_LOW_BYTE_INDEX
+            && key.len() == KEY_PREFIX_BYTES
+            && get_implied_kind(value_header).is_some()
+            && let Some(previous_byte) = previous_key.get(INODE_LOW_BYTE_INDEX)
+        {
+            self.columns[KEYS].push(key[INODE_LOW_BYTE_INDEX] - previous_byte);
+            return INODE_GAP_KEY;
+        }
         self.columns[KEYS].write_length(shared_bytes);
         self.columns[KEYS].write_length(suffix.len());
+        if value_header & FORMAT_MASK == FORMAT_ENTRY
+            && suffix.len() >= MIN_HEX_DIGIT_COUNT
+            && is_lowercase_hex(suffix)
+        {
+            self.raw.write_hex_digits(suffix);
+            return HEX_KEY;
+        }
         self.columns[KEYS].extend_from_slice(suffix);
         0
     }
 
-    fn write_value(&mut self, item: ItemRef<'_>) -> u8 {
+    fn write_value(&mut self, previous_key: &[u8], item: ItemRef<'_>) -> u8 {
         let Some(value) = item.value else { return FORMAT_DELETED };
-        if let Some(header) = self.try_write_typed_value(item, value) {
+        if let Some(header) = self.try_write_typed_value(previous_key, item, value) {
             return header;
         }
         self.columns[VALUES].write_length(value.len());
@@ -177,31 +231,43 @@ impl Encoder {
     }
 
     /// Writes nothing and returns `None` if no typed format reproduces `value`.
-    fn try_write_typed_value(&mut self, item: ItemRef<'_>, value: &[u8]) -> Option<u8> {
-        match KeyFields::parse(item.key)?.kind {
+    fn try_write_typed_value(&mut self, previous_key: &[u8], item: ItemRef<'_>, value: &[u8]) -> Option<u8> {
+        let fields = KeyFields::parse(item.key)?;
+        match fields.kind {
             KeyKind::Inode => {
                 let inode = InodeValue::read_from_bytes(value).ok()?;
                 let [ctime, mtime, atime] =
                     [inode.ctime, inode.mtime, inode.atime].map(|time| time.to_hybrid_time());
-                let header = self.write_times([ctime?, mtime?, atime?]);
-                self.write_attributes(get_attributes(&inode));
-                Some(FORMAT_INODE | header)
+                // Device nodes also have this field, and the format suits any inode.
+                let format = if inode.parent_or_device == 0 { FORMAT_INODE } else { FORMAT_DIRECTORY_INODE };
+                let header = self.write_times(format, [ctime?, mtime?, atime?]);
+                self.write_attributes(format, get_attributes(&inode));
+                Some(header)
             }
-            KeyKind::DirectoryEntry => Some(self.write_entry(EntryValue::read_from_bytes(value).ok()?)),
+            KeyKind::DirectoryEntry => {
+                let entry = EntryValue::read_from_bytes(value).ok()?;
+                if previous_key.first_chunk::<KEY_PREFIX_BYTES>() == item.key.first_chunk() {
+                    return Some(self.write_entry(entry));
+                }
+                self.previous.entry_inode = fields.inode.0;
+                Some(self.write_entry(entry) | RELATIVE_TO_DIRECTORY_INODE)
+            }
             KeyKind::DirectoryTime => {
                 let DirectoryTimeValue { ctime, mtime } = DirectoryTimeValue::read_from_bytes(value).ok()?;
                 let mtime = mtime.to_hybrid_time()?;
-                (ctime == item.sequence)
-                    .then(|| FORMAT_DIRECTORY_TIME | self.write_times([ctime, mtime, mtime]))
+                (ctime == item.sequence).then(|| {
+                    self.write_times(
+                        FORMAT_DIRECTORY_TIME | RELATIVE_TO_DIRECTORY_TIME,
+                        [ctime, mtime, mtime],
+                    )
+                })
             }
             _ => None,
         }
     }
 
-    fn write_times(&mut self, [ctime, mtime, atime]: [HybridTime; 3]) -> u8 {
-        self.raw.write_delta(self.previous.ctime, ctime);
-        self.previous.ctime = ctime;
-        let mut header = 0;
+    fn write_times(&mut self, mut header: u8, [ctime, mtime, atime]: [HybridTime; 3]) -> u8 {
+        self.raw.write_delta(std::mem::replace(self.previous.select_ctime(header), ctime), ctime);
         for (flag, base, time) in [(HAS_MTIME, ctime, mtime), (HAS_ATIME, mtime, atime)] {
             if time != base {
                 self.raw.write_delta(base, time);
@@ -211,17 +277,17 @@ impl Encoder {
         header
     }
 
-    fn write_attributes(&mut self, attributes: InodeAttributes) {
+    fn write_attributes(&mut self, format: u8, attributes: InodeAttributes) {
+        let previous_attributes = std::mem::replace(self.previous.select_attributes(format), attributes);
         let column = &mut self.columns[INODES];
         let mask_offset = column.len();
         column.push(0);
-        for (index, (base, value)) in self.previous.attributes.into_iter().zip(attributes).enumerate() {
+        for (index, (base, value)) in previous_attributes.into_iter().zip(attributes).enumerate() {
             if value != base {
                 column[mask_offset] |= 1 << index;
                 column.write_delta(base, value);
             }
         }
-        self.previous.attributes = attributes;
     }
 
     fn write_entry(&mut self, EntryValue { inode, file_type }: EntryValue) -> u8 {
@@ -305,8 +371,8 @@ impl Decoder<'_> {
                 let column = if format == FORMAT_BYTES { &mut self.columns[VALUES] } else { &mut self.raw };
                 self.leaf.bytes.extend_from_slice(column.read_bytes(length)?);
             }
-            FORMAT_INODE => {
-                let inode = build_inode(self.read_attributes()?, self.read_times(header)?);
+            FORMAT_INODE | FORMAT_DIRECTORY_INODE => {
+                let inode = build_inode(self.read_attributes(format)?, self.read_times(header)?);
                 self.leaf.bytes.extend_from_slice(inode.as_bytes());
             }
             FORMAT_ENTRY => {
@@ -330,46 +396,71 @@ impl Decoder<'_> {
 
     fn read_key(&mut self, header: u8) -> DecodeResult<()> {
         const UNSORTED: &str = "keys are not strictly ascending";
+        const NO_INODE: &str = "previous key has no inode number";
         let previous_key = &mut self.key[..self.key_length];
         if header & NEXT_INODE_KEY != 0 {
-            let byte =
-                previous_key.get_mut(INODE_LOW_BYTE_INDEX).ok_or("previous key has no inode number")?;
+            let byte = previous_key.get_mut(INODE_LOW_BYTE_INDEX).ok_or(NO_INODE)?;
             *byte = byte.checked_add(1).ok_or(UNSORTED)?;
             return Ok(());
         }
         let column = &mut self.columns[KEYS];
+        if header & INODE_GAP_KEY != 0
+            && let Some(kind) = get_implied_kind(header)
+        {
+            let previous_byte = previous_key.get(INODE_LOW_BYTE_INDEX).ok_or(NO_INODE)?;
+            let suffix = [previous_byte.checked_add(column.read_byte()?).ok_or(UNSORTED)?, kind as u8];
+            if suffix[..] <= previous_key[INODE_LOW_BYTE_INDEX..] {
+                return Err(UNSORTED);
+            }
+            self.key_length = KEY_PREFIX_BYTES;
+            self.key[INODE_LOW_BYTE_INDEX..KEY_PREFIX_BYTES].copy_from_slice(&suffix);
+            return Ok(());
+        }
         let shared_bytes = column.read_length(previous_key.len())?;
         let suffix_bytes = column.read_length(MAX_KEY_BYTES - shared_bytes)?;
-        let suffix = column.read_bytes(suffix_bytes)?;
+        let previous_byte = previous_key.get(shared_bytes).copied();
+        self.key_length = shared_bytes + suffix_bytes;
+        let suffix = &mut self.key[shared_bytes..self.key_length];
+        if header & FORMAT_MASK == FORMAT_ENTRY && header & HEX_KEY != 0 {
+            self.raw.read_hex_digits(suffix)?;
+        } else {
+            suffix.copy_from_slice(column.read_bytes(suffix_bytes)?);
+        }
         // The shared prefix is the longest one, so the next byte decides the order.
-        if suffix.first() <= previous_key.get(shared_bytes) && !self.leaf.is_empty() {
+        if suffix.first().copied() <= previous_byte && !self.leaf.is_empty() {
             return Err(UNSORTED);
         }
-        self.key_length = shared_bytes + suffix_bytes;
-        self.key[shared_bytes..self.key_length].copy_from_slice(suffix);
         Ok(())
     }
 
     #[inline]
     fn read_times(&mut self, header: u8) -> DecodeResult<[HybridTime; 3]> {
-        let ctime = self.raw.read_delta(self.previous.ctime)?;
-        self.previous.ctime = ctime;
+        let previous_ctime = self.previous.select_ctime(header);
+        let ctime = self.raw.read_delta(*previous_ctime)?;
+        *previous_ctime = ctime;
         let mtime = if header & HAS_MTIME != 0 { self.raw.read_delta(ctime)? } else { ctime };
-        let atime = if header & HAS_ATIME != 0 { self.raw.read_delta(mtime)? } else { mtime };
+        let has_atime = header & HAS_ATIME != 0 && header & FORMAT_MASK != FORMAT_DIRECTORY_TIME;
+        let atime = if has_atime { self.raw.read_delta(mtime)? } else { mtime };
         Ok([ctime, mtime, atime])
     }
 
-    fn read_attributes(&mut self) -> DecodeResult<InodeAttributes> {
+    fn read_attributes(&mut self, format: u8) -> DecodeResult<InodeAttributes> {
+        let attributes = self.previous.select_attributes(format);
         let mut mask = self.columns[INODES].read_byte()?;
         while mask != 0 {
-            let attribute = &mut self.previous.attributes[mask.trailing_zeros() as usize];
+            let attribute = &mut attributes[mask.trailing_zeros() as usize];
             *attribute = self.columns[INODES].read_delta(*attribute)?;
             mask &= mask - 1;
         }
-        Ok(self.previous.attributes)
+        Ok(*attributes)
     }
 
     fn read_entry(&mut self, header: u8) -> DecodeResult<EntryValue> {
+        if header & RELATIVE_TO_DIRECTORY_INODE != 0 {
+            let fields =
+                KeyFields::parse(&self.key[..self.key_length]).ok_or("entry key has no inode number")?;
+            self.previous.entry_inode = fields.inode.0;
+        }
         self.previous.entry_inode = self.columns[ENTRIES].read_delta(self.previous.entry_inode)?;
         if header & HAS_FILE_TYPE != 0 {
             self.previous.file_type = self.columns[ENTRIES].read_byte()?;

@@ -1,11 +1,12 @@
 //! Merge rounds with dead and paused workers, clients and leaders.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use futures::future::join_all;
 use logmerge_simulation::{LEASE, Simulation, assert_fsck_clean, connect_client};
 use logmerge_testkit::{ClusterOptions, NodeId};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::*;
 
@@ -232,5 +233,62 @@ fn fsck_of_several_trees_can_be_cancelled_during_any_read() {
             sleep(LEASE / 4).await;
         }
         assert!(duration > Duration::from_millis(20), "duration={duration:?}");
+    });
+}
+
+/// Simulated time excludes CPU time, so this detects only a commit that waits for a step of the round.
+#[test]
+fn planning_splicing_and_retiring_3000_trees_delays_no_commit() {
+    const ROUND_TRIP: Duration = Duration::from_millis(2);
+    let mut options = create_options();
+    options.settings.log_tree_limit = ByteSize::kib(1);
+    run_scenario(options, async |Simulation { cluster, .. }| {
+        let clients = join_all((0..30).map(|_| connect_client(cluster))).await;
+        cluster.set_merge_paused(true).await;
+        let commit_trees = (0..).zip(&clients).map(async |(index, client)| {
+            for number in (index..3000).step_by(clients.len()) {
+                commit_files(client, number..number + 1, 2000).await;
+            }
+        });
+        join_all(commit_trees).await;
+        cluster.finalize_trees().await;
+        assert!(cluster.get_status().await.backlog.trees >= 3000);
+
+        cluster.network().set_latency(ROUND_TRIP / 2..=ROUND_TRIP / 2);
+        let file = clients[0].create_path("probe").await.unwrap();
+        let measure_commit = async || {
+            let start = Instant::now();
+            file.write_at(0, b"contents").await.unwrap();
+            clients[0].commit().await.unwrap();
+            start.elapsed()
+        };
+        let (mut paused_latencies, mut merging_latencies) = (Vec::new(), Vec::new());
+        for _ in 0..100 {
+            paused_latencies.push(measure_commit().await);
+        }
+        let is_merging = Cell::new(true);
+        let merge_trees = async {
+            cluster.set_merge_paused(false).await;
+            cluster.merge_and_wait().await;
+            // The stores drop the retired trees within this time.
+            sleep(LEASE / 20).await;
+            is_merging.set(false);
+        };
+        let measure_commits = async {
+            while is_merging.get() {
+                merging_latencies.push(measure_commit().await);
+            }
+        };
+        tokio::join!(merge_trees, measure_commits);
+        assert!(cluster.get_status().await.backlog.trees < 10);
+
+        let [paused_maximum, merging_maximum] = [paused_latencies, merging_latencies].map(|mut latencies| {
+            latencies.sort_unstable();
+            let commit_count = latencies.len();
+            let (median, maximum) = (latencies[commit_count / 2], latencies[commit_count - 1]);
+            println!("commit_count={commit_count}, median={median:?}, maximum={maximum:?}");
+            maximum
+        });
+        assert!(merging_maximum <= paused_maximum + ROUND_TRIP);
     });
 }
