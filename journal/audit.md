@@ -1,0 +1,81 @@
+# Independent audit
+
+The auditor wrote none of the system. The recorder and checker were throwaway Python scripts that share no code with `logmerge faults`.
+Everything ran on real mounts of `cluster up`, on one overloaded 32-core host with Linux 7.3.
+
+## Promises and checks
+
+| Source | Promise | Check |
+|---|---|---|
+| P1, P6 | Visible at once. Lost only in a fence, and never after `fsync` or after another node saw it | Every read of 536 registers |
+| P2 | The last change wins; deleted items stay deleted | The same. Writes come from any mount. 400 rarely changed names in 2 KiB leaves aim at leaf deltas |
+| P3, P4 | A merge applies once; no early free | The same; splices form one chain and precede their retirement; `fsck --read-data` |
+| P5, architecture | The hard limit and a full file system drop nothing. `ENOSPC` comes from the call, not the commit. Deletes work | Commits stop at 41 or 42 trees with a limit of 40. Files acknowledged before `ENOSPC` are read back after a leader and store kill |
+| semantics | Atomic `rename`, `RENAME_EXCHANGE`, `write`, `truncate`, `O_APPEND`, `O_EXCL`; commits in order | Contents are verified; one winner per name; no lost change precedes a committed one |
+| semantics | Errors only after a fence; a loss is reported | Each errno needs its cause; a successful `fsync` excuses no loss |
+| architecture | Kernel caches are coherent, also with a paused daemon (I10) | Non-root `open` after remote `chmod`; directory times; seven kinds of call on a stopped mount |
+| guarantees, servers | Any crash or pause; an old or empty disk of one server and one store; a server outage fences nobody | 13 kinds of fault. Health and commits must return. In the last two runs, a fence needs a kill or pause of its mount |
+
+Not checked here: partitions, loss of unsynced writes, corruption, clock jumps, advisory locks, writable mappings, `recover`, and the
+installation, drain and address procedures of operations.md. The project's own tests cover most of them.
+
+A lock file on the local disk orders the writes of each register, so the checker needs no search. It detected each of eight mutations
+of a clean history, and the first bug below in a real one.
+
+| Commit | Configuration | Faults | Requests | Violations |
+|---|---|---|---|---|
+| a38940a | 10 s lease | 10 | 212,743 | 0 |
+| a38940a | 4 s lease, relayed | 11 | 173,390 | 0 |
+| a38940a | With writers on the inodes whose mode changes, as in all later runs | 0 | 97,082 | 1 |
+| d887a0c before its rebase | 5 s lease | 9 | 134,570 | 0 |
+| d887a0c before its rebase | `--legacy-kernel`, 5 servers, relayed, tiny caches | 14 | 114,005 | 0 |
+| d887a0c | 10 s lease | 11 | 260,901 | 0 |
+| d887a0c | 3 s lease, 5 servers, relayed, tiny caches | 26 | 242,985 | 0 |
+
+The checker was corrected twice, after the records showed a report to be false. It had rejected `ENOTCONN` in a process's first call
+on a killed mount if that came over 5 s after the kill. And it had taken a restarted mount for the same client until the old one's fence.
+
+## Findings
+
+**A remote `chmod` was ignored by a node that was writing the inode. Fixed.** With two local writers, 142 of 263 opens of a file were
+wrongly allowed or denied; below a directory with local creates, 10 of 337. `fuse_change_attributes` discards a reply if the inode's
+`attr_version` rose during the request, as it does with each write and invalidation, and `fuse_permission` then uses the old mode.
+`stat` reads the reply itself, so no test that compared modes could see it. The first fault runs missed it too.
+
+| Option | Outcome |
+|---|---|
+| Check permissions in the daemon | Rejected: cached names skip it, and it cannot undo a wrong denial |
+| Delay writes while a GETATTR is pending | Rejected: the kernel samples the version before the daemon sees the request |
+| On a changed mode or owner, delay writes and repeat `statx` from the daemon until the kernel's copy is current | Chosen: 0 of 259 and 0 of 310 |
+
+The daemon reaches the inode with `open_by_handle_at`, so a mount without `CAP_DAC_READ_SEARCH` keeps the race. A refresh gives up after
+a quarter of the lease. The kernel applies SETATTR and LINK replies unconditionally, so one that is applied late could still restore an
+old mode for a concurrent check; that was not reproduced. The added table lookup for each request was not timed.
+
+The documents promised more than is true in four places, and were corrected:
+
+- `sendfile` on an open file returned old data while its daemon was stopped past the lease. It reads cached pages without a request, as a
+  mapping does. This is an exception to P1 that a stopped process cannot prevent; a separate process that invalidates pages could.
+- "Several nodes writing at once" was undefined. With two nodes creating a file in turn every 0.3 s, a third saw old directory times from
+  the 18th create on, and for 3.9 s after one of them had stopped.
+- `fsync` of an unrelated directory succeeded in a process whose exited thread had lost a change: `/proc` no longer names its process.
+- A call on a full file system can wait three leases for `ENOSPC`.
+
+Reading the code of transfers, partial lock requests, relaying and leaf deltas found no defect.
+
+## Changes to the fault tests
+
+| Commit | Change | Judgment |
+|---|---|---|
+| 6bc2a59 | One `EIO` from a name change is accepted after a fence | Sound. It came with a product fix, needs a fence since the thread's last successful name change, and excuses no lost data. It is looser than the document: it does not check "once" or that something was lost |
+| bdeefbd | The model workload accepts `ENOSPC` in every seed, as the history checker does | Too weak. Now only seeds with stores of at most 40 MiB may return it |
+| bdeefbd | The stall check skips stores of at most 40 MiB | Too weak. Now it skips only seeds that returned `ENOSPC`. Seeds 0 to 499 pass with both corrections |
+| bdeefbd | Freed space is first used after the orphan sweep | Sound: a dead client's open files hold space until its fence |
+| bdeefbd | Seeds that move groups damage no store | Within the documented limits |
+| 3015452 | Repeated equal reads are dropped | Sound: the first and last stay, and a test plants a stale read at each position |
+| 3015452 | A node that starts on a full disk may exit | As documented for servers |
+| 0667acf | The final removal runs 8 at a time for each directory | Less load, but only in cleanup; 244b72d tests concurrent deletes on a full file system |
+| 83af557 | The writer closes before its block is corrupted; the longest common run falls from 6 to 4 leases | Sound: the assertions are unchanged, and 1% of seeds now run for 30 |
+| 0ee4e77, 1f87d52, 691a478 | More faults, latency and checks | Stricter |
+
+`logmerge faults check` still accepts `ENOSPC`, `EAGAIN` and `ENOTCONN` without a cause. The audit's checker requires one, and found none missing.
