@@ -103,6 +103,57 @@ take 45.7 bytes against 33.0, which misses the target. Level 3 saves at most 0.5
 takes 10 to 15 µs, well below a network round trip. 64 KiB leaves would save 1 to 2 bytes per file, and make each cold lookup and
 each scattered delete handle four times the items.
 
+## After nine files in ten are deleted
+
+`bench populate --items 500k`, then `bench scattered-delete --rounds 9 --share 0.1`, left 43.7 bytes per remaining file, 3.0x the 14.7
+before. The target is 2x. We suspected unfolded leaf deltas and underfull nodes. Both guesses were wrong: the final tree had no edits,
+because a round that deletes a tenth overflows every delta, and its leaves were 99.4% full.
+
+We read the trees of one run (250,000 files) from a store's `blocks` file, and encoded their leaves again with a throwaway model of the
+codec, whose totals are within 0.1 bytes per file of the stored leaves. "Before" is the first 50 leaves. For this table each compressed
+column is its own zstd block. Figures are bytes per file that exists.
+
+| Share | Before | After | After, with the changes below |
+|---|---|---|---|
+| Keys: names and inode numbers | 2.3 | 20.6 | 15.7, of which 7.3 are hex digits |
+| mtime and atime | 8.9 | 8.9 | 8.9 |
+| ctime of files and directories | 2.2 | 6.0 | 4.5 |
+| Directory times | 0.2 | 3.1 | 2.6 |
+| Entries' inode numbers | 0.3 | 2.0 | 1.8 |
+| Attributes | 0.3 | 1.5 | 0.4 |
+| Item headers | 0.3 | 1.3 | 1.3 |
+| Leaf headers and parents | 0.2 | 0.4 | 0.4 |
+
+The directories' items, encoded alone, take 1.6 bytes per file before, 18.0 after, and 13.8 with the changes. The predictors assumed
+long runs of files. With two files a directory, each prediction alternated between a file's value and a directory's.
+
+| Variant (model, leaves only) | Before | After | Kept |
+|---|---|---|---|
+| Unchanged | 14.45 | 43.5 | |
+| Fold all deltas and repack all leaves | 14.45 | 43.5 | No |
+| A zstd block for each column | 14.51 | 43.5 | No |
+| zstd 6 / zstd 19 | 14.38 / 14.32 | 41.9 / 40.8 | No |
+| Directory times predicted from each other | 14.39 | 41.0 | Yes |
+| And 16 or more hex digits packed two per byte | 14.22 | 38.7 | Yes |
+| And inode keys as gaps, and a first entry's inode number relative to its directory | 14.09 | 36.3 | Yes |
+| **And directory attributes predicted from the previous directory** | **14.00** | **35.3** | Yes |
+| And a column for names, a block for each column, repacking and zstd 19 | 13.94 | 34.0 | No |
+
+Variants that keep the stored format gain 6% at most, so the changes use an unused value format and unused header bits. Earlier
+leaves decode as before; an earlier binary cannot read the new ones. The tables under "Measurements" predate this.
+
+On a local cluster, one run each:
+
+| | Old encoding | New encoding |
+|---|---|---|
+| Bytes per file, before / after the deletes | 14.7 / 43.7 (3.0x) | 14.3 / 35.6 (2.5x) |
+| Merge bytes written per delete, default `scattered-delete` on 2 million items | 1,113 | 1,098 |
+| SharedHex, 16 KiB leaves, bytes per file | 33.0 | 29.7 |
+| User CPU seconds of the `leaf_encoding` example, two simultaneous pairs on a loaded host | 8.7, 9.4 | 8.7, 8.6 |
+
+The target is still missed: 2x is 28.5 bytes, and the times and random digits alone take 23.3. Bit-packing the times would shrink both
+trees, so it would help the ratio little.
+
 ## Not tried
 
 - Bit-packed time deltas. The three varints are about 10 of the 15.8 bytes, so any further gain is there.
