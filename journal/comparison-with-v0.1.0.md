@@ -1,0 +1,101 @@
+# Commit d887a0c against v0.1.0
+
+Tag `v0.1.0` (c41a9ff32223) and commit d887a0c7cab2 ran alternately, the tag first, three times each, with no warm-up run and default settings.
+No run was discarded. Later commits were not timed here.
+
+The virtual machine ran nothing else: 32 AMD EPYC cores (family 25, model 1), 125 GiB, Linux 6.18.44, and one virtual disk with ext4. Its host had
+other tenants. Three servers, three stores, two workers, 24 mounts and the load generator shared the machine.
+
+Each run used a new cluster and its own version's binary, with these commands in this order, each under `timeout`:
+
+```sh
+cargo build --release -p logmerge --bin logmerge   # once per version
+ulimit -n "$(ulimit -Hn)"
+logmerge cluster up DIR --mounts 24
+long='--time-scale 0.1 --warmup 18s --duration 15s'
+short='--duration 5s'
+for workload in "churn $long" "private $long" "shared-directory $short" "pipeline $short" "fsync $short" \
+    "churn --clients 600 --keep $long"; do
+    logmerge bench $workload --config DIR/cluster.toml --json
+done
+logmerge cluster down DIR
+```
+
+The two versions generate the same operations for these workloads.
+
+## Throughput
+
+Files per second: median (range).
+
+| Workload | v0.1.0 | d887a0c | Ratio of medians | Slowest d887a0c run over fastest v0.1.0 run |
+|---|---|---|---|---|
+| `churn` | 2,212 (1,097 to 2,233) | 7,492 (6,900 to 7,902) | 3.4x | 3.1x |
+| `private` | 5,463 (5,389 to 5,909) | 23,671 (23,077 to 25,107) | 4.3x | 3.9x |
+| `shared-directory` | 1,550 (910 to 1,616) | 4,125 (3,992 to 4,154) | 2.7x | 2.5x |
+| `pipeline` | 1,506 (1,079 to 1,535) | 4,163 (4,106 to 4,234) | 2.8x | 2.7x |
+| `fsync` | 2,864 (1,866 to 2,920) | 4,768 (4,630 to 4,875) | 1.7x | 1.6x |
+| `churn`, 600 library clients | 4,714 (4,520 to 4,915) | 41,669 (40,935 to 42,851) | 8.8x | 8.3x |
+
+## Limits of these figures
+
+- The host disturbed run 1 of v0.1.0: its virtual CPUs waited 512 s in total for physical ones, against 4 to 11 s in the other runs. That run
+  supplies none of the throughput medians.
+- These are not sustained figures. The timed phases last 5 or 15 s on a new tree, over loopback, and are too short for the test of a flat backlog.
+- At `--time-scale 0.1` fewer files outlive a commit or a merge round than at 1. Do not compare these figures with those in
+  [baseline-v0.1.0.md](baseline-v0.1.0.md), which also used another machine and build profile.
+- `is_steady_state` was false in every `fsync` run, which ends before its files expire, and in `private` run 1 of v0.1.0. It was true in the rest.
+- All loads are closed-loop, so each version's latencies are at its own peak rate.
+
+## All runs
+
+All 36 benchmark commands exited with status 0 and reported 0 wrong answers, 0 errors and 0 throttled commits.
+
+| Workload | Version | Run | Files/s | First lookup p50 / p99 / p99.9, ms | Submit p50 / p99 / p99.9, ms |
+|---|---|---|---|---|---|
+| `churn` | v0.1.0 | 1 | 1,097 | 18.61 / 37.75 / 50.33 | 10.62 / 25.03 / 32.51 |
+| `churn` | v0.1.0 | 2 | 2,212 | 11.14 / 18.74 / 29.10 | 5.14 / 11.21 / 13.96 |
+| `churn` | v0.1.0 | 3 | 2,233 | 11.21 / 19.01 / 26.87 | 5.08 / 11.14 / 14.02 |
+| `churn` | d887a0c | 1 | 7,902 | 5.51 / 10.22 / 27.66 | 0.93 / 3.57 / 5.44 |
+| `churn` | d887a0c | 2 | 7,492 | 5.80 / 10.94 / 23.20 | 1.07 / 3.93 / 5.90 |
+| `churn` | d887a0c | 3 | 6,900 | 5.87 / 10.22 / 24.64 | 1.29 / 4.08 / 5.80 |
+| `private` | v0.1.0 | 1 | 5,909 |  | 2.85 / 7.44 / 11.67 |
+| `private` | v0.1.0 | 2 | 5,389 |  | 3.39 / 5.18 / 8.98 |
+| `private` | v0.1.0 | 3 | 5,463 |  | 3.33 / 5.44 / 9.37 |
+| `private` | d887a0c | 1 | 23,671 |  | 0.61 / 1.74 / 5.41 |
+| `private` | d887a0c | 2 | 25,107 |  | 0.54 / 1.70 / 5.28 |
+| `private` | d887a0c | 3 | 23,077 |  | 0.63 / 1.77 / 5.28 |
+| `shared-directory` | v0.1.0 | 1 | 910 | 8.91 / 19.01 / 34.60 | 5.51 / 10.42 / 12.98 |
+| `shared-directory` | v0.1.0 | 2 | 1,616 | 4.88 / 9.18 / 10.22 | 3.13 / 4.62 / 5.34 |
+| `shared-directory` | v0.1.0 | 3 | 1,550 | 5.18 / 10.03 / 11.14 | 3.21 / 5.11 / 5.93 |
+| `shared-directory` | d887a0c | 1 | 4,125 | 2.87 / 5.83 / 7.18 | 1.38 / 3.05 / 4.33 |
+| `shared-directory` | d887a0c | 2 | 4,154 | 2.92 / 6.00 / 7.50 | 1.34 / 3.05 / 4.46 |
+| `shared-directory` | d887a0c | 3 | 3,992 | 2.98 / 6.03 / 7.54 | 1.42 / 3.16 / 4.36 |
+| `pipeline` | v0.1.0 | 1 | 1,079 | 15.79 / 34.34 / 40.63 | 15.01 / 30.93 / 31.98 |
+| `pipeline` | v0.1.0 | 2 | 1,535 | 13.70 / 27.13 / 31.46 | 11.21 / 24.12 / 26.87 |
+| `pipeline` | v0.1.0 | 3 | 1,506 | 13.89 / 27.13 / 38.27 | 11.21 / 22.68 / 28.05 |
+| `pipeline` | d887a0c | 1 | 4,163 | 3.11 / 14.35 / 19.79 | 3.70 / 11.60 / 15.86 |
+| `pipeline` | d887a0c | 2 | 4,234 | 3.10 / 13.70 / 23.07 | 3.51 / 10.88 / 17.69 |
+| `pipeline` | d887a0c | 3 | 4,106 | 3.19 / 14.02 / 19.79 | 3.70 / 10.81 / 17.56 |
+| `fsync` | v0.1.0 | 1 | 1,866 |  | 12.32 / 23.20 / 28.44 |
+| `fsync` | v0.1.0 | 2 | 2,864 |  | 8.36 / 11.34 / 13.17 |
+| `fsync` | v0.1.0 | 3 | 2,920 |  | 8.19 / 11.34 / 13.50 |
+| `fsync` | d887a0c | 1 | 4,630 |  | 5.11 / 7.80 / 10.55 |
+| `fsync` | d887a0c | 2 | 4,875 |  | 4.85 / 7.31 / 10.29 |
+| `fsync` | d887a0c | 3 | 4,768 |  | 4.95 / 7.70 / 11.08 |
+| `churn`, 600 library clients | v0.1.0 | 1 | 4,915 | 335.54 / 771.75 / 968.88 | 0.03 / 100.66 / 202.38 |
+| `churn`, 600 library clients | v0.1.0 | 2 | 4,520 | 333.45 / 725.61 / 872.42 | 0.03 / 103.81 / 198.18 |
+| `churn`, 600 library clients | v0.1.0 | 3 | 4,714 | 337.64 / 750.78 / 893.39 | 0.03 / 104.86 / 198.18 |
+| `churn`, 600 library clients | d887a0c | 1 | 42,851 | 44.30 / 95.42 / 132.12 | 0.03 / 20.19 / 28.70 |
+| `churn`, 600 library clients | d887a0c | 2 | 40,935 | 44.30 / 94.37 / 128.45 | 0.04 / 20.19 / 30.67 |
+| `churn`, 600 library clients | d887a0c | 3 | 41,669 | 43.25 / 98.04 / 155.19 | 0.04 / 20.05 / 30.67 |
+
+Totals of each run, in execution order, measured from outside the virtual machine:
+
+| Version | Run | Wall time, s | CPU time, s | Virtual CPU wait, s |
+|---|---|---|---|---|
+| v0.1.0 | 1 | 136.3 | 1,818 | 511.8 |
+| d887a0c | 1 | 135.1 | 2,627 | 3.7 |
+| v0.1.0 | 2 | 133.4 | 2,143 | 7.7 |
+| d887a0c | 2 | 135.8 | 2,604 | 7.9 |
+| v0.1.0 | 3 | 134.5 | 2,116 | 11.1 |
+| d887a0c | 3 | 133.7 | 2,554 | 5.1 |
