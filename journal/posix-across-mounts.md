@@ -54,7 +54,9 @@ is documented.
 - 8 GiB written on one mount and verified on another, in steps of 512 MiB whose space was then deallocated: peak RSS of the writer was 163 MiB
   after 1 GiB and 170 MiB after 8 GiB, and of the reader 82 and 92 MiB (legacy mode: 171 and 107 MiB at the end).
 - `fsx` 0.3.2 never unmaps after `mapread`. Runs with the weights of `fsx.toml` slowed to about 110 operations a second at 45,000 mappings
-  and would have reached `vm.max_map_count`, so they were stopped, without an error, near 250,000 operations.
+  and would have reached `vm.max_map_count`, so they were stopped, without an error, near 250,000 operations. Instead, 50 seeds of 20,000
+  operations passed in each mode. One run of 1 million, with `mapread = 0.2` and fsx's default sizes, passed in the default mode; in legacy mode
+  it was stopped for lack of time near 800,000, without an error.
 - `rm -r` of 10,000 files that an idle node created took 41 s. A trace showed two lock requests for each inode after the first second. Not fixed.
 
 ## Hazards
