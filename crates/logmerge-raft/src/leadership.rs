@@ -7,8 +7,10 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::OptionFuture;
 use openraft::alias::WatchReceiverOf;
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::WriteOption;
@@ -70,6 +72,7 @@ struct Term<S: StateMachine> {
     confirmation_requested: Notify,
     /// On the monotonic clock that includes suspension.
     lease_expiry_nanos: AtomicU64,
+    batch_interval_nanos: AtomicU64,
     has_stepped_down: AtomicBool,
     ended: CancellationToken,
 }
@@ -82,6 +85,11 @@ impl<S: StateMachine> Leadership<S> {
     /// Greater than the term of every earlier leadership, on any server.
     pub fn term(&self) -> u64 {
         self.0.entry.index
+    }
+
+    /// Sets the least time between Raft entries, which trades commit latency for fewer packets. It starts at zero.
+    pub fn set_batch_interval(&self, interval: Duration) {
+        self.0.batch_interval_nanos.store(interval.as_nanos() as u64, Ordering::Relaxed);
     }
 
     /// Queues `command` at once, and returns its output when it has been committed and applied. Dropping the future
@@ -208,6 +216,7 @@ impl<S: StateMachine> Leadership<S> {
             batch_queued: Notify::new(),
             confirmation_requested: Notify::new(),
             lease_expiry_nanos: AtomicU64::new(0),
+            batch_interval_nanos: AtomicU64::new(0),
             has_stepped_down: AtomicBool::new(false),
             ended: CancellationToken::new(),
         }));
@@ -264,8 +273,13 @@ impl<S: StateMachine> Leadership<S> {
         };
         let mut next_command_index = self.0.first_command_index;
         let mut uncommitted: VecDeque<(CommandBatch, futures::stream::BoxStream<_>)> = VecDeque::new();
+        let mut next_batch_time = None;
         loop {
             let has_capacity = uncommitted.len() < MAX_UNCOMMITTED_BATCHES;
+            let next_batch = async move {
+                OptionFuture::from(next_batch_time.map(tokio::time::sleep_until)).await;
+                self.take_queued_batch().await
+            };
             tokio::select! {
                 biased;
                 Some(result) = async { Some(uncommitted.front_mut()?.1.next().await) } => {
@@ -279,7 +293,10 @@ impl<S: StateMachine> Leadership<S> {
                         uncommitted.push_back(submit(batch).await?);
                     }
                 }
-                QueuedBatch { command_count, encoded_commands } = self.take_queued_batch(), if has_capacity => {
+                QueuedBatch { command_count, encoded_commands } = next_batch, if has_capacity => {
+                    let interval = Duration::from_nanos(self.0.batch_interval_nanos.load(Ordering::Relaxed));
+                    let is_paced = !interval.is_zero() && encoded_commands.len() < BATCH_BYTES;
+                    next_batch_time = is_paced.then(|| tokio::time::Instant::now() + interval);
                     let batch = CommandBatch {
                         term: self.term(),
                         first_command_index: next_command_index,

@@ -29,6 +29,8 @@ use self::lease::Lease;
 use self::soft_state::{SoftState, StreamError, StreamId};
 use crate::state::{ClusterState, Command, Output};
 
+/// With relayed sessions, unpaced Raft entries would be 40% of the leader's packets.
+const RELAYED_BATCH_INTERVAL: Duration = Duration::from_millis(2);
 const TIMER_TICKS_PER_LEASE: u32 = 100;
 /// Streams are not read while this many messages wait for the soft state.
 const MAX_INBOX_MESSAGES: usize = 1024;
@@ -65,7 +67,7 @@ impl Context {
     fn needs_relays(&self) -> bool {
         let (settings, client_count) =
             (&self.environment.settings, self.leadership.read(|state| state.get_clients().len()));
-        let other_stream_count = Arc::strong_count(&self.stream_counter) - 2;
+        let other_stream_count = Arc::strong_count(&self.stream_counter).saturating_sub(2);
         settings.relay_sessions && client_count.max(other_stream_count) >= settings.direct_session_limit
     }
 
@@ -94,7 +96,8 @@ impl Context {
         let Output::Fenced { last_applied_transaction } = output else {
             unreachable!("FenceClient returned {output:?}")
         };
-        self.update_state(|state| state.remove_client(client_id, last_applied_transaction));
+        // Removing a client scans every group that it has locked, and hundreds may unmount at once.
+        self.run_update(move |state| state.remove_client(client_id, last_applied_transaction)).await;
         Ok(())
     }
 
@@ -161,6 +164,11 @@ impl Context {
                 Some(_) = fences.next() => continue,
                 _ = interval.tick() => {}
             }
+            self.leadership.set_batch_interval(if self.needs_relays() {
+                RELAYED_BATCH_INTERVAL
+            } else {
+                Duration::ZERO
+            });
             let (load, tree_id) =
                 (self.read_load(), self.leadership.read(ClusterState::last_finalized_tree_id));
             let due = self.update_state(|state| {

@@ -102,7 +102,8 @@ impl<'a> Stream<'a> {
             Some(client_id) => context.leadership.confirm_leadership().await.map(|()| client_id)?,
             None => match context.leadership.propose(Command::RegisterClient { name }).await? {
                 Output::Registered(client_id) => {
-                    context.update_state(|state| state.add_client(client_id, context.get_time()));
+                    let now = context.get_time();
+                    context.run_update(move |state| state.add_client(client_id, now)).await;
                     client_id
                 }
                 output => return Err(convert_refusal(output)),
@@ -173,7 +174,9 @@ impl<'a> Stream<'a> {
         validate_message(&message).map_err(StreamError::Protocol)?;
         match message {
             ClientMessage::Close => {
-                context.update_state(|state| state.get_lease(client_id).map(Lease::mark_fence_proposed));
+                context
+                    .run_update(move |state| state.get_lease(client_id).map(Lease::mark_fence_proposed))
+                    .await;
                 context.fence_client(client_id).await?;
                 return Err(StreamError::Fenced);
             }
