@@ -72,7 +72,8 @@ impl FilePlan {
         let name = format_output_name(sample, (unit.number % FILES_PER_DIRECTORY) as usize);
         let mut random = run.create_random(RandomStream::Unit, unit);
         let [is_shared, is_read_remotely, is_deleted_remotely] = [(); 3].map(|()| {
-            random.random_bool(SHARING_PROBABILITY) && run.parameters.workload == WorkloadKind::Churn
+            random.random_bool(SHARING_PROBABILITY)
+                && matches!(run.parameters.workload, WorkloadKind::Churn | WorkloadKind::Drain)
         });
         let lifetime_range = LIFETIME_SECONDS[usize::from(random.random::<bool>())].clone();
         let lifetime = Duration::from_secs_f64(random.random_range(lifetime_range));
