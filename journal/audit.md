@@ -10,7 +10,7 @@ Everything ran on real mounts of `cluster up`, on one overloaded 32-core host wi
 | P1, P6 | Visible at once. Lost only in a fence, and never after `fsync` or after another node saw it | Every read of 536 registers |
 | P2 | The last change wins; deleted items stay deleted | The same. Writes come from any mount. 400 rarely changed names in 2 KiB leaves aim at leaf deltas |
 | P3, P4 | A merge applies once; no early free | The same; splices form one chain and precede their retirement; `fsck --read-data` |
-| P5, architecture | The hard limit and a full file system drop nothing. `ENOSPC` comes from the call, not the commit. Deletes work | Commits stop at 41 or 42 trees with a limit of 40. Files acknowledged before `ENOSPC` are read back after a leader and store kill |
+| P5, architecture | The hard limit and a full file system drop nothing. `ENOSPC` comes from the call, not the commit. Deletes work | Commits stop at 40 to 42 trees with a limit of 40. Files acknowledged before `ENOSPC` are read back after a leader and store kill |
 | semantics | Atomic `rename`, `RENAME_EXCHANGE`, `write`, `truncate`, `O_APPEND`, `O_EXCL`; commits in order | Contents are verified; one winner per name; no lost change precedes a committed one |
 | semantics | Errors only after a fence; a loss is reported | Each errno needs its cause; a successful `fsync` excuses no loss |
 | architecture | Kernel caches are coherent, also with a paused daemon (I10) | Non-root `open` after remote `chmod`; directory times; seven kinds of call on a stopped mount |
@@ -31,6 +31,14 @@ of a clean history, and the first bug below in a real one.
 | d887a0c before its rebase | `--legacy-kernel`, 5 servers, relayed, tiny caches | 14 | 114,005 | 0 |
 | d887a0c | 10 s lease | 11 | 260,901 | 0 |
 | d887a0c | 3 s lease, 5 servers, relayed, tiny caches | 26 | 242,985 | 0 |
+| 4bbb544, the final build | 10 s lease | 12 | 423,812 | 0, see below |
+| 4bbb544 | 3 s lease, 5 servers, relayed, tiny caches | 26 | 309,098 | 0 |
+| 4bbb544 | 5 s lease, `--legacy-kernel`, partly relayed | 23 | 295,229 | 0 |
+| 4bbb544 | 10 s lease, full file system | 1 | 104,357 | 0 |
+
+The recorder aborted the first final run: its 90 s progress timeout included the 145 s full file system fault, although writes had resumed.
+That fault's interval was entered by hand, and the final reads followed a clean restart instead of a kill. The checker reported the four
+unmounts as unexplained fences. The last row repeats the fault with the timeout corrected. The slowest request of those runs took 36.7 s.
 
 The checker was corrected twice, after the records showed a report to be false. It had rejected `ENOTCONN` in a process's first call
 on a killed mount if that came over 5 s after the kill. And it had taken a restarted mount for the same client until the old one's fence.
@@ -61,6 +69,10 @@ The documents promised more than is true in four places, and were corrected:
 - `fsync` of an unrelated directory succeeded in a process whose exited thread had lost a change: `/proc` no longer names its process.
 - A call on a full file system can wait three leases for `ENOSPC`.
 
+**`lseek(SEEK_END)` returned a wrong size after a remote `truncate`. Open, and documented.** It happened once in 1,520 calls at 4bbb544, while
+four other processes of that node called `fstat`. The inferred cause is the same discarded reply. A refresh after every change of
+size would cost a thread for each `stat` of a growing file, and was not tried.
+
 Reading the code of transfers, partial lock requests, relaying and leaf deltas found no defect.
 
 ## Changes to the fault tests
@@ -76,6 +88,9 @@ Reading the code of transfers, partial lock requests, relaying and leaf deltas f
 | 3015452 | A node that starts on a full disk may exit | As documented for servers |
 | 0667acf | The final removal runs 8 at a time for each directory | Less load, but only in cleanup; 244b72d tests concurrent deletes on a full file system |
 | 83af557 | The writer closes before its block is corrupted; the longest common run falls from 6 to 4 leases | Sound: the assertions are unchanged, and 1% of seeds now run for 30 |
+| 01a9e61 | A freed block with one silent replica is `Unavailable`, no longer `NotFound` | Sound: that replica may hold the only copy, and a reader drops its view after either error |
+| `freeing_3000_trees_on_stores_that_are_95_percent_full_fails_no_admitted_commit` | Five cuts instead of one | **Weaker**: the workload changed after a failure, and the original case still stops merging ([simulation.md](simulation.md)). It needs a loss of capacity under a backlog |
+| ff252a8 | A pause between cancelled `fsck` runs | Sound: the assertion is unchanged |
 | 0ee4e77, 1f87d52, 691a478 | More faults, latency and checks | Stricter |
 
 `logmerge faults check` still accepts `ENOSPC`, `EAGAIN` and `ENOTCONN` without a cause. The audit's checker requires one, and found none missing.
