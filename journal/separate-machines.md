@@ -44,6 +44,10 @@ mounts were killed together. None of the ten had been given a merge task in thos
 ## Mistakes and other findings
 
 - 546 mounts that unmounted within 20 s deposed the leader, and an `fsck` gave up. Removing a client scans every inode group in which it has held a
-  lock, and each stream did that under the mutex on a thread that Raft needs. Removal now runs in the lock task. The scan itself is unchanged.
+  lock, and each stream did that under the mutex on a thread that Raft needs. Moving the removal into the lock task **did not cure it**: at 4bbb544 the
+  same unmounts caused six elections in 26 s, and the last leader fenced 147 client ids that had not reported. Whether those were only the exited mounts
+  was not checked; `fsck` was clean. The next suspects are that the lock task never yields, so a task that it wakes may wait behind it, and the scan itself.
+- A third `churn` run, at 4bbb544 with LTO and at most one Raft entry every 2 ms, has no result: two client machines were lost, which ends a benchmark.
+  In its warm-up, Raft entries had fallen from 1,400 to 280 a second and the leader's TCP segments from 133,000 to 101,000, at the same message rate.
 - `bench drain` shared no files, unlike the `churn` that it documents. The leader granting no locks gave it away. Drain figures from before 4bbb544 are for `private` load.
 - Removing a directory costs a revocation for each client that ever read it, so a benchmark's clean-up takes over a minute with 600 clients.
