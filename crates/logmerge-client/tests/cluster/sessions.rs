@@ -154,3 +154,13 @@ async fn direct_clients_move_to_a_relay_once_at_the_session_limit() {
     assert_eq!(stream_counts, [2, 2, 2, 2, 1, 1]);
     assert_eq!(get_item(&clients[5], &create_name(0)).await.unwrap(), "value");
 }
+
+#[tokio::test(start_paused = true)]
+async fn store_that_missed_writes_is_not_healthy_until_it_has_them() {
+    let (cluster, [client]) = start_cluster(Settings::default()).await;
+    cluster.network().isolate_host(&NodeId::Store(0).to_host());
+    put_item(&client, &create_name(0), "value").await;
+    let missed_version = cluster.wait_for_status(|status| !status.stores[0].up).await.ledger_version;
+    cluster.network().heal_partitions();
+    assert!(cluster.wait_until_healthy().await.stores[0].reconciled_version >= missed_version);
+}

@@ -28,6 +28,8 @@ pub(super) struct Leader {
     pub merge_request: Arc<Notify>,
     /// The last report of each store in the cluster map, and its arrival time.
     pub store_reports: Mutex<BTreeMap<StoreId, (StoreReport, Instant)>>,
+    /// The ledger version when each store was last found up again. It may have missed writes up to that version.
+    pub catch_up_versions: Mutex<BTreeMap<StoreId, u64>>,
     pub held_snapshots: Mutex<HeldSnapshots>,
     start_time: Instant,
 }
@@ -66,6 +68,7 @@ impl Leader {
             leadership,
             merge_request,
             store_reports: Mutex::default(),
+            catch_up_versions: Mutex::default(),
             held_snapshots: Mutex::default(),
             start_time: Instant::now(),
         })

@@ -95,6 +95,9 @@ impl Leader {
             ServerRequest::ReportStore(report) => {
                 let state = self.leadership.read(ClusterState::clone);
                 check_store(&state, report.store_id)?;
+                if !self.is_store_up(report.store_id) {
+                    self.catch_up_versions.lock().insert(report.store_id, state.ledger.version());
+                }
                 self.store_reports.lock().insert(report.store_id, (report, Instant::now()));
                 if self.sessions.update_stored_bytes(self.compute_stored_bytes(&state)) {
                     self.held_snapshots.lock().release_outdated_snapshots(&state);

@@ -112,6 +112,7 @@ impl Leader {
                 up,
                 caught_up: up
                     && report.lost_blocks == 0
+                    && self.catch_up_versions.lock().get(&store_id) <= Some(&report.reconciled_version)
                     && groups.all(|group| group.epoch <= report.reconciled_epoch),
                 used_bytes: report.used_bytes,
                 capacity_bytes: state.get_store_capacity_bytes(store_id).unwrap_or_default(),
