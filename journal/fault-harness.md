@@ -67,3 +67,8 @@ an 8 MiB store); reading the code beside it found an unchecked zone size and gen
 Raft index 2^64 - 1, and a record that was valid by accident: the CRC of no bytes is zero, so a header torn after its id passed as an empty
 block when the id equalled the zone's generation. Empty blocks are now invalid. Commands and snapshots are only decoded, not
 applied, and the fuzzers have no coverage feedback.
+
+## Repeat at 4bbb544
+
+`logmerge faults run DIR --seed N --fault-count 65 --rate 100` passed for seeds 500 to 507, which is 520 faults. The odd seeds added
+`--servers 5 --set direct_session_limit=0`, so that every session was relayed.

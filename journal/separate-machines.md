@@ -51,3 +51,6 @@ mounts were killed together. None of the ten had been given a merge task in thos
   In its warm-up, Raft entries had fallen from 1,400 to 280 a second and the leader's TCP segments from 133,000 to 101,000, at the same message rate.
 - `bench drain` shared no files, unlike the `churn` that it documents. The leader granting no locks gave it away. Drain figures from before 4bbb544 are for `private` load.
 - Removing a directory costs a revocation for each client that ever read it, so a benchmark's clean-up takes over a minute with 600 clients.
+- The full `bench drain` run ended after 4 minutes, when two more client machines were lost. A sampled mount was at 88 MiB of 4 GiB, so memory is an unlikely
+  cause. Its backlog was then merged with no load, in 20 s. The runs queued behind it (1,000 mounts, `shared-directory`, `private`, `pipeline`) never started.
+  At this size a benchmark has to survive the loss of a host, or at least print what it has.

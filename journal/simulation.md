@@ -68,3 +68,10 @@ The first workload caught none of the last three, nor the intermediate tree bug,
 had one expired attempt, one client that rejoined and no intermediate tree. A client that is cut off blocks at its first cache miss, and
 so never reads stale data. These were added: threads that only poll one object, more faults longer than a lease on clients and workers,
 merge pauses with many cuts, and staggered outages. The runner prints such counts, so that a loss of coverage shows.
+
+## Seed 2672: `healthy` before a store had caught up
+
+Seeds 0 to 9,999 at 4bbb544 gave one failure. A store was silent for 3 s and missed three blocks, which stayed on its two peers. On its return the
+cluster was `healthy` at once, and `fsck` found the missing replicas. "Caught up" compared only epochs, and a pause raises none. An operator who waits
+for `healthy` before stopping the next store would have been misled, so the product was changed and not the test: a store that returns must also
+reconcile up to the ledger version of its return. With that, at 5aca2c2, all 10,000 seeds pass.

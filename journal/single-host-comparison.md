@@ -50,3 +50,13 @@ does not send. At equal cost per request the limit is thus 46%. Caching a create
 
 An idle mount has an RSS of 23 to 24 MiB. The highest peak in these runs was 262 MiB. After 340,000 files per mount, `private`, `scan` and a
 500 MiB write, which fills the caches, it was 356 MiB.
+
+## mdtest
+
+One run of `mdtest -F -n 1000` at 4bbb544, with 24 ranks on 24 mounts of the 32-core development host (Linux 7.3). It lasts under a second per phase and
+does not sync, so it mostly measures the clients' caches. The attempt on MooseFS printed no result and was not diagnosed, so there is no comparison yet.
+
+| Per second | Create | Stat | Remove |
+|---|---|---|---|
+| Private directories (`-u`) | 108,700 | 204,500 | 131,300 |
+| One shared directory | 15,800 | 146,400 | 109,200 |
