@@ -37,6 +37,21 @@ and no leaf below a quarter fits into the sibling next to it.
   to each parent of that directory, and a changed inode also gives its data range one. Such a task writes nothing, but the splice
   rewrote its parent. It now keeps a parent whose leaves are unchanged. The empty tasks remain.
 
+## A cut larger than the free space
+
+A round frees its trees only when it retires, so their main tree copy must fit beside them. Admission sets that space aside, but a loss of
+capacity takes it away, and a cut could be as large as the backlog. The round then failed forever.
+
+| Option | Outcome |
+|---|---|
+| Merge a subset of the cut's trees | Rejected. Trees that were active together hold older and newer versions than each other. If one retires first, an older version in another hides the main tree's (P2), or outlives a dropped delete marker (I3). It would have passed the 95% scenario, whose trees have one commit each |
+| Free the log leaves of spliced ranges | Rejected. It contradicts I8, and every view, `fsck` and the event checker would need a lower bound for each tree |
+| Cut after the commit that reaches a quarter of the reserve | Built first. It passed the one-cut scenario, but not the new `interleaved_backlog_of_five_times_the_free_space_is_merged`: two commits just below the limit made a cut of twice the limit |
+| **Cut before the commit that would exceed it, and limit a client's item credit to it** | Chosen. Both tests failed before the change and pass with it |
+
+The commit that causes such a cut is refused and rewritten, like any that races a cut. The cut starts no round: on the default 16 GiB
+stores the limit is about 320 MB, a few seconds of peak load, and earlier rounds would merge files that are about to be deleted.
+
 ## Sequences in the main tree
 
 Main tree items have sequence 0, except directory times; `rewriter.rs` has the argument. The saving was not measured.

@@ -43,9 +43,8 @@ zstd was expected to matter and did not. The rest of the profile is flat.
 | `merge wait` hung on a block that was lost everywhere | Known | Stores report `lost_blocks` |
 
 Admission stops at 89%, so the 95% scenario shrinks the stores under a backlog. Its first version had 3,000 trees in one cut, whose main
-tree copy did not fit in the remaining space, and the round failed forever. A round now takes only the cuts whose copies fit, and the
-scenario makes five cuts. **One cut whose copy exceeds the free space still cannot be merged** until capacity is added. Admission reserves
-that space, so only a loss of capacity leads there.
+tree copy did not fit in the remaining space, and the round failed forever. For a while the scenario made five cuts instead, which
+hid the defect. [merge-rounds.md](merge-rounds.md#a-cut-larger-than-the-free-space) has the fix; both workloads are tests now.
 
 The random seeds found no violation of a promise.
 

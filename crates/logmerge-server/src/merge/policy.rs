@@ -16,13 +16,17 @@ pub(super) const MAX_SPLICE_PARENTS: usize = 64;
 /// rebuilds the intermediate trees. Stores do not repair either, since they are unpublished.
 pub(super) const MAX_TASK_FAILURES: u32 = 5;
 
+fn compute_free_bytes(state: &ClusterState) -> u64 {
+    state.get_capacity_bytes().saturating_sub(state.get_used_bytes())
+}
+
 /// Returns the last cut of the round to run now, if any.
 pub(super) fn select_round(state: &ClusterState) -> Option<u64> {
-    if state.is_merge_paused() {
+    if state.is_merge_paused() || !state.has_due_cuts() {
         return None;
     }
     // Trees are freed only when their round ends, so their main tree copies must fit beside them.
-    let max_stored_bytes = state.get_capacity_bytes().saturating_sub(state.get_used_bytes()) / 2;
+    let max_stored_bytes = compute_free_bytes(state) / 2;
     let (mut tree_count, mut item_bytes, mut stored_bytes) = (0, 0u64, 0u64);
     let cuts = state.get_cuts().take_while(|cut| {
         stored_bytes = stored_bytes.saturating_add(cut.totals.stored_bytes);
@@ -37,7 +41,7 @@ pub(super) fn select_round(state: &ClusterState) -> Option<u64> {
 }
 
 pub(super) fn is_reserve_in_use(state: &ClusterState) -> bool {
-    state.get_used_bytes() + compute_merge_reserve(state.get_capacity_bytes()) > state.get_capacity_bytes()
+    compute_free_bytes(state) < compute_merge_reserve(state.get_capacity_bytes())
 }
 
 /// The space for copies that admission does not charge: rewritten leaves, duplicate attempts and intermediate
@@ -45,7 +49,8 @@ pub(super) fn is_reserve_in_use(state: &ClusterState) -> bool {
 pub(super) fn compute_space_budget(state: &ClusterState) -> u64 {
     let reserve_bytes = compute_merge_reserve(state.get_capacity_bytes());
     let committed_bytes = state.get_used_bytes() + state.unmerged_totals().written_bytes + reserve_bytes;
-    reserve_bytes / 2 + state.get_capacity_bytes().saturating_sub(committed_bytes) / 4
+    reserve_bytes.min(compute_free_bytes(state)) / 2
+        + state.get_capacity_bytes().saturating_sub(committed_bytes) / 4
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -99,7 +99,7 @@ impl RoundRunner {
         let mut is_requested = false;
         loop {
             let (can_cut, has_cuts) = self.leadership.read(|state| {
-                (state.has_uncut_trees() && !state.is_merge_paused(), state.get_cuts().next().is_some())
+                (state.unmerged_totals().tree_count > 0 && !state.is_merge_paused(), state.has_due_cuts())
             });
             if Instant::now() >= self.next_cut_time || (is_requested && !has_cuts) {
                 self.next_cut_time = Instant::now() + self.settings.merge_interval.max(tick_interval / 50);

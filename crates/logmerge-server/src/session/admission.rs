@@ -31,6 +31,12 @@ pub(crate) fn compute_merge_reserve(capacity_bytes: u64) -> u64 {
     (capacity_bytes / 100 * MERGE_RESERVE_PERCENT).max(MIN_MERGE_RESERVE_BYTES)
 }
 
+/// The most stored bytes of one cut's trees, so that a round of one cut fits in the merge reserve. A cut has at least
+/// one commit, so this is also the most item credit that one client holds.
+pub(crate) fn compute_cut_limit(capacity_bytes: u64) -> u64 {
+    compute_merge_reserve(capacity_bytes) / 4
+}
+
 /// The figures that admission depends on.
 #[derive(Clone, Default)]
 pub(super) struct ClusterLoad {
@@ -102,6 +108,15 @@ struct Account {
     /// The last grant is not revoked before this time. The client would otherwise return it unused, while its
     /// operation waits for a lock or for another kind of credit.
     revocable_at: Duration,
+}
+
+impl Account {
+    /// Returns whether `RevokeCredit` must be sent.
+    fn start_revocation(&mut self, now: Duration) -> bool {
+        self.credit != Credit::default()
+            && now >= self.revocable_at
+            && !std::mem::replace(&mut self.is_revoked, true)
+    }
 }
 
 fn compute_space_cost(credit: &Credit) -> u64 {
@@ -181,10 +196,7 @@ impl Admission {
 
     fn revoke_all_credit(&mut self, now: Duration) {
         for (client_id, account) in &mut self.accounts {
-            if account.credit != Credit::default()
-                && now >= account.revocable_at
-                && !std::mem::replace(&mut account.is_revoked, true)
-            {
+            if account.start_revocation(now) {
                 self.messages.push((*client_id, ServerMessage::RevokeCredit));
             }
         }
@@ -221,6 +233,20 @@ impl Admission {
             return Some(Err(CreditRefusal::BacklogFull));
         }
 
+        let mut allowed_bytes = u64::MAX;
+        if request.kind == CreditKind::Items {
+            let account = self.accounts.entry(request.client_id).or_default();
+            let held_bytes = account.credit[CreditKind::Items as usize];
+            allowed_bytes = compute_cut_limit(load.capacity_bytes).saturating_sub(held_bytes);
+            if held_bytes > 0 && request.required_bytes > allowed_bytes {
+                // The revocation makes the client commit.
+                if account.start_revocation(request.received_at + waited) {
+                    self.messages.push((request.client_id, ServerMessage::RevokeCredit));
+                }
+                return None;
+            }
+        }
+
         let cost = SPACE_COSTS[request.kind as usize];
         let available_bytes = load.get_available_bytes(request.kind);
         let affordable_bytes = available_bytes.saturating_sub(self.outstanding_bytes) / cost;
@@ -232,8 +258,11 @@ impl Admission {
                         / self.accounts.len().max(1) as u64
                 }
             };
-            let limit_bytes =
-                request.desired_bytes.min(affordable_bytes / FREE_SPACE_SHARES).min(backlog_share);
+            let limit_bytes = request
+                .desired_bytes
+                .min(affordable_bytes / FREE_SPACE_SHARES)
+                .min(backlog_share)
+                .min(allowed_bytes);
             return Some(Ok(request.required_bytes.max((limit_bytes as f64 * (1.0 - pressure)) as u64)));
         }
 

@@ -24,7 +24,7 @@ use tokio::sync::{Notify, mpsc, oneshot};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::admission::ClusterLoad;
-pub(crate) use self::admission::compute_merge_reserve;
+pub(crate) use self::admission::{compute_cut_limit, compute_merge_reserve};
 use self::lease::Lease;
 use self::soft_state::{SoftState, StreamError, StreamId};
 use crate::state::{ClusterState, Command, Output};

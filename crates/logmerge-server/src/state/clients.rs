@@ -173,7 +173,13 @@ impl ClusterState {
                 record.transaction_number
             ));
         }
-        let outcome = self.check_commit(client_id, record)?;
+        let mut outcome = self.check_commit(client_id, record)?;
+        if matches!(outcome, CommitOutcome::Applied { .. })
+            && self.enforce_cut_limit(record)
+            && record.base_tree.is_some()
+        {
+            outcome = CommitOutcome::TreeFinalized;
+        }
         if let CommitOutcome::Applied { tree_id } = outcome {
             self.publish_commit(client_id, tree_id, record);
         }

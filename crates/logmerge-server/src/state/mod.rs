@@ -136,7 +136,7 @@ impl ClusterState {
             Command::AllocateInodeGroup => {
                 return Ok(Output::InodeGroup(self.clients.allocate_inode_group()));
             }
-            Command::MakeCut => return Ok(Output::Cut { cut_number: self.make_cut() }),
+            Command::MakeCut => return Ok(Output::Cut { cut_number: self.make_due_cut() }),
             Command::Merge(command) => return Ok(Output::Merge(merge::apply_command(self, command))),
             Command::InitializeMap { .. } if !self.cluster_map().groups.is_empty() => {}
             Command::InitializeMap { stores } if stores.is_empty() => {

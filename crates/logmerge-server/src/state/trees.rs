@@ -2,6 +2,10 @@
 //!
 //! Tree ids are consecutive, and a cut takes every tree that exists. So a cut is described by its last tree
 //! id, a later commit is never in an earlier cut, and trees retire in id order.
+//!
+//! The trees of a cut can only be freed together, so their main tree copy must fit beside them. A cut is therefore
+//! made before any commit that would take the uncut trees past [`compute_cut_limit`]. Such a cut is not **due**: it
+//! starts no round until the next `MakeCut`.
 
 use std::sync::Arc;
 
@@ -11,6 +15,7 @@ use logmerge_rpc::messages::{BacklogStatus, CommitRecord};
 use serde::{Deserialize, Serialize};
 
 use super::{ClusterState, EVENT_TARGET};
+use crate::session::compute_cut_limit;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LogTree {
@@ -81,6 +86,9 @@ pub(super) struct LogTrees {
     /// The unretired cuts, by number.
     cuts: OrdMap<u64, Cut>,
     last_cut_number: u64,
+    last_due_cut_number: u64,
+    /// Sum of the roots' `stored_bytes`, of the trees since the last cut.
+    uncut_stored_bytes: u64,
     unmerged_totals: TreeTotals,
     /// Of the unmerged trees that are not active.
     frozen_totals: TreeTotals,
@@ -107,6 +115,11 @@ impl ClusterState {
 
     pub fn retired_cut_number(&self) -> u64 {
         self.trees.last_cut_number - self.trees.cuts.len() as u64
+    }
+
+    /// Whether a cut is waiting for its round, or is in it.
+    pub fn has_due_cuts(&self) -> bool {
+        self.trees.last_due_cut_number > self.retired_cut_number()
     }
 
     /// Whether a commit has been applied since the last cut.
@@ -139,6 +152,7 @@ impl ClusterState {
     /// Adds a validated commit to `tree_id`, which is active or the next new id.
     pub(super) fn extend_tree(&mut self, tree_id: TreeId, client_id: ClientId, record: &CommitRecord) {
         let trees = &mut self.trees;
+        let old_stored_bytes = trees.unmerged_totals.stored_bytes;
         if tree_id > trees.last_tree_id {
             trees.last_tree_id = tree_id;
             let tree = LogTree {
@@ -168,6 +182,8 @@ impl ClusterState {
         tree.index_row_count += added_row_count;
         self.log_index.sweep_after_commit(added_row_count);
         trees.unmerged_totals.add_tree(tree);
+        let added_bytes = trees.unmerged_totals.stored_bytes.wrapping_sub(old_stored_bytes);
+        trees.uncut_stored_bytes = trees.uncut_stored_bytes.wrapping_add(added_bytes);
     }
 
     /// Freezes the client's active tree, if it has one, and seals the tree's segments.
@@ -179,8 +195,27 @@ impl ClusterState {
         tree.segment_ids.iter().for_each(|segment_id| self.ledger.seal_segment(*segment_id));
     }
 
-    /// Finalizes every tree. Returns the number of the last cut, which is new only if a tree was not yet in one.
-    pub fn make_cut(&mut self) -> u64 {
+    /// Finalizes every tree and makes every cut due. Returns the number of the last cut, which is new only if a tree
+    /// was not yet in one.
+    pub(super) fn make_due_cut(&mut self) -> u64 {
+        self.make_cut();
+        self.trees.last_due_cut_number = self.trees.last_cut_number;
+        self.trees.last_cut_number
+    }
+
+    /// Makes a cut if the validated `record` would take the uncut trees past the cut limit. Returns whether it did.
+    pub(super) fn enforce_cut_limit(&mut self, record: &CommitRecord) -> bool {
+        let base_bytes = record.base_tree.map_or(0, |tree_id| self.trees.by_id[&tree_id].root.stored_bytes);
+        let stored_bytes =
+            self.trees.uncut_stored_bytes.wrapping_sub(base_bytes).saturating_add(record.root.stored_bytes);
+        let needs_cut = self.has_uncut_trees() && stored_bytes > compute_cut_limit(self.get_capacity_bytes());
+        if needs_cut {
+            self.make_cut();
+        }
+        needs_cut
+    }
+
+    fn make_cut(&mut self) {
         if self.has_uncut_trees() {
             let (first_tree_id, last_tree_id) =
                 (self.trees.last_finalized_tree_id.0 + 1, self.trees.last_tree_id);
@@ -194,10 +229,10 @@ impl ClusterState {
             self.trees.cuts.insert(cut_number, Cut { cut_number, last_tree_id, totals });
             self.trees.last_cut_number = cut_number;
             self.trees.last_finalized_tree_id = last_tree_id;
+            self.trees.uncut_stored_bytes = 0;
             let (raft_index, last_tree_id) = (self.applied_index, last_tree_id.0);
             tracing::info!(target: EVENT_TARGET, event = "cut", raft_index, cut_number, first_tree_id, last_tree_id);
         }
-        self.trees.last_cut_number
     }
 
     /// Returns the last tree id of the unretired cuts up to `cut_number`, or 0 if there is none.

@@ -170,11 +170,76 @@ fn blocks_held_for_fsck_are_released_before_a_store_fills() {
     });
 }
 
+/// Restarts the stores with less than `capacity`, until they are 95% full. Admission alone stops below 90%.
+async fn shrink_stores(cluster: &TestCluster, mut capacity: ByteSize) {
+    let used_bytes = cluster.get_status().await.space.used_bytes;
+    while cluster.wait_until_healthy().await.space.capacity_bytes / 100 * 95 > used_bytes {
+        capacity = ByteSize(capacity.as_u64() - (2 << 20));
+        cluster.set_store_capacity(capacity);
+        join_all((0..3).map(|index| cluster.restart_node(NodeId::Store(index)))).await;
+        sleep(LEASE / 20).await;
+    }
+}
+
 #[test]
 fn freeing_3000_trees_on_stores_that_are_95_percent_full_fails_no_admitted_commit() {
+    free_3000_trees_on_full_stores(3000);
+}
+
+#[test]
+fn freeing_five_cuts_of_600_trees_on_stores_that_are_95_percent_full_fails_no_admitted_commit() {
+    free_3000_trees_on_full_stores(600);
+}
+
+/// Each client's tree would hold both older and newer versions than each other's, so no subset of the trees of a
+/// single cut could be merged first.
+#[test]
+fn interleaved_backlog_of_five_times_the_free_space_is_merged() {
+    const FILE_COUNT: u64 = 12_000;
+    run_scenario(create_options_with_capacity(256), async |Simulation { cluster, .. }| {
+        let clients = join_all((0..3).map(|_| connect_client(cluster))).await;
+        commit_files(&clients[0], 20_000..20_060, 1 << 20).await;
+        cluster.merge_and_wait().await;
+        cluster.set_merge_paused(true).await;
+        // The first range is 24 MB, which is below `dirty_limit`.
+        let bounds = Vec::from_iter([0].into_iter().chain((FILE_COUNT / 2..=FILE_COUNT).step_by(200)));
+        for (&[start, end], client) in bounds.array_windows().zip(clients.iter().cycle()) {
+            commit_files(client, start..end, 4000).await;
+            client.write(format!("marker-{end}"), "").await.unwrap();
+            client.write("last", end.to_string()).await.unwrap();
+            if start > 0 {
+                client.remove_file(format!("marker-{start}")).await.unwrap();
+            }
+        }
+        for client in clients {
+            client.close().await.unwrap();
+        }
+        cluster.finalize_trees().await;
+        shrink_stores(cluster, ByteSize::mib(150)).await;
+        let status = cluster.get_status().await;
+        let free_bytes = status.space.capacity_bytes - status.space.used_bytes;
+        assert!(FILE_COUNT * 4000 > 5 * free_bytes, "{status:?}");
+
+        cluster.set_merge_paused(false).await;
+        tokio::time::timeout(LEASE * 30, cluster.merge_and_wait()).await.expect("the backlog is merged");
+        let reader = connect_client(cluster).await;
+        assert_files_intact(&reader, 0..FILE_COUNT, 4000).await;
+        assert_eq!(reader.read("last").await.unwrap(), FILE_COUNT.to_string().as_bytes());
+        for end in bounds {
+            assert_eq!(
+                reader.metadata(format!("marker-{end}")).await.is_ok(),
+                end == FILE_COUNT,
+                "end={end}"
+            );
+        }
+        assert_no_write_refused(cluster);
+    });
+}
+
+fn free_3000_trees_on_full_stores(trees_per_cut: u64) {
     let mut options = create_options_with_capacity(256);
     options.settings.log_tree_limit = ByteSize::kib(1);
-    run_scenario(options, async |Simulation { cluster, .. }| {
+    run_scenario(options, async move |Simulation { cluster, .. }| {
         let clients = join_all((0..30).map(|_| connect_client(cluster))).await;
         commit_files(&clients[0], 10_000..10_150, 1 << 20).await;
         cluster.merge_and_wait().await;
@@ -187,23 +252,16 @@ fn freeing_3000_trees_on_stores_that_are_95_percent_full_fails_no_admitted_commi
             });
             join_all(commits).await;
         };
-        for first_number in (0..3000).step_by(600) {
-            commit_trees(first_number, 600).await;
+        for first_number in (0..3000).step_by(trees_per_cut as usize) {
+            commit_trees(first_number, trees_per_cut).await;
             cluster.finalize_trees().await;
         }
 
-        // Admission stops below 90%, so the stores get smaller. The clients keep the credit that they hold.
+        // The clients keep the credit that they hold.
         for (number, client) in (3000..).zip(&clients) {
             client.write(format!("file-{number}"), generate_contents(number, 2000)).await.unwrap();
         }
-        let used_bytes = cluster.get_status().await.space.used_bytes;
-        let mut capacity = ByteSize::mib(200);
-        while cluster.wait_until_healthy().await.space.capacity_bytes / 100 * 95 > used_bytes {
-            capacity = ByteSize(capacity.as_u64() - (2 << 20));
-            cluster.set_store_capacity(capacity);
-            join_all((0..3).map(|index| cluster.restart_node(NodeId::Store(index)))).await;
-            sleep(LEASE / 20).await;
-        }
+        shrink_stores(cluster, ByteSize::mib(200)).await;
         let status = cluster.get_status().await;
         assert!(status.backlog.trees >= 3000, "{status:?}");
 
