@@ -134,6 +134,8 @@ impl SoftState {
         report: &ClientReport,
         now: Duration,
     ) -> Result<Arc<Outbox>, StreamError> {
+        // Earlier updates of this batch answered the previous stream. The report cancels what they granted.
+        self.dispatch_messages().iter().for_each(|outbox| outbox.wake_stream());
         let client = self.clients.get_mut(&client_id).ok_or(StreamError::Fenced)?;
         if client.stream_number >= Some(stream_number) {
             return Err(StreamError::Superseded);
@@ -350,5 +352,28 @@ impl SoftState {
             }
         }
         outboxes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use logmerge_format::{InodeNumber, KeyRange};
+
+    use super::*;
+
+    #[test]
+    fn grant_of_a_replaced_stream_is_not_sent_on_the_next() {
+        let (client_id, report) = (ClientId(1), ClientReport::default());
+        let [old_stream, new_stream] = [1, 2].map(|stream_number| StreamId { client_id, stream_number });
+        let mut state = SoftState::new(&Settings::default(), [client_id].into(), Duration::ZERO);
+        let old_outbox = state.open_stream(old_stream, &report, Duration::ZERO).unwrap();
+        let request = ClientMessage::ReclaimLocks(vec![KeyRange::for_attributes(InodeNumber::ROOT)]);
+        state.handle_message(old_stream, request).unwrap();
+        let new_outbox = state.open_stream(new_stream, &report, Duration::ZERO).unwrap();
+        state.dispatch_messages();
+        assert_eq!(new_outbox.receive_messages().now_or_never(), None);
+        let messages = old_outbox.receive_messages().now_or_never().flatten().unwrap();
+        assert!(matches!(messages[..], [ServerMessage::Grant(_)]));
     }
 }
