@@ -21,6 +21,7 @@ use crate::handles::HandleTable;
 use crate::metadata_cache::KernelMetadataCache;
 use crate::moved_directories::DirectoryLocations;
 use crate::open::OpenFile;
+use crate::own_mount::OwnThreads;
 use crate::page_cache::KernelPageCache;
 use crate::permission_refresh::KernelPermissions;
 use crate::placement::ThreadPlacement;
@@ -75,6 +76,7 @@ pub struct MountState {
     pub directory_time_policy: DirectoryTimePolicy,
     pub permissions: KernelPermissions,
     pub mount_point: PathBuf,
+    pub own_threads: OwnThreads,
     pub directory_locations: DirectoryLocations,
     pub request_barrier: Arc<RequestBarrier>,
     pub retries: Arc<Retries>,
@@ -83,7 +85,7 @@ pub struct MountState {
     pub processes_with_losses: Mutex<HashSet<u32>>,
     pending_requests: Mutex<HashMap<RequestId, PendingRequest>>,
     placement: Option<Arc<ThreadPlacement>>,
-    runtime: Handle,
+    pub runtime: Handle,
     request_counter: Counter,
     deferred_counter: Counter,
 }
@@ -113,6 +115,7 @@ impl MountState {
             directories: HandleTable::new(),
             page_cache: Arc::new(KernelPageCache::new(file_system.environment())),
             mount_point,
+            own_threads: OwnThreads::default(),
             directory_locations: DirectoryLocations::default(),
             request_barrier: Arc::default(),
             retries: Arc::default(),

@@ -13,6 +13,7 @@ mod moved_directories;
 mod namespace;
 mod negotiate;
 mod open;
+mod own_mount;
 mod page_cache;
 mod permission_refresh;
 mod placement;
@@ -106,6 +107,7 @@ pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountO
     let unmounter = Some(session.unmount_callable());
     let (sender, session_result) = oneshot::channel();
     std::thread::Builder::new().name("fuse-session".into()).spawn(move || sender.send(session.run()))?;
+    state.cache_alias_directory();
     Ok(Mount {
         file_system,
         unmounter,

@@ -16,7 +16,7 @@ use rustix::io::Errno;
 
 use crate::process::run_without_descriptors;
 
-/// Further directories are not tracked until the kernel forgets some (I12).
+/// At this count, the half that was looked up least recently is evicted (I12).
 const MAX_DIRECTORY_COUNT: usize = 1 << 17;
 const MAX_THREAD_COUNT: usize = 1 << 12;
 const LOOKUP_RETRY_INTERVAL: Duration = Duration::from_millis(1);
@@ -25,19 +25,54 @@ const LOOKUP_RETRY_INTERVAL: Duration = Duration::from_millis(1);
 pub type Location = (InodeNumber, OsString);
 
 #[derive(Default)]
+struct References {
+    /// The kernel can drop some references and keep the dentry.
+    lookup_count: u64,
+    last_lookup_number: u64,
+}
+
+#[derive(Default)]
 struct Dentries {
     locations: HashMap<InodeNumber, Location>,
-    /// The inverse of `locations`.
+    /// The inverse of `locations`, without the dentries that the kernel has unhashed.
     directories: HashMap<Location, InodeNumber>,
-    /// The kernel's references. It can drop some and keep the dentry.
-    lookup_counts: HashMap<InodeNumber, u64>,
+    references: HashMap<InodeNumber, References>,
+    last_lookup_number: u64,
     /// The moved directory that each thread has looked up since its last GETATTR.
     moved_by_thread: HashMap<u32, InodeNumber>,
 }
 
 impl Dentries {
     fn remove_directory(&mut self, directory: InodeNumber) -> Option<Location> {
-        self.locations.remove(&directory).inspect(|location| _ = self.directories.remove(location))
+        self.unhash_directory(directory);
+        self.locations.remove(&directory)
+    }
+
+    fn unhash_directory(&mut self, directory: InodeNumber) {
+        if let Some(location) = self.locations.get(&directory)
+            && self.directories.get(location) == Some(&directory)
+        {
+            self.directories.remove(location);
+        }
+    }
+
+    fn evict_directories(&mut self) {
+        let mut directories: Vec<_> = self
+            .references
+            .iter()
+            .map(|(directory, references)| (references.last_lookup_number, *directory))
+            .collect();
+        for (_, directory) in directories.select_nth_unstable(MAX_DIRECTORY_COUNT / 2).0 {
+            self.references.remove(directory);
+            self.remove_directory(*directory);
+        }
+    }
+
+    /// `inode` and its ancestors, as far as they are known.
+    fn list_ancestors(&self, inode: InodeNumber) -> Vec<InodeNumber> {
+        let ancestors = std::iter::successors(Some(inode), |child| Some(self.locations.get(child)?.0));
+        // Outdated locations can form a cycle.
+        ancestors.take(libc::PATH_MAX as usize).collect()
     }
 
     fn remove_location(&mut self, location: &Location) -> Option<InodeNumber> {
@@ -65,17 +100,19 @@ impl DirectoryLocations {
         name: &OsStr,
     ) -> bool {
         let mut dentries = self.0.lock();
-        if dentries.lookup_counts.len() >= MAX_DIRECTORY_COUNT
-            && !dentries.lookup_counts.contains_key(&directory)
-        {
-            return false;
+        if dentries.references.len() >= MAX_DIRECTORY_COUNT {
+            dentries.evict_directories();
         }
-        *dentries.lookup_counts.entry(directory).or_default() += 1;
-        if dentries.locations.get(&directory).is_some_and(|known| known.0 == parent && known.1 == name) {
+        dentries.last_lookup_number += 1;
+        let last_lookup_number = dentries.last_lookup_number;
+        let references = dentries.references.entry(directory).or_default();
+        *references = References { lookup_count: references.lookup_count + 1, last_lookup_number };
+        let location = (parent, name.to_owned());
+        if dentries.directories.get(&location) == Some(&directory) {
             return false;
         }
         let old_location = dentries.remove_directory(directory);
-        dentries.insert_directory(directory, (parent, name.to_owned()));
+        dentries.insert_directory(directory, location);
         let has_moved = old_location.is_some_and(|(old_parent, _)| old_parent != parent);
         if has_moved {
             if dentries.moved_by_thread.len() >= MAX_THREAD_COUNT {
@@ -88,17 +125,31 @@ impl DirectoryLocations {
 
     /// Called at a GETATTR of `inode`. Returns the path, within the mount, of a dentry that may not have moved.
     pub fn take_moved_path(&self, thread_id: u32, inode: InodeNumber) -> Option<PathBuf> {
-        let mut dentries = self.0.lock();
-        let mut directory = dentries.moved_by_thread.remove(&thread_id).filter(|moved| *moved != inode)?;
-        let mut names = Vec::new();
-        while directory != InodeNumber::ROOT {
-            // Outdated locations can form a cycle.
-            let (parent, name) =
-                dentries.locations.get(&directory).filter(|_| names.len() < libc::PATH_MAX as usize)?;
-            names.push(name);
-            directory = *parent;
-        }
-        Some(names.into_iter().rev().collect())
+        let directory = self.0.lock().moved_by_thread.remove(&thread_id).filter(|moved| *moved != inode)?;
+        self.get_relative_path(InodeNumber::ROOT, directory)
+    }
+
+    /// Returns the path from `start` to `target` in the kernel's cache. It is empty if they are equal.
+    pub fn get_relative_path(&self, start: InodeNumber, target: InodeNumber) -> Option<PathBuf> {
+        let dentries = self.0.lock();
+        let [start_ancestors, target_ancestors] = [start, target].map(|inode| dentries.list_ancestors(inode));
+        let (parent_count, name_count) =
+            start_ancestors.iter().enumerate().find_map(|(index, ancestor)| {
+                Some((index, target_ancestors.iter().position(|other| other == ancestor)?))
+            })?;
+        let names =
+            target_ancestors[..name_count].iter().rev().map(|inode| dentries.locations[inode].1.as_os_str());
+        Some(std::iter::repeat_n(OsStr::new(".."), parent_count).chain(names).collect())
+    }
+
+    /// Returns the directory whose dentry the kernel finds under `name`.
+    pub fn get_directory(&self, parent: InodeNumber, name: &OsStr) -> Option<InodeNumber> {
+        self.0.lock().directories.get(&(parent, name.to_owned())).copied()
+    }
+
+    /// The kernel unhashes a dentry whose revalidation fails. It keeps its name and parent.
+    pub fn record_invalidation(&self, directory: InodeNumber) {
+        self.0.lock().unhash_directory(directory);
     }
 
     pub fn get_location(&self, directory: InodeNumber) -> Option<Location> {
@@ -108,7 +159,7 @@ impl DirectoryLocations {
     /// Returns those of `directories` that the kernel has cached.
     pub fn filter_known(&self, directories: Vec<InodeNumber>) -> HashSet<InodeNumber> {
         let dentries = self.0.lock();
-        directories.into_iter().filter(|directory| dentries.lookup_counts.contains_key(directory)).collect()
+        directories.into_iter().filter(|directory| dentries.references.contains_key(directory)).collect()
     }
 
     /// Whether the kernel may have `directory` at or below one of `ancestors`.
@@ -134,12 +185,11 @@ impl DirectoryLocations {
 
     pub fn forget_inode(&self, inode: InodeNumber, forgotten_count: u64) {
         let mut dentries = self.0.lock();
-        match dentries.lookup_counts.remove(&inode) {
-            Some(count) if count > forgotten_count => {
-                _ = dentries.lookup_counts.insert(inode, count - forgotten_count)
-            }
-            Some(_) => _ = dentries.remove_directory(inode),
-            None => {}
+        let Some(references) = dentries.references.get_mut(&inode) else { return };
+        references.lookup_count = references.lookup_count.saturating_sub(forgotten_count);
+        if references.lookup_count == 0 {
+            dentries.references.remove(&inode);
+            dentries.remove_directory(inode);
         }
     }
 }

@@ -13,12 +13,25 @@ use crate::process::ThreadStatus;
 
 impl Context {
     pub async fn lookup_entry(&self, parent: InodeNumber, name: &OsStr) -> Result<Attributes> {
+        if self.state.own_threads.contains(self.thread_id()) {
+            return Box::pin(self.lookup_cached_entry(parent, name)).await;
+        }
         let is_retrying = self.state.retries.is_retrying(self.thread_id());
-        let (attributes, file) = self.file_system.lookup_for_walk(parent, name, is_retrying).await?;
+        let result = self.file_system.lookup_for_walk(parent, name, is_retrying).await;
+        let cached_directory = self.state.directory_locations.get_directory(parent, name);
+        if let Some(directory) = cached_directory
+            && !result.as_ref().is_ok_and(|(attributes, _)| attributes.inode == directory)
+        {
+            self.state.directory_locations.record_invalidation(directory);
+        }
+        let (attributes, file) = result?;
         if let Some(file) = file {
             self.state.retries.pin_file(self.thread_id(), file);
         }
-        self.refresh_permissions(&attributes).await;
+        // A walk to a directory would wait for the lookup that creates its dentry.
+        let is_reachable =
+            attributes.file_type != FileType::Directory || cached_directory == Some(attributes.inode);
+        self.refresh_permissions(&attributes, is_reachable).await;
         if attributes.file_type == FileType::Directory
             && self.state.directory_locations.record_lookup(self.thread_id(), attributes.inode, parent, name)
         {
@@ -46,13 +59,13 @@ impl Context {
         };
         let mut result = self.file_system.get_attributes_for_walk(inode, false).await;
         if matches!(result, Ok((_, false)))
-            && !self.state.permissions.is_refresh_thread(self.thread_id())
+            && !self.state.own_threads.contains(self.thread_id())
             && self.state.directory_time_policy.should_lock_time(inode, self.thread_id())
         {
             result = self.file_system.get_attributes_for_walk(inode, true).await;
         }
         if let Ok((attributes, _)) = &result {
-            self.refresh_permissions(attributes).await;
+            self.refresh_permissions(attributes, true).await;
         }
         match result.map(|(attributes, _)| attributes) {
             Err(error) if error.errno() == libc::ESTALE => {

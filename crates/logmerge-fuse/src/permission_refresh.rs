@@ -5,27 +5,24 @@
 //! for a **refresh**: a thread of this process repeats `statx` until the kernel's copy is current, while writes to the
 //! inode wait. The kernel then discards every older reply.
 //!
-//! A refresh needs `CAP_DAC_READ_SEARCH`. See `journal/audit.md`.
+//! See `journal/permission-refresh.md`.
 
 use std::io;
-use std::os::fd::{FromRawFd, OwnedFd};
-use std::path::Path;
+use std::os::fd::BorrowedFd;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use logmerge_fs::{Attributes, InodeNumber};
-use logmerge_runtime::{HashMap, HashSet};
+use logmerge_runtime::HashMap;
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, StatxFlags};
-use rustix::thread::UnshareFlags;
 
 use crate::dispatch::Context;
-use crate::process::run_without_descriptors;
 
 /// Inodes in each of the table's two generations (I12). An inode in neither has no request that could overlap another.
 const GENERATION_INODE_COUNT: usize = 1 << 13;
-/// The type of a FUSE file handle: the two halves of the node id, and the generation.
-const FILEID_INO64_GEN: u32 = 0x81;
+/// The kernel sends one write of a file at a time, and a refresh needs one GETATTR between two of them.
+const MAX_WRITE_DELAY: Duration = Duration::from_millis(10);
 
 /// The mode bits, uid and gid.
 type Permissions = [u32; 3];
@@ -65,7 +62,6 @@ impl InodeTable {
 #[derive(Default)]
 pub struct KernelPermissions {
     inodes: Mutex<InodeTable>,
-    refresh_thread_ids: Mutex<HashSet<u32>>,
 }
 
 impl KernelPermissions {
@@ -84,40 +80,20 @@ impl KernelPermissions {
         self.inodes.lock().get_or_insert(attributes.inode, None).permissions = get_permissions(attributes);
     }
 
-    /// Call it before each write to `inode`.
+    /// Call it before each write to `inode`. The wait is limited, because after it has applied new attributes the kernel
+    /// may wait for a page that this write has locked.
     pub async fn wait_for_refresh(&self, inode: InodeNumber) {
         let refresh = self.inodes.lock().get_or_insert(inode, None).refresh.clone();
         if let Some(refresh) = refresh {
-            drop(refresh.lock().await);
-        }
-    }
-
-    pub fn is_refresh_thread(&self, thread_id: u32) -> bool {
-        self.refresh_thread_ids.lock().contains(&thread_id)
-    }
-}
-
-/// Opens an inode that the kernel has cached, with `O_PATH`. Changes this thread's working directory.
-fn open_cached_inode(mount_point: &Path, inode: InodeNumber) -> io::Result<OwnedFd> {
-    // `struct file_handle`: the length, the type and the contents.
-    let mut handle = [3 * u32::BITS / 8, FILEID_INO64_GEN, (inode.0 >> 32) as u32, inode.0 as u32, 0];
-    // SAFETY: `CLONE_FS` affects no descriptor.
-    unsafe { rustix::thread::unshare_unsafe(UnshareFlags::FS) }?;
-    rustix::process::chdir(mount_point)?;
-    // SAFETY: `handle` has the length that it states, and a nonnegative result is a new descriptor.
-    unsafe {
-        match libc::syscall(libc::SYS_open_by_handle_at, libc::AT_FDCWD, handle.as_mut_ptr(), libc::O_PATH) {
-            ..0 => Err(io::Error::last_os_error()),
-            descriptor => Ok(OwnedFd::from_raw_fd(descriptor as _)),
+            drop(tokio::time::timeout(MAX_WRITE_DELAY, refresh.lock()).await);
         }
     }
 }
 
-/// Requests the attributes of `inode` until the kernel's copy has the permissions of a reply.
-fn refresh_inode(mount_point: &Path, inode: InodeNumber, deadline: Instant) -> io::Result<()> {
-    let descriptor = open_cached_inode(mount_point, inode)?;
+/// Requests the attributes of `descriptor` until the kernel's copy has the permissions of a reply.
+fn refresh_inode(descriptor: BorrowedFd<'_>, deadline: Instant) -> io::Result<()> {
     let read_permissions = |sync_flag| {
-        rustix::fs::statx(&descriptor, "", AtFlags::EMPTY_PATH | sync_flag, StatxFlags::BASIC_STATS)
+        rustix::fs::statx(descriptor, "", AtFlags::EMPTY_PATH | sync_flag, StatxFlags::BASIC_STATS)
             .map(|status| (status.stx_mode, status.stx_uid, status.stx_gid))
     };
     while read_permissions(AtFlags::STATX_FORCE_SYNC)? != read_permissions(AtFlags::STATX_DONT_SYNC)? {
@@ -129,14 +105,17 @@ fn refresh_inode(mount_point: &Path, inode: InodeNumber, deadline: Instant) -> i
 }
 
 impl Context {
-    /// Returns when the kernel's permissions are no older than `attributes`.
-    pub async fn refresh_permissions(&self, attributes: &Attributes) {
+    /// Returns when the kernel's permissions are no older than `attributes`. Without `is_reachable`, leaves the refresh to
+    /// the GETATTR of the next permission check.
+    pub async fn refresh_permissions(&self, attributes: &Attributes, is_reachable: bool) {
         if let Some(refresh) = self.state.permissions.record_reply(attributes)
-            && !self.state.permissions.is_refresh_thread(self.thread_id())
+            && !self.state.own_threads.contains(self.thread_id())
         {
             // Withdraws this request's offered items, so its reply has no TTL and no revocation waits for it.
             self.state.metadata_cache.confirm_reply(self.thread_id());
-            Box::pin(self.run_refresh(attributes.inode, refresh)).await;
+            if is_reachable {
+                Box::pin(self.run_refresh(attributes.inode, refresh)).await;
+            }
         }
     }
 
@@ -145,19 +124,16 @@ impl Context {
         if *has_run {
             return;
         }
-        // The kernel may wait for a page that a waiting write has locked. The timeout ends that cycle.
-        let (state, timeout) = (self.state.clone(), self.file_system.environment().settings.lease / 4);
+        let timeout = self.file_system.environment().settings.lease / 4;
         let deadline = Instant::now() + timeout;
-        let run_thread = move || {
-            let thread_id = rustix::thread::gettid().as_raw_pid() as u32;
-            state.permissions.refresh_thread_ids.lock().insert(thread_id);
-            // `ESTALE` means that the kernel has no copy of the inode.
-            if let Err(error) = refresh_inode(&state.mount_point, inode, deadline) {
-                tracing::debug!(%inode, %error, "permission refresh failed");
-            }
-            state.permissions.refresh_thread_ids.lock().remove(&thread_id);
-        };
-        let _ = tokio::time::timeout(timeout, tokio::spawn(run_without_descriptors(run_thread))).await;
+        let thread = self.state.with_kernel_inode(inode, self.thread_id(), move |descriptor| {
+            refresh_inode(descriptor, deadline)
+        });
+        if let Err(error) =
+            tokio::time::timeout(timeout, thread).await.unwrap_or_else(|error| Err(error.into()))
+        {
+            tracing::warn!(%inode, %error, "permission refresh failed");
+        }
         *has_run = true;
         let mut inodes = self.state.permissions.inodes.lock();
         inodes.get_or_insert(inode, None).refresh.take_if(|pending| Arc::ptr_eq(pending, &refresh));

@@ -12,6 +12,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::convert::{from_fuse_file_type, to_attribute_changes, to_create_options, to_owner, to_posix_lock};
 use crate::dispatch::{Adapter, SignalPolicy};
+use crate::own_mount::{ALIAS_DIRECTORY, send_alias_directory};
 use crate::replies::*;
 
 fn to_inode(inode: INodeNo) -> InodeNumber {
@@ -69,6 +70,9 @@ impl Filesystem for Adapter {
     }
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        if self.0.is_alias_directory_lookup(request.pid(), to_inode(parent), name) {
+            return send_alias_directory(reply);
+        }
         let name = name.to_owned();
         let (cache, thread_id, request_id) =
             (self.0.metadata_cache.clone(), request.pid(), request.request_id());
@@ -79,6 +83,9 @@ impl Filesystem for Adapter {
     }
 
     fn forget(&self, _: &Request, inode: INodeNo, lookup_count: u64) {
+        if to_inode(inode) == ALIAS_DIRECTORY {
+            return self.0.cache_alias_directory();
+        }
         self.0.retained_attributes.forget_inode(to_inode(inode));
         self.0.directory_locations.forget_inode(to_inode(inode), lookup_count);
     }

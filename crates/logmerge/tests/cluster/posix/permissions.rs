@@ -3,10 +3,15 @@
 use std::fs::{self, File, Permissions};
 use std::io::ErrorKind;
 use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::path::Path;
 
+use rustix::fs::{Mode, OFlags};
+use rustix::io::Errno;
 use rustix::process::Uid;
+use rustix::thread::{CapabilitySet, CapabilitySets};
 
 use super::{open_read_write, run_as_root, run_in_each_kernel_mode, run_threads, run_with_background};
+use crate::fixture::Cluster;
 
 const FUNCTIONS: &str = r#"
 umask 002
@@ -66,6 +71,61 @@ fn permission_change_applies_at_once_on_other_nodes() {
             run_as 1001 \"chmod 755 mnt/0/$path; read line < mnt/1/a/b/file\"
         done",
     );
+}
+
+/// Restarts `mnt/1` without the capabilities that let a process bypass permissions.
+fn remount_without_dac_capabilities(cluster: &Cluster) {
+    cluster.run_command("umount mnt/1");
+    run_threads(1, |_| {
+        for capability in [CapabilitySet::DAC_READ_SEARCH, CapabilitySet::DAC_OVERRIDE] {
+            rustix::thread::remove_capability_from_bounding_set(capability).unwrap();
+        }
+        cluster.restart_nodes(&[]);
+    });
+}
+
+/// Changes the modes of `directory` and `directory/file` below `changer`, while both are written below `writer`. After
+/// each change, their owner opens the file relative to a descriptor of `writer`.
+fn check_mode_changes_during_writes(changer: &Path, writer: &Path) {
+    fs::create_dir(changer.join("directory")).unwrap();
+    let (start, file) = (File::open(writer).unwrap(), open_read_write(writer.join("directory/file")));
+    let write = |thread_index, round| match thread_index {
+        0 | 1 => file.write_all_at(b"x", 0).unwrap(),
+        _ => fs::create_dir(writer.join(format!("directory/{thread_index}-{round}"))).unwrap(),
+    };
+    let open_without_capabilities = |_| {
+        let [effective, permitted, inheritable] = [CapabilitySet::empty(); 3];
+        rustix::thread::set_capabilities(None, CapabilitySets { effective, permitted, inheritable }).unwrap();
+        rustix::fs::openat(&start, "directory/file", OFlags::RDONLY, Mode::empty()).err()
+    };
+    run_with_background(4, write, || {
+        for path in ["directory", "directory/file"].repeat(20) {
+            for (mode, expected) in [(0o000, Some(Errno::ACCESS)), (0o755, None)] {
+                fs::set_permissions(changer.join(path), Permissions::from_mode(mode)).unwrap();
+                assert_eq!(
+                    run_threads(1, open_without_capabilities),
+                    [expected],
+                    "path={path}, mode={mode:o}"
+                );
+            }
+        }
+    });
+}
+
+#[test]
+fn permission_change_applies_at_once_on_a_writing_node_without_capabilities() {
+    run_as_root(|| {
+        run_in_each_kernel_mode("", |cluster, [changer, writer, _]| {
+            remount_without_dac_capabilities(cluster);
+            check_mode_changes_during_writes(changer, writer);
+            // The mount process cannot walk to this directory from the root.
+            fs::create_dir_all(changer.join("unsearchable/start")).unwrap();
+            fs::set_permissions(changer.join("unsearchable"), Permissions::from_mode(0o000)).unwrap();
+            let [changer, writer] = [changer, writer].map(|mount| mount.join("unsearchable/start"));
+            check_mode_changes_during_writes(&changer, &writer);
+            assert_eq!(cluster.run_script("sed -n '/refresh failed/p' mount-*/log"), "");
+        })
+    });
 }
 
 /// The kernel discards an attribute reply that overlaps a write to the file or an invalidation of the directory.

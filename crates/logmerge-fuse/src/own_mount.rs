@@ -1,0 +1,174 @@
+//! Opens an inode of this process's own mount without privileges, while a request for that inode is unanswered.
+//!
+//! The sender of that request may hold a directory's kernel lock, so the walk may only revalidate existing dentries,
+//! which takes no lock.
+//!
+//! - A file gets a temporary second dentry in the **alias directory**, which exists only in the kernel's cache.
+//! - A directory has one dentry, and a second name would move it. It is opened by the path that the kernel has cached,
+//!   from the root or, below an unsearchable ancestor, from the sender's working directory or descriptors.
+//!
+//! See `journal/permission-refresh.md`.
+
+use std::ffi::OsStr;
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use fuser::ReplyEntry;
+use logmerge_fs::{Attributes, Error, FileType, InodeNumber, MAX_NAME_BYTES, Result, Timestamp};
+use logmerge_runtime::HashMap;
+use parking_lot::RwLock;
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags};
+
+use crate::convert::to_fuse_attributes;
+use crate::dispatch::{Context, MountState};
+use crate::process::run_without_descriptors;
+use crate::replies::GENERATION;
+
+/// The root is the only inode of its group.
+pub const ALIAS_DIRECTORY: InodeNumber = InodeNumber(2);
+/// Too long to be the name of a file.
+const ALIAS_DIRECTORY_NAME: &[u8] = &[b'@'; MAX_NAME_BYTES + 1];
+const ALIAS_DIRECTORY_TTL: std::time::Duration = std::time::Duration::from_secs(u32::MAX as u64);
+
+/// The threads in [`MountState::with_kernel_inode`], each with the inode that its alias names.
+#[derive(Default)]
+pub struct OwnThreads(RwLock<HashMap<u32, Option<InodeNumber>>>);
+
+impl OwnThreads {
+    pub fn contains(&self, thread_id: u32) -> bool {
+        self.0.read().contains_key(&thread_id)
+    }
+}
+
+/// Returns the device and inode numbers. Sends no request for the last component.
+pub fn identify_file(directory: impl AsFd, path: impl AsRef<Path>) -> Option<((u32, u32), InodeNumber)> {
+    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+    let status = rustix::fs::statx(directory, path.as_ref(), flags, StatxFlags::INO).ok()?;
+    Some(((status.stx_dev_major, status.stx_dev_minor), InodeNumber(status.stx_ino)))
+}
+
+pub fn send_alias_directory(reply: ReplyEntry) {
+    let time = Timestamp { seconds: 0, nanoseconds: 0 };
+    let attributes = Attributes {
+        inode: ALIAS_DIRECTORY,
+        file_type: FileType::Directory,
+        permissions: libc::S_IXUSR,
+        uid: rustix::process::geteuid().as_raw(),
+        gid: rustix::process::getegid().as_raw(),
+        link_count: 1,
+        size_bytes: 0,
+        allocated_bytes: 0,
+        device: 0,
+        atime: time,
+        mtime: time,
+        ctime: time,
+    };
+    reply.entry(&ALIAS_DIRECTORY_TTL, &to_fuse_attributes(&attributes), GENERATION);
+}
+
+impl MountState {
+    pub fn is_alias_directory_lookup(&self, thread_id: u32, parent: InodeNumber, name: &OsStr) -> bool {
+        parent == InodeNumber::ROOT
+            && name.as_bytes() == ALIAS_DIRECTORY_NAME
+            && self.own_threads.contains(thread_id)
+    }
+
+    fn get_alias_path(&self, thread_id: u32) -> PathBuf {
+        self.mount_point.join(OsStr::from_bytes(ALIAS_DIRECTORY_NAME)).join(thread_id.to_string())
+    }
+
+    /// Creating the alias directory's dentry needs the root's kernel lock. So call this when mounting, and when the
+    /// kernel has evicted it.
+    pub fn cache_alias_directory(self: &Arc<Self>) {
+        self.runtime.spawn(self.clone().run_own_thread(|state, thread_id| {
+            Ok(rustix::fs::lstat(state.get_alias_path(thread_id)).map(drop)?)
+        }));
+    }
+
+    /// Calls `use_inode` on a new thread, with an `O_PATH` descriptor of `inode`. `caller_id` is a thread that is using
+    /// the inode, or 0. Dropping the future does not stop the thread.
+    pub async fn with_kernel_inode<T: Send + 'static>(
+        self: &Arc<Self>,
+        inode: InodeNumber,
+        caller_id: u32,
+        use_inode: impl FnOnce(BorrowedFd<'_>) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let run_thread = move |state: &Self, thread_id| {
+            state.own_threads.0.write().insert(thread_id, Some(inode));
+            let result = state
+                .open_inode(inode, thread_id, caller_id)
+                .and_then(|descriptor| use_inode(descriptor.as_fd()));
+            // A failed revalidation removes the alias.
+            state.own_threads.0.write().insert(thread_id, None);
+            let _ = rustix::fs::lstat(state.get_alias_path(thread_id));
+            result
+        };
+        self.runtime.spawn(self.clone().run_own_thread(run_thread)).await?
+    }
+
+    /// `system_calls` receives the id of its thread.
+    async fn run_own_thread<T: Send + 'static>(
+        self: Arc<Self>,
+        system_calls: impl FnOnce(&Self, u32) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        // The state owns descriptors, so that thread must not drop the last reference.
+        let state = self.clone();
+        run_without_descriptors(move || {
+            let thread_id = rustix::thread::gettid().as_raw_pid() as u32;
+            state.own_threads.0.write().insert(thread_id, None);
+            let _ = sender.send(system_calls(&state, thread_id));
+            state.own_threads.0.write().remove(&thread_id);
+        })
+        .await;
+        receiver.await.map_err(io::Error::other)?
+    }
+
+    fn open_inode(&self, inode: InodeNumber, thread_id: u32, caller_id: u32) -> io::Result<OwnedFd> {
+        let (device, _) = identify_file(CWD, &self.mount_point).ok_or(io::ErrorKind::NotConnected)?;
+        let open_path = |path: PathBuf, flags| {
+            let descriptor = rustix::fs::open(path, OFlags::PATH | flags, Mode::empty()).ok()?;
+            (identify_file(&descriptor, "")? == (device, inode)).then_some(descriptor)
+        };
+        let open_from = |start_path: PathBuf| {
+            let (_, start) = identify_file(CWD, &start_path).filter(|identity| identity.0 == device)?;
+            let relative_path = self.directory_locations.get_relative_path(start, inode)?;
+            open_path(start_path.iter().chain(&relative_path).collect(), OFlags::empty())
+        };
+        let open_from_caller = || {
+            let caller_path = PathBuf::from(format!("/proc/{caller_id}"));
+            open_from(caller_path.join("cwd")).or_else(|| {
+                caller_path.join("fd").read_dir().ok()?.find_map(|entry| open_from(entry.ok()?.path()))
+            })
+        };
+        open_from(self.mount_point.clone())
+            .or_else(|| open_path(self.get_alias_path(thread_id), OFlags::NOFOLLOW))
+            .or_else(open_from_caller)
+            .ok_or_else(|| {
+                io::Error::other(format!("no path reaches the inode (inode={inode}, caller_id={caller_id})"))
+            })
+    }
+}
+
+impl Context {
+    /// Answers a LOOKUP by one of the `OwnThreads`, so that no dentry moves or is unhashed. The name gets no TTL.
+    pub async fn lookup_cached_entry(&self, parent: InodeNumber, name: &OsStr) -> Result<Attributes> {
+        let (locations, is_alias) = (&self.state.directory_locations, parent == ALIAS_DIRECTORY);
+        let inode = match is_alias {
+            true => self.state.own_threads.0.read().get(&self.thread_id()).copied().flatten(),
+            false => locations.get_directory(parent, name),
+        };
+        let attributes = self.get_attributes(inode.ok_or(Error::from_errno(libc::ENOENT))?).await?;
+        match attributes.file_type {
+            FileType::Directory if is_alias => return Err(Error::from_errno(libc::ENOENT)),
+            FileType::Directory => {
+                _ = locations.record_lookup(self.thread_id(), attributes.inode, parent, name)
+            }
+            _ => {}
+        }
+        Ok(attributes)
+    }
+}
