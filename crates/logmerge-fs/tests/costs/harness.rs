@@ -2,18 +2,21 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use logmerge_fs::{FileSystem, InodeNumber, Options, RenameMode};
+use logmerge_fs::{DirectoryEntry, FileSystem, InodeNumber, Options, RenameMode};
 use logmerge_rpc::Transport;
-use logmerge_runtime::Settings;
-use logmerge_testkit::{NodeId, TestCluster};
+use logmerge_runtime::ByteSize;
+use logmerge_testkit::{ClusterOptions, NodeId, TestCluster};
 use rand::prelude::*;
 use tokio::time::{Instant, sleep};
 
-pub const CLIENT_COUNT: usize = 20;
+pub static CLIENT_COUNT: LazyLock<usize> = LazyLock::new(|| read_variable("CLIENT_COUNT", 20));
+/// The entries of one `READDIR` reply.
+const READDIR_ENTRY_COUNT: usize = 128;
 /// Summed over all nodes. The counters of stores include each replica.
 const COUNTER_NAMES: [&str; 9] = [
     "client_lock_requests",
@@ -26,6 +29,10 @@ const COUNTER_NAMES: [&str; 9] = [
     "store_written_bytes",
     "client_commit_retries",
 ];
+
+fn read_variable(name: &str, default: usize) -> usize {
+    std::env::var(name).map_or(default, |value| value.parse().expect(name))
+}
 
 /// Like the kernel, looks up each component of a path, and each name before it is created or removed.
 pub struct Mount {
@@ -85,8 +92,14 @@ impl Mount {
 
     pub async fn list_directory(&self, path: &str) -> Vec<String> {
         let directory = self.walk_path(path).await.2.unwrap();
-        let entries = self.file_system.list_entries(directory, None, usize::MAX).await.unwrap();
-        entries.iter().map(|entry| format!("{path}/{}", entry.name.display())).collect()
+        let (directory, mut entries) = (self.file_system.open_directory(directory).await.unwrap(), Vec::new());
+        loop {
+            let batch = directory.read_entries(entries.len() as u64, READDIR_ENTRY_COUNT).await.unwrap();
+            if batch.is_empty() {
+                return entries[2..].iter().map(|entry: &DirectoryEntry| format!("{path}/{}", entry.name.display())).collect();
+            }
+            entries.extend(batch);
+        }
     }
 }
 
@@ -121,14 +134,13 @@ fn get_counter(transport: &Transport, name: &str) -> Option<f64> {
 }
 
 impl Harness {
-    /// Creates `directories` and `node-N/work`, and has every client look them up.
+    /// Creates `node-N/work` for each client, and then `directories`, and has every client look the latter up.
     pub async fn start(directories: impl IntoIterator<Item = String>) -> Self {
-        let cluster = TestCluster::start(Settings::default()).await;
-        let (mut mounts, mut directories) = (Vec::new(), Vec::from_iter(directories));
-        for index in 0..CLIENT_COUNT {
+        let cluster = TestCluster::start_with_options(ClusterOptions { store_count: (*CLIENT_COUNT as u32 / 50).max(3), store_capacity: ByteSize::gib(64), ..ClusterOptions::default() }).await;
+        let (mut mounts, directories) = (Vec::new(), Vec::from_iter(directories));
+        for index in 0..*CLIENT_COUNT {
             let transport = cluster.create_client_transport();
             let file_system = FileSystem::connect(transport.clone(), Options::default()).await.unwrap();
-            directories.push(format!("node-{index}/work"));
             file_system.create_dir_all(format!("node-{index}/work")).await.unwrap();
             mounts.push(Mount { file_system, transport });
         }
@@ -195,7 +207,8 @@ impl Harness {
         files_per_unit: u64,
         run_unit: impl AsyncFn(usize, u64),
     ) -> Costs {
-        let (initial, total_count) = (self.read_counters().await, unit_count * CLIENT_COUNT as u64);
+        let unit_count = unit_count * read_variable("DURATION_FACTOR", 1) as u64;
+        let (initial, total_count) = (self.read_counters().await, unit_count * *CLIENT_COUNT as u64);
         let units = (0..total_count).map(async |seed| {
             let jitter: f64 = StdRng::seed_from_u64(!seed).random();
             sleep(interval.mul_f64((seed % unit_count) as f64 + jitter)).await;
@@ -208,11 +221,12 @@ impl Harness {
             *value = (*value - initial[name]) / (total_count * files_per_unit) as f64;
             report += &format!(" {name}={value:.2}");
         }
-        report += "\n  mean/p99 ms:";
+        report += "\n  mean/p99/max ms:";
         for (label, mut samples) in self.latencies.take() {
             samples.sort();
             let mean_millis = samples.iter().sum::<Duration>().as_secs_f64() * 1e3 / samples.len() as f64;
-            report += &format!(" {label}={mean_millis:.1}/{}", samples[samples.len() * 99 / 100].as_millis());
+            let [p99_millis, max_millis] = [samples.len() * 99 / 100, samples.len() - 1].map(|index| samples[index].as_millis());
+            report += &format!(" {label}={mean_millis:.1}/{p99_millis}/{max_millis}");
         }
         println!("{report}");
         Costs(costs)

@@ -1,5 +1,6 @@
 //! What the sharing workloads cost in messages, commits and block I/O. Run with `--nocapture` for the counts and for
-//! the simulated latencies, with a 2 ms round trip and a 2 ms `fdatasync`.
+//! the simulated latencies, with a 2 ms round trip and a 2 ms `fdatasync`. The environment variables `CLIENT_COUNT` (20) and
+//! `DURATION_FACTOR` (1) scale the runs.
 
 mod harness;
 
@@ -11,7 +12,7 @@ use rand::prelude::*;
 use tokio::time::sleep;
 
 fn choose_peer(random: &mut StdRng, client_index: usize) -> usize {
-    (client_index + random.random_range(1..CLIENT_COUNT)) % CLIENT_COUNT
+    (client_index + random.random_range(1..*CLIENT_COUNT)) % *CLIENT_COUNT
 }
 
 #[tokio::test(start_paused = true)]
@@ -19,11 +20,11 @@ async fn churn_stays_within_its_costs() {
     const FILE_COUNT: u64 = 20;
     const FILE_INTERVAL: Duration = Duration::from_millis(15);
     let shared_directories = (0..8).map(|index| format!("results/project-{index}"));
-    let harness = &Harness::start(shared_directories).await;
+    let harness = &Harness::start(shared_directories.chain((0..*CLIENT_COUNT).map(|index| format!("node-{index}/work")))).await;
     let run_file = async |creator: usize, directory: &str, seed: u64| {
         let mut random = StdRng::seed_from_u64(seed);
         let (mount, name) = (harness.get_mount(creator), format!("{:016x}.bam", random.random::<u64>()));
-        sleep(FILE_INTERVAL * (seed % FILE_COUNT) as u32).await;
+        sleep(random.random_range(Duration::ZERO..FILE_INTERVAL * FILE_COUNT as u32)).await;
         let temporary_path = format!("{directory}/{name}.tmp");
         harness.time_call("create", mount.write_file(&temporary_path, 1024)).await;
         let (label, path) = match random.random_range(0..80) {
@@ -66,7 +67,21 @@ async fn shared_directory_stays_within_its_costs() {
         harness.time_call("read", reader.check_file(&path, 3901)).await;
         harness.time_call("unlink_remote", reader.remove_entry(&path, false)).await;
     };
-    let costs = harness.measure_units("shared-directory", 60, Duration::from_millis(60), 1, run_file).await;
+    for index in 0..*CLIENT_COUNT {
+        let name: u128 = StdRng::seed_from_u64(!(index as u64)).random();
+        harness.get_mount(index).write_file(&format!("results/incoming/{name:032x}"), 3901).await;
+    }
+    let list_periodically = async {
+        loop {
+            sleep(Duration::from_secs(10)).await;
+            let paths = harness.time_call("list", harness.get_mount(0).list_directory("results/incoming")).await;
+            assert!(paths.len() >= *CLIENT_COUNT);
+        }
+    };
+    let costs = tokio::select! {
+        costs = harness.measure_units("shared-directory", 200, Duration::from_millis(60), 1, run_file) => costs,
+        never = list_periodically => never,
+    };
     costs.assert_at_most(&[
         ("leader_packets", 11.0),
         ("client_lock_requests", 2.3),
@@ -143,4 +158,25 @@ async fn pipeline_stays_within_its_costs() {
     };
     let costs = harness.measure_units("pipeline", 8, Duration::from_millis(600), 1, run_task).await;
     costs.assert_at_most(&[("leader_packets", 90.0), ("client_commits", 2.5), ("store_read_blocks", 10.0)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn recursive_removal_stays_within_its_costs() {
+    const FILE_COUNT: u64 = 1000;
+    let harness = &Harness::start([]).await;
+    let mut random = StdRng::seed_from_u64(1);
+    for index in 0..*CLIENT_COUNT {
+        for _ in 0..FILE_COUNT {
+            let path = format!("node-{index}/work/{:016x}", random.random::<u64>());
+            harness.get_mount(index).write_file(&path, 100).await;
+        }
+    }
+    let remove_tree = async |creator: usize, _| {
+        let remover = harness.get_mount((creator + 1) % *CLIENT_COUNT);
+        for path in remover.list_directory(&format!("node-{creator}/work")).await {
+            harness.time_call("unlink", remover.remove_entry(&path, false)).await;
+        }
+    };
+    let costs = harness.measure_units("rm -r", 1, Duration::ZERO, FILE_COUNT, remove_tree).await;
+    costs.assert_at_most(&[("client_lock_requests", 3.0)]);
 }
