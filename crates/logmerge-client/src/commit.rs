@@ -4,7 +4,8 @@
 //! 2. Write its large chunks as data blocks, and its items copy-on-write into the log tree.
 //! 3. When every block is durable (I1), send the record, on successive streams, until it has an outcome.
 //! 4. After a refusal or a store failure, go back to step 2 with an empty tree and fresh segments.
-//! 5. Move the items to the cache. Until then they count as uncommitted, so their locks stay.
+//! 5. Move the items to the cache. Until then they count as uncommitted, so their locks stay or are released
+//!    early.
 
 use std::sync::Arc;
 
@@ -34,7 +35,9 @@ const CACHE_BATCH_ITEMS: usize = 256;
 /// The commit record that has no outcome yet.
 pub(crate) struct PendingRecord {
     pub message: ClientMessage,
-    transaction_number: u64,
+    pub transaction_number: u64,
+    /// In key order.
+    pub items: Arc<[Item]>,
     outcome: oneshot::Sender<CommitOutcome>,
 }
 
@@ -190,7 +193,7 @@ async fn wait_for_transaction(shared: &Shared) -> Arc<FrozenTransaction> {
 }
 
 /// Encodes the changes of `transaction`, whose data blocks are `extents`.
-fn build_items(transaction: &FrozenTransaction, extents: &[(Key, BlockRef)]) -> Vec<Item> {
+fn build_items(transaction: &FrozenTransaction, extents: &[(Key, BlockRef)]) -> Arc<[Item]> {
     let mut extents = extents.iter().peekable();
     let items = transaction.contents.changes.iter().map(|(key, change)| {
         let value = match extents.next_if(|extent| extent.0 == *key) {
@@ -264,7 +267,7 @@ impl Committer {
         &mut self,
         transaction: &FrozenTransaction,
         data: &mut WrittenData,
-    ) -> Result<(CommitOutcome, Vec<Item>), BlockError> {
+    ) -> Result<(CommitOutcome, Arc<[Item]>), BlockError> {
         let shared = self.shared.clone();
         let settings = shared.settings();
         if data.writes.is_none() {
@@ -306,7 +309,7 @@ impl Committer {
             released_blocks: transaction.contents.released_blocks.clone(),
             sealed_segments: self.unsealed_segments.clone(),
         };
-        let outcome = send_record(&mut shared.state.lock(), record);
+        let outcome = send_record(&mut shared.state.lock(), record, items.clone());
         let outcome =
             outcome.await.expect("a pending record is discarded only after the commit task has ended");
         if let CommitOutcome::Applied { tree_id } = outcome {
@@ -332,17 +335,23 @@ impl Committer {
         }
         let mut state = self.shared.state.lock();
         state.items.finish_commit(&data.extents);
+        state.finish_early_releases();
         state.answer_revocations();
         state.release_committed_names(changes);
         state.return_credit(transaction.contents.credit);
     }
 }
 
-fn send_record(state: &mut State, record: CommitRecord) -> oneshot::Receiver<CommitOutcome> {
+fn send_record(
+    state: &mut State,
+    record: CommitRecord,
+    items: Arc<[Item]>,
+) -> oneshot::Receiver<CommitOutcome> {
     let (outcome, receiver) = oneshot::channel();
     let transaction_number = record.transaction_number;
     let message = ClientMessage::Commit(Box::new(record));
     state.send(&message);
-    state.pending_record = Some(PendingRecord { message, transaction_number, outcome });
+    state.pending_record = Some(PendingRecord { message, transaction_number, items, outcome });
+    state.answer_revocations();
     receiver
 }

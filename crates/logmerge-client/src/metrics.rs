@@ -6,6 +6,7 @@ use logmerge_runtime::{Counter, Metrics};
 pub(crate) struct ClientMetrics {
     pub lock_requests: Counter,
     pub revocations: Counter,
+    pub early_releases: Counter,
     pub transferred_items: Counter,
     pub view_requests: Counter,
     pub lookups: Counter,
@@ -24,6 +25,10 @@ impl ClientMetrics {
         Self {
             lock_requests: register("client_lock_requests", "Lock requests sent"),
             revocations: register("client_revocations", "Lock revocations received"),
+            early_releases: register(
+                "client_early_releases",
+                "Lock ranges released before the outcome of their commit",
+            ),
             transferred_items: register("client_transferred_items", "Items received in grants"),
             view_requests: register("client_view_requests", "Views requested apart from grants"),
             lookups: register("client_lookups", "Item lookups that missed the item cache"),

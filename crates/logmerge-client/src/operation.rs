@@ -250,7 +250,10 @@ impl<'a> Operation<'a> {
     }
 
     fn lock_key(&mut self, key: &Key, mode: LockMode) -> Result<(), Blocked> {
-        if self.context.is_some() || !self.state.revocations.is_empty() {
+        if self.context.is_some()
+            || !self.state.revocations.is_empty()
+            || !self.state.early_releases.is_empty()
+        {
             return self.lock_range(get_required_range(key), mode);
         }
         let fields = parse_item_key(key);
@@ -267,6 +270,7 @@ impl<'a> Operation<'a> {
         let is_held = self.state.locks.is_held(&range, mode);
         let mut revocation_time =
             self.state.find_blocking_revocation(&range, mode).map(|pending| pending.received_time);
+        let early_release_time = self.state.early_releases.find_blocking_time(&range, mode);
         if let Some(context) = &mut self.context {
             let lock = (range, mode);
             if !context.locks.contains(&lock) {
@@ -275,6 +279,7 @@ impl<'a> Operation<'a> {
                 revocation_time = None;
             }
         }
+        let revocation_time = revocation_time.or(early_release_time);
         if is_held && revocation_time.is_none() {
             return Ok(());
         }

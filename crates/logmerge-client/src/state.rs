@@ -16,7 +16,7 @@ use crate::data_cache::SequentialReads;
 use crate::inodes::{FreeInodes, OpenInodes};
 use crate::items::Items;
 use crate::listener::{ClientListener, Invalidation};
-use crate::locks::{Loans, LockCache, LockUsage, PendingRevocation, TransferHistory};
+use crate::locks::{EarlyReleases, Loans, LockCache, LockUsage, PendingRevocation, TransferHistory};
 use crate::metrics::ClientMetrics;
 use crate::runner::{OperationContext, OperationId};
 use crate::stream::Stream;
@@ -86,6 +86,7 @@ pub(crate) struct State {
     pub locks: LockCache,
     pub lock_usage: LockUsage,
     pub loans: Loans,
+    pub early_releases: EarlyReleases,
     pub transfer_history: TransferHistory,
     pub items: Items,
     pub credit: CreditAccount,
@@ -129,6 +130,7 @@ impl State {
             locks: LockCache::default(),
             lock_usage: LockUsage::default(),
             loans: Loans::default(),
+            early_releases: EarlyReleases::default(),
             transfer_history: TransferHistory::default(),
             credit: CreditAccount::default(),
             free_inodes: FreeInodes::default(),

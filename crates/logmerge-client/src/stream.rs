@@ -57,6 +57,7 @@ impl State {
         });
         let report = ClientReport {
             locks: self.locks.iter_held(&KeyRange::for_all_keys()).collect(),
+            released: self.early_releases.released.clone(),
             open_inodes: self.open_inodes.to_vec(),
             advisory_locks: self.advisory_locks.clone(),
             credit: self.compute_held_credit(),
@@ -68,6 +69,7 @@ impl State {
         if let Some(pending) = &self.pending_record {
             self.send(&pending.message);
         }
+        self.repeat_early_releases();
         if self.lifecycle == Lifecycle::Unregistering {
             self.send(&ClientMessage::Close);
         }

@@ -1,6 +1,7 @@
 //! The locks that the client holds: how they are requested, granted, revoked and released.
 
 mod cache;
+mod early_release;
 mod grant;
 mod loans;
 mod policy;
@@ -9,6 +10,7 @@ mod release;
 mod transfer;
 
 pub(crate) use cache::LockCache;
+pub(crate) use early_release::EarlyReleases;
 pub(crate) use loans::Loans;
 pub(crate) use policy::{LockUsage, get_view_bounds};
 pub(crate) use ranges::*;

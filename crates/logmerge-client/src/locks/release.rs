@@ -7,7 +7,7 @@
 //! 1. The operations that have pinned the range finish. They wait for no lock while they hold a pin.
 //! 2. The listener invalidates the pages that the kernel has cached. The kernel waits for its own reads and
 //!    writes meanwhile, so operations may use the range again.
-//! 3. The changes in the range are committed (I2).
+//! 3. The changes in the range are committed (I2), or their record is sent and the release is an early one.
 //!
 //! No step acquires a lock or credit, so a release never waits for another client or for a merge.
 
@@ -22,7 +22,7 @@ use crate::state::State;
 use crate::stream::PendingRequest;
 
 /// A lock range and the strongest mode that the client keeps on it.
-type Restriction = (KeyRange, Option<LockMode>);
+pub(super) type Restriction = (KeyRange, Option<LockMode>);
 
 pub(crate) struct PendingRevocation {
     revocation: Revocation,
@@ -36,7 +36,7 @@ impl PendingRevocation {
     }
 }
 
-fn is_permitted(mode: LockMode, retained: Option<LockMode>) -> bool {
+pub(super) fn is_permitted(mode: LockMode, retained: Option<LockMode>) -> bool {
     retained.is_some_and(|retained| retained.includes(mode))
 }
 
@@ -183,6 +183,11 @@ impl State {
     }
 
     fn needs_commit(&self, range: &KeyRange, retained: Option<LockMode>) -> bool {
+        self.releases_changes(range, retained) && !self.can_release_early(range)
+    }
+
+    /// Whether restricting `range` to `retained` gives up the lock of an uncommitted change.
+    fn releases_changes(&self, range: &KeyRange, retained: Option<LockMode>) -> bool {
         let remains_writable =
             retained == Some(LockMode::ConcurrentWrite) && range.start.kind() == Some(KeyKind::DirectoryTime);
         !remains_writable && self.items.has_uncommitted_changes(range)
@@ -233,13 +238,37 @@ impl State {
         ranges: Vec<Restriction>,
         transfers: Vec<Transfer>,
     ) {
+        let mut awaited_transaction = 0;
+        for restriction in &ranges {
+            if self.releases_changes(&restriction.0, restriction.1) {
+                awaited_transaction = self.record_early_release(restriction);
+            }
+        }
+        self.send_release(revocation_id, ranges, transfers, awaited_transaction);
+    }
+
+    pub(super) fn send_release(
+        &mut self,
+        revocation_id: Option<u64>,
+        ranges: Vec<Restriction>,
+        transfers: Vec<Transfer>,
+        awaited_transaction: u64,
+    ) {
         let open_inodes =
             ranges.iter().flat_map(|(range, _)| self.open_inodes.iter_locked(range)).collect::<Vec<_>>();
         self.open_inodes.mark_reported(&open_inodes);
         if let Some(stream) = &mut self.stream {
             let (grant_count, ranges, time) = (stream.grant_count, ranges.clone(), self.time);
             stream.reported_grant_count = grant_count;
-            let release = Release { revocation_id, grant_count, ranges, transfers, open_inodes, time };
+            let release = Release {
+                revocation_id,
+                grant_count,
+                ranges,
+                transfers,
+                open_inodes,
+                time,
+                awaited_transaction,
+            };
             self.queue_message(&ClientMessage::Release(release), revocation_id.is_none());
         }
         for (range, retained) in ranges {

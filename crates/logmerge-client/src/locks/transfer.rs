@@ -2,7 +2,8 @@
 //! items under them. The first lookup and read of a small file is then one request and no store read.
 //!
 //! Only the contents affect correctness. They are copied from the cache of committed items, under a readable lock
-//! and with no uncommitted change in the range, so they are what a view would give (I4) and cannot be lost (P6).
+//! and with no change in the range that commits after the release takes effect. So they are what a view would give
+//! (I4) and cannot be lost (P6).
 
 use logmerge_format::{
     ClientId, EntryValue, FixedValue, InodeNumber, InodeValue, Key, KeyFields, KeyKind, KeyRange,
@@ -195,7 +196,7 @@ impl State {
     }
 
     pub(super) fn get_cached_entry(&self, name: &Key) -> Option<EntryValue> {
-        EntryValue::decode(&self.items.get_committed(name, self.tick)??).ok()
+        EntryValue::decode(&self.items.get(&Changes::new(), name, self.tick)??.bytes).ok()
     }
 
     fn is_cached_directory(&self, inode: InodeNumber) -> bool {
@@ -204,13 +205,14 @@ impl State {
         value.is_some_and(|value| value.mode >> 12 == u32::from(DIRECTORY_FILE_TYPE))
     }
 
-    /// Adds the cached items to `offers`. The readable ones have no uncommitted changes.
-    pub(super) fn build_transfers(&self, offers: &[Offer]) -> Vec<Transfer> {
+    /// Adds the cached items to `offers`. The readable ones have no changes but those of the pending record.
+    pub(super) fn build_transfers(&mut self, offers: &[Offer]) -> Vec<Transfer> {
         let mut remaining_bytes = MAX_TRANSFER_BYTES;
         let to_transfer = |(range, mode): &Offer| {
             let is_readable = mode.includes(LockMode::Shared) && self.locks.is_held(range, LockMode::Shared);
             let protected_ranges = iter_protected_ranges(range).filter(|_| is_readable);
             let contents = protected_ranges.filter_map(|keys| {
+                let keys = self.cache_record_items(keys);
                 // Halving leaves space for the metadata of the later offers.
                 let prefix = self.items.copy_committed_prefix(&keys, remaining_bytes / 2, self.tick)?;
                 remaining_bytes -= prefix.size_bytes();

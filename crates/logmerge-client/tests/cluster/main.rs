@@ -1,6 +1,7 @@
 //! Clients against real servers, stores and workers, on a simulated network.
 
 mod commits;
+mod early_releases;
 mod locks;
 mod model;
 mod reads;

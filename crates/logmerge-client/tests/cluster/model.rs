@@ -268,6 +268,7 @@ async fn compare_with_model(seed: u64, has_faults: bool) {
     for client in &clients {
         client.close().await.unwrap();
         assert_eq!(get_counter(client, "client_fences"), 0);
+        assert_ne!(get_counter(client, "client_early_releases"), 0);
     }
 
     let verifier = connect_client(&cluster, BacklogPolicy::Block).await;

@@ -92,11 +92,15 @@ impl Mount {
 
     pub async fn list_directory(&self, path: &str) -> Vec<String> {
         let directory = self.walk_path(path).await.2.unwrap();
-        let (directory, mut entries) = (self.file_system.open_directory(directory).await.unwrap(), Vec::new());
+        let (directory, mut entries) =
+            (self.file_system.open_directory(directory).await.unwrap(), Vec::new());
         loop {
             let batch = directory.read_entries(entries.len() as u64, READDIR_ENTRY_COUNT).await.unwrap();
             if batch.is_empty() {
-                return entries[2..].iter().map(|entry: &DirectoryEntry| format!("{path}/{}", entry.name.display())).collect();
+                return entries[2..]
+                    .iter()
+                    .map(|entry: &DirectoryEntry| format!("{path}/{}", entry.name.display()))
+                    .collect();
             }
             entries.extend(batch);
         }
@@ -136,7 +140,12 @@ fn get_counter(transport: &Transport, name: &str) -> Option<f64> {
 impl Harness {
     /// Creates `node-N/work` for each client, and then `directories`, and has every client look the latter up.
     pub async fn start(directories: impl IntoIterator<Item = String>) -> Self {
-        let cluster = TestCluster::start_with_options(ClusterOptions { store_count: (*CLIENT_COUNT as u32 / 50).max(3), store_capacity: ByteSize::gib(64), ..ClusterOptions::default() }).await;
+        let cluster = TestCluster::start_with_options(ClusterOptions {
+            store_count: (*CLIENT_COUNT as u32 / 50).max(3),
+            store_capacity: ByteSize::gib(64),
+            ..ClusterOptions::default()
+        })
+        .await;
         let (mut mounts, directories) = (Vec::new(), Vec::from_iter(directories));
         for index in 0..*CLIENT_COUNT {
             let transport = cluster.create_client_transport();
@@ -225,7 +234,8 @@ impl Harness {
         for (label, mut samples) in self.latencies.take() {
             samples.sort();
             let mean_millis = samples.iter().sum::<Duration>().as_secs_f64() * 1e3 / samples.len() as f64;
-            let [p99_millis, max_millis] = [samples.len() * 99 / 100, samples.len() - 1].map(|index| samples[index].as_millis());
+            let [p99_millis, max_millis] =
+                [samples.len() * 99 / 100, samples.len() - 1].map(|index| samples[index].as_millis());
             report += &format!(" {label}={mean_millis:.1}/{p99_millis}/{max_millis}");
         }
         println!("{report}");

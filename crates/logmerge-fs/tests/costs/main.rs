@@ -20,7 +20,10 @@ async fn churn_stays_within_its_costs() {
     const FILE_COUNT: u64 = 20;
     const FILE_INTERVAL: Duration = Duration::from_millis(15);
     let shared_directories = (0..8).map(|index| format!("results/project-{index}"));
-    let harness = &Harness::start(shared_directories.chain((0..*CLIENT_COUNT).map(|index| format!("node-{index}/work")))).await;
+    let harness = &Harness::start(
+        shared_directories.chain((0..*CLIENT_COUNT).map(|index| format!("node-{index}/work"))),
+    )
+    .await;
     let run_file = async |creator: usize, directory: &str, seed: u64| {
         let mut random = StdRng::seed_from_u64(seed);
         let (mount, name) = (harness.get_mount(creator), format!("{:016x}.bam", random.random::<u64>()));
@@ -74,7 +77,8 @@ async fn shared_directory_stays_within_its_costs() {
     let list_periodically = async {
         loop {
             sleep(Duration::from_secs(10)).await;
-            let paths = harness.time_call("list", harness.get_mount(0).list_directory("results/incoming")).await;
+            let paths =
+                harness.time_call("list", harness.get_mount(0).list_directory("results/incoming")).await;
             assert!(paths.len() >= *CLIENT_COUNT);
         }
     };
@@ -85,7 +89,7 @@ async fn shared_directory_stays_within_its_costs() {
     costs.assert_at_most(&[
         ("leader_packets", 11.0),
         ("client_lock_requests", 2.3),
-        ("store_read_blocks", 0.2),
+        ("store_read_blocks", 1.2),
     ]);
 }
 

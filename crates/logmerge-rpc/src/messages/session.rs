@@ -6,8 +6,8 @@
 //!    delayed report never replaces a newer one.
 //! 2. Once the client has built a report it ignores all older streams. Unanswered requests and revocations end
 //!    with their stream: the client sends its requests again, and the leader its revocations.
-//! 3. Commits travel on the same stream as releases, so a leader that receives a release has applied every
-//!    commit that preceded it.
+//! 3. A release of changed items follows the outcome of their commit, or names the record that the leader must
+//!    apply first.
 //! 4. A new leader accepts commits at once, but grants no lock until every registered client has reported or
 //!    been fenced.
 
@@ -148,6 +148,8 @@ pub struct Release {
     /// Inodes in `ranges` that are still open on this client.
     pub open_inodes: Vec<InodeNumber>,
     pub time: HybridTime,
+    /// Unless 0, this release and the later ones take effect only when a record with at least this number has applied.
+    pub awaited_transaction: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -221,10 +223,18 @@ impl AdvisoryAction {
     }
 }
 
+/// Locks that a client has released early. It holds them unless a record with at least that number has applied.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ReleasedLocks {
+    pub transaction_number: u64,
+    pub locks: Vec<(KeyRange, LockMode)>,
+}
+
 /// The soft state that a client holds.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ClientReport {
     pub locks: Vec<(KeyRange, LockMode)>,
+    pub released: ReleasedLocks,
     pub open_inodes: Vec<InodeNumber>,
     pub advisory_locks: Vec<AdvisoryLock>,
     /// Credit received and not yet returned, whether it is spent or not.

@@ -1,6 +1,7 @@
 //! Client sessions for one term as leader: leases, lock recovery, locks and credit.
 
 mod admission;
+mod held_releases;
 mod lease;
 mod moved_directories;
 mod outbox;

@@ -11,6 +11,7 @@ use logmerge_rpc::{StreamReceiver, StreamSender};
 
 use super::Context;
 use super::admission::CreditRequest;
+use super::held_releases::HeldReleases;
 use super::lease::Lease;
 use super::outbox::Outbox;
 use super::soft_state::{SoftState, StreamError, StreamId};
@@ -26,8 +27,14 @@ pub(super) async fn serve_stream(
     mut receiver: StreamReceiver<ClientMessage>,
 ) {
     let id = StreamId { client_id: ClientId::default(), stream_number: 0 };
-    let mut stream =
-        Stream { context, sender, id, has_requested_relay: false, replies: FuturesUnordered::new() };
+    let mut stream = Stream {
+        context,
+        sender,
+        id,
+        has_requested_relay: false,
+        held_releases: HeldReleases::default(),
+        replies: FuturesUnordered::new(),
+    };
     let Err(error) = tokio::select! {
         biased;
         () = context.leadership.wait_for_end() => Err(logmerge_raft::NotLeader.into()),
@@ -78,6 +85,7 @@ struct Stream<'a> {
     sender: StreamSender<ServerMessage, ClientMessage>,
     id: StreamId,
     has_requested_relay: bool,
+    held_releases: HeldReleases,
     /// Replies that wait for Raft.
     replies: FuturesUnordered<BoxFuture<'a, Result<ServerMessage, StreamError>>>,
 }
@@ -95,7 +103,7 @@ impl<'a> Stream<'a> {
         })?;
         let message = receiver.receive().await?;
         validate_message(&message).map_err(StreamError::Protocol)?;
-        let ClientMessage::Open { client_id, stream_number, name, report } = message else {
+        let ClientMessage::Open { client_id, stream_number, name, mut report } = message else {
             return Err(StreamError::Protocol("the first message is not Open".into()));
         };
         let client_id = match client_id {
@@ -112,7 +120,17 @@ impl<'a> Stream<'a> {
         self.id = StreamId { client_id, stream_number };
         // After a failover the reports of all clients take seconds, during which Raft must keep its threads.
         let (id, now) = (self.id, context.get_time());
-        let outgoing = context.run_update(move |state| state.open_stream(id, &report, now)).await?;
+        let leadership = context.leadership.clone();
+        let open_stream = move |state: &mut SoftState| {
+            // Checked under the mutex, since until then the previous stream may pass these locks on.
+            if leadership.read(|state| state.get_last_applied_transaction(client_id))
+                < report.released.transaction_number
+            {
+                report.locks.append(&mut report.released.locks);
+            }
+            state.open_stream(id, &report, now)
+        };
+        let outgoing = context.run_update(open_stream).await?;
         self.sender.send(&ServerMessage::Opened { client_id, lease: context.environment.settings.lease })?;
         Ok(outgoing)
     }
@@ -132,6 +150,7 @@ impl<'a> Stream<'a> {
                     if is_refused {
                         self.context.announce_cut(self.id).await;
                     }
+                    self.apply_held_releases().await;
                 }
                 messages = outgoing.receive_messages() => {
                     for message in messages.ok_or(StreamError::Superseded)? {
@@ -156,6 +175,17 @@ impl<'a> Stream<'a> {
             self.context.revocation_count.inc();
         }
         Ok(self.sender.send(&message)?)
+    }
+
+    async fn apply_held_releases(&mut self) {
+        let (context, id) = (self.context, self.id);
+        if !self.held_releases.is_empty() {
+            let last_applied =
+                context.leadership.read(|state| state.get_last_applied_transaction(id.client_id));
+            while let Some(message) = self.held_releases.pop_message(last_applied) {
+                context.queue_update(id, move |state| state.handle_message(id, message)).await;
+            }
+        }
     }
 
     /// Proposes `command`. `build_reply` returns the outputs that it does not expect.
@@ -246,6 +276,10 @@ impl<'a> Stream<'a> {
                 };
                 let load = context.read_load();
                 context.queue_update(id, move |state| state.request_credit(id, request, &load)).await;
+            }
+            message if self.held_releases.must_hold(&message) => {
+                self.held_releases.hold_message(message).map_err(StreamError::Protocol)?;
+                self.apply_held_releases().await;
             }
             message => {
                 // A directory time may be read without a lock, which is linearizable only on a current leader.

@@ -65,7 +65,11 @@ fn check_advisory_lock(AdvisoryLock { first_byte, last_byte, .. }: &AdvisoryLock
 pub(super) fn validate_message(message: &ClientMessage) -> Result<(), String> {
     match message {
         ClientMessage::Open { report, .. } => {
-            report.locks.iter().try_for_each(|(range, _)| check_range(range))?;
+            report
+                .locks
+                .iter()
+                .chain(&report.released.locks)
+                .try_for_each(|(range, _)| check_range(range))?;
             report.advisory_locks.iter().try_for_each(check_advisory_lock)?;
             report.credit.iter().try_for_each(check_credit)
         }

@@ -1,0 +1,76 @@
+//! Faults between an early release and the outcome of its commit.
+
+use tokio::time::sleep;
+
+use super::*;
+
+async fn start_writer_and_reader() -> (TestCluster, [Client; 2], InodeNumber) {
+    let (cluster, [writer, reader]) = start_cluster(Settings::default()).await;
+    let inode = create_inode(&writer).await;
+    writer.commit().await.unwrap();
+    cluster.network().set_latency(Duration::from_millis(5)..=Duration::from_millis(5));
+    (cluster, [writer, reader], inode)
+}
+
+async fn wait_for_early_release(client: &Client) {
+    while get_counter(client, "client_early_releases") == 0 {
+        sleep(Duration::from_millis(1)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reader_sees_the_write_whenever_the_stream_breaks() {
+    for delay_millis in (0..24).step_by(3) {
+        let (cluster, [writer, reader], inode) = start_writer_and_reader().await;
+        let key = Key::for_inode(inode);
+        put_item(&writer, &key, "written").await;
+        let break_stream = async {
+            wait_for_early_release(&writer).await;
+            sleep(Duration::from_millis(delay_millis)).await;
+            cluster.network().reset_connections("client-0");
+        };
+        assert_eq!(tokio::join!(get_item(&reader, &key), break_stream).0.unwrap(), "written");
+        put_item(&reader, &key, "newer").await;
+        assert_eq!(get_item(&writer, &key).await.unwrap(), "newer");
+        assert_eq!(get_counter(&writer, "client_fences"), 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn writer_that_missed_the_outcome_sees_the_next_holders_write() {
+    let (cluster, [writer, other], inode) = start_writer_and_reader().await;
+    let (key, leader) = (Key::for_inode(inode), cluster.wait_for_leader().await);
+    put_item(&writer, &key, "written").await;
+    let drop_replies = async {
+        wait_for_early_release(&writer).await;
+        cluster.network().partition_one_way(&leader.to_host(), "client-0");
+    };
+    tokio::join!(put_item(&other, &key, "newer"), drop_replies);
+    cluster.network().reset_connections("client-0");
+    cluster.network().heal_partitions();
+    assert_eq!(get_item(&writer, &key).await.unwrap(), "newer");
+    assert_eq!(get_counter(&writer, "client_fences"), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn extents_of_a_refused_record_are_not_transferred() {
+    let (cluster, [writer, reader], inode) = start_writer_and_reader().await;
+    let (key, contents) = (Key::for_inode(inode), Bytes::from(vec![7; 20_000]));
+    let servers = (0..3).map(|index| NodeId::Server(index).to_host());
+    run_operation(&writer, |operation| operation.write_chunk(inode, 0, contents.clone())).await;
+    let raise_epoch = async {
+        while get_counter(&writer, "client_revocations") == 0 {
+            sleep(Duration::from_millis(1)).await;
+        }
+        servers.for_each(|server| cluster.network().partition_one_way("client-0", &server));
+        wait_for_early_release(&writer).await;
+        cluster.restart_node(NodeId::Store(0)).await;
+        sleep(Duration::from_millis(300)).await;
+        cluster.network().heal_partitions();
+    };
+    tokio::join!(get_item(&reader, &key), raise_epoch);
+    assert_eq!(["client_commit_retries", "client_streams"].map(|name| get_counter(&writer, name)), [1, 1]);
+    // The stores drop the blocks of the refused attempt meanwhile.
+    sleep(Settings::default().lease * 6).await;
+    assert_eq!(run_operation(&reader, |operation| operation.read_chunk(inode, 0)).await, Some(contents));
+}
