@@ -7,6 +7,8 @@ use clap::{Args, ValueEnum, value_parser};
 use logmerge_runtime::ByteSize;
 use serde::{Serialize, Serializer};
 
+use crate::workloads::FILES_PER_TASK;
+
 const EXAMPLES: &str = "\
 Examples:
   # The mounts of a local cluster
@@ -127,12 +129,21 @@ pub(crate) struct Parameters {
     /// Do not verify and remove the files that remain after the timed phase
     #[arg(long)]
     pub keep: bool,
+    /// With --keep, still verify the remaining files
+    #[arg(long, requires = "keep")]
+    pub verify: bool,
+}
+
+impl Parameters {
+    pub fn get_files_per_unit(&self) -> u64 {
+        if self.workload == WorkloadKind::Pipeline { FILES_PER_TASK } else { 1 }
+    }
 }
 
 #[derive(Clone, Debug, Args)]
 #[command(next_help_heading = "Several hosts")]
 pub(crate) struct HostArgs {
-    /// Number of hosts that run this command together, each with the same number of clients
+    /// Number of hosts that run this command together
     #[arg(long, value_name = "COUNT", default_value_t = 1, value_parser = value_parser!(u32).range(1..=10_000))]
     pub host_count: u32,
     /// This host's index. Host 0 prints the report
@@ -141,9 +152,40 @@ pub(crate) struct HostArgs {
     /// The address at which host 0 listens, and from which the others learn their peers' addresses
     #[arg(long, value_name = "HOST:PORT")]
     pub coordinator: Option<String>,
-    /// Fail if a host has not joined, or has been silent, for this long
-    #[arg(long, value_name = "DURATION", default_value = "120s", value_parser = parse_duration)]
+    /// Start without the hosts that have not joined host 0 after this long
+    #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = parse_duration)]
+    pub join_timeout: Duration,
+    /// Continue without a host that has been silent for this long
+    #[arg(long, value_name = "DURATION", default_value = "20s", value_parser = parse_host_timeout)]
     pub host_timeout: Duration,
+}
+
+pub(crate) const PROGRESS_REPORTS_PER_TIMEOUT: u32 = 10;
+
+impl HostArgs {
+    pub fn get_progress_interval(&self) -> Duration {
+        self.host_timeout / PROGRESS_REPORTS_PER_TIMEOUT
+    }
+
+    /// After this long, an unanswered handoff is repeated through the coordinator.
+    pub fn get_handoff_timeout(&self) -> Duration {
+        self.host_timeout / 4
+    }
+
+    /// After this long in one operation, a host is removed from the run, unless most hosts are blocked too.
+    pub fn get_operation_timeout(&self) -> Duration {
+        self.host_timeout * 3
+    }
+
+    /// After this long without a message from host 0, a host exits.
+    pub fn get_coordinator_timeout(&self) -> Duration {
+        self.host_timeout * 6
+    }
+}
+
+fn parse_host_timeout(text: &str) -> Result<Duration, String> {
+    let timeout = parse_duration(text)?;
+    if timeout < Duration::from_millis(100) { Err("expected at least 100ms".into()) } else { Ok(timeout) }
 }
 
 fn parse_duration(text: &str) -> Result<Duration, String> {

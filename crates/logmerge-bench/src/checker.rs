@@ -14,6 +14,9 @@ use crate::statistics::{Operation, Statistics};
 pub(crate) struct Failed;
 pub(crate) type Checked<T = ()> = Result<T, Failed>;
 
+/// The generator that wrote a file, unless the file is known to be committed.
+pub(crate) type UncommittedWriter = Option<u32>;
+
 /// A file with pseudorandom contents.
 pub(crate) struct ExpectedFile {
     pub path: String,
@@ -30,11 +33,21 @@ impl ExpectedFile {
 }
 
 impl Statistics {
-    /// Workloads run only operations that must succeed, so an error about the namespace is a wrong answer.
     async fn run_operation<T>(
         &mut self,
         operation: Operation,
         path: &str,
+        future: impl Future<Output = io::Result<T>>,
+    ) -> Checked<T> {
+        self.run_first_access(operation, path, None, future).await
+    }
+
+    /// Workloads run only operations that must succeed, so an error about the namespace is a wrong answer.
+    async fn run_first_access<T>(
+        &mut self,
+        operation: Operation,
+        path: &str,
+        writer: UncommittedWriter,
         future: impl Future<Output = io::Result<T>>,
     ) -> Checked<T> {
         use ErrorKind::*;
@@ -42,8 +55,9 @@ impl Statistics {
         let result = future.await;
         self.record_latency(operation, start);
         result.map_err(|error| {
-            let failures = match error.kind() {
-                NotFound | AlreadyExists | DirectoryNotEmpty | NotADirectory | IsADirectory => {
+            let failures = match (error.kind(), writer) {
+                (NotFound, Some(writer)) => self.missing_changes.entry(writer).or_default(),
+                (NotFound | AlreadyExists | DirectoryNotEmpty | NotADirectory | IsADirectory, _) => {
                     &mut self.checks.wrong_answers
                 }
                 _ => &mut self.checks.errors,
@@ -52,6 +66,11 @@ impl Statistics {
             Failed
         })
     }
+}
+
+/// Returns whether the operation succeeded, if it did or failed with `allowed_kind`.
+fn allow_error(result: io::Result<()>, allowed_kind: ErrorKind) -> io::Result<bool> {
+    result.map(|()| true).or_else(|error| if error.kind() == allowed_kind { Ok(false) } else { Err(error) })
 }
 
 pub(crate) struct Checker<B> {
@@ -96,8 +115,12 @@ impl<B: Backend> Checker<B> {
     }
 
     pub async fn check_contents(&mut self, file: &ExpectedFile) -> Checked {
+        self.check_contents_from(file, None).await
+    }
+
+    pub async fn check_contents_from(&mut self, file: &ExpectedFile, writer: UncommittedWriter) -> Checked {
         let read = self.backend.read_file(&file.path, file.size_bytes);
-        let actual = self.statistics.run_operation(Operation::Read, &file.path, read).await?;
+        let actual = self.statistics.run_first_access(Operation::Read, &file.path, writer, read).await?;
         let expected = file.generate_contents();
         if actual == expected {
             return Ok(());
@@ -112,9 +135,15 @@ impl<B: Backend> Checker<B> {
     }
 
     /// Looks up and reads a file that another client has just written, for a handoff that arrived at `arrival`.
-    pub async fn check_remote_file(&mut self, file: &ExpectedFile, arrival: Instant) -> Checked {
+    pub async fn check_remote_file(
+        &mut self,
+        file: &ExpectedFile,
+        writer: UncommittedWriter,
+        arrival: Instant,
+    ) -> Checked {
         let lookup = self.backend.get_file_size(&file.path);
-        let size_bytes = self.statistics.run_operation(Operation::FirstLookup, &file.path, lookup).await?;
+        let size_bytes =
+            self.statistics.run_first_access(Operation::FirstLookup, &file.path, writer, lookup).await?;
         self.statistics.record_latency(Operation::FirstLookupQueued, arrival);
         self.check_equal("size", &file.path, file.size_bytes as u64, size_bytes)?;
         self.check_contents(file).await
@@ -151,12 +180,37 @@ impl<B: Backend> Checker<B> {
         self.check_equal("existence after delete", path, false, is_present)
     }
 
+    /// Records that a change that generator `writer` completed, but may not have committed, is not visible.
+    pub fn record_missing_change(&mut self, subject: &str, path: &str, writer: u32) {
+        let description = format!("wrong {subject} (path={path}, writer={writer})");
+        self.statistics.missing_changes.entry(writer).or_default().record_failure(description);
+    }
+
+    /// Returns whether `path`, which generator `deleter` has removed, is absent.
+    pub async fn check_remote_delete(&mut self, path: &str, deleter: u32) -> Checked<bool> {
+        let is_present = self.is_present(path).await?;
+        if is_present {
+            self.record_missing_change("existence after delete", path, deleter);
+        }
+        Ok(!is_present)
+    }
+
     pub async fn rename_file(&mut self, operation: Operation, path: &str, new_path: &str) -> Checked {
         self.statistics.run_operation(operation, path, self.backend.rename_file(path, new_path)).await
     }
 
     pub async fn remove_file(&mut self, operation: Operation, path: &str) -> Checked {
         self.statistics.run_operation(operation, path, self.backend.remove_file(path)).await
+    }
+
+    pub async fn remove_remote_file(&mut self, path: &str, writer: UncommittedWriter) -> Checked {
+        let unlink = self.backend.remove_file(path);
+        self.statistics.run_first_access(Operation::UnlinkRemote, path, writer, unlink).await
+    }
+
+    pub async fn remove_file_if_present(&mut self, path: &str) -> Checked {
+        let unlink = async { allow_error(self.backend.remove_file(path).await, ErrorKind::NotFound) };
+        self.statistics.run_operation(Operation::Unlink, path, unlink).await.map(drop)
     }
 
     pub async fn create_symlink(&mut self, path: &str, target: &str) -> Checked {
@@ -188,6 +242,13 @@ impl<B: Backend> Checker<B> {
     /// Success also shows that every deleted file of the directory is absent.
     pub async fn remove_directory(&mut self, path: &str) -> Checked {
         self.statistics.run_operation(Operation::Rmdir, path, self.backend.remove_directory(path)).await
+    }
+
+    /// Returns whether the directory was empty.
+    pub async fn remove_directory_if_empty(&mut self, path: &str) -> Checked<bool> {
+        let rmdir =
+            async { allow_error(self.backend.remove_directory(path).await, ErrorKind::DirectoryNotEmpty) };
+        self.statistics.run_operation(Operation::Rmdir, path, rmdir).await
     }
 
     pub async fn sync_directory(&mut self, path: &str) -> Checked {

@@ -5,50 +5,30 @@
 //! expected result of an operation never depends on timing.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rand::prelude::*;
-use rand::rngs::Xoshiro256PlusPlus;
 use rand_distr::Exp1;
-use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use serde::Serialize;
 
-use crate::args::Parameters;
 use crate::backend::{Backend, yield_task};
-use crate::checker::{Checked, Checker};
-use crate::network::Router;
+use crate::checker::Checked;
+use crate::context::{Action, Context, RandomStream};
+use crate::handoffs::{Handoff, PendingRequest, ServedRequests};
+use crate::network::Route;
+use crate::progress::Activity;
 use crate::statistics::{Operation, Statistics};
-use crate::workloads::Workload;
+use crate::workloads::{Workload, check_shared_directories, list_shared_paths};
 
 /// A generator with this many unanswered handoffs waits, which bounds every queue.
 const MAX_PENDING_HANDOFFS: usize = 256;
 /// A generator with this many failures starts no more units.
 const MAX_FAILURE_COUNT: u64 = 1_000;
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct UnitId {
-    /// The index of the generator that creates the unit.
-    pub creator: u32,
-    pub number: u64,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Action {
-    Compute,
-    Read,
-    Delete,
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) enum Handoff {
-    Request { unit: UnitId, action: Action },
-    Reply { unit: UnitId, action: Action, succeeded: bool },
-}
-
 /// All generators of all hosts finish one phase before any starts the next.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case", tag = "name")]
 pub(crate) enum Phase {
     CreateSharedDirectories,
     SetUp,
@@ -57,118 +37,83 @@ pub(crate) enum Phase {
     VerifyFiles,
     RemoveFiles,
     RemoveSharedDirectories,
+    /// Replaces `RemoveSharedDirectories` if lost hosts have left files.
+    CheckSharedDirectories {
+        #[serde(skip)]
+        max_unit_count: u64,
+    },
 }
 
 pub(crate) enum Event {
     Start(Phase),
-    Handoff { handoff: Handoff, arrival: Instant },
+    Handoff { handoff: Handoff, route: Route, arrival: Instant },
+    HostLost,
     Stop,
-}
-
-/// Independent random sequences for one unit id.
-#[derive(Clone, Copy)]
-pub(crate) enum RandomStream {
-    Unit,
-    Directory,
-    Arrivals,
-    Peers,
-}
-
-/// What all generators of a host share.
-pub(crate) struct Run {
-    pub parameters: Parameters,
-    /// The new directory that holds all files of the run.
-    pub directory: String,
-    /// On all hosts.
-    pub client_count: u32,
-    pub router: Arc<Router>,
-}
-
-impl Run {
-    pub fn count_generators(&self) -> u32 {
-        self.client_count * self.parameters.threads
-    }
-
-    pub fn create_random(&self, stream: RandomStream, unit: UnitId) -> Xoshiro256PlusPlus {
-        let words = [self.parameters.seed, stream as u64, unit.creator.into(), unit.number];
-        Xoshiro256PlusPlus::seed_from_u64(xxh3_64(words.map(u64::to_le_bytes).as_flattened()))
-    }
-
-    /// A generator of another client. With four or more clients, each action of a unit has a different client.
-    fn choose_peer(&self, unit: UnitId, action: Action) -> u32 {
-        let (mut random, thread_count) =
-            (self.create_random(RandomStream::Peers, unit), self.parameters.threads);
-        let other_client_count = self.client_count as usize - 1;
-        let offsets = rand::seq::index::sample(&mut random, other_client_count, other_client_count.min(3));
-        let offset = 1 + offsets.index(action as usize % offsets.len()) as u32;
-        (unit.creator / thread_count + offset) % self.client_count * thread_count
-            + random.random_range(0..thread_count)
-    }
-}
-
-/// The part of a generator that its workload uses.
-pub(crate) struct Context<B> {
-    pub run: Arc<Run>,
-    pub index: u32,
-    pub checker: Checker<B>,
-    /// Deadlines and unit numbers.
-    timers: BinaryHeap<Reverse<(Instant, u64)>>,
-    pending_handoff_count: usize,
-}
-
-impl<B: Backend> Context<B> {
-    pub fn new(run: Arc<Run>, index: u32, backend: B) -> Self {
-        Self {
-            run,
-            index,
-            checker: Checker::new(backend),
-            timers: BinaryHeap::new(),
-            pending_handoff_count: 0,
-        }
-    }
-
-    pub fn get_unit_id(&self, number: u64) -> UnitId {
-        UnitId { creator: self.index, number }
-    }
-
-    pub fn send_handoff(&mut self, unit: UnitId, action: Action) {
-        self.pending_handoff_count += 1;
-        self.run.router.send_handoff(self.run.choose_peer(unit, action), Handoff::Request { unit, action });
-    }
-
-    /// Calls [`Workload::handle_timer`] after `delay`, multiplied by the time scale.
-    pub fn set_timer(&mut self, unit: UnitId, delay: Duration) {
-        self.timers
-            .push(Reverse((Instant::now() + delay.mul_f64(self.run.parameters.time_scale), unit.number)));
-    }
 }
 
 /// The host has ended the run.
 struct Stopped;
 
 pub(crate) struct Generator<B, W> {
-    pub context: Context<B>,
-    pub workload: W,
-    pub events: flume::Receiver<Event>,
-    pub results: flume::Sender<Statistics>,
+    context: Context<B>,
+    workload: W,
+    events: flume::Receiver<Event>,
+    results: flume::Sender<Statistics>,
+    served_requests: ServedRequests,
+    activity: Arc<Activity>,
+    published_failure_count: u64,
+    /// The generators that share `--rate`.
+    live_generator_count: u32,
 }
 
 // Results of type `Checked` are ignored here, since the checker has counted each failure.
 impl<B: Backend, W: Workload<B>> Generator<B, W> {
+    pub fn new(
+        context: Context<B>,
+        events: flume::Receiver<Event>,
+        results: flume::Sender<Statistics>,
+    ) -> Self {
+        Self {
+            workload: W::default(),
+            events,
+            results,
+            served_requests: ServedRequests::default(),
+            activity: context.run.progress.register_generator(),
+            published_failure_count: 0,
+            live_generator_count: context.run.count_generators(),
+            context,
+        }
+    }
+
     pub async fn run_phases(mut self) {
         while let Ok(phase) = self.process_event(None).await {
+            self.publish_progress(Instant::now());
             let Some(phase) = phase else { continue };
+            // The other phases run many operations in one step, so a long step does not show a blocked operation.
+            self.activity.set_busy(phase == Phase::Commit);
             if phase != Phase::GenerateLoad {
                 _ = self.run_phase(phase).await;
+                self.context.checker.statistics.time_series.origin = None;
             } else if self.generate_load().await.is_err() {
                 return;
             }
-            _ = self.results.send(std::mem::take(&mut self.context.checker.statistics));
+            _ = self.results.send(self.context.checker.statistics.take_all());
+        }
+    }
+
+    /// Publishes failures at once, and other progress once a second.
+    fn publish_progress(&mut self, now: Instant) {
+        let statistics = &mut self.context.checker.statistics;
+        let failure_count = statistics.count_possible_failures();
+        if failure_count > 0 || statistics.time_series.has_complete_interval(now) {
+            self.published_failure_count += failure_count;
+            self.context.run.progress.add_statistics(statistics.take_progress());
         }
     }
 
     /// Waits until `deadline` for one event. Serves a handoff, or returns the phase to start.
     async fn process_event(&mut self, deadline: Option<Instant>) -> Result<Option<Phase>, Stopped> {
+        self.activity.set_busy(false);
         let event = match deadline {
             None => Some(self.events.recv_async().await.map_err(|_| Stopped)?),
             Some(deadline) if B::IS_BLOCKING => self.events.recv_deadline(deadline).ok(),
@@ -177,37 +122,82 @@ impl<B: Backend, W: Workload<B>> Generator<B, W> {
                 .ok()
                 .and_then(Result::ok),
         };
-        let Self { context, workload, .. } = self;
+        self.activity.set_busy(true);
         match event {
             None => {}
             Some(Event::Stop) => return Err(Stopped),
             Some(Event::Start(phase)) => return Ok(Some(phase)),
-            Some(Event::Handoff { handoff: Handoff::Request { unit, action }, arrival }) => {
-                let succeeded = workload.serve_handoff(context, unit, action, arrival).await.is_ok();
-                context.run.router.send_handoff(unit.creator, Handoff::Reply { unit, action, succeeded });
+            Some(Event::Handoff { handoff, route, arrival }) => {
+                self.handle_handoff(handoff, route, arrival).await
             }
-            Some(Event::Handoff { handoff: Handoff::Reply { unit, action, succeeded }, .. }) => {
-                context.pending_handoff_count -= 1;
-                if succeeded {
-                    _ = workload.handle_reply(context, unit, action).await;
-                } else {
-                    workload.abandon_unit(unit);
-                }
-            }
+            Some(Event::HostLost) => self.handle_lost_hosts().await,
         }
         Ok(None)
     }
 
+    async fn handle_handoff(&mut self, handoff: Handoff, route: Route, arrival: Instant) {
+        let Self { context, workload, served_requests, .. } = self;
+        match handoff {
+            Handoff::Request(request) if context.run.router.is_generator_lost(request.unit.creator) => {}
+            Handoff::Request(request) => {
+                let succeeded = match served_requests.find_result(&request) {
+                    Some(succeeded) => succeeded,
+                    None => {
+                        let succeeded = workload.serve_handoff(context, request, arrival).await.is_ok();
+                        served_requests.record_result(&request, succeeded);
+                        succeeded
+                    }
+                };
+                let reply =
+                    Handoff::Reply { sequence: request.sequence, succeeded, service_time: arrival.elapsed() };
+                context.run.router.send_handoff(request.unit.creator, reply, route);
+            }
+            Handoff::Reply { sequence, succeeded, service_time } => {
+                let Some(PendingRequest { request, peer, send_time }) =
+                    context.pending_requests.remove_request(sequence)
+                else {
+                    return;
+                };
+                if !context.run.router.get_local_generators().contains(&peer) {
+                    let transit_time = (arrival - send_time).saturating_sub(service_time);
+                    context.checker.statistics.record_duration(
+                        Operation::HandoffTransit,
+                        transit_time,
+                        arrival,
+                    );
+                }
+                if succeeded {
+                    _ = workload.handle_reply(context, request, peer).await;
+                } else {
+                    workload.abandon_unit(request.unit);
+                }
+            }
+        }
+    }
+
+    async fn handle_lost_hosts(&mut self) {
+        let Self { context, workload, .. } = self;
+        let lost_generators = context.run.router.list_lost_generators();
+        self.live_generator_count = context.run.count_generators() - lost_generators.len() as u32;
+        let is_lost = |peer| lost_generators.binary_search(&peer).is_ok();
+        for PendingRequest { request, .. } in context.pending_requests.remove_requests_to(is_lost) {
+            if request.action == Action::Read {
+                context.send_handoff(
+                    request.unit,
+                    request.action,
+                    request.get_uncommitted_writer().is_none(),
+                );
+            } else {
+                _ = workload.recover_unit(context, request.unit).await;
+            }
+        }
+    }
+
     async fn run_phase(&mut self, phase: Phase) -> Checked {
         let Self { context, workload, .. } = self;
-        let list_shared_directories = |root: &String| {
-            let subdirectories =
-                W::list_shared_directories().into_iter().map(|path| format!("{root}/{path}"));
-            std::iter::once(root.clone()).chain(subdirectories).collect::<Vec<_>>()
-        };
         match phase {
             Phase::CreateSharedDirectories if context.index == 0 => {
-                for path in list_shared_directories(&context.run.directory) {
+                for path in list_shared_paths::<B, W>(&context.run) {
                     context.checker.create_directory(&path).await?;
                 }
             }
@@ -229,9 +219,12 @@ impl<B: Backend, W: Workload<B>> Generator<B, W> {
                 workload.tear_down(context).await?;
             }
             Phase::RemoveSharedDirectories if context.index == 0 => {
-                for path in list_shared_directories(&context.run.directory).iter().rev() {
+                for path in list_shared_paths::<B, W>(&context.run).iter().rev() {
                     context.checker.remove_directory(path).await?;
                 }
+            }
+            Phase::CheckSharedDirectories { max_unit_count } if context.index == 0 => {
+                check_shared_directories::<B, W>(context, max_unit_count).await?
             }
             _ => {}
         }
@@ -245,34 +238,48 @@ impl<B: Backend, W: Workload<B>> Generator<B, W> {
         let timed_start = start + run.parameters.warmup;
         let end = timed_start + run.parameters.duration;
         let mut is_warming_up = timed_start > start;
+        self.context.first_timed_number = if is_warming_up { u64::MAX } else { 0 };
+        self.context.checker.statistics.time_series.origin = Some(start);
+        self.context.generators_lost_before_load = run.router.list_lost_generators();
 
         // In a closed loop the interval is zero, so the next unit is always due.
-        let mean_interval_seconds =
-            run.parameters.rate.map_or(0.0, |rate| f64::from(run.count_generators()) / rate);
+        let compute_mean_interval_seconds =
+            |generator_count: u32| run.parameters.rate.map_or(0.0, |rate| f64::from(generator_count) / rate);
         let mut random = run.create_random(RandomStream::Arrivals, self.context.get_unit_id(0));
-        let mut sample_interval =
-            || Duration::from_secs_f64(mean_interval_seconds * random.sample::<f64, _>(Exp1));
-        let (mut next_arrival, mut next_number) = (start + sample_interval(), 0);
+        let mut sample_interval = |generator_count| {
+            Duration::from_secs_f64(
+                compute_mean_interval_seconds(generator_count) * random.sample::<f64, _>(Exp1),
+            )
+        };
+        let (mut next_arrival, mut next_number) = (start + sample_interval(self.live_generator_count), 0);
 
         loop {
             yield_task::<B>().await;
-            let Self { context, workload, events, .. } = self;
             let now = Instant::now();
+            self.publish_progress(now);
+            self.activity.set_busy(true);
+            let Self { context, workload, events, .. } = self;
             if is_warming_up && now >= timed_start {
                 context.checker.statistics.end_warmup();
-                is_warming_up = false;
+                (context.first_timed_number, is_warming_up) = (next_number, false);
             }
-            let can_send = context.pending_handoff_count < MAX_PENDING_HANDOFFS;
+            let pending_count = context.pending_requests.count_requests();
+            let unrepeated = context.pending_requests.get_oldest_unrepeated();
+            let repeat_time = unrepeated.map(|pending| pending.send_time + run.handoff_timeout);
+            let can_send = pending_count < MAX_PENDING_HANDOFFS;
             let timer = context.timers.peek().map(|timer| timer.0);
             let timer =
                 timer.filter(|&(deadline, _)| can_send && (deadline <= end || W::RUNS_TIMERS_AFTER_END));
             let can_start = can_send
                 && now.max(next_arrival) < end
                 && workload.can_start_unit()
-                && context.checker.statistics.checks.count_failures() < MAX_FAILURE_COUNT;
+                && self.published_failure_count < MAX_FAILURE_COUNT;
 
             if !events.is_empty() {
                 self.process_event(None).await?;
+            } else if let Some(pending) = unrepeated.filter(|_| repeat_time <= Some(now)) {
+                context.pending_requests.mark_repeated(&pending.request);
+                run.router.send_handoff(pending.peer, Handoff::Request(pending.request), Route::Coordinator);
             } else if let Some((_, number)) = timer.filter(|&(deadline, _)| deadline <= now) {
                 context.timers.pop();
                 _ = workload.handle_timer(context, context.get_unit_id(number)).await;
@@ -286,18 +293,24 @@ impl<B: Backend, W: Workload<B>> Generator<B, W> {
                         .record_created_units(now.duration_since(timed_start).as_secs() as usize, 1);
                 }
                 next_number += 1;
-                next_arrival += sample_interval();
-            } else if now >= end && timer.is_none() && context.pending_handoff_count == 0 {
+                next_arrival += sample_interval(self.live_generator_count);
+            } else if now >= end && timer.is_none() && pending_count == 0 {
                 break;
             } else {
                 let phase_end = [timed_start, end].into_iter().find(|&deadline| deadline > now);
-                let deadlines =
-                    [timer.map(|(deadline, _)| deadline), can_start.then_some(next_arrival), phase_end];
+                let deadlines = [
+                    timer.map(|(deadline, _)| deadline),
+                    can_start.then_some(next_arrival),
+                    phase_end,
+                    repeat_time,
+                ];
                 self.process_event(deadlines.into_iter().flatten().min()).await?;
             }
         }
+        self.context.checker.statistics.max_unit_count = next_number;
         if run.parameters.rate.is_some() {
-            let unit_count = end.duration_since(next_arrival).as_secs_f64() / mean_interval_seconds;
+            let unit_count = end.duration_since(next_arrival).as_secs_f64()
+                / compute_mean_interval_seconds(self.live_generator_count);
             self.context.checker.statistics.unstarted_units = unit_count.ceil() as u64;
         }
         Ok(())

@@ -8,11 +8,13 @@ use logmerge_runtime::ByteSize;
 use serde::Serialize;
 
 use crate::args::{BenchArgs, Parameters, WorkloadKind};
-use crate::generator::Run;
+use crate::context::Run;
+use crate::generator::Phase;
 use crate::merge_control::DrainReport;
 use crate::monitor::ClusterReport;
-use crate::statistics::{CheckResults, Latencies, Operation, Statistics};
-use crate::workloads::FILES_PER_TASK;
+use crate::network::{LostHost, RunRecord};
+use crate::statistics::{CheckResults, Failures, Latencies, Operation, Statistics};
+use crate::time_series::IntervalSummary;
 
 const MIN_STEADY_DELETE_RATIO: f64 = 0.95;
 const MAX_BACKLOG_ROWS: usize = 15;
@@ -42,6 +44,8 @@ pub(crate) struct Throughput {
     pub created_files: u64,
     pub deleted_files: u64,
     pub files_per_second: f64,
+    /// Over `--duration` alone, for comparison with `--rate`.
+    pub started_files_per_second: f64,
     pub tasks_per_second: Option<f64>,
     /// Whether the timed phase deleted about as many files as it created.
     pub is_steady_state: bool,
@@ -49,6 +53,13 @@ pub(crate) struct Throughput {
     pub lifecycle_files_per_second: Option<f64>,
     pub unstarted_files: u64,
     pub created_files_by_second: Vec<u64>,
+}
+
+#[derive(Debug, Serialize)]
+pub(crate) struct PhaseTime {
+    #[serde(flatten)]
+    pub phase: Phase,
+    pub seconds: f64,
 }
 
 #[derive(Debug, Serialize)]
@@ -64,10 +75,17 @@ pub(crate) struct Report {
     pub throughput: Throughput,
     #[serde(flatten)]
     pub checks: CheckResults,
+    pub lost_hosts: Vec<LostHost>,
+    /// Changes that were missed after their host was lost.
+    pub uncommitted_changes: Failures,
     pub latencies: BTreeMap<Operation, LatencySummary>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub drain: Option<DrainReport>,
     pub cluster: Option<ClusterReport>,
+    pub phases: Vec<PhaseTime>,
+    /// The start of the warm-up, by the clock of host 0.
+    pub start_unix_seconds: Option<f64>,
+    pub time_series: Vec<IntervalSummary>,
 }
 
 impl Report {
@@ -83,27 +101,35 @@ impl Report {
             latencies: BTreeMap::new(),
             drain: None,
             cluster: None,
+            lost_hosts: Vec::new(),
+            uncommitted_changes: Failures::default(),
+            phases: Vec::new(),
+            start_unix_seconds: None,
+            time_series: Vec::new(),
         }
     }
 
     fn count_files(&self, unit_count: u64) -> u64 {
-        if self.parameters.workload == WorkloadKind::Pipeline {
-            unit_count * FILES_PER_TASK
-        } else {
-            unit_count
-        }
+        unit_count * self.parameters.get_files_per_unit()
     }
 
-    pub fn record_timed_phase(&mut self, statistics: &Statistics, elapsed: Duration) {
-        let (unit_count, elapsed_seconds) = (statistics.count_created_units(), elapsed.as_secs_f64());
+    /// `statistics` are those of the hosts that completed the last commit.
+    pub fn record_timed_phase(&mut self, statistics: &Statistics, record: &RunRecord, elapsed: Duration) {
+        let lost_host_units: u64 = record.lost_hosts.iter().map(|host| host.committed_units).sum();
+        let (unit_count, elapsed_seconds) =
+            (statistics.count_created_units() + lost_host_units, elapsed.as_secs_f64());
+        self.time_series = record.time_series.summarize_seconds(self.parameters.get_files_per_unit());
         self.throughput = Throughput {
             elapsed_seconds,
             created_files: self.count_files(unit_count),
             deleted_files: self.count_files(statistics.deleted_units),
             files_per_second: self.count_files(unit_count) as f64 / elapsed_seconds,
+            started_files_per_second: self.count_files(unit_count) as f64
+                / self.parameters.duration.as_secs_f64(),
             tasks_per_second: (self.parameters.workload == WorkloadKind::Pipeline)
                 .then(|| unit_count as f64 / elapsed_seconds),
-            is_steady_state: statistics.deleted_units as f64 >= MIN_STEADY_DELETE_RATIO * unit_count as f64,
+            is_steady_state: statistics.deleted_units as f64
+                >= MIN_STEADY_DELETE_RATIO * statistics.count_created_units() as f64,
             lifecycle_files_per_second: None,
             unstarted_files: self.count_files(statistics.unstarted_units),
             created_files_by_second: statistics
@@ -136,6 +162,13 @@ pub(crate) fn write_checks(output: &mut fmt::Formatter<'_>, checks: &CheckResult
         failures.examples.iter().try_for_each(|example| writeln!(output, "  {example}"))?;
     }
     Ok(())
+}
+
+pub(crate) fn write_lost_hosts(output: &mut fmt::Formatter<'_>, hosts: &[LostHost]) -> fmt::Result {
+    if !hosts.is_empty() {
+        write_row(output, "lost hosts", hosts.len())?;
+    }
+    hosts.iter().try_for_each(|host| writeln!(output, "  host {}: {}", host.host_index, host.reason))
 }
 
 pub(crate) fn write_latencies(
@@ -181,6 +214,10 @@ impl fmt::Display for Report {
             write_row(output, "merged files/s", format_args!("{files_per_second:.0} ({seconds:.2} s)"))?;
         }
         write_checks(output, &self.checks)?;
+        write_lost_hosts(output, &self.lost_hosts)?;
+        if !self.lost_hosts.is_empty() {
+            write_row(output, "uncommitted changes", self.uncommitted_changes.count)?;
+        }
         if self.parameters.keep {
             write_row(output, "kept directory", &self.directory)?;
         }

@@ -1,5 +1,6 @@
 //! Starts the generators of one host and takes them through the phases of a run.
 
+use std::io::IsTerminal;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -9,11 +10,14 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::args::{BenchArgs, WorkloadKind};
 use crate::backend::{Backend, spawn_generator};
-use crate::generator::{Context, Event, Generator, Phase, Run};
+use crate::context::{Context, Run};
+use crate::generator::{Event, Generator, Phase};
 use crate::monitor::Monitor;
 use crate::network::Network;
-use crate::report::Report;
+use crate::progress::print_progress;
+use crate::report::{PhaseTime, Report};
 use crate::statistics::{CheckResults, Statistics};
+use crate::time_series::convert_to_unix_seconds;
 use crate::workloads::{Churn, Pipeline, SharedDirectory, Workload};
 
 /// `backends` has one entry per generator, with those of one client adjacent.
@@ -44,62 +48,80 @@ struct Host {
     results: flume::Receiver<Statistics>,
     /// Of all hosts and all phases so far.
     checks: CheckResults,
+    /// This host's counts and histograms. They are large, so they are not sent while the clock runs.
+    measurements: Statistics,
+    phase_times: Vec<PhaseTime>,
 }
 
 impl Host {
     async fn start<B: Backend, W: Workload<B>>(args: &BenchArgs, backends: Vec<B>) -> Result<Self> {
         let BenchArgs { parameters, hosts, .. } = args;
         let generator_count = backends.len() as u32;
-        let client_count = generator_count / parameters.threads * hosts.host_count;
         ensure!(!parameters.duration.is_zero(), "--duration must be above 0");
-        ensure!(
-            client_count > 1 || matches!(parameters.workload, WorkloadKind::Private | WorkloadKind::Fsync),
-            "this workload requires at least 2 clients (client_count={client_count})"
-        );
-        let signature =
-            serde_json::json!({"hosts": hosts.host_count, "clients": client_count, "parameters": parameters});
+        let signature = serde_json::json!({
+            "hosts": hosts.host_count,
+            "host_timeout_seconds": hosts.host_timeout.as_secs_f64(),
+            "parameters": parameters,
+        });
         let (senders, receivers): (_, Vec<_>) = (0..generator_count).map(|_| flume::unbounded()).unzip();
-        let network = Network::join(hosts, signature.to_string(), senders).await?;
-        let directory = format!("bench-{:08x}", network.run_id);
+        let network = Network::join(hosts, signature.to_string(), generator_count, senders).await?;
+        let client_count = network.router.count_generators() / parameters.threads;
+        if !matches!(parameters.workload, WorkloadKind::Private | WorkloadKind::Fsync) {
+            ensure!(
+                client_count > 1,
+                "this workload requires at least 2 clients (client_count={client_count})"
+            );
+            network.router.connect_peers();
+        }
         let run = Arc::new(Run {
             parameters: parameters.clone(),
-            directory,
+            directory: format!("bench-{:08x}", network.run_id),
             client_count,
             router: network.router.clone(),
+            progress: network.progress.clone(),
+            handoff_timeout: hosts.get_handoff_timeout(),
         });
         let (result_sender, results) = flume::unbounded();
-        let mut host =
-            Self { run, network, generators: JoinSet::new(), results, checks: CheckResults::default() };
+        let (generators, checks, measurements, phase_times) = Default::default();
+        let mut host = Self { run, network, generators, results, checks, measurements, phase_times };
 
         for ((backend, events), index) in
-            backends.into_iter().zip(receivers).zip(hosts.host_index * generator_count..)
+            backends.into_iter().zip(receivers).zip(host.run.router.get_local_generators())
         {
             let context = Context::new(host.run.clone(), index, backend);
-            let future =
-                Generator { context, workload: W::default(), events, results: result_sender.clone() }
-                    .run_phases();
-            spawn_generator::<B, _>(&mut host.generators, future)?;
+            let generator = Generator::<B, W>::new(context, events, result_sender.clone());
+            spawn_generator::<B, _>(&mut host.generators, generator.run_phases())?;
         }
         Ok(host)
     }
 
-    async fn run_phase(&mut self, phase: Phase) -> Result<Statistics> {
+    /// A barrier that sends the result of `local`.
+    async fn gather_statistics(
+        network: &Network,
+        checks: &mut CheckResults,
+        local: impl Future<Output = Result<Statistics>>,
+    ) -> Result<Statistics> {
+        let mut statistics = network.gather_statistics(local).await?;
+        checks.merge(std::mem::take(&mut statistics.checks));
+        Ok(statistics)
+    }
+
+    async fn run_phase(&mut self, phase: Phase) -> Result<()> {
         tracing::debug!(?phase, "benchmark phase started");
-        let queues = &self.run.router.generators;
+        let (queues, start) = (&self.run.router.generators, Instant::now());
         queues.iter().for_each(|queue| _ = queue.send(Event::Start(phase)));
         let local = async {
-            let mut total = Statistics::default();
             for _ in queues {
                 tokio::select! {
-                    statistics = self.results.recv_async() => total.merge(statistics?),
+                    statistics = self.results.recv_async() => self.measurements.merge(statistics?),
                     result = self.generators.join_next() => bail!("a generator ended early (phase={phase:?}, result={result:?})"),
                 }
             }
-            Ok(total)
+            Ok(self.measurements.take_progress())
         };
-        let mut statistics = self.network.gather_statistics(local).await?;
-        self.checks.merge(std::mem::take(&mut statistics.checks));
-        Ok(statistics)
+        Self::gather_statistics(&self.network, &mut self.checks, local).await?;
+        self.phase_times.push(PhaseTime { phase, seconds: start.elapsed().as_secs_f64() });
+        Ok(())
     }
 
     /// Runs `phases` while nothing has failed, and returns whether all succeeded. After a failure the files
@@ -126,24 +148,51 @@ impl Host {
                 }))
             });
             let sampler = monitor.map(|monitor| monitor.start_sampling(start));
-            let mut statistics = self.run_phase(Phase::GenerateLoad).await?;
-            statistics.merge(self.run_phase(Phase::Commit).await?);
+            let prints_progress = args.hosts.host_index == 0 && !std::io::stderr().is_terminal();
+            let printer = prints_progress.then(|| {
+                let (record, interval) = (self.network.record.clone(), args.hosts.get_progress_interval());
+                let files_per_unit = run.parameters.get_files_per_unit();
+                AbortOnDropHandle::new(tokio::spawn(print_progress(record, start, interval, files_per_unit)))
+            });
+            report.start_unix_seconds = Some(convert_to_unix_seconds(start));
+            self.measurements = Statistics::default();
+            self.run_phase(Phase::GenerateLoad).await?;
+            self.run_phase(Phase::Commit).await?;
             let load_time = start.elapsed();
-            report.record_timed_phase(&statistics, load_time - run.parameters.warmup);
+            drop(printer);
+            let measurements = async { Ok(self.measurements.take_all()) };
+            let statistics = Self::gather_statistics(&self.network, &mut self.checks, measurements).await?;
+            report.record_timed_phase(
+                &statistics,
+                &self.network.record.lock(),
+                load_time - run.parameters.warmup,
+            );
+            if prints_progress && args.hosts.host_count > 1 {
+                eprint!("{}", report.throughput);
+            }
             if let Some(drain) = drain {
                 report.drain = Some(drain.await??.with_file_count(statistics.warmup_units));
             }
             report.cluster = sampler.map(|sampler| sampler.finish(&run.parameters));
 
-            if !run.parameters.keep {
+            if !run.parameters.keep || run.parameters.verify {
                 self.run_phase(Phase::VerifyFiles).await?;
-                let removal_start = Instant::now();
-                if self.run_until_failure(&[Phase::RemoveFiles, Phase::Commit]).await? {
+            }
+            let removal_start = Instant::now();
+            if !run.parameters.keep && self.run_until_failure(&[Phase::RemoveFiles, Phase::Commit]).await? {
+                // Hosts may disagree on this, but only host 0 has work in either phase.
+                let last_phase = if run.router.list_lost_generators().is_empty() {
                     report.record_lifecycle(&statistics, load_time + removal_start.elapsed());
-                }
-                self.run_until_failure(&[Phase::RemoveSharedDirectories, Phase::Commit]).await?;
+                    Phase::RemoveSharedDirectories
+                } else {
+                    Phase::CheckSharedDirectories { max_unit_count: statistics.max_unit_count }
+                };
+                self.run_until_failure(&[last_phase, Phase::Commit]).await?;
             }
         }
+        let record = std::mem::take(&mut *self.network.record.lock());
+        (report.lost_hosts, report.uncommitted_changes) = (record.lost_hosts, record.uncommitted_changes);
+        report.phases = std::mem::take(&mut self.phase_times);
         report.checks = std::mem::take(&mut self.checks);
         Ok(report)
     }

@@ -1,10 +1,12 @@
 //! Counts and latency histograms, which generators record and hosts merge.
 
 use std::collections::BTreeMap;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
+
+use crate::time_series::TimeSeries;
 
 const MAX_FAILURE_EXAMPLES: usize = 10;
 
@@ -42,6 +44,15 @@ pub(crate) enum Operation {
     Readdir,
     Rmdir,
     Commit,
+    /// The time that a handoff and its reply spend between hosts.
+    HandoffTransit,
+}
+
+impl Operation {
+    /// False for the rows that include time outside the file system.
+    pub fn is_system_call(self) -> bool {
+        !matches!(self, Self::Submit | Self::FirstLookupQueued | Self::HandoffTransit)
+    }
 }
 
 /// Nanoseconds, to within 1%. Serialized as pairs of value and count.
@@ -90,7 +101,7 @@ impl Failures {
         self.merge(Self { count: 1, examples: vec![description] });
     }
 
-    fn merge(&mut self, other: Self) {
+    pub fn merge(&mut self, other: Self) {
         self.count += other.count;
         self.examples.extend(other.examples);
         self.examples.truncate(MAX_FAILURE_EXAMPLES);
@@ -127,12 +138,30 @@ pub(crate) struct Statistics {
     /// Units of an open-loop run that were due but not started when it ended.
     pub unstarted_units: u64,
     pub latencies: BTreeMap<Operation, Latencies>,
+    pub time_series: TimeSeries,
+    /// By the generator that made them, changes that another client did not see and that were not known to be
+    /// committed. They are wrong answers unless that generator's host is lost.
+    pub missing_changes: BTreeMap<u32, Failures>,
+    /// Units of the timed phase that were known to be committed before its end.
+    pub committed_units: u64,
+    /// The most units that one generator has started.
+    pub max_unit_count: u64,
 }
 
 impl Statistics {
     pub fn record_latency(&mut self, operation: Operation, start: Instant) {
-        let nanoseconds = start.elapsed().as_nanos() as u64;
-        self.latencies.entry(operation).or_default().record_samples(nanoseconds, 1);
+        let end = Instant::now();
+        self.record_duration(operation, end.duration_since(start), end);
+    }
+
+    pub fn record_duration(&mut self, operation: Operation, latency: Duration, end: Instant) {
+        self.latencies.entry(operation).or_default().record_samples(latency.as_nanos() as u64, 1);
+        self.time_series.record_latency(operation, latency, end);
+    }
+
+    pub fn record_deleted_unit(&mut self) {
+        self.deleted_units += 1;
+        self.time_series.record_deleted_unit();
     }
 
     pub fn record_created_units(&mut self, second: usize, unit_count: u64) {
@@ -150,15 +179,49 @@ impl Statistics {
         self.created_units_by_second.iter().sum()
     }
 
-    /// Discards the measurements so far, but not the failures.
+    /// Includes the missing changes.
+    pub fn count_possible_failures(&self) -> u64 {
+        self.checks.count_failures() + self.missing_changes.values().map(|changes| changes.count).sum::<u64>()
+    }
+
+    /// Removes the fields that are reported during a phase, and so count even if this host is lost.
+    pub fn take_progress(&mut self) -> Self {
+        Self {
+            checks: std::mem::take(&mut self.checks),
+            time_series: self.time_series.take_intervals(),
+            missing_changes: std::mem::take(&mut self.missing_changes),
+            committed_units: std::mem::take(&mut self.committed_units),
+            ..Self::default()
+        }
+    }
+
+    /// Leaves only the origin of the time series.
+    pub fn take_all(&mut self) -> Self {
+        let statistics = std::mem::take(self);
+        self.time_series.origin = statistics.time_series.origin;
+        statistics
+    }
+
+    /// The fields that every host needs after a barrier.
+    pub fn copy_shared_fields(&self) -> Self {
+        Self { checks: self.checks.clone(), max_unit_count: self.max_unit_count, ..Self::default() }
+    }
+
+    /// Discards the measurements so far, but not the failures or the time series.
     pub fn end_warmup(&mut self) {
-        let warmup = std::mem::take(self);
-        self.warmup_units = warmup.count_created_units();
-        self.checks = warmup.checks;
+        let progress = self.take_progress();
+        self.warmup_units = self.take_all().count_created_units();
+        self.merge(progress);
     }
 
     pub fn merge(&mut self, other: Self) {
         self.checks.merge(other.checks);
+        self.time_series.merge(other.time_series);
+        for (writer, changes) in other.missing_changes {
+            self.missing_changes.entry(writer).or_default().merge(changes);
+        }
+        self.committed_units += other.committed_units;
+        self.max_unit_count = self.max_unit_count.max(other.max_unit_count);
         self.warmup_units += other.warmup_units;
         self.deleted_units += other.deleted_units;
         self.unstarted_units += other.unstarted_units;

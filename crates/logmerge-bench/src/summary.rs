@@ -8,20 +8,22 @@ use serde::{Serialize, Serializer};
 use serde_json::{Value, json};
 
 use crate::args::WorkloadKind;
-use crate::report::{summarize_latencies, write_checks, write_latencies};
+use crate::network::LostHost;
+use crate::report::{summarize_latencies, write_checks, write_latencies, write_lost_hosts};
 use crate::statistics::Statistics;
 
 #[derive(Debug)]
 pub(crate) struct Summary {
     pub directory: String,
     pub statistics: Statistics,
+    pub lost_hosts: Vec<LostHost>,
     figures: Vec<(String, Value)>,
 }
 
 impl Summary {
     pub fn new(workload: WorkloadKind, directory: String) -> Self {
         let figures = vec![("workload".into(), json!(workload)), ("directory".into(), json!(directory))];
-        Self { directory, statistics: Statistics::default(), figures }
+        Self { directory, statistics: Statistics::default(), lost_hosts: Vec::new(), figures }
     }
 
     pub fn has_failures(&self) -> bool {
@@ -54,6 +56,7 @@ impl Serialize for Summary {
         let details = [
             ("wrong_answers".to_owned(), json!(checks.wrong_answers)),
             ("errors".to_owned(), json!(checks.errors)),
+            ("lost_hosts".to_owned(), json!(self.lost_hosts)),
             ("latencies".to_owned(), json!(summarize_latencies(&self.statistics))),
         ];
         serializer.collect_map(self.figures.iter().cloned().chain(details))
@@ -68,6 +71,7 @@ impl fmt::Display for Summary {
         }
         writeln!(output)?;
         write_checks(output, &self.statistics.checks)?;
+        write_lost_hosts(output, &self.lost_hosts)?;
         if self.statistics.latencies.is_empty() {
             return Ok(());
         }

@@ -34,30 +34,32 @@ pub(crate) async fn run_on_aged_tree<B: Backend>(
     } else {
         read_manifest(&mut backends[0], parameters.seed).await?
     };
-    let (local_count, host_count) = (backends.len() as u64, u64::from(hosts.host_count));
-    let signature = serde_json::json!([host_count, local_count, parameters, sizes]);
-    let network = Network::join(hosts, signature.to_string(), Vec::new()).await?;
+    let (local_count, host_count) = (backends.len() as u32, u64::from(hosts.host_count));
+    let signature = serde_json::json!([host_count, hosts.host_timeout, parameters, sizes]);
+    let network = Network::join(hosts, signature.to_string(), local_count, Vec::new()).await?;
+    let generator_count = u64::from(network.router.count_generators());
     let progress_bar = create_progress_bar("files");
     let create_generator = |(backend, index)| TreeGenerator {
         checker: Checker::new(backend),
         index,
-        generator_count: local_count * host_count,
+        generator_count,
         parameters: parameters.clone(),
         // A repeated scan must not find its files in the caches, so each run has its own order.
         random: Xoshiro256PlusPlus::seed_from_u64(u64::from(network.run_id) << 32 | index),
         progress_bar: progress_bar.clone(),
         host_count,
     };
-    let first_index = u64::from(hosts.host_index) * local_count;
+    let first_index = u64::from(network.router.get_local_generators().start);
     let generators = backends.into_iter().zip(first_index..).map(create_generator).collect();
     let summary = Summary::new(parameters.workload, format_root_path(tree.seed));
     let mut host = TreeHost { tree, network, generators, control, progress_bar, summary };
-    host.summary.add_count("clients", local_count * host_count / u64::from(parameters.threads));
+    host.summary.add_count("clients", generator_count / u64::from(parameters.threads));
     match parameters.workload {
         WorkloadKind::Populate => host.populate_tree().await?,
         WorkloadKind::Scan => host.scan_tree(args).await?,
         _ => host.delete_scattered_files(args).await?,
     }
+    host.summary.lost_hosts = host.network.record.lock().lost_hosts.clone();
     host.network.close().await;
     Ok(host.summary)
 }
@@ -109,6 +111,10 @@ impl<B: Backend> TreeHost<B> {
             Ok(total)
         };
         let mut statistics = self.network.gather_statistics(local).await?;
+        ensure!(
+            matches!(step, Step::Scan) || self.network.router.list_lost_generators().is_empty(),
+            "a lost host has left its share of the tree in an unknown state (step={step:?})"
+        );
         self.summary.statistics.checks.merge(std::mem::take(&mut statistics.checks));
         Ok(statistics)
     }

@@ -15,11 +15,13 @@ pub(super) enum Fault {
     StaleNegativeLookup,
     LostRename,
     LostUnlink,
+    LostSharedUnlink,
     OmittedEntry,
     DuplicateEntry,
     WrongSymlink,
     CloseError,
     SlowCreate,
+    BlockedCreate,
 }
 
 pub(super) struct FaultyBackend(pub PosixBackend, pub Fault);
@@ -31,6 +33,9 @@ impl Backend for FaultyBackend {
     async fn create_file(&mut self, path: &str) -> io::Result<File> {
         if self.1 == Fault::SlowCreate {
             std::thread::sleep(Duration::from_millis(20));
+        }
+        if self.1 == Fault::BlockedCreate {
+            std::future::pending::<()>().await;
         }
         self.0.create_file(path).await
     }
@@ -76,7 +81,11 @@ impl Backend for FaultyBackend {
     }
 
     async fn remove_file(&mut self, path: &str) -> io::Result<()> {
-        if self.1 == Fault::LostUnlink { Ok(()) } else { self.0.remove_file(path).await }
+        match self.1 {
+            Fault::LostUnlink => Ok(()),
+            Fault::LostSharedUnlink if path.contains("/results/") => Ok(()),
+            _ => self.0.remove_file(path).await,
+        }
     }
 
     async fn create_symlink(&mut self, path: &str, target: &str) -> io::Result<()> {

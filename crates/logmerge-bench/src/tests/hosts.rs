@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpSocket, TcpStream};
 
-use super::faults::{Fault, run_with_fault};
+use super::faults::{Fault, FaultyBackend, run_with_fault};
 use super::*;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -33,6 +33,14 @@ impl Fixture {
 
     async fn run_host(&self, host_index: u32, command_line: &str) -> Result<Report, String> {
         run_on_mounts(self.create_args(host_index, command_line)).await.map_err(|error| format!("{error:#}"))
+    }
+
+    /// Runs a host until the run's directory exists.
+    async fn exit_after_start(&self, host_index: u32, command_line: &str) {
+        let mut host = Box::pin(self.run_host(host_index, command_line));
+        while self.directory.path().read_dir().unwrap().count() == 0 {
+            assert!(tokio::time::timeout(POLL_INTERVAL, &mut host).await.is_err());
+        }
     }
 }
 
@@ -67,33 +75,47 @@ async fn wrong_answer_on_one_host_fails_every_host() {
         fixture.run_host(1, command_line),
         run_with_fault(fixture.create_args(2, command_line), Fault::CorruptByte)
     );
-    assert!(faulty.throughput.created_files > 0);
+    let task_directories = fixture.directory.path().join(faulty.directory).join("node-0002/work").read_dir();
+    let file_count =
+        task_directories.unwrap().flat_map(|entry| entry.unwrap().path().read_dir().unwrap()).count();
+    assert!(file_count > 0);
     assert_eq!(
         [first, second].map(|report| report.unwrap().checks.wrong_answers.count),
-        [faulty.throughput.created_files; 2]
+        [file_count as u64; 2]
     );
 }
 
 #[tokio::test]
 async fn different_arguments_are_rejected() {
     let fixture = Fixture::new(2);
-    tokio::select! {
-        biased;
-        result = fixture.run_host(0, "churn --seed 1") => assert!(result.unwrap_err().contains("different arguments")),
-        result = fixture.run_host(1, "churn --seed 2") => panic!("host 1 ended first (result={result:?})"),
-    }
+    let (first, second) =
+        tokio::join!(fixture.run_host(0, "churn --seed 1"), fixture.run_host(1, "churn --seed 2"));
+    assert!(first.unwrap_err().contains("different arguments") && second.is_err());
+}
+
+fn list_lost_hosts(report: &Report) -> Vec<u32> {
+    report.lost_hosts.iter().map(|host| host.host_index).collect()
 }
 
 #[tokio::test]
-async fn missing_host_is_named() {
-    let error = Fixture::new(2).run_host(0, "churn --host-timeout 100ms").await.unwrap_err();
-    assert!(error.contains("did not join (host_index=1)"), "error={error}");
+async fn hosts_with_different_client_counts_deliver_the_rate_without_a_host_that_never_joins() {
+    let (fixture, command_line) =
+        (Fixture::new(3), "churn --duration 2 --rate 2000 --join-timeout 2 --threads 2");
+    let mut args = fixture.create_args(2, command_line);
+    args.mounts = vec![fixture.directory.path().into(); 3];
+    let (report, other) = tokio::join!(fixture.run_host(0, command_line), run_on_mounts(args));
+    let (report, _) = (report.unwrap(), other.unwrap());
+    assert_clean_run(&report, &fixture.directory);
+    assert_eq!((report.clients, list_lost_hosts(&report)), (4, vec![1]));
+    let created_files = report.throughput.created_files;
+    assert!((3_750..4_250).contains(&(created_files + report.throughput.unstarted_files)));
+    assert_eq!(report.time_series.iter().map(|second| second.created_files).sum::<u64>(), created_files);
 }
 
 #[tokio::test]
-async fn malformed_connection_is_ignored_but_a_lost_host_ends_the_run() {
-    let (fixture, command_line) = (Fixture::new(3), "churn --duration 1h --rate 100");
-    let run_until_started = async {
+async fn malformed_connection_is_ignored() {
+    let (fixture, command_line) = (Fixture::new(2), "churn --duration 1 --rate 100");
+    let run_second_host = async {
         let mut stream = loop {
             match TcpStream::connect(fixture.socket.local_addr().unwrap()).await {
                 Ok(stream) => break stream,
@@ -101,13 +123,56 @@ async fn malformed_connection_is_ignored_but_a_lost_host_ends_the_run() {
             }
         };
         stream.write_all(b"not a benchmark message").await.unwrap();
-        let mut host = Box::pin(fixture.run_host(2, command_line));
-        while fixture.directory.path().read_dir().unwrap().count() == 0 {
-            assert!(tokio::time::timeout(POLL_INTERVAL, &mut host).await.is_err());
-        }
+        fixture.run_host(1, command_line).await
     };
-    let (first, second, ()) =
-        tokio::join!(fixture.run_host(0, command_line), fixture.run_host(1, command_line), run_until_started);
-    assert!(first.unwrap_err().contains("lost a host"));
-    assert!(second.unwrap_err().contains("lost a host"));
+    let (report, _) = tokio::try_join!(fixture.run_host(0, command_line), run_second_host).unwrap();
+    assert_clean_run(&report, &fixture.directory);
+}
+
+#[tokio::test]
+async fn loss_of_host_zero_ends_the_run() {
+    let (fixture, command_line) = (Fixture::new(2), "churn --duration 1h --rate 100");
+    let ((), result) =
+        tokio::join!(fixture.exit_after_start(0, command_line), fixture.run_host(1, command_line));
+    assert!(result.unwrap_err().contains("lost host 0"));
+}
+
+#[tokio::test]
+async fn lost_host_does_not_excuse_the_wrong_answers_of_a_live_host() {
+    let cases = [
+        ("churn --keep --rate 200", Fault::LostRename, "FirstLookup failed"),
+        ("churn --rate 100", Fault::LostSharedUnlink, "wrong presence in the final listing"),
+        ("shared-directory --keep --rate 100", Fault::LostUnlink, "wrong existence after delete"),
+        ("pipeline --keep --rate 20", Fault::LostRename, "wrong existence after remote write"),
+    ];
+    let check_case = async |(workload, fault, expected): (&str, Fault, &str)| {
+        let (fixture, command_line) = (Fixture::new(3), &format!("{workload} --duration 2"));
+        let (report, ..) = tokio::join!(
+            fixture.run_host(0, command_line),
+            run_with_fault(fixture.create_args(1, command_line), fault),
+            fixture.exit_after_start(2, command_line)
+        );
+        let report = report.unwrap();
+        assert_eq!(list_lost_hosts(&report), [2]);
+        assert!(
+            report.checks.wrong_answers.examples.concat().contains(expected),
+            "fault={fault:?}\n{report}"
+        );
+    };
+    futures::future::join_all(cases.map(check_case)).await;
+}
+
+#[tokio::test]
+async fn host_with_a_blocked_operation_is_removed_and_is_an_error() {
+    let (fixture, command_line) = (Fixture::new(3), "churn --duration 1 --rate 300 --host-timeout 2");
+    let args = fixture.create_args(2, command_line);
+    let backends = vec![FaultyBackend(open_mounts(&args).unwrap().remove(0), Fault::BlockedCreate)];
+    let (report, _, blocked) = tokio::join!(
+        fixture.run_host(0, command_line),
+        fixture.run_host(1, command_line),
+        run_workload(&args, backends, None)
+    );
+    let report = report.unwrap();
+    assert_eq!((list_lost_hosts(&report), report.checks.count_failures()), (vec![2], 1), "{report}");
+    assert!(blocked.unwrap_err().to_string().contains("an operation did not return"));
 }

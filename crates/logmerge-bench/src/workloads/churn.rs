@@ -3,7 +3,7 @@
 //! A file is written as `RUN/node-N/work/HASH/NAME.tmp`, and renamed within that directory or into
 //! `RUN/results/batch-B/project-P`. Its lifetime starts after the rename, or after the remote read if it has one.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
@@ -11,11 +11,12 @@ use std::time::{Duration, Instant};
 use rand::prelude::*;
 use rand_distr::Zipf;
 
-use super::{Workload, format_output_name, generate_task_hash, is_audited};
+use super::{Workload, format_output_name, generate_task_hash, is_audited, is_remote_delete_audited};
 use crate::args::WorkloadKind;
 use crate::backend::Backend;
 use crate::checker::{Checked, ExpectedFile, Failed};
-use crate::generator::{Action, Context, RandomStream, Run, UnitId};
+use crate::context::{Action, Context, RandomStream, Run, UnitId};
+use crate::handoffs::Request;
 use crate::statistics::Operation;
 
 const FILE_BYTES: usize = 1_024;
@@ -92,38 +93,82 @@ impl FilePlan {
 }
 
 #[derive(Default)]
+struct TaskDirectory {
+    deleted_count: u64,
+    /// The files that other clients have deleted, each with the generator that did.
+    remote_deletes: Vec<(UnitId, u32)>,
+}
+
+#[derive(Default)]
 pub(crate) struct Churn {
-    /// For each existing task directory, by number, how many of its files have been deleted.
-    deleted_counts: HashMap<u64, u64>,
+    /// The existing task directories, by number.
+    directories: HashMap<u64, TaskDirectory>,
+    /// The units below this number are known to be committed.
+    first_uncommitted_number: u64,
 }
 
 impl Churn {
-    async fn delete_file<B: Backend>(context: &mut Context<B>, unit: UnitId, file: &ExpectedFile) -> Checked {
-        if is_audited(unit) {
-            context.checker.check_contents(file).await?;
-        }
-        let operation =
-            if unit.creator == context.index { Operation::Unlink } else { Operation::UnlinkRemote };
-        context.checker.remove_file(operation, &file.path).await
+    /// A commit covers all earlier operations of its client.
+    fn record_commit<B: Backend>(&mut self, context: &mut Context<B>, unit: UnitId) {
+        context.record_committed_units(self.first_uncommitted_number..unit.number + 1);
+        self.first_uncommitted_number = self.first_uncommitted_number.max(unit.number + 1);
     }
 
-    /// Removes the task directory after the last of its files.
+    /// Returns whether the file of `unit` was absent. Otherwise repeats the delete.
+    async fn check_remote_delete<B: Backend>(
+        context: &mut Context<B>,
+        unit: UnitId,
+        deleter: u32,
+    ) -> Checked<bool> {
+        let path = FilePlan::new(&context.run, unit).file.path;
+        let is_absent = context.checker.check_remote_delete(&path, deleter).await?;
+        if !is_absent {
+            context.checker.remove_file(Operation::Unlink, &path).await?;
+        }
+        Ok(is_absent)
+    }
+
+    /// Only a remote delete that was not committed can explain a directory that is not empty.
+    async fn remove_task_directory<B: Backend>(
+        context: &mut Context<B>,
+        path: &str,
+        directory: TaskDirectory,
+    ) -> Checked {
+        if context.checker.remove_directory_if_empty(path).await? {
+            return Ok(());
+        }
+        let mut is_expected_empty = true;
+        for (unit, deleter) in directory.remote_deletes {
+            is_expected_empty &= Self::check_remote_delete(context, unit, deleter).await?;
+        }
+        context.checker.check_equal("emptiness at rmdir", path, is_expected_empty, false)?;
+        context.checker.remove_directory(path).await
+    }
+
+    /// Removes the task directory after the last of its files. `deleter` is `None` for the creator.
     async fn record_deletion<B: Backend>(
         &mut self,
         context: &mut Context<B>,
         unit: UnitId,
         plan: &FilePlan,
+        deleter: Option<u32>,
     ) -> Checked {
-        if is_audited(unit) {
-            context.checker.check_absent(&plan.file.path).await?;
+        match deleter {
+            None if is_audited(unit) => context.checker.check_absent(&plan.file.path).await?,
+            Some(deleter) if is_remote_delete_audited(&context.run, unit, deleter) => {
+                Self::check_remote_delete(context, unit, deleter).await?;
+            }
+            _ => {}
         }
-        context.checker.statistics.deleted_units += 1;
+        context.checker.statistics.record_deleted_unit();
         let directory_number = unit.number / FILES_PER_DIRECTORY;
-        let deleted_count = self.deleted_counts.entry(directory_number).or_default();
-        *deleted_count += 1;
-        if *deleted_count == FILES_PER_DIRECTORY {
-            self.deleted_counts.remove(&directory_number);
-            context.checker.remove_directory(&plan.task_directory).await?;
+        let directory = self.directories.entry(directory_number).or_default();
+        directory.deleted_count += 1;
+        directory.remote_deletes.extend(deleter.filter(|_| !plan.is_shared).map(|deleter| (unit, deleter)));
+        if directory.deleted_count == FILES_PER_DIRECTORY
+            && let Some(directory) = self.directories.remove(&directory_number)
+        {
+            Self::remove_task_directory(context, &plan.task_directory, directory).await?;
         }
         Ok(())
     }
@@ -136,6 +181,19 @@ impl<B: Backend> Workload<B> for Churn {
         std::iter::once("results".into()).chain(batches).chain(projects).collect()
     }
 
+    fn identify_units(run: &Run, paths: HashSet<String>, _: u64) -> Vec<(UnitId, String)> {
+        let parse_unit = |path: &str| {
+            let mut fields = path.split_once('.')?.0.rsplit('_');
+            let unit = UnitId { number: fields.next()?.parse().ok()?, creator: fields.next()?.parse().ok()? };
+            (unit.creator < run.count_generators()).then_some(unit)
+        };
+        paths.into_iter().filter_map(|path| Some((parse_unit(&path)?, path))).collect()
+    }
+
+    fn list_remote_changes(run: &Run, unit: UnitId) -> &'static [Action] {
+        if FilePlan::new(run, unit).is_deleted_remotely { &[Action::Delete] } else { &[] }
+    }
+
     async fn set_up(&mut self, context: &mut Context<B>) -> Checked {
         let directory = format_node_directory(&context.run, context.index);
         context.checker.create_directory(&directory).await?;
@@ -146,17 +204,21 @@ impl<B: Backend> Workload<B> for Churn {
         let (plan, directory_number) = (FilePlan::new(&context.run, unit), unit.number / FILES_PER_DIRECTORY);
         if unit.number.is_multiple_of(FILES_PER_DIRECTORY) {
             context.checker.create_directory(&plan.task_directory).await?;
-            self.deleted_counts.insert(directory_number, 0);
+            self.directories.insert(directory_number, TaskDirectory::default());
         }
         // A failed mkdir abandons all files of the directory.
-        self.deleted_counts.get(&directory_number).ok_or(Failed)?;
+        self.directories.get(&directory_number).ok_or(Failed)?;
         let temporary_path = format!("{}/{}.tmp", plan.task_directory, plan.name);
         let should_sync = context.run.parameters.workload == WorkloadKind::Fsync;
         context.checker.write_file(&temporary_path, &plan.file, should_sync).await?;
+        // The `fsync` precedes this file's rename, so it completes only the previous file.
+        if should_sync && let Some(number) = unit.number.checked_sub(1) {
+            self.record_commit(context, UnitId { number, ..unit });
+        }
         let operation = if plan.is_shared { Operation::RenameShared } else { Operation::Rename };
         context.checker.rename_file(operation, &temporary_path, &plan.file.path).await?;
         if plan.is_read_remotely {
-            context.send_handoff(unit, Action::Read);
+            context.send_handoff(unit, Action::Read, false);
         } else {
             context.set_timer(unit, plan.lifetime);
         }
@@ -166,35 +228,52 @@ impl<B: Backend> Workload<B> for Churn {
     async fn serve_handoff(
         &mut self,
         context: &mut Context<B>,
-        unit: UnitId,
-        action: Action,
+        request: Request,
         arrival: Instant,
     ) -> Checked {
-        let file = FilePlan::new(&context.run, unit).file;
-        if action == Action::Read {
-            context.checker.check_remote_file(&file, arrival).await
-        } else {
-            Self::delete_file(context, unit, &file).await
+        let (file, mut writer) =
+            (FilePlan::new(&context.run, request.unit).file, request.get_uncommitted_writer());
+        if request.action == Action::Read {
+            return context.checker.check_remote_file(&file, writer, arrival).await;
         }
+        if is_audited(request.unit) {
+            context.checker.check_contents_from(&file, writer.take()).await?;
+        }
+        context.checker.remove_remote_file(&file.path, writer).await
     }
 
-    async fn handle_reply(&mut self, context: &mut Context<B>, unit: UnitId, action: Action) -> Checked {
+    async fn handle_reply(
+        &mut self,
+        context: &mut Context<B>,
+        Request { unit, action, .. }: Request,
+        peer: u32,
+    ) -> Checked {
+        self.record_commit(context, unit);
         let plan = FilePlan::new(&context.run, unit);
         if action == Action::Read {
             context.set_timer(unit, plan.lifetime);
             return Ok(());
         }
-        self.record_deletion(context, unit, &plan).await
+        self.record_deletion(context, unit, &plan, Some(peer)).await
     }
 
     async fn handle_timer(&mut self, context: &mut Context<B>, unit: UnitId) -> Checked {
         let plan = FilePlan::new(&context.run, unit);
         if plan.is_deleted_remotely {
-            context.send_handoff(unit, Action::Delete);
+            context.send_handoff(unit, Action::Delete, unit.number < self.first_uncommitted_number);
             return Ok(());
         }
-        Self::delete_file(context, unit, &plan.file).await?;
-        self.record_deletion(context, unit, &plan).await
+        if is_audited(unit) {
+            context.checker.check_contents(&plan.file).await?;
+        }
+        context.checker.remove_file(Operation::Unlink, &plan.file.path).await?;
+        self.record_deletion(context, unit, &plan, None).await
+    }
+
+    async fn recover_unit(&mut self, context: &mut Context<B>, unit: UnitId) -> Checked {
+        let plan = FilePlan::new(&context.run, unit);
+        context.checker.remove_file_if_present(&plan.file.path).await?;
+        self.record_deletion(context, unit, &plan, None).await
     }
 
     async fn verify_leftover(&mut self, context: &mut Context<B>, unit: UnitId) -> Checked {
@@ -204,15 +283,13 @@ impl<B: Backend> Workload<B> for Churn {
     async fn remove_leftover(&mut self, context: &mut Context<B>, unit: UnitId) -> Checked {
         let plan = FilePlan::new(&context.run, unit);
         context.checker.remove_file(Operation::Unlink, &plan.file.path).await?;
-        self.record_deletion(context, unit, &plan).await
+        self.record_deletion(context, unit, &plan, None).await
     }
 
     async fn tear_down(&mut self, context: &mut Context<B>) -> Checked {
-        for &directory_number in self.deleted_counts.keys() {
-            context
-                .checker
-                .remove_directory(&plan_directory(&context.run, context.index, directory_number).0)
-                .await?;
+        for (directory_number, directory) in self.directories.drain() {
+            let (path, _) = plan_directory(&context.run, context.index, directory_number);
+            Self::remove_task_directory(context, &path, directory).await?;
         }
         let directory = format_node_directory(&context.run, context.index);
         context.checker.remove_directory(&format!("{directory}/work")).await?;

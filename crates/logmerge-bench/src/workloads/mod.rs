@@ -5,6 +5,7 @@ mod churn;
 mod pipeline;
 mod shared_directory;
 
+use std::collections::HashSet;
 use std::future::ready;
 use std::time::Instant;
 
@@ -15,7 +16,8 @@ pub(crate) use shared_directory::SharedDirectory;
 
 use crate::backend::Backend;
 use crate::checker::Checked;
-use crate::generator::{Action, Context, UnitId};
+use crate::context::{Action, Context, Run, UnitId};
+use crate::handoffs::Request;
 
 /// One unit in this many gets checks that are not part of its workload. It is a prime, so that audited files
 /// have every position in their directories.
@@ -34,20 +36,32 @@ pub(crate) trait Workload<B: Backend>: Default + Send + 'static {
     /// Relative to the run's directory, parents first.
     fn list_shared_directories() -> Vec<String>;
 
+    /// Returns the units that `paths`, which are entries of the shared directories, belong to. It may omit those whose
+    /// number is not below `max_unit_count`.
+    fn identify_units(run: &Run, paths: HashSet<String>, max_unit_count: u64) -> Vec<(UnitId, String)>;
+
+    /// The handoffs of `unit` that change it.
+    fn list_remote_changes(run: &Run, unit: UnitId) -> &'static [Action];
+
     fn create_unit(&mut self, context: &mut Context<B>, unit: UnitId) -> impl CheckedFuture;
     fn serve_handoff(
         &mut self,
         context: &mut Context<B>,
-        unit: UnitId,
-        action: Action,
+        request: Request,
         arrival: Instant,
     ) -> impl CheckedFuture;
-    /// Called when a handoff has succeeded.
-    fn handle_reply(&mut self, context: &mut Context<B>, unit: UnitId, action: Action) -> impl CheckedFuture;
+    /// Called when generator `peer` has served `request` successfully.
+    fn handle_reply(&mut self, context: &mut Context<B>, request: Request, peer: u32) -> impl CheckedFuture;
     fn handle_timer(&mut self, context: &mut Context<B>, unit: UnitId) -> impl CheckedFuture;
 
     /// Called when a handoff has failed.
     fn abandon_unit(&mut self, _unit: UnitId) {}
+
+    /// Called when a host was lost with an unanswered handoff that changes `unit`.
+    fn recover_unit(&mut self, _context: &mut Context<B>, unit: UnitId) -> impl CheckedFuture {
+        self.abandon_unit(unit);
+        ready(Ok(()))
+    }
 
     fn can_start_unit(&self) -> bool {
         true
@@ -72,6 +86,51 @@ pub(crate) trait Workload<B: Backend>: Default + Send + 'static {
 
 fn is_audited(unit: UnitId) -> bool {
     unit.number.is_multiple_of(AUDIT_INTERVAL)
+}
+
+/// `check_shared_directories` cannot tell a substitute's delete from the lost peer's, so each of those is audited.
+fn is_remote_delete_audited(run: &Run, unit: UnitId, deleter: u32) -> bool {
+    is_audited(unit) || deleter != run.plan_peer(unit, Action::Delete)
+}
+
+/// The run's directory and its shared directories, parents first.
+pub(crate) fn list_shared_paths<B: Backend, W: Workload<B>>(run: &Run) -> Vec<String> {
+    let subdirectories =
+        W::list_shared_directories().into_iter().map(|path| format!("{}/{path}", run.directory));
+    std::iter::once(run.directory.clone()).chain(subdirectories).collect()
+}
+
+/// Checks that a lost host had to create or change each unit that remains in a shared directory.
+pub(crate) async fn check_shared_directories<B: Backend, W: Workload<B>>(
+    Context { run, checker, .. }: &mut Context<B>,
+    max_unit_count: u64,
+) -> Checked {
+    let mut paths = HashSet::new();
+    for directory in list_shared_paths::<B, W>(run) {
+        paths.extend(
+            checker.list_directory(&directory).await?.iter().map(|name| format!("{directory}/{name}")),
+        );
+    }
+    for (unit, path) in W::identify_units(run, paths, max_unit_count) {
+        let peers = W::list_remote_changes(run, unit).iter().map(|&action| run.plan_peer(unit, action));
+        if !peers.chain([unit.creator]).any(|writer| run.router.is_generator_lost(writer)) {
+            _ = checker.check_equal("presence in the final listing", &path, false, true);
+        }
+    }
+    Ok(())
+}
+
+/// Implements [`Workload::identify_units`] for names that do not contain the unit's id.
+fn search_units(
+    run: &Run,
+    mut paths: HashSet<String>,
+    max_unit_count: u64,
+    plan_path: impl Fn(UnitId) -> String,
+) -> Vec<(UnitId, String)> {
+    (0..run.count_generators())
+        .flat_map(|creator| (0..max_unit_count).map(move |number| UnitId { creator, number }))
+        .filter_map(|unit| Some((unit, paths.take(&plan_path(unit))?)))
+        .collect()
 }
 
 /// 30 hexadecimal digits, as in a Nextflow work directory.

@@ -5,15 +5,16 @@
 //! 3. When the head has read the exit code, a third node lists the directory and reads the results.
 //! 4. A fourth node removes the directory.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
 
 use rand::prelude::*;
 
-use super::{Workload, format_output_name, generate_task_hash, is_audited};
+use super::{Workload, format_output_name, generate_task_hash, is_remote_delete_audited, search_units};
 use crate::backend::Backend;
 use crate::checker::{Checked, Checker, ExpectedFile, Failed};
-use crate::generator::{Action, Context, RandomStream, Run, UnitId};
+use crate::context::{Action, Context, RandomStream, Run, UnitId};
+use crate::handoffs::Request;
 use crate::statistics::Operation;
 
 /// Names and sizes.
@@ -92,8 +93,8 @@ impl TaskPlan {
 
 #[derive(Default)]
 pub(crate) struct Pipeline {
-    /// By task number, whether the compute node has reported completion. After that a poll must find the exit code.
-    polled_tasks: HashMap<u64, bool>,
+    /// By task number, the compute node once it has reported completion. After that a poll must find the exit code.
+    polled_tasks: HashMap<u64, Option<u32>>,
 }
 
 impl<B: Backend> Workload<B> for Pipeline {
@@ -103,6 +104,14 @@ impl<B: Backend> Workload<B> for Pipeline {
         std::iter::once("work".into())
             .chain((0..=u8::MAX).map(|prefix| format!("work/{prefix:02x}")))
             .collect()
+    }
+
+    fn identify_units(run: &Run, paths: HashSet<String>, max_unit_count: u64) -> Vec<(UnitId, String)> {
+        search_units(run, paths, max_unit_count, |unit| TaskPlan::new(run, unit).directory)
+    }
+
+    fn list_remote_changes(_: &Run, _: UnitId) -> &'static [Action] {
+        &[Action::Compute, Action::Delete]
     }
 
     fn can_start_unit(&self) -> bool {
@@ -119,8 +128,8 @@ impl<B: Backend> Workload<B> for Pipeline {
         for script in &plan.scripts {
             context.checker.write_file(&script.path, script, false).await?;
         }
-        self.polled_tasks.insert(unit.number, false);
-        context.send_handoff(unit, Action::Compute);
+        self.polled_tasks.insert(unit.number, None);
+        context.send_handoff(unit, Action::Compute, false);
         context.set_timer(unit, POLL_INTERVAL);
         Ok(())
     }
@@ -128,14 +137,15 @@ impl<B: Backend> Workload<B> for Pipeline {
     async fn serve_handoff(
         &mut self,
         context: &mut Context<B>,
-        unit: UnitId,
-        action: Action,
+        request: Request,
         arrival: Instant,
     ) -> Checked {
-        let (plan, checker) = (TaskPlan::new(&context.run, unit), &mut context.checker);
-        match action {
+        let (plan, checker) = (TaskPlan::new(&context.run, request.unit), &mut context.checker);
+        match request.action {
             Action::Compute => {
-                checker.check_remote_file(&plan.scripts[1], arrival).await?;
+                checker
+                    .check_remote_file(&plan.scripts[1], request.get_uncommitted_writer(), arrival)
+                    .await?;
                 checker.check_contents(&plan.scripts[0]).await?;
                 for (path, target) in &plan.symlinks {
                     checker.create_symlink(path, target).await?;
@@ -166,36 +176,41 @@ impl<B: Backend> Workload<B> for Pipeline {
         }
     }
 
-    async fn handle_reply(&mut self, context: &mut Context<B>, unit: UnitId, action: Action) -> Checked {
+    async fn handle_reply(
+        &mut self,
+        context: &mut Context<B>,
+        Request { unit, action, .. }: Request,
+        peer: u32,
+    ) -> Checked {
         match action {
             Action::Compute => {
-                _ = self.polled_tasks.entry(unit.number).and_modify(|is_complete| *is_complete = true)
+                _ = self.polled_tasks.entry(unit.number).and_modify(|writer| *writer = Some(peer))
             }
-            Action::Read => context.send_handoff(unit, Action::Delete),
+            Action::Read => context.send_handoff(unit, Action::Delete, true),
             Action::Delete => {
-                if is_audited(unit) {
-                    context.checker.check_absent(&TaskPlan::new(&context.run, unit).directory).await?;
+                if is_remote_delete_audited(&context.run, unit, peer) {
+                    context
+                        .checker
+                        .check_remote_delete(&TaskPlan::new(&context.run, unit).directory, peer)
+                        .await?;
                 }
-                context.checker.statistics.deleted_units += 1;
+                context.checker.statistics.record_deleted_unit();
             }
         }
         Ok(())
     }
 
     async fn handle_timer(&mut self, context: &mut Context<B>, unit: UnitId) -> Checked {
-        let is_complete = self.polled_tasks.remove(&unit.number).ok_or(Failed)?;
+        let writer = self.polled_tasks.remove(&unit.number).ok_or(Failed)?;
         let exit_code = TaskPlan::new(&context.run, unit).exit_code;
         if context.checker.is_present(&exit_code.path).await? {
             context.checker.check_contents(&exit_code).await?;
-            context.send_handoff(unit, Action::Read);
+            context.record_committed_units(unit.number..unit.number + 1);
+            context.send_handoff(unit, Action::Read, true);
+        } else if let Some(writer) = writer {
+            context.checker.record_missing_change("existence after remote write", &exit_code.path, writer);
         } else {
-            context.checker.check_equal(
-                "existence after remote write",
-                &exit_code.path,
-                is_complete,
-                false,
-            )?;
-            self.polled_tasks.insert(unit.number, false);
+            self.polled_tasks.insert(unit.number, None);
             context.set_timer(unit, POLL_INTERVAL);
         }
         Ok(())

@@ -2,14 +2,16 @@
 //!
 //! Each generator also keeps one permanent file there, which every listing must contain.
 
+use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
 use rand::prelude::*;
 
-use super::{Workload, is_audited};
+use super::{Workload, is_remote_delete_audited, search_units};
 use crate::backend::Backend;
-use crate::checker::{Checked, ExpectedFile};
-use crate::generator::{Action, Context, RandomStream, Run, UnitId};
+use crate::checker::{Checked, ExpectedFile, Failed};
+use crate::context::{Action, Context, RandomStream, Run, UnitId};
+use crate::handoffs::Request;
 use crate::statistics::Operation;
 
 /// The size that IO500's `mdtest-hard` uses.
@@ -29,13 +31,26 @@ fn plan_file(run: &Run, unit: UnitId) -> (String, ExpectedFile) {
 
 #[derive(Default)]
 pub(crate) struct SharedDirectory {
-    /// The files of the listing generator that were removed since its last listing.
-    removed_units: Vec<UnitId>,
+    /// The files of the listing generator that were removed since its last listing, each with the generator that removed it.
+    removed_units: Vec<(UnitId, u32)>,
 }
 
 impl<B: Backend> Workload<B> for SharedDirectory {
     fn list_shared_directories() -> Vec<String> {
         ["results", "results/batch-00", DIRECTORY].map(String::from).into()
+    }
+
+    fn identify_units(run: &Run, paths: HashSet<String>, max_unit_count: u64) -> Vec<(UnitId, String)> {
+        let permanent_files = (0..run.count_generators())
+            .map(|creator| UnitId { creator, number: PERMANENT_FILE_NUMBER })
+            .map(|unit| (unit, plan_file(run, unit).1.path));
+        let mut units: Vec<_> = permanent_files.filter(|(_, path)| paths.contains(path)).collect();
+        units.extend(search_units(run, paths, max_unit_count, |unit| plan_file(run, unit).1.path));
+        units
+    }
+
+    fn list_remote_changes(_: &Run, unit: UnitId) -> &'static [Action] {
+        if unit.number == PERMANENT_FILE_NUMBER { &[] } else { &[Action::Delete] }
     }
 
     async fn set_up(&mut self, context: &mut Context<B>) -> Checked {
@@ -50,30 +65,37 @@ impl<B: Backend> Workload<B> for SharedDirectory {
     async fn create_unit(&mut self, context: &mut Context<B>, unit: UnitId) -> Checked {
         let (_, file) = plan_file(&context.run, unit);
         context.checker.write_file(&file.path, &file, false).await?;
-        context.send_handoff(unit, Action::Delete);
+        context.send_handoff(unit, Action::Delete, false);
         Ok(())
     }
 
     async fn serve_handoff(
         &mut self,
         context: &mut Context<B>,
-        unit: UnitId,
-        _: Action,
+        request: Request,
         arrival: Instant,
     ) -> Checked {
-        let (_, file) = plan_file(&context.run, unit);
-        context.checker.check_remote_file(&file, arrival).await?;
+        let (_, file) = plan_file(&context.run, request.unit);
+        context.checker.check_remote_file(&file, request.get_uncommitted_writer(), arrival).await?;
         context.checker.remove_file(Operation::UnlinkRemote, &file.path).await
     }
 
-    async fn handle_reply(&mut self, context: &mut Context<B>, unit: UnitId, _: Action) -> Checked {
-        if is_audited(unit) {
-            context.checker.check_absent(&plan_file(&context.run, unit).1.path).await?;
+    async fn handle_reply(
+        &mut self,
+        context: &mut Context<B>,
+        Request { unit, .. }: Request,
+        peer: u32,
+    ) -> Checked {
+        context.record_committed_units(unit.number..unit.number + 1);
+        if is_remote_delete_audited(&context.run, unit, peer)
+            && !context.checker.check_remote_delete(&plan_file(&context.run, unit).1.path, peer).await?
+        {
+            return Err(Failed);
         }
         if context.index == LISTING_GENERATOR_INDEX {
-            self.removed_units.push(unit);
+            self.removed_units.push((unit, peer));
         }
-        context.checker.statistics.deleted_units += 1;
+        context.checker.statistics.record_deleted_unit();
         Ok(())
     }
 
@@ -85,13 +107,18 @@ impl<B: Backend> Workload<B> for SharedDirectory {
 
         let duplicate = names.windows(2).find(|pair| pair[0] == pair[1]);
         context.checker.check_equal("duplicates in listing", &path, None, duplicate)?;
-        let permanent_units = (0..context.run.count_generators())
-            .map(|creator| UnitId { creator, number: PERMANENT_FILE_NUMBER });
-        for unit in permanent_units.chain(removed_units) {
+        for creator in 0..context.run.count_generators() {
+            if context.generators_lost_before_load.binary_search(&creator).is_err() {
+                let (name, file) = plan_file(&context.run, UnitId { creator, number: PERMANENT_FILE_NUMBER });
+                let is_listed = names.binary_search(&name).is_ok();
+                context.checker.check_equal("presence in listing", &file.path, true, is_listed)?;
+            }
+        }
+        for (unit, deleter) in removed_units {
             let (name, file) = plan_file(&context.run, unit);
-            let (expected, actual) =
-                (unit.number == PERMANENT_FILE_NUMBER, names.binary_search(&name).is_ok());
-            context.checker.check_equal("presence in listing", &file.path, expected, actual)?;
+            if names.binary_search(&name).is_ok() {
+                context.checker.record_missing_change("presence in listing", &file.path, deleter);
+            }
         }
         Ok(())
     }

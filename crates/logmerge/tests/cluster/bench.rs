@@ -1,8 +1,11 @@
 //! `logmerge bench` on a real cluster.
 
+use std::process::Stdio;
+
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
-use crate::fixture::Cluster;
+use crate::fixture::{Cluster, wait_until};
 
 #[test]
 fn every_workload_passes_its_checks_through_mounts_and_the_library() {
@@ -18,6 +21,44 @@ fn every_workload_passes_its_checks_through_mounts_and_the_library() {
         }
     }
     assert_eq!(cluster.run_script("ls -A mnt/0"), "");
+}
+
+/// Host 3 exits and host 4 becomes silent, each together with its mount, which loses its uncommitted changes.
+#[test]
+fn benchmark_on_several_hosts_survives_dead_clients() {
+    let cluster = Cluster::start("--mounts 5 --set lease=4s");
+    for workload in
+        ["churn --rate 1000 --time-scale 0.02", "shared-directory --rate 300", "pipeline --rate 20"]
+    {
+        // Bound but not listening, which reserves the port for host 0.
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.set_reuseaddr(true).unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let first_commit_count = cluster.get_status_number("commit_count");
+        let [first, survivors @ .., mut exited, mut silent] = [0, 1, 2, 3, 4].map(|index| {
+            let arguments = format!(
+                "bench {workload} --duration 8 --json --mounts mnt/{index} --host-count 5 --host-index {index} \
+                 --host-timeout 6 --coordinator {}",
+                socket.local_addr().unwrap()
+            );
+            cluster.create_command(&arguments).stdout(Stdio::piped()).spawn().unwrap()
+        });
+        wait_until(|| cluster.get_status_number("commit_count") > first_commit_count + 100);
+        exited.kill().unwrap();
+        kill_process(Pid::from_child(&silent), Signal::STOP).unwrap();
+        ["mount-3", "mount-4"].into_iter().for_each(|node| cluster.send_signal(node, Signal::KILL));
+
+        let output = first.wait_with_output().unwrap();
+        kill_process(Pid::from_child(&silent), Signal::CONT).unwrap();
+        assert!([exited.wait(), silent.wait()].into_iter().all(|status| !status.unwrap().success()));
+        let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+        assert!(output.status.success(), "{:#}{:#}", report["wrong_answers"], report["errors"]);
+        assert!(survivors.into_iter().all(|mut host| host.wait().unwrap().success()));
+        let lost_hosts = report["lost_hosts"].as_array().unwrap();
+        assert!(lost_hosts.iter().map(|host| &host["host_index"]).eq([3, 4].iter()), "{lost_hosts:?}");
+        assert!(report["created_files"].as_u64() > Some(0));
+        cluster.restart_nodes(&[]);
+    }
 }
 
 /// Runs a benchmark, and asserts an upper limit on each named figure.
