@@ -11,12 +11,15 @@ use std::time::{Duration, SystemTime};
 use async_trait::async_trait;
 use rustix::time::{ClockId, clock_gettime};
 use socket2::{SockRef, TcpKeepalive};
+use tokio::io::BufReader;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use crate::{ByteStream, Clock, Disk, DiskFile, Environment, Network, Random, Settings, StreamListener};
 
 /// Every client reconnects at once after a failover. The kernel lowers this to `net.core.somaxconn`.
 const ACCEPT_BACKLOG: u32 = 65_535;
+/// rustls reads 4 KiB at a time, which would otherwise be one system call each.
+const RECEIVE_BUFFER_BYTES: usize = 32 << 10;
 
 impl Environment {
     pub fn for_system(settings: Settings) -> Self {
@@ -66,7 +69,7 @@ impl SystemNetwork {
             &TcpKeepalive::new().with_time(probe_interval).with_interval(probe_interval),
         )?;
         socket.set_tcp_user_timeout(Some(3 * probe_interval))?;
-        Ok(Box::new(stream))
+        Ok(Box::new(BufReader::with_capacity(RECEIVE_BUFFER_BYTES, stream)))
     }
 }
 
