@@ -9,6 +9,7 @@ use std::time::Duration;
 use logmerge_format::{InodeNumber, Key, KeyRange};
 use logmerge_rpc::messages::LockMode;
 
+use crate::locks::get_required_range;
 use crate::state::State;
 use crate::{Client, Operation};
 
@@ -17,6 +18,9 @@ pub trait MetadataCache: Send + Sync {
     /// The reply to the current request of `caller_id` may cache the items `keys`, until `lease_expiry` (on the
     /// environment's monotonic clock) at the latest.
     fn offer_items(&self, caller_id: u32, keys: &[Key], lease_expiry: Duration);
+
+    /// Whether the name of a new file is worth offering.
+    fn accepts_created_names(&self) -> bool;
 
     /// A running request may move a cached entry from either of `keys` to the other.
     fn record_rename(&self, keys: [&Key; 2]);
@@ -48,9 +52,9 @@ impl Operation<'_> {
         self.state.offer_items(caller_id, keys);
     }
 
-    /// Offers the inode item that this operation writes, if the operation succeeds.
-    pub fn offer_written_inode(&mut self, caller_id: u32, inode: InodeNumber) {
-        self.offered_inode = Some((caller_id, inode));
+    /// Offers the inode item and the entry that this operation writes, if the operation succeeds.
+    pub fn offer_created_file(&mut self, caller_id: u32, inode: InodeNumber, entry_key: Key) {
+        self.offered_file = Some((caller_id, inode, entry_key));
     }
 
     /// See [`MetadataCache::record_rename`]. The operation must have locked both entries.
@@ -60,10 +64,12 @@ impl Operation<'_> {
         }
     }
 
-    /// Whether [`Self::get_directory_time`] needs neither a lock request nor a read.
-    pub fn is_directory_time_cached(&self, directory: InodeNumber) -> bool {
-        let key = Key::for_directory_time(directory);
-        self.state.remains_readable(&key) && self.state.items.get_committed(&key, self.state.tick).is_some()
+    /// Whether [`Self::get_directory_time`] needs no request to the leader.
+    pub fn is_directory_time_readable(&self, directory: InodeNumber) -> bool {
+        let (key, items) = (Key::for_directory_time(directory), &self.state.items);
+        self.state.remains_readable(&key)
+            && (items.get_committed(&key, self.state.tick).is_some()
+                || items.views.get(&get_required_range(&key)).is_some())
     }
 }
 

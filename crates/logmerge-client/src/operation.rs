@@ -46,8 +46,8 @@ pub struct Operation<'a> {
     pub(crate) context: Option<&'a mut OperationContext>,
     pub(crate) misses: Misses,
     pub(crate) writes: Changes,
-    /// A caller id and an inode.
-    pub(crate) offered_inode: Option<(u32, InodeNumber)>,
+    /// A caller id, an inode and the key of its entry.
+    pub(crate) offered_file: Option<(u32, InodeNumber, Key)>,
     opened_inodes: SmallVec<[InodeNumber; 1]>,
     cached_inodes: SmallVec<[InodeNumber; 1]>,
     allocated_inode_count: usize,
@@ -221,7 +221,7 @@ impl<'a> Operation<'a> {
             context,
             misses: Misses::default(),
             writes: Changes::new(),
-            offered_inode: None,
+            offered_file: None,
             opened_inodes: SmallVec::new(),
             cached_inodes: SmallVec::new(),
             allocated_inode_count: 0,
@@ -396,8 +396,11 @@ impl<'a> Operation<'a> {
         if let Some(cache) = &state.metadata_cache {
             cache.record_writes(&mut writes.keys());
         }
-        if let Some((caller_id, inode)) = self.offered_inode {
+        if let Some((caller_id, inode, entry_key)) = self.offered_file {
             state.offer_items(caller_id, &[Key::for_inode(inode)]);
+            if state.metadata_cache.as_ref().is_some_and(|cache| cache.accepts_created_names()) {
+                state.offer_items(caller_id, &[entry_key]);
+            }
         }
         for (key, change) in writes {
             state.items.apply_change(key, change, &mut state.credit.available, shared.settings(), state.tick);

@@ -77,7 +77,7 @@ impl FileSystem {
         inode: &Inode,
         locks_time: bool,
     ) -> Result<(Attributes, bool)> {
-        if inode.is_directory() && !locks_time && !operation.is_directory_time_cached(inode.number) {
+        if inode.is_directory() && !locks_time && !operation.is_directory_time_readable(inode.number) {
             return Ok((inode.to_attributes(), false));
         }
         let attributes = inode.read_attributes(operation)?;

@@ -24,7 +24,7 @@ fn prepare_new_entry(operation: &mut Operation<'_>, parent: InodeNumber, key: &K
 }
 
 impl FileSystem {
-    /// Creates and opens a regular file, as `O_CREAT | O_EXCL` does. Offers its attributes to the
+    /// Creates and opens a regular file, as `O_CREAT | O_EXCL` does. Offers its name and attributes to the
     /// [`MetadataCache`](crate::MetadataCache).
     pub async fn create(
         &self,
@@ -32,12 +32,16 @@ impl FileSystem {
         name: impl AsRef<OsStr>,
         options: impl Into<CreateOptions>,
     ) -> Result<(File, Attributes)> {
+        let name = name.as_ref();
         let open = |operation: &mut Operation<'_>, inode: &mut Inode| {
-            operation.offer_written_inode(self.caller.id, inode.number);
+            operation.offer_created_file(
+                self.caller.id,
+                inode.number,
+                Key::for_entry(parent, name.as_bytes()),
+            );
             Ok(operation.open_inode(inode.number)?)
         };
-        let attributes =
-            self.create_node(parent, name.as_ref(), FileType::Regular, options.into(), open).await?;
+        let attributes = self.create_node(parent, name, FileType::Regular, options.into(), open).await?;
         Ok((File::new(self, attributes.inode), attributes))
     }
 

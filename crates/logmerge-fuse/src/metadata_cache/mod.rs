@@ -1,4 +1,4 @@
-//! Coherence of the kernel's cached directory names and attributes (I10).
+//! Coherence of the kernel's cached names and attributes (I10).
 //!
 //! 1. A reply has a TTL only for items that the client offered under their locks. The client keeps those locks
 //!    until the items have expired or have been invalidated.
@@ -41,6 +41,9 @@ use crate::replies::GENERATION;
 const TTLS_PER_LEASE: u32 = 200;
 /// The kernel rounds a TTL up to ticks and includes the last one, and the coarse clock may lag by one.
 const TTL_MARGIN_TICKS: u32 = 3;
+/// Caching a new file's name saves the LOOKUP of its rename, but slows another node that changes the name within the
+/// TTL. After the revocation of any cached name, new files' names are therefore not cached for this many leases.
+const UNCACHED_CREATE_LEASES: u32 = 3;
 const PROBE_INTERVAL: Duration = Duration::from_millis(1);
 
 /// Each occupies a thread.
@@ -354,6 +357,10 @@ impl MetadataCache for KernelMetadataCache {
         }
     }
 
+    fn accepts_created_names(&self) -> bool {
+        read_coarse_clock() >= self.table.lock().uncached_creates_end
+    }
+
     fn record_rename(&self, [source_key, target_key]: [&Key; 2]) {
         let mut table = self.table.lock();
         table.record_rename(target_key, source_key);
@@ -381,7 +388,11 @@ impl MetadataCache for KernelMetadataCache {
 
     fn invalidate_items(&self, range: &KeyRange) -> bool {
         let mut is_finished = true;
-        for (key, item) in self.table.lock().iter_cached(range, read_coarse_clock()) {
+        let (mut table, now) = (self.table.lock(), read_coarse_clock());
+        if table.iter_cached(range, now).any(|(key, _)| is_entry(key)) {
+            table.uncached_creates_end = now + self.lease * UNCACHED_CREATE_LEASES;
+        }
+        for (key, item) in table.iter_cached(range, now) {
             if item.reply_count == 0 && !is_entry(key) {
                 self.invalidate_attributes(key);
                 item.expiry = Duration::ZERO;

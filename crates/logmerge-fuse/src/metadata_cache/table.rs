@@ -42,6 +42,8 @@ pub struct CacheTable {
     pub replies: HashMap<u32, UnconfirmedReply>,
     /// Items that get no TTL until the given time.
     pub suspensions: HashMap<Key, Duration>,
+    /// The names of new files get no TTL until this time.
+    pub uncached_creates_end: Duration,
     last_reply_id: u64,
 }
 

@@ -38,19 +38,20 @@ fn check_during_changes(round_count: u32, change: impl Fn(u32) + Sync, check: im
     });
 }
 
+fn count_daemon_reads(cluster: &Cluster) -> u64 {
+    let path = format!("/proc/{}/io", cluster.get_process_id("mount-0").as_raw_pid());
+    let text = fs::read_to_string(path).unwrap();
+    text.lines().find_map(|line| line.strip_prefix("syscr: ")).unwrap().parse().unwrap()
+}
+
 #[test]
 fn cached_walk_needs_no_daemon() {
     let cluster = Cluster::start("--mounts 1 --set lease=120s");
     cluster.run_script("mkdir -p mnt/0/a/b/c/d; stat mnt/0");
-    let count_reads = || -> u64 {
-        let path = format!("/proc/{}/io", cluster.get_process_id("mount-0").as_raw_pid());
-        let text = fs::read_to_string(path).unwrap();
-        text.lines().find_map(|line| line.strip_prefix("syscr: ")).unwrap().parse().unwrap()
-    };
-    let first_count = count_reads();
+    let first_count = count_daemon_reads(&cluster);
     (0..1000).for_each(|_| assert!(cluster.get_path("mnt/0/a/b/c/d").is_dir()));
     // With a TTL of 0, each walk is 9 requests.
-    assert!(count_reads() - first_count < 1000);
+    assert!(count_daemon_reads(&cluster) - first_count < 1000);
 }
 
 #[test]
@@ -285,4 +286,31 @@ fn reply_that_a_starved_caller_applies_late_is_invalidated() {
             assert!(!is_stale.contains(&true), "round={round}");
         }
     });
+}
+
+#[test]
+fn cached_name_of_a_new_file_follows_remote_changes() {
+    run_in_each_kernel_mode("--set lease=120s", |_, mounts| {
+        // A mount stops caching such names after the first revocation of one, so each case has its own creator.
+        let [first, second, third] = mounts;
+        fs::write(first.join("removed"), "old").unwrap();
+        fs::remove_file(second.join("removed")).unwrap();
+        assert!(!is_name_present(&first.join("removed")));
+
+        fs::create_dir(third.join("directory")).unwrap();
+        fs::write(third.join("directory/temporary"), "old").unwrap();
+        fs::rename(third.join("directory/temporary"), third.join("directory/final")).unwrap();
+        fs::rename(first.join("directory/final"), first.join("directory/moved")).unwrap();
+        assert!(!is_name_present(&third.join("directory/final")));
+    });
+}
+
+#[test]
+fn name_of_a_new_file_needs_no_lookup() {
+    let cluster = Cluster::start("--mounts 1 --set lease=120s");
+    cluster.run_script("stat mnt/0");
+    File::create(cluster.get_path("mnt/0/file")).unwrap();
+    let first_count = count_daemon_reads(&cluster);
+    (0..100).for_each(|_| assert!(is_name_present(&cluster.get_path("mnt/0/file"))));
+    assert!(count_daemon_reads(&cluster) - first_count < 100);
 }
