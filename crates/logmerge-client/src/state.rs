@@ -16,7 +16,9 @@ use crate::data_cache::SequentialReads;
 use crate::inodes::{FreeInodes, OpenInodes};
 use crate::items::Items;
 use crate::listener::{ClientListener, Invalidation};
-use crate::locks::{EarlyReleases, Loans, LockCache, LockUsage, PendingRevocation, TransferHistory};
+use crate::locks::{
+    EarlyReleases, Loans, LockCache, LockUsage, PendingRevocation, ScanLocks, TransferHistory,
+};
 use crate::metrics::ClientMetrics;
 use crate::runner::{OperationContext, OperationId};
 use crate::stream::Stream;
@@ -87,6 +89,7 @@ pub(crate) struct State {
     pub lock_usage: LockUsage,
     pub loans: Loans,
     pub early_releases: EarlyReleases,
+    pub scan_locks: ScanLocks,
     pub transfer_history: TransferHistory,
     pub items: Items,
     pub credit: CreditAccount,
@@ -131,6 +134,7 @@ impl State {
             lock_usage: LockUsage::default(),
             loans: Loans::default(),
             early_releases: EarlyReleases::default(),
+            scan_locks: ScanLocks::default(),
             transfer_history: TransferHistory::default(),
             credit: CreditAccount::default(),
             free_inodes: FreeInodes::default(),

@@ -315,6 +315,12 @@ impl KeyRange {
         Self::new(Key::for_inode(first), end)
     }
 
+    /// All metadata of the aligned run of `inode_count` inodes that contains `inode`. `inode_count` divides 65,536.
+    pub fn for_aligned_inodes(inode: InodeNumber, inode_count: u64) -> Self {
+        let first = inode.0 - inode.0 % inode_count;
+        Self::for_inodes(InodeNumber(first), InodeNumber(first + inode_count - 1))
+    }
+
     /// All metadata of `group`: the largest lock range.
     pub fn for_group(group: InodeGroup) -> Self {
         Self::for_inodes(InodeNumber::new(group, 0), InodeNumber::new(group, u16::MAX))

@@ -23,6 +23,8 @@ pub struct Settings {
     pub block_cache_size: ByteSize,
     /// Lock ranges above which a client releases idle ones.
     pub lock_cache_ranges: usize,
+    /// Consecutive shared grants on merged keys after which a client requests whole inode groups.
+    pub scan_grants: u32,
     /// Largest chunk of file data that is stored in its item.
     pub inline_data_limit: ByteSize,
     /// Bytes written to a log tree at which its client starts a new one.
@@ -85,6 +87,7 @@ impl Default for Settings {
             item_cache_size: ByteSize::mib(96),
             block_cache_size: ByteSize::mib(64),
             lock_cache_ranges: 16_384,
+            scan_grants: 24,
             inline_data_limit: ByteSize::kib(4),
             log_tree_limit: ByteSize::mib(64),
 
@@ -136,6 +139,7 @@ impl Settings {
             main_parent_size: ByteSize(256)..=kib(64),
             leaf_delta_edits: 0..=64,
             lock_cache_ranges: 16..=1 << 24,
+            scan_grants: 1..=1_000_000_000,
             scrub_rate: kib(0)..=gib(64),
             scrub_interval: millis(10)..=365 * 24 * hour,
             repair_rate: kib(64)..=gib(64),

@@ -42,6 +42,7 @@ pub(crate) fn generate_options(seed: u64, random: &mut Random) -> ClusterOptions
         backlog_soft_trees: backlog_hard_trees / 2,
         backlog_hard_trees,
         raft_log_size: choose_size(random, &[4 << 10, 32 << 10, 64 << 20]),
+        scan_grants: choose_value(random, &[1, 24]),
         ..Settings::default()
     };
     settings.validate().expect("each choice is in its range");

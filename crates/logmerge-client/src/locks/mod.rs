@@ -7,6 +7,7 @@ mod loans;
 mod policy;
 mod ranges;
 mod release;
+mod scan;
 mod transfer;
 
 pub(crate) use cache::LockCache;
@@ -15,4 +16,5 @@ pub(crate) use loans::Loans;
 pub(crate) use policy::{LockUsage, get_view_bounds};
 pub(crate) use ranges::*;
 pub(crate) use release::PendingRevocation;
+pub(crate) use scan::ScanLocks;
 pub(crate) use transfer::TransferHistory;

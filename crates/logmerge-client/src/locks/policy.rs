@@ -86,13 +86,8 @@ impl LockUsage {
     }
 }
 
-fn get_aligned_range(inode: InodeNumber, inode_count: u64) -> KeyRange {
-    let first = inode.0 - inode.0 % inode_count;
-    KeyRange::for_inodes(InodeNumber(first), InodeNumber(first + inode_count - 1))
-}
-
 pub(super) fn get_block_range(inode: InodeNumber) -> KeyRange {
-    get_aligned_range(inode, BLOCK_INODE_COUNT)
+    KeyRange::for_aligned_inodes(inode, BLOCK_INODE_COUNT)
 }
 
 /// The time item and all entries of `directory`.
@@ -120,7 +115,7 @@ impl State {
         let KeyFields { inode, kind, .. } = parse_item_key(&required.start);
         let region = inode.0 / REGION_INODE_COUNT;
         if mode == LockMode::Exclusive && self.lock_usage.shared_regions.contains(&region) {
-            return get_aligned_range(inode, REGION_INODE_COUNT);
+            return KeyRange::for_aligned_inodes(inode, REGION_INODE_COUNT);
         }
         match kind {
             KeyKind::DirectoryEntry => get_directory_range(inode),
@@ -177,7 +172,7 @@ impl State {
         if self.lock_usage.idle_read_count < IDLE_READ_THRESHOLD {
             return None;
         }
-        let mut range = get_aligned_range(inode, REGION_INODE_COUNT);
+        let mut range = KeyRange::for_aligned_inodes(inode, REGION_INODE_COUNT);
         if let Some(unallocated) =
             self.free_inodes.iter_ranges().find(|unallocated| unallocated.overlaps(&range))
         {

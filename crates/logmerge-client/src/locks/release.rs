@@ -48,6 +48,7 @@ impl State {
     pub fn add_revocation(&mut self, mut revocation: Revocation) {
         self.metrics.revocations.inc();
         tracing::trace!(required = ?revocation.required, retained = ?revocation.retained, "lock revoked");
+        self.release_scanned_group(&revocation);
         self.widen_revocation(&mut revocation);
         let mut pending = PendingRevocation {
             revocation,

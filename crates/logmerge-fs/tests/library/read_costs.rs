@@ -98,3 +98,33 @@ async fn listing_reads_unmerged_delete_markers_in_batches_and_merged_ones_not_at
         cluster.merge_and_wait().await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn scan_locks_a_merged_group_whole_and_returns_it_to_the_first_writer() {
+    const DIRECTORY_COUNT: usize = 500;
+    let (cluster, [creator, reader, writer]) = start_cluster().await;
+    let format_path = |index: usize| format!("{}/file", index * 173 % DIRECTORY_COUNT);
+    for index in 0..DIRECTORY_COUNT {
+        creator.create_dir(index.to_string()).await.unwrap();
+        creator.write(format!("{index}/file"), "old").await.unwrap();
+    }
+    creator.close().await.unwrap();
+    cluster.merge_and_wait().await;
+    let read_counter = |name| reader.environment().metrics.read_counter(name).expect(name);
+
+    for index in 0..DIRECTORY_COUNT {
+        assert_eq!(reader.read(format_path(index)).await.unwrap(), b"old");
+    }
+    let request_count = read_counter("client_lock_requests");
+    assert!(request_count < 40, "request_count={request_count}");
+
+    let first_revocation_count = read_counter("client_revocations");
+    for index in 0..DIRECTORY_COUNT {
+        writer.write(format_path(index), "new").await.unwrap();
+    }
+    let revocation_count = read_counter("client_revocations") - first_revocation_count;
+    assert!(revocation_count <= 2, "revocation_count={revocation_count}");
+    for index in 0..DIRECTORY_COUNT {
+        assert_eq!(reader.read(format_path(index)).await.unwrap(), b"new");
+    }
+}

@@ -9,6 +9,9 @@ use super::queue::WaitQueue;
 
 /// A desired range with more held ranges than this is in use by many clients, and is not examined further.
 const MAX_EXAMINED_RANGES: usize = 64;
+/// The same limit for a region, whose grant replaces many requests.
+const MAX_REGION_RANGES: usize = 1024;
+const REGION_INODE_COUNTS: [u64; 4] = [1 << 6, 1 << 10, 1 << 13, 1 << 16];
 
 pub(super) struct GrantPolicy<'a> {
     pub client_id: ClientId,
@@ -21,6 +24,9 @@ impl GrantPolicy<'_> {
     /// Chooses the range and mode to grant for `lock`, whose required range has no conflicting holder.
     pub fn choose_lock(&self, lock: &LockSpec) -> (KeyRange, LockMode) {
         let LockSpec { required, desired, mode } = lock;
+        if let Some(range) = self.find_free_region(lock) {
+            return (range, *mode);
+        }
         let upgrade_if_free = || {
             let is_free = *mode == LockMode::Exclusive || self.is_free(required, LockMode::Exclusive);
             (required.clone(), if is_free { LockMode::Exclusive } else { *mode })
@@ -55,6 +61,21 @@ impl GrantPolicy<'_> {
         (range.unwrap_or(required).clone(), *mode)
     }
 
+    /// For a reader that desires a whole group: the largest aligned region around its required range in which no
+    /// other client writes.
+    fn find_free_region(&self, LockSpec { required, desired, mode }: &LockSpec) -> Option<KeyRange> {
+        if *mode != LockMode::Shared || *desired != KeyRange::for_group(required.start.group()) {
+            return None;
+        }
+        let inode = required.start.parse_fields()?.inode;
+        let regions = REGION_INODE_COUNTS.into_iter().map(|count| KeyRange::for_aligned_inodes(inode, count));
+        regions
+            .take_while(|region| {
+                region.contains_range(required) && self.is_free_within(region, *mode, MAX_REGION_RANGES)
+            })
+            .last()
+    }
+
     /// Never accepts a transfer that conflicts with another client's lock.
     pub fn accepts_transfer(&self, Transfer { range, mode, .. }: &Transfer) -> bool {
         let is_shared_directory = range.start.parse_fields().is_some_and(|fields| {
@@ -66,8 +87,12 @@ impl GrantPolicy<'_> {
     }
 
     fn is_free(&self, range: &KeyRange, mode: LockMode) -> bool {
+        self.is_free_within(range, mode, MAX_EXAMINED_RANGES)
+    }
+
+    fn is_free_within(&self, range: &KeyRange, mode: LockMode, max_range_count: usize) -> bool {
         self.holders.iter_overlapping(range).enumerate().all(|(index, (_, holders))| {
-            index < MAX_EXAMINED_RANGES && holders.iter_conflicts(self.client_id, mode).next().is_none()
+            index < max_range_count && holders.iter_conflicts(self.client_id, mode).next().is_none()
         }) && self.queue.iter_conflicts(self.client_id, range, mode).next().is_none()
     }
 
