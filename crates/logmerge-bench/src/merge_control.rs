@@ -17,6 +17,7 @@ pub(crate) struct MergeControl {
     pub admin: AdminClient,
     /// The status at the start of the run, with every earlier commit merged.
     pub baseline: ClusterStatus,
+    pub inline_data_limit: u64,
 }
 
 /// The result of `drain`. Merge totals include any later cuts that shared a round with the backlog.
@@ -37,7 +38,11 @@ impl MergeControl {
     pub async fn connect(config: &ClusterConfig) -> Result<Self> {
         let transport = Transport::for_system(config.clone(), Role::Admin)?;
         let admin = AdminClient::new(transport, config.settings.lease * CONNECT_TIMEOUT_LEASES);
-        let mut control = Self { baseline: admin.get_status().await?, admin };
+        let mut control = Self {
+            baseline: admin.get_status().await?,
+            admin,
+            inline_data_limit: config.settings.inline_data_limit.as_u64(),
+        };
         ensure!(!control.baseline.merge.paused, "merging is paused: run `logmerge merge resume`");
         control.baseline = control.merge_commits().await?;
         Ok(control)

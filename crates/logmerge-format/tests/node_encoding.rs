@@ -28,7 +28,7 @@ fn generate_keys(random: &mut StdRng) -> BTreeSet<Key> {
     let key_count = 1 << random.random_range(0..7);
     let generate_key = |_| {
         let inode = InodeNumber(random.random_range(240..270));
-        match random.random_range(0..9) {
+        match random.random_range(0..12) {
             0 => Key::from_bytes(&generate_bytes(random, 12)),
             1 => Key::from_bytes(&generate_bytes(random, MAX_KEY_BYTES)),
             2 => Key::for_entry(inode, &generate_bytes(random, 30)),
@@ -37,6 +37,11 @@ fn generate_keys(random: &mut StdRng) -> BTreeSet<Key> {
             5 => {
                 let hash = random.random::<u128>() >> random.random_range(0..80);
                 Key::for_entry(inode, format!("{hash:x}").as_bytes())
+            }
+            6..9 => {
+                let (number, width) = (generate_integer(random), *[3, 4, 19, 20].choose(random).unwrap());
+                let extension = ["", ".bam", "_00001"].choose(random).unwrap();
+                Key::for_entry(inode, format!("S{number:0width$}{extension}").as_bytes())
             }
             _ => Key::for_inode(inode),
         }
@@ -66,7 +71,10 @@ fn generate_value(random: &mut StdRng, key: &Key, sequence: Sequence) -> Bytes {
             }
             .encode()
         }
-        Some(KeyKind::DirectoryEntry) => EntryValue { inode: a, file_type: b as u8 }.encode(),
+        Some(KeyKind::DirectoryEntry) => {
+            let inode = *[a, random.random_range(240..270)].choose(random).unwrap();
+            EntryValue { inode, file_type: b as u8 }.encode()
+        }
         Some(KeyKind::DirectoryTime) => {
             DirectoryTimeValue { ctime: *[sequence, a].choose(random).unwrap(), mtime }.encode()
         }
@@ -188,7 +196,7 @@ fn hexadecimal_names_cost_half_a_byte_per_digit() {
 }
 
 #[test]
-fn nearly_empty_directories_cost_little_more_than_their_time_deltas() {
+fn nearly_empty_directories_cost_little_more_than_their_times_and_sample_numbers() {
     const YEAR_NANOS: u64 = 365 * 86_400_000_000_000;
     let random = &mut StdRng::seed_from_u64(0);
     let get_creation_time = |inode: u64| 50 * YEAR_NANOS + inode * 10_000;
@@ -199,21 +207,22 @@ fn nearly_empty_directories_cost_little_more_than_their_time_deltas() {
     };
     let create_directory = |directory: u64| {
         let file = directory + random.random_range(1..20);
+        let name = format!("SRR{:08}_L{:03}.bam", random.random_range(0..100_000_000), file - directory);
         let ctime = get_creation_time(directory) + YEAR_NANOS;
         let time_value = DirectoryTimeValue { ctime, mtime: ctime.into() }.encode();
         let entry_value = EntryValue { inode: file, file_type: 8 }.encode();
         [
             create_inode(directory, 0o040_755, 70_000),
             (Key::for_directory_time(InodeNumber(directory)), ctime, time_value),
-            (Key::for_entry(InodeNumber(directory), b".exitcode"), 0, entry_value),
+            (Key::for_entry(InodeNumber(directory), name.as_bytes()), 0, entry_value),
             create_inode(file, 0o100_644, 0),
         ]
         .map(|(key, sequence, value)| Item { key, sequence, value: Some(value) })
     };
     let items: Vec<_> = (80_000..).step_by(20).take(100).flat_map(create_directory).collect();
     let block_bytes = check_round_trip(&items);
-    // Each directory has three time deltas of 3 bytes.
-    assert!(block_bytes <= 100 * (9 + 7), "block_bytes={block_bytes}");
+    // Each directory has three time deltas of 3 bytes, and a sample number of 4.
+    assert!(block_bytes <= 100 * (9 + 4 + 5), "block_bytes={block_bytes}");
 }
 
 #[test]

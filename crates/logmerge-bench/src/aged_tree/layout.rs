@@ -61,8 +61,11 @@ impl AgedTree {
         u64::from(self.batch_count) * FILES_PER_BATCH
     }
 
-    /// The size of the contents of the files that may be present.
-    pub fn count_content_bytes(&self) -> u64 {
+    /// The size of the contents of the files that may be present, if the main tree holds them.
+    pub fn count_inline_bytes(&self, inline_data_limit: u64) -> u64 {
+        if DATA_FILE_BYTES as u64 > inline_data_limit {
+            return 0;
+        }
         let file_indexes = (0..self.count_files()).step_by(DATA_FILE_INTERVAL as usize);
         (file_indexes.filter(|&index| self.is_present(index) != Some(false)).count() * DATA_FILE_BYTES) as u64
     }

@@ -143,7 +143,8 @@ impl<B: Backend> TreeHost<B> {
         if let Some(control) = &self.control {
             let (baseline, status) = (&control.baseline, control.summarize_merging(&mut self.summary).await?);
             let added_bytes = status.main_tree.bytes.saturating_sub(baseline.main_tree.bytes);
-            let metadata_bytes = added_bytes.saturating_sub(self.tree.count_content_bytes());
+            let metadata_bytes =
+                added_bytes.saturating_sub(self.tree.count_inline_bytes(control.inline_data_limit));
             self.summary.add_ratio("metadata_bytes_per_file", metadata_bytes, file_count);
         }
         Ok(())
@@ -196,7 +197,10 @@ impl<B: Backend> TreeHost<B> {
             let (baseline, status) = (&control.baseline, control.summarize_merging(&mut self.summary).await?);
             let written_bytes = status.merge.progress.written_bytes - baseline.merge.progress.written_bytes;
             self.summary.add_ratio("merge_bytes_per_delete", written_bytes, delete_count);
-            let metadata_bytes = status.main_tree.bytes.saturating_sub(self.tree.count_content_bytes());
+            let metadata_bytes = status
+                .main_tree
+                .bytes
+                .saturating_sub(self.tree.count_inline_bytes(control.inline_data_limit));
             let remaining_count = file_count - self.tree.first_present_rank;
             self.summary.add_ratio("metadata_bytes_per_file", metadata_bytes, remaining_count);
         }

@@ -83,7 +83,7 @@ fn aged_tree_stays_compact_and_scattered_deletes_write_little() {
     );
     assert_figures(&cluster, "scan --duration 1", &[]);
     cluster.run_command("fsck");
-    let limits = [("metadata_bytes_per_file", 60.0)];
+    let limits = [("metadata_bytes_per_file", 36.0)];
     assert_figures(&cluster, &format!("{delete_arguments} --rounds 9 --share 0.099"), &limits);
     assert_figures(&cluster, "scan --clients 2 --duration 1", &[]);
     cluster.run_command("fsck");
