@@ -7,6 +7,7 @@ pub(crate) struct ClientMetrics {
     pub lock_requests: Counter,
     pub revocations: Counter,
     pub early_releases: Counter,
+    pub writer_probes: Counter,
     pub transferred_items: Counter,
     pub view_requests: Counter,
     pub lookups: Counter,
@@ -28,6 +29,10 @@ impl ClientMetrics {
             early_releases: register(
                 "client_early_releases",
                 "Lock ranges released before the outcome of their commit",
+            ),
+            writer_probes: register(
+                "client_writer_probes",
+                "Queries whether this client is writing a directory",
             ),
             transferred_items: register("client_transferred_items", "Items received in grants"),
             view_requests: register("client_view_requests", "Views requested apart from grants"),

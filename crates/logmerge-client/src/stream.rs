@@ -197,6 +197,7 @@ impl State {
                 }
                 self.signals.directories_moved.notify_one();
             }
+            ServerMessage::ProbeWriter(directory) => self.answer_writer_probe(directory),
             ServerMessage::SweepOrphans => self.signals.sweep_requested.notify_one(),
             message => tracing::warn!(?message, "unexpected message from the leader"),
         }

@@ -86,6 +86,11 @@ impl FileSystem {
         Ok((attributes, true))
     }
 
+    /// Whether this client shares the right to change `directory` with others, which locking its time would revoke.
+    pub fn is_concurrent_writer(&self, directory: InodeNumber) -> bool {
+        self.shared.client.is_concurrent_writer(directory)
+    }
+
     /// `stat`.
     pub async fn get_attributes(&self, inode: InodeNumber) -> Result<Attributes> {
         self.run(|operation| Inode::load(operation, inode, LockMode::Shared)?.read_attributes(operation))

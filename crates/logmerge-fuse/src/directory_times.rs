@@ -4,7 +4,7 @@
 //! walk does not, but sends the same request. Only the caller's kernel stack tells them apart. A reply without the
 //! time has a TTL of 0, so no `stat` sees it. See `journal/kernel-metadata-cache.md`.
 
-use logmerge_fs::InodeNumber;
+use logmerge_fs::{FileSystem, InodeNumber};
 use logmerge_runtime::HashMap;
 use parking_lot::Mutex;
 
@@ -21,8 +21,10 @@ const REQUESTS_PER_LOCK: u32 = 256;
 pub struct DirectoryTimePolicy(Mutex<HashMap<InodeNumber, u32>>);
 
 impl DirectoryTimePolicy {
-    pub fn should_lock_time(&self, directory: InodeNumber, thread_id: u32) -> bool {
-        self.count_request(directory).is_multiple_of(REQUESTS_PER_LOCK) || !is_checking_permission(thread_id)
+    pub fn should_lock_time(&self, directory: InodeNumber, file_system: &FileSystem) -> bool {
+        self.count_request(directory).is_multiple_of(REQUESTS_PER_LOCK)
+            && !file_system.is_concurrent_writer(directory)
+            || !is_checking_permission(file_system.caller().id)
     }
 
     fn count_request(&self, directory: InodeNumber) -> u32 {

@@ -60,7 +60,7 @@ impl Context {
         let mut result = self.file_system.get_attributes_for_walk(inode, false).await;
         if matches!(result, Ok((_, false)))
             && !self.state.own_threads.contains(self.thread_id())
-            && self.state.directory_time_policy.should_lock_time(inode, self.thread_id())
+            && self.state.directory_time_policy.should_lock_time(inode, &self.file_system)
         {
             result = self.file_system.get_attributes_for_walk(inode, true).await;
         }

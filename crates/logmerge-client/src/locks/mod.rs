@@ -8,6 +8,7 @@ mod policy;
 mod ranges;
 mod release;
 mod scan;
+mod shared_directories;
 mod transfer;
 
 pub(crate) use cache::LockCache;

@@ -1,6 +1,7 @@
 //! Races, limits and fences, which the sequential model test does not reach.
 
 mod attributes;
+mod directory_times;
 mod fences;
 mod files;
 mod namespace;

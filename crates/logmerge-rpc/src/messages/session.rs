@@ -70,6 +70,9 @@ pub struct LockSpec {
     pub mode: LockMode,
 }
 
+/// A client counts as writing a directory for one window after a change: 100 ms at the default lease.
+pub const WRITER_WINDOWS_PER_LEASE: u32 = 100;
+
 /// The limit on the sum of [`ItemRange::size_bytes`] in one release.
 pub const MAX_TRANSFER_BYTES: usize = 32 << 10;
 
@@ -316,6 +319,11 @@ pub enum ClientMessage {
     },
     /// Restarts the deadlines of the client's revocations, which wait for a writeback that is progressing.
     ExtendRevocations,
+    /// Whether the client has changed `directory` within the last window, and has not sent that change's commit.
+    WriterProbed {
+        directory: InodeNumber,
+        is_writing: bool,
+    },
     /// The client has renamed this directory.
     DirectoryMoved(InodeNumber),
 }
@@ -386,6 +394,8 @@ pub enum ServerMessage {
         confirmation_id: u64,
         inode: InodeNumber,
     },
+    /// Answered by `WriterProbed`.
+    ProbeWriter(InodeNumber),
     /// A hint, which may be dropped, that other clients have renamed these directories.
     DirectoriesMoved(Vec<InodeNumber>),
     /// Asks this client to delete the orphans that nobody has open.

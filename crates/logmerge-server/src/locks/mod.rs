@@ -1,5 +1,6 @@
 //! The leader's soft lock state. Nothing here does I/O; a new leader rebuilds it from the clients' reports.
 
+mod active_writers;
 mod advisory;
 mod contention;
 mod holders;

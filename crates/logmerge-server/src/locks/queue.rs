@@ -24,6 +24,8 @@ pub(super) struct Waiter {
     pub request_id: RequestId,
     pub locks: Vec<LockSpec>,
     pub unlocked_times: Vec<InodeNumber>,
+    /// A request waits for at most one survey of a directory's writers.
+    pub has_joined_survey: bool,
     /// Revocations and older requests that must end before this request is evaluated again.
     pub blocker_count: usize,
     /// Younger requests that wait for this one.

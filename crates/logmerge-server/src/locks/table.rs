@@ -11,10 +11,12 @@ use std::time::Duration;
 use logmerge_format::{ClientId, InodeNumber, KeyFields, KeyKind, KeyRange};
 use logmerge_rpc::messages::{
     ClientReport, Grant, LockMode, LockSpec, Release, RequestId, Revocation, Ticket, Transfer,
+    WRITER_WINDOWS_PER_LEASE,
 };
 use logmerge_runtime::{HashMap, Settings};
 use smallvec::SmallVec;
 
+use super::active_writers::ActiveWriters;
 use super::contention::Contention;
 use super::holders::Holders;
 use super::open_inodes::OpenInodes;
@@ -37,6 +39,7 @@ pub(crate) enum LockEvent {
     /// The sender fills in the view, the sequence and the time.
     Grant(Box<Grant>),
     Revoke(Revocation),
+    ProbeWriter(InodeNumber),
 }
 
 struct PendingRevocation {
@@ -60,6 +63,7 @@ pub(crate) struct LockTable {
     holders: Holders,
     queue: WaitQueue,
     contention: Contention,
+    active_writers: ActiveWriters,
     transfers: TransferCache,
     pub open_inodes: OpenInodes,
     streams: HashMap<ClientId, Stream>,
@@ -89,6 +93,7 @@ impl LockTable {
             holders: Holders::default(),
             queue: WaitQueue::default(),
             contention: Contention::new(settings.commit_interval),
+            active_writers: ActiveWriters::new(settings.lease / WRITER_WINDOWS_PER_LEASE, now),
             transfers: TransferCache::new(),
             open_inodes: OpenInodes::default(),
             streams: HashMap::default(),
@@ -101,7 +106,10 @@ impl LockTable {
     }
 
     pub fn drain_events(&mut self) -> impl Iterator<Item = (ClientId, LockEvent)> {
-        self.events.drain(..)
+        let probes = self.active_writers.probes.drain(..);
+        self.events
+            .drain(..)
+            .chain(probes.map(|(client_id, directory)| (client_id, LockEvent::ProbeWriter(directory))))
     }
 
     pub fn count_ranges(&self) -> usize {
@@ -139,15 +147,7 @@ impl LockTable {
         client_id: ClientId,
         LockRequest { request_id, ticket, locks }: LockRequest,
     ) {
-        // A writer that already holds the directory's time requests only the name.
-        for lock in &locks {
-            if let Some(KeyFields { inode, kind, .. }) = lock.required.start.parse_fields()
-                && let (KeyKind::DirectoryTime, LockMode::ConcurrentWrite)
-                | (KeyKind::DirectoryEntry, LockMode::Exclusive) = (kind, lock.mode)
-            {
-                self.contention.record_write_request(inode, client_id, self.now);
-            }
-        }
+        locks.iter().for_each(|lock| self.record_directory_request(client_id, lock));
         self.last_number += 1;
         let id = WaiterId { ticket: ticket.unwrap_or(self.last_number), arrival_number: self.last_number };
         let waiter = Waiter {
@@ -155,11 +155,36 @@ impl LockTable {
             request_id,
             locks,
             unlocked_times: Vec::new(),
+            has_joined_survey: false,
             blocker_count: 0,
             dependents: Vec::new(),
             is_stalled: false,
         };
         self.evaluate_request(id, waiter);
+        self.evaluate_unblocked();
+    }
+
+    fn record_directory_request(&mut self, client_id: ClientId, lock: &LockSpec) {
+        let Some(KeyFields { inode, kind, .. }) = lock.required.start.parse_fields() else { return };
+        match (kind, lock.mode) {
+            // A writer that already holds the directory's time requests only the name.
+            (KeyKind::DirectoryTime, LockMode::ConcurrentWrite)
+            | (KeyKind::DirectoryEntry, LockMode::Exclusive) => {
+                self.contention.record_write_request(inode, client_id, self.now);
+                if self.contention.is_contended(inode) {
+                    self.active_writers.record_write(inode, client_id);
+                }
+            }
+            (KeyKind::DirectoryEntry, _) if self.contention.is_contended(inode) => {
+                self.active_writers.record_name_request(inode, client_id)
+            }
+            _ => {}
+        }
+    }
+
+    pub fn record_probe_answer(&mut self, client_id: ClientId, directory: InodeNumber, is_writing: bool) {
+        self.active_writers.record_answer(directory, client_id, is_writing);
+        self.evaluate_unblocked();
     }
 
     /// Grants exclusively those of `ranges` that no other client holds or waits for.
@@ -218,6 +243,7 @@ impl LockTable {
 
     pub fn record_directory_commit(&mut self, client_id: ClientId, directory: InodeNumber) {
         self.contention.record_commit(directory, client_id, self.now);
+        self.active_writers.record_commit(directory, client_id);
     }
 
     /// Advances the table's clock. A request that waits for a silent holder also lists locks that the holder does
@@ -225,6 +251,7 @@ impl LockTable {
     pub fn advance_time(&mut self, now: Duration) {
         self.now = now;
         self.contention.remove_expired(now);
+        self.active_writers.advance_time(now, |directory| self.contention.is_contended(directory));
         let mut dependents = Vec::new();
         for stream in self.streams.values() {
             let overdue =
@@ -265,6 +292,8 @@ impl LockTable {
     }
 
     fn evaluate_unblocked(&mut self) {
+        let resumed_readers = std::mem::take(&mut self.active_writers.resumed_readers);
+        self.remove_blocker(resumed_readers);
         while let Some(id) = self.unblocked.pop_first() {
             if let Some(waiter) = self.queue.remove(id) {
                 self.evaluate_request(id, waiter);
@@ -277,7 +306,9 @@ impl LockTable {
         waiter.is_stalled = false;
         waiter.locks.retain(|lock| {
             let unlocked_time = get_time_directory(lock).filter(|directory| {
-                lock.mode == LockMode::Shared && self.contention.is_contended(*directory)
+                lock.mode == LockMode::Shared
+                    && self.contention.is_contended(*directory)
+                    && self.active_writers.has_concurrent_writers(*directory, waiter.client_id)
             });
             waiter.unlocked_times.extend(unlocked_time);
             unlocked_time.is_none()
@@ -291,6 +322,8 @@ impl LockTable {
         if let Some(predecessor) = predecessor.and_then(|other_id| self.queue.get_mut(other_id)) {
             predecessor.dependents.push(id);
             waiter.blocker_count = 1;
+        } else if !waiter.has_joined_survey && self.join_survey(id, &waiter) {
+            (waiter.has_joined_survey, waiter.blocker_count) = (true, 1);
         } else {
             waiter.blocker_count =
                 waiter.locks.iter().map(|lock| self.revoke_conflicts(id, waiter.client_id, lock)).sum();
@@ -302,6 +335,21 @@ impl LockTable {
             self.streams.entry(waiter.client_id).or_default().waiters.insert(id);
             self.queue.insert(id, waiter);
         }
+    }
+
+    /// Returns whether the request waits to learn who is writing a contended directory whose time it reads.
+    fn join_survey(&mut self, id: WaiterId, Waiter { client_id, locks, .. }: &Waiter) -> bool {
+        locks.iter().filter(|lock| lock.mode == LockMode::Shared).any(|lock| {
+            get_time_directory(lock).filter(|directory| self.contention.is_contended(*directory)).is_some_and(
+                |directory| {
+                    let holder_ids = self
+                        .holders
+                        .iter_overlapping(&lock.required)
+                        .flat_map(|(_, holders)| holders.iter_conflicts(*client_id, lock.mode));
+                    self.active_writers.join_survey(directory, (*client_id, id), holder_ids)
+                },
+            )
+        })
     }
 
     /// Makes request `id` depend on a revocation from each conflicting holder, and returns their number.

@@ -42,6 +42,7 @@ fn specify_file(mode: LockMode) -> LockSpec {
 struct Events {
     grants: Vec<(u64, Box<Grant>)>,
     revocations: Vec<(u64, Revocation)>,
+    probed_clients: Vec<u64>,
 }
 
 impl Events {
@@ -55,6 +56,7 @@ fn take_events(table: &mut LockTable) -> Events {
     for (ClientId(client), event) in table.drain_events() {
         match event {
             LockEvent::Grant(grant) => events.grants.push((client, grant)),
+            LockEvent::ProbeWriter(_) => events.probed_clients.push(client),
             LockEvent::Revoke(revocation) => events.revocations.push((client, revocation)),
         }
     }
@@ -131,7 +133,8 @@ fn request_for_a_silent_holder_stops_delaying_other_keys() {
 #[test]
 fn contended_directory_time_is_read_unlocked_until_its_writers_stop() {
     let mut table = create_table();
-    for client in 0..=CONTENDED_WRITER_CHANGES {
+    let writer_count = CONTENDED_WRITER_CHANGES + 2;
+    for client in 0..writer_count {
         let events = request_locks(&mut table, client, None, vec![specify_time(ConcurrentWrite)]);
         answer_revocations(&mut table, events);
     }
@@ -139,9 +142,14 @@ fn contended_directory_time_is_read_unlocked_until_its_writers_stop() {
     assert_eq!(contended.grants[0].1.unlocked_times, [DIRECTORY]);
     assert!(contended.revocations.is_empty());
 
-    table.advance_time(Duration::from_secs(5));
-    let idle = request_locks(&mut table, 99, None, vec![specify_time(Shared)]);
-    assert_eq!(idle.revocations.len() as u64, CONTENDED_WRITER_CHANGES + 1);
+    table.advance_time(Duration::from_millis(100));
+    let first_round = request_locks(&mut table, 99, None, vec![specify_time(Shared)]);
+    assert_eq!((first_round.probed_clients.len(), first_round.revocations.len()), (4, 0));
+    // Nobody answers the first round. In the second, only one client is writing.
+    table.advance_time(Duration::from_millis(300));
+    let second_round = take_events(&mut table).probed_clients.into_iter();
+    second_round.for_each(|client| table.record_probe_answer(ClientId(client), DIRECTORY, client == 0));
+    assert_eq!(take_events(&mut table).revocations.len() as u64, writer_count);
 }
 
 #[test]
@@ -318,7 +326,7 @@ impl ModelClient {
             Some(LockEvent::Revoke(revocation)) => {
                 self.release_range(Some(revocation.revocation_id), revocation.desired, revocation.retained);
             }
-            None => {}
+            Some(LockEvent::ProbeWriter(_)) | None => {}
         }
     }
 

@@ -227,6 +227,9 @@ impl SoftState {
             ClientMessage::DirectoryMoved(directory) => {
                 self.moved_directories.record_move(client_id, directory)
             }
+            ClientMessage::WriterProbed { directory, is_writing } => {
+                self.locks.record_probe_answer(client_id, directory, is_writing)
+            }
             ClientMessage::ReturnCredit(credit) => self.admission.return_credit(client_id, credit),
             ClientMessage::Open { .. } => {
                 return Err(StreamError::Protocol("second Open on one stream".into()));
@@ -341,6 +344,7 @@ impl SoftState {
                 grant.time = time;
                 (client_id, ServerMessage::Grant(grant))
             }
+            LockEvent::ProbeWriter(directory) => (client_id, ServerMessage::ProbeWriter(directory)),
             LockEvent::Revoke(revocation) => (client_id, ServerMessage::Revoke(revocation)),
         });
         let notifications = self.advisory.take_messages();

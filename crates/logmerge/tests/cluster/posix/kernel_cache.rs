@@ -120,11 +120,7 @@ fn attributes_under_constant_stat_follow_local_and_remote_changes() {
         let change = |round: u32| {
             let previous_time = mounts[0].metadata().unwrap().modified().unwrap();
             let mount_index = round as usize / 4 % 2;
-            let created = File::create(mounts[mount_index].join(round.to_string())).unwrap();
-            // Once several nodes keep writing a directory, its time waits for the commit (P6).
-            if mount_index != 0 && round > 32 {
-                created.sync_all().unwrap();
-            }
+            File::create(mounts[mount_index].join(round.to_string())).unwrap();
             assert!(mounts[0].metadata().unwrap().modified().unwrap() > previous_time, "round={round}");
             files[round as usize % 2].set_len(round.into()).unwrap();
         };

@@ -1,0 +1,30 @@
+//! This client's part in directories that several clients write.
+
+use logmerge_format::{InodeNumber, Key, KeyRange};
+use logmerge_rpc::messages::{ClientMessage, LockMode, WRITER_WINDOWS_PER_LEASE};
+
+use crate::Client;
+use crate::state::State;
+
+impl Client {
+    /// Whether this client may write the time of `directory` but not read it.
+    pub fn is_concurrent_writer(&self, directory: InodeNumber) -> bool {
+        self.shared.state.lock().locks.get_mode(&Key::for_directory_time(directory))
+            == Some(LockMode::ConcurrentWrite)
+    }
+}
+
+impl State {
+    pub fn answer_writer_probe(&self, directory: InodeNumber) {
+        self.metrics.writer_probes.inc();
+        let key = Key::for_directory_time(directory);
+        let window = self.environment.settings.lease / WRITER_WINDOWS_PER_LEASE;
+        let window_start =
+            self.environment.clock.get_wall_time_nanos().saturating_sub(window.as_nanos() as u64);
+        let is_recent =
+            self.items.get_uncommitted(&key).is_some_and(|change| change.ctime > Some(window_start));
+        // The commit record withdraws this answer, so it must follow it.
+        let is_unsent = self.pending_record.is_none() || self.items.has_open_changes(&KeyRange::for_key(key));
+        self.send(&ClientMessage::WriterProbed { directory, is_writing: is_recent && is_unsent });
+    }
+}
