@@ -11,7 +11,11 @@ use tokio::time::sleep;
 
 use crate::client::Shared;
 
-/// The client holds none of its mutexes during a call.
+/// Completes when the kernel's size is raised. The output is whether that size now exceeds every real one and stays so
+/// until the client next locks the inode, so that it needs no announcements.
+pub type SizeRaise = futures::future::BoxFuture<'static, bool>;
+
+/// The client holds none of its mutexes during a call, except for `raise_size`.
 #[async_trait]
 pub trait ClientListener: Send + Sync {
     /// Called before the locks on `inodes` are released or downgraded, for the inodes that have been passed to
@@ -19,6 +23,12 @@ pub trait ClientListener: Send + Sync {
     /// returns, operations on them still run, and what they write is committed before the release. Also called
     /// when the lease expires and after a fence; operations then wait for the session.
     async fn invalidate_inodes(&self, inodes: Vec<InodeNumber>);
+
+    /// Another client has extended an inode that has a [size watcher](crate::Operation::add_size_watcher). Called
+    /// under the client's mutex, so before any operation that reads a later size.
+    fn raise_size(self: Arc<Self>, _inode: InodeNumber, _size_bytes: u64) -> SizeRaise {
+        Box::pin(async { false })
+    }
 
     /// Called before any operation runs under the new client id. Every pending
     /// [`TransactionHandle`](crate::TransactionHandle) is already `Lost`.
@@ -35,8 +45,9 @@ pub trait ClientListener: Send + Sync {
     async fn handle_moved_directories(&self, _directories: Vec<InodeNumber>) {}
 }
 
-pub(crate) struct Invalidation {
-    pub inodes: Vec<InodeNumber>,
+pub(crate) enum Invalidation {
+    Pages(Vec<InodeNumber>),
+    Size(crate::sizes::PendingRaise),
 }
 
 impl Shared {
@@ -44,7 +55,11 @@ impl Shared {
         self.state.lock().listener.as_ref()?.upgrade()
     }
 
-    async fn invalidate_inodes(&self, Invalidation { inodes }: Invalidation) {
+    async fn run_invalidation(&self, invalidation: Invalidation) {
+        let inodes = match invalidation {
+            Invalidation::Pages(inodes) => inodes,
+            Invalidation::Size(raise) => return self.finish_raise(raise).await,
+        };
         if let Some(listener) = self.get_listener() {
             listener.invalidate_inodes(inodes.clone()).await;
         }
@@ -54,7 +69,7 @@ impl Shared {
 
 pub(crate) async fn run_invalidations(shared: Arc<Shared>, mut queue: mpsc::UnboundedReceiver<Invalidation>) {
     stream::poll_fn(|context| queue.poll_recv(context))
-        .for_each_concurrent(None, |invalidation| shared.invalidate_inodes(invalidation))
+        .for_each_concurrent(None, |invalidation| shared.run_invalidation(invalidation))
         .await;
 }
 

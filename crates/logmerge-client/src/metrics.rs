@@ -10,6 +10,7 @@ pub(crate) struct ClientMetrics {
     pub writer_probes: Counter,
     pub transferred_items: Counter,
     pub view_requests: Counter,
+    pub size_announcements: Counter,
     pub lookups: Counter,
     pub lookup_log_trees: Counter,
     pub scans: Counter,
@@ -36,6 +37,10 @@ impl ClientMetrics {
             ),
             transferred_items: register("client_transferred_items", "Items received in grants"),
             view_requests: register("client_view_requests", "Views requested apart from grants"),
+            size_announcements: register(
+                "client_size_announcements",
+                "Extensions of a file that waited for its readers",
+            ),
             lookups: register("client_lookups", "Item lookups that missed the item cache"),
             lookup_log_trees: register("client_lookup_log_trees", "Log trees read by item lookups"),
             scans: register("client_scans", "Range scans that missed the item cache"),

@@ -48,6 +48,8 @@ pub struct Operation<'a> {
     pub(crate) writes: Changes,
     /// A caller id, an inode and the key of its entry.
     pub(crate) offered_file: Option<(u32, InodeNumber, Key)>,
+    pub(crate) announcement: Option<crate::sizes::Announcement>,
+    pub(crate) is_writeback: bool,
     opened_inodes: SmallVec<[InodeNumber; 1]>,
     cached_inodes: SmallVec<[InodeNumber; 1]>,
     allocated_inode_count: usize,
@@ -222,6 +224,8 @@ impl<'a> Operation<'a> {
             misses: Misses::default(),
             writes: Changes::new(),
             offered_file: None,
+            announcement: None,
+            is_writeback: false,
             opened_inodes: SmallVec::new(),
             cached_inodes: SmallVec::new(),
             allocated_inode_count: 0,
@@ -389,6 +393,9 @@ impl<'a> Operation<'a> {
         if allocated_inode_count > 0 {
             (0..allocated_inode_count).for_each(|_| state.free_inodes.remove_first());
             state.prefetch_inode_group(0);
+        }
+        if let Some(announcement) = self.announcement {
+            state.send_announcement(announcement);
         }
         if writes.is_empty() {
             return;

@@ -28,6 +28,7 @@ impl Operation<'_> {
     /// Declares that this operation writes modified pages of `inode` back. If an invalidation waits for it, it is
     /// admitted on a full file system.
     pub fn declare_writeback(&mut self, inode: InodeNumber) {
+        self.is_writeback = true;
         if self.state.invalidation_counts.contains_key(&inode) {
             self.state.is_writing_back = true;
             self.use_delete_credit();
@@ -36,6 +37,11 @@ impl Operation<'_> {
 }
 
 impl Client {
+    /// The end of the lease, on the environment's monotonic clock.
+    pub fn get_lease_expiry(&self) -> std::time::Duration {
+        self.shared.state.lock().lease_expiry
+    }
+
     pub fn remove_page_writer(&self, inode: InodeNumber) {
         self.shared.state.lock().open_inodes.add_page_writers(inode, -1);
     }

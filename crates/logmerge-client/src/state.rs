@@ -21,6 +21,7 @@ use crate::locks::{
 };
 use crate::metrics::ClientMetrics;
 use crate::runner::{OperationContext, OperationId};
+use crate::sizes::{RemoteWatch, SizeWatch};
 use crate::stream::Stream;
 
 /// Wakes the tasks that wait for the state.
@@ -34,7 +35,7 @@ pub(crate) struct Signals {
     pub confirmation_requested: Notify,
     pub directories_moved: Notify,
     /// Holds at most one entry for each revocation, lease expiry and fence.
-    invalidations: mpsc::UnboundedSender<Invalidation>,
+    pub invalidations: mpsc::UnboundedSender<Invalidation>,
 }
 
 impl Signals {
@@ -78,6 +79,7 @@ pub(crate) struct State {
     pub max_sequence: Sequence,
     pub last_commit_sequence: Sequence,
     pub open_inodes: OpenInodes,
+    pub size_watches: BTreeMap<InodeNumber, SizeWatch>,
     /// The number of running invalidations of each inode that has any.
     pub invalidation_counts: BTreeMap<InodeNumber, u32>,
 
@@ -97,6 +99,7 @@ pub(crate) struct State {
     pub free_segments: VecDeque<SegmentId>,
     /// Exclusively locked inodes that another client had open at the time of the grant.
     pub open_elsewhere: BTreeSet<InodeNumber>,
+    pub watched_elsewhere: BTreeMap<InodeNumber, RemoteWatch>,
     pub advisory_locks: Vec<AdvisoryLock>,
     /// The operations that have been blocked and have not finished.
     pub operations: HashMap<OperationId, OperationContext>,
@@ -127,6 +130,7 @@ impl State {
             max_sequence: 0,
             last_commit_sequence: 0,
             open_inodes: OpenInodes::default(),
+            size_watches: BTreeMap::new(),
             invalidation_counts: BTreeMap::new(),
             client_id: None,
             lease_expiry: Duration::ZERO,
@@ -140,6 +144,7 @@ impl State {
             free_inodes: FreeInodes::default(),
             free_segments: VecDeque::new(),
             open_elsewhere: BTreeSet::new(),
+            watched_elsewhere: BTreeMap::new(),
             advisory_locks: Vec::new(),
             operations: HashMap::default(),
             sequential_reads: SequentialReads::default(),
@@ -162,6 +167,7 @@ impl State {
             max_sequence: self.max_sequence,
             last_commit_sequence: self.last_commit_sequence,
             open_inodes: std::mem::take(&mut self.open_inodes),
+            size_watches: std::mem::take(&mut self.size_watches),
             invalidation_counts: std::mem::take(&mut self.invalidation_counts),
             ..Self::new(self.environment.clone(), self.metrics.clone(), self.signals.clone())
         };
@@ -222,7 +228,7 @@ impl State {
         for inode in &inodes {
             *self.invalidation_counts.entry(*inode).or_default() += 1;
         }
-        self.signals.invalidations.send(Invalidation { inodes }).is_ok()
+        self.signals.invalidations.send(Invalidation::Pages(inodes)).is_ok()
     }
 
     pub fn invalidate_open_inodes(&mut self) {

@@ -26,6 +26,7 @@ pub(crate) enum PendingRequest {
     Locks(Option<(OperationId, oneshot::Sender<()>)>),
     View(oneshot::Sender<Box<logmerge_rpc::messages::View>>),
     OpenElsewhere(oneshot::Sender<bool>),
+    Announcement(crate::sizes::Announcement),
     Advisory(AdvisoryAction, AdvisoryLock, oneshot::Sender<Option<AdvisoryLock>>),
     Segments,
     InodeGroup,
@@ -33,6 +34,7 @@ pub(crate) enum PendingRequest {
 
 pub(crate) struct Stream {
     sender: Sender<ClientMessage>,
+    pub opened_tick: u64,
     pub requests: HashMap<RequestId, PendingRequest>,
     pub grant_count: u64,
     /// The ids and inodes of unanswered `ConfirmAdvisoryLocks`, and whether their confirmation has started.
@@ -49,6 +51,7 @@ impl State {
         self.metrics.streams.inc();
         self.stream = Some(Stream {
             sender,
+            opened_tick: self.tick,
             requests: HashMap::default(),
             grant_count: 0,
             reported_grant_count: 0,
@@ -59,6 +62,7 @@ impl State {
             locks: self.locks.iter_held(&KeyRange::for_all_keys()).collect(),
             released: self.early_releases.released.clone(),
             open_inodes: self.open_inodes.to_vec(),
+            watched_inodes: self.report_all_size_watches(),
             advisory_locks: self.advisory_locks.clone(),
             credit: self.compute_held_credit(),
             time: self.time,
@@ -198,6 +202,14 @@ impl State {
                 self.signals.directories_moved.notify_one();
             }
             ServerMessage::ProbeWriter(directory) => self.answer_writer_probe(directory),
+            ServerMessage::RaiseSize { announcement_id, inode, size_bytes } => {
+                self.start_raise(announcement_id, inode, size_bytes);
+            }
+            ServerMessage::SizeAnnounced { request_id, is_watched } => {
+                if let Some(PendingRequest::Announcement(announcement)) = self.remove_request(request_id) {
+                    self.finish_announcement(request_id, announcement, is_watched);
+                }
+            }
             ServerMessage::SweepOrphans => self.signals.sweep_requested.notify_one(),
             message => tracing::warn!(?message, "unexpected message from the leader"),
         }

@@ -135,18 +135,25 @@ impl FileSystem {
             if inode.has_flag(InodeValue::TRUNCATION_PENDING) {
                 return Ok(None);
             }
+            let old_bytes = inode.value.size_bytes;
             let output = modify(operation, &mut inode)?;
             inode.store(operation)?;
-            Ok(Some((output, inode.has_flag(InodeValue::TRUNCATION_PENDING), operation.get_transaction())))
+            let announcement = operation.announce_size(number, old_bytes, inode.value.size_bytes);
+            let is_truncating = inode.has_flag(InodeValue::TRUNCATION_PENDING);
+            Ok(Some((output, is_truncating, announcement, operation.get_transaction())))
         };
         loop {
-            let Some((output, is_truncating, transaction)) = self.run_change(&[number], try_modify).await?
+            let Some((output, is_truncating, announcement, transaction)) =
+                self.run_change(&[number], try_modify).await?
             else {
                 let _ = Box::pin(reclaim_inode(&self.shared.client, number)).await?;
                 continue;
             };
             if let Some(handle) = handle {
                 handle.record_change(transaction);
+            }
+            if let Some(reply) = announcement {
+                Box::pin(self.wait_for_watchers(number, reply)).await?;
             }
             if is_truncating {
                 self.finish_cleanup(Cleanup::MoreChunks(number)).await;

@@ -70,6 +70,7 @@ pub(crate) struct FileDescription {
     pub inode: InodeNumber,
     pub status: Arc<HandleStatus>,
     pub is_page_writer: AtomicBool,
+    pub is_size_watcher: AtomicBool,
 }
 
 impl Drop for FileDescription {
@@ -77,6 +78,9 @@ impl Drop for FileDescription {
         self.release_locks_in_background();
         if *self.is_page_writer.get_mut() {
             self.shared.client.remove_page_writer(self.inode);
+        }
+        if *self.is_size_watcher.get_mut() {
+            self.shared.client.remove_size_watcher(self.inode);
         }
         self.shared.client.close_inode(self.inode);
         self.shared.orphans.handle_close(self.inode);
@@ -129,6 +133,7 @@ impl File {
             inode,
             status: Arc::default(),
             is_page_writer: false.into(),
+            is_size_watcher: false.into(),
         };
         Self { description: Arc::new(description), caller: file_system.caller }
     }
@@ -152,7 +157,10 @@ impl File {
         self.description.status.check_usable(self.inode())
     }
 
-    async fn inspect_inode<T>(&self, inspect: impl Fn(&mut Operation<'_>, &Inode) -> Result<T>) -> Result<T> {
+    pub(crate) async fn inspect_inode<T>(
+        &self,
+        inspect: impl Fn(&mut Operation<'_>, &Inode) -> Result<T>,
+    ) -> Result<T> {
         let FileDescription { shared, inode, status, .. } = &*self.description;
         let load_and_inspect = |operation: &mut Operation<'_>| {
             let inode = Inode::load_open(operation, *inode, LockMode::Shared, status)?;

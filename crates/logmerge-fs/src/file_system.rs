@@ -63,6 +63,9 @@ pub trait Kernel: Send + Sync {
     /// Writes back and drops the pages of `bytes` that were read before the call.
     async fn invalidate_range(&self, inode: InodeNumber, bytes: std::ops::Range<u64>);
 
+    /// Another client has extended a file that is [watched](crate::File::watch_size). Called under the client's mutex.
+    fn raise_size(self: Arc<Self>, inode: InodeNumber, size_bytes: u64) -> crate::SizeRaise;
+
     /// Returns when [`File::unlock_all`](crate::File::unlock_all) has started for each file that was closed before
     /// the call. `has_closed_descriptor` is whether a file in question has had a call of
     /// [`File::close_descriptor`](crate::File::close_descriptor). Calls do not overlap.
@@ -172,6 +175,11 @@ impl FileSystem {
         self.shared.client.transport().environment()
     }
 
+    /// The time, on the environment's monotonic clock, after which the [`Kernel`] must not use its caches.
+    pub fn get_lease_expiry(&self) -> std::time::Duration {
+        self.shared.client.get_lease_expiry()
+    }
+
     /// How often this client has been fenced and has rejoined.
     pub fn fence_count(&self) -> u64 {
         self.shared.fence_count.load(Ordering::Acquire)
@@ -266,6 +274,16 @@ impl ClientListener for Shared {
         if let Some(kernel) = self.get_kernel() {
             kernel.invalidate_pages(inodes).await;
         }
+    }
+
+    fn raise_size(self: Arc<Self>, inode: InodeNumber, size_bytes: u64) -> crate::SizeRaise {
+        let raise = self.get_kernel().map(|kernel| kernel.raise_size(inode, size_bytes));
+        Box::pin(async move {
+            // The last reference must not be dropped under the client's mutex.
+            drop(self);
+            let Some(raise) = raise else { return false };
+            raise.await
+        })
     }
 
     async fn finish_closes(&self, inodes: Vec<InodeNumber>) {

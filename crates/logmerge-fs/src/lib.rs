@@ -36,6 +36,7 @@ mod pages;
 mod path;
 mod remove;
 mod rename;
+mod sizes;
 mod types;
 mod xattr;
 
@@ -45,7 +46,7 @@ pub use directory::Directory;
 pub use error::{Error, Result};
 pub use file::{File, MAX_ATOMIC_BYTES, ReadMode, WriteMode};
 pub use file_system::{Caller, FileSystem, Kernel, Options};
-pub use logmerge_client::MetadataCache;
+pub use logmerge_client::{MetadataCache, SizeRaise};
 pub use logmerge_format::{CHUNK_BYTES, InodeNumber, MAX_NAME_BYTES, Sequence, Timestamp};
 pub use logmerge_rpc::messages::SpaceStatus;
 pub use types::*;

@@ -50,6 +50,15 @@ impl BypassingWrites {
 }
 
 impl File {
+    /// Until the result is dropped, `data` replaces the bytes at `offset` in each writeback.
+    pub fn override_writebacks(&self, offset: u64, data: Bytes) -> impl Send + use<> {
+        self.description.shared.bypassing_writes.register_write(BypassingWrite {
+            inode: self.inode(),
+            offset,
+            data,
+        })
+    }
+
     /// Declares, once, that cached pages may be modified through this handle. Until it is closed, they are read under
     /// the exclusive lock, because their writeback during a revocation could not wait for that lock.
     pub async fn allow_page_writes(&self) -> Result<()> {

@@ -18,6 +18,7 @@ use tokio_util::sync::CancellationToken;
 use crate::MountOptions;
 use crate::directory_times::DirectoryTimePolicy;
 use crate::handles::HandleTable;
+use crate::kernel_size::KernelSizes;
 use crate::metadata_cache::KernelMetadataCache;
 use crate::moved_directories::DirectoryLocations;
 use crate::open::OpenFile;
@@ -28,6 +29,7 @@ use crate::placement::ThreadPlacement;
 use crate::process::ThreadStatus;
 use crate::request_barrier::RequestBarrier;
 use crate::stale::{RetainedAttributes, Retries};
+use crate::watchdog::Watchdog;
 
 pub trait ErrorReply: Send + 'static {
     fn send_error(self, errno: Errno);
@@ -72,6 +74,8 @@ pub struct MountState {
     pub files: HandleTable<OpenFile>,
     pub directories: HandleTable<Arc<Directory>>,
     pub page_cache: Arc<KernelPageCache>,
+    pub sizes: Arc<KernelSizes>,
+    pub watchdog: Arc<Watchdog>,
     pub metadata_cache: Arc<KernelMetadataCache>,
     pub directory_time_policy: DirectoryTimePolicy,
     pub permissions: KernelPermissions,
@@ -97,6 +101,8 @@ impl MountState {
         options: MountOptions,
     ) -> std::io::Result<Self> {
         let metrics = &file_system.environment().metrics;
+        let lease = file_system.environment().settings.lease;
+        let watchdog = Arc::new(Watchdog::new(lease)?);
         Ok(Self {
             placement: if options.no_thread_placement {
                 None
@@ -114,6 +120,8 @@ impl MountState {
             files: HandleTable::new(),
             directories: HandleTable::new(),
             page_cache: Arc::new(KernelPageCache::new(file_system.environment())),
+            sizes: Arc::new(KernelSizes::new(watchdog.clone(), lease)),
+            watchdog,
             mount_point,
             own_threads: OwnThreads::default(),
             directory_locations: DirectoryLocations::default(),
@@ -205,9 +213,12 @@ impl Adapter {
         operation: impl FnOnce(Context) -> F,
     ) {
         let (state, request_id, thread_id) = (&self.0, request.request_id(), request.pid());
-        let finish = move |state: &MountState, result| match result {
-            Ok(output) => send(reply, output),
-            Err(error) => reply.send_error(state.convert_error(&error, thread_id)),
+        let finish = move |state: &MountState, result| {
+            match result {
+                Ok(output) => send(reply, output),
+                Err(error) => reply.send_error(state.convert_error(&error, thread_id)),
+            }
+            state.sizes.record_sent_reply(thread_id);
         };
         state.request_counter.inc();
         let caller = Caller { id: thread_id, uid: request.uid().unwrap_or(u32::MAX) };

@@ -31,6 +31,10 @@ impl<T> HandleTable<T> {
         self.values.read().get(&handle).map(inspect).ok_or(Error::from_errno(libc::EBADF))
     }
 
+    pub fn filter_map<R>(&self, inspect: impl FnMut(&T) -> Option<R>) -> Vec<R> {
+        self.values.read().values().filter_map(inspect).collect()
+    }
+
     pub fn find_map<R>(&self, inspect: impl FnMut(&T) -> Option<R>) -> Option<R> {
         self.values.read().values().find_map(inspect)
     }

@@ -2,9 +2,10 @@
 
 use std::ops::Range;
 use std::path::Path;
+use std::sync::Arc;
 
 use async_trait::async_trait;
-use logmerge_fs::{InodeNumber, Kernel};
+use logmerge_fs::{InodeNumber, Kernel, SizeRaise};
 use logmerge_runtime::HashSet;
 use rustix::fs::{AtFlags, CWD, StatxFlags};
 
@@ -29,7 +30,17 @@ impl Kernel for MountState {
     async fn invalidate_pages(&self, inodes: Vec<InodeNumber>) {
         for inode in inodes {
             self.page_cache.clone().invalidate_inode(inode).await;
+            self.sizes.wait_for_refresh(inode).await;
         }
+    }
+
+    fn raise_size(self: Arc<Self>, inode: InodeNumber, size_bytes: u64) -> SizeRaise {
+        let raise = self.sizes.apply_announcement(inode, size_bytes);
+        Box::pin(async move {
+            // The last reference must not be dropped under the client's mutex.
+            drop(self);
+            raise.await
+        })
     }
 
     async fn invalidate_range(&self, inode: InodeNumber, bytes: Range<u64>) {

@@ -1,17 +1,19 @@
 //! Mounts a [`FileSystem`] through FUSE.
 //!
-//! The kernel caches only what the client has locked (I10): `metadata_cache` covers names and attributes, and
-//! `page_cache` covers file contents.
+//! The kernel caches only what the client has locked (I10): `metadata_cache` covers names and attributes,
+//! `page_cache` file contents, `kernel_size` file sizes, and `watchdog` the end of the lease.
 
 mod convert;
 mod directory_times;
 mod dispatch;
 mod handles;
 mod kernel;
+mod kernel_size;
 mod metadata_cache;
 mod moved_directories;
 mod namespace;
 mod negotiate;
+mod notifications;
 mod open;
 mod own_mount;
 mod page_cache;
@@ -22,6 +24,7 @@ mod replies;
 mod request_barrier;
 mod requests;
 mod stale;
+mod watchdog;
 
 use std::io;
 use std::os::fd::AsFd;
@@ -34,6 +37,7 @@ use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::dispatch::{Adapter, MountState};
+pub use crate::watchdog::{WATCHDOG_ARGUMENT, run_watchdog};
 
 const MAX_DEFAULT_THREAD_COUNT: usize = 4;
 /// Fixed by `fuser`.
@@ -60,13 +64,14 @@ pub struct Mount {
     unmounter: Option<SessionUnmounter>,
     session_result: oneshot::Receiver<io::Result<()>>,
     _metadata_cache_task: AbortOnDropHandle<()>,
+    _lease_task: AbortOnDropHandle<()>,
     /// Occupies, without touching it, the request buffer that `fuser` frees after the handshake. The allocator
     /// would otherwise zero that memory for a thread's buffer, which makes all 16 MiB resident.
     _handshake_memory: Vec<u8>,
 }
 
 /// Mounts `file_system` (connected with `Options::for_mount`) and serves it on background threads. A mount made by
-/// root is open to every user; the kernel checks permissions.
+/// root is open to every user; the kernel checks permissions. The program must handle [`WATCHDOG_ARGUMENT`].
 pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountOptions) -> io::Result<Mount> {
     if options.thread_count == Some(0) {
         return Err(io::Error::new(io::ErrorKind::InvalidInput, "thread_count must be at least 1"));
@@ -95,6 +100,11 @@ pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountO
         io::Result::Ok((session, Vec::with_capacity(REQUEST_BUFFER_BYTES)))
     };
     let (mut session, handshake_memory) = tokio::task::spawn_blocking(start_session).await??;
+    state
+        .watchdog
+        .start_process(session.as_fd())
+        .map_err(|error| io::Error::new(error.kind(), format!("start watchdog failed: {error}")))?;
+    let lease_task = AbortOnDropHandle::new(tokio::spawn(state.clone().publish_lease()));
     state.page_cache.set_notifier(session.notifier());
     file_system.set_kernel(Arc::<MountState>::downgrade(&state));
     let device = session.as_fd().try_clone_to_owned()?;
@@ -113,6 +123,7 @@ pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountO
         unmounter,
         session_result,
         _metadata_cache_task: metadata_cache_task,
+        _lease_task: lease_task,
         _handshake_memory: handshake_memory,
     })
 }

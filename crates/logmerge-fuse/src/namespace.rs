@@ -25,6 +25,7 @@ impl Context {
             self.state.directory_locations.record_invalidation(directory);
         }
         let (attributes, file) = result?;
+        self.state.sizes.record_reply(self.thread_id(), &attributes);
         if let Some(file) = file {
             self.state.retries.pin_file(self.thread_id(), file);
         }
@@ -65,6 +66,7 @@ impl Context {
             result = self.file_system.get_attributes_for_walk(inode, true).await;
         }
         if let Ok((attributes, _)) = &result {
+            self.state.sizes.record_reply(self.thread_id(), attributes);
             self.refresh_permissions(attributes, true).await;
         }
         match result.map(|(attributes, _)| attributes) {

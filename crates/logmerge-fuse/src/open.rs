@@ -10,6 +10,7 @@ use logmerge_fs::{
 };
 
 use crate::dispatch::Context;
+use crate::kernel_size::SizeHandle;
 use crate::page_cache::MappableHandle;
 use crate::process::ThreadStatus;
 
@@ -17,6 +18,7 @@ pub struct OpenFile {
     file: File,
     uses_page_cache: bool,
     _mappable_handle: Option<MappableHandle>,
+    size_handle: SizeHandle,
 }
 
 pub type OpenReply = (FileHandle, FopenFlags);
@@ -30,7 +32,8 @@ impl Context {
         self.state.files.inspect(handle, |open_file| open_file.file.with_caller(self.file_system.caller()))
     }
 
-    pub async fn register_file(&self, file: File, flags: OpenFlags) -> Result<OpenReply> {
+    /// `is_emptied` is whether the kernel sets the size to 0 after the reply.
+    pub async fn register_file(&self, file: File, flags: OpenFlags, is_emptied: bool) -> Result<OpenReply> {
         let state = &self.state;
         // The page cache would place an append at the size that the kernel last saw. A write-only file
         // cannot be mapped, so it needs no pages.
@@ -42,6 +45,18 @@ impl Context {
             file.allow_page_writes().await?;
             mappable_handle = Some(state.page_cache.register_mappable_handle(file.inode()));
         }
+        let size_handle = state.sizes.register_handle(file.inode(), flags)?;
+        let announcement_count = if is_emptied { state.sizes.count_announcements(file.inode()) } else { 0 };
+        let mut watched_bytes = 0;
+        if flags.acc_mode() != OpenAccMode::O_WRONLY {
+            watched_bytes = file.watch_size().await?;
+            state.sizes.raise_size(file.inode(), watched_bytes).await;
+        }
+        if is_emptied {
+            self.prepare_size_assignment(file.inode(), announcement_count, watched_bytes, true).await;
+        } else if flags.acc_mode() != OpenAccMode::O_RDONLY && state.sizes.may_be_unbounded(file.inode()) {
+            Box::pin(self.restore_size(&file)).await?;
+        }
         let mut reply_flags = FopenFlags::empty();
         reply_flags.set(FopenFlags::FOPEN_DIRECT_IO, !uses_page_cache);
         // FLUSH is the only notice that a `close` must release the process's `fcntl` locks.
@@ -49,9 +64,29 @@ impl Context {
             .set(FopenFlags::FOPEN_NOFLUSH, state.options.local_posix_locks && !state.options.legacy_kernel);
         state.retries.finish_retry(self.thread_id());
         Ok((
-            state.files.insert(OpenFile { file, uses_page_cache, _mappable_handle: mappable_handle }),
+            state.files.insert(OpenFile {
+                file,
+                uses_page_cache,
+                _mappable_handle: mappable_handle,
+                size_handle,
+            }),
             reply_flags,
         ))
+    }
+
+    async fn restore_size(&self, file: &File) -> Result<()> {
+        self.synchronize_size(file, file.get_size().await?).await.map(drop)
+    }
+
+    /// Gives the kernel the size of each file that is open for writing.
+    pub async fn restore_sizes(self) {
+        let files = self.state.files.filter_map(|open_file| {
+            Some((open_file.size_handle.clone_if_writable()?, open_file.file.clone()))
+        });
+        for (_size_handle, file) in files {
+            // The next request reports a file that a fence has made unusable.
+            let _ = self.restore_size(&file).await;
+        }
     }
 
     pub async fn open_file(
@@ -62,7 +97,7 @@ impl Context {
     ) -> Result<OpenReply> {
         let file = self.file_system.open(inode).await?;
         truncate_on_open(&file, flags, clear_setid).await?;
-        self.register_file(file, flags).await
+        self.register_file(file, flags, has_flag(flags, libc::O_TRUNC)).await
     }
 
     /// The kernel sends CREATE after a lookup that found nothing, and checks no permission on the result. If the
@@ -87,7 +122,9 @@ impl Context {
         if is_exclusive || !self.state.retries.is_retrying(self.thread_id()) {
             let (file, attributes) =
                 self.file_system.create(parent, name, options).await.map_err(convert_conflict)?;
-            return Ok((attributes, self.register_file(file, flags).await?));
+            // The size of a new file matters only if it is readable.
+            let is_readable = flags.acc_mode() != OpenAccMode::O_WRONLY;
+            return Ok((attributes, self.register_file(file, flags, is_readable).await?));
         }
         // If the name is now a symlink or a special file, only the kernel can open it, so `ESTALE` must reach it.
         self.state.retries.finish_retry(self.thread_id());
@@ -106,7 +143,7 @@ impl Context {
             }
             attributes = truncate_on_open(&file, flags, clear_setid).await?.unwrap_or(attributes);
         }
-        Ok((attributes, self.register_file(file, flags).await?))
+        Ok((attributes, self.register_file(file, flags, true).await?))
     }
 
     pub async fn close_file(&self, handle: FileHandle) -> Result<()> {
@@ -125,8 +162,14 @@ impl Context {
         if !fills_pages {
             return file.read_slices(offset, length, ReadMode::Direct).await;
         }
-        let mode = self.state.page_cache.prepare_read(file.inode()).await;
+        self.state.sizes.record_request(self.thread_id(), file.inode());
+        let mode = self.state.page_cache.prepare_read(file.inode(), offset..offset + length as u64).await;
         let slices = file.read_slices(offset, length, mode).await?;
+        let read_bytes = slices.iter().map(Bytes::len).sum::<usize>();
+        if read_bytes < length {
+            self.prepare_last_page(&file, if read_bytes == 0 { 0 } else { offset + read_bytes as u64 })
+                .await?;
+        }
         self.state.page_cache.record_fill(file.inode(), self.file_system.fence_count());
         Ok(slices)
     }
@@ -145,10 +188,13 @@ impl Context {
             return file.write_bytes(data, mode, false).await.map(drop);
         }
         self.state.permissions.wait_for_refresh(file.inode()).await;
+        let (sizes, length) = (&self.state.sizes, data.len() as u64);
+        sizes.wait_for_refresh(file.inode()).await;
         let clear_setid = write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
         let is_append = has_flag(flags, libc::O_APPEND);
-        if self.state.files.inspect(handle, |open_file| open_file.uses_page_cache)? {
-            let bytes = offset..offset + data.len() as u64;
+        let true_offset = if self.state.files.inspect(handle, |open_file| open_file.uses_page_cache)? {
+            // A page that was read again before this request arrived lacks the data, and may be written back.
+            let _writeback_guard = (!is_append).then(|| file.override_writebacks(offset, data.clone()));
             // `fcntl` can add `O_APPEND` to such a file.
             let write = |adds_pages| {
                 file.write_bytes(
@@ -157,15 +203,20 @@ impl Context {
                     clear_setid,
                 )
             };
-            if page_cache.write_through(file.inode(), bytes, write).await? != offset {
+            let true_offset =
+                Box::pin(page_cache.write_through(file.inode(), offset..offset + length, write)).await?;
+            if true_offset != offset {
                 // The pages have the data at the wrong offset, and one of them may be locked until the reply.
                 tokio::spawn(page_cache.clone().invalidate_inode(file.inode()));
             }
             page_cache.record_fill(file.inode(), self.file_system.fence_count());
-        } else if is_append {
-            file.write_bytes(data, WriteMode::Append, clear_setid).await?;
+            true_offset
         } else {
-            file.write_bytes(data, WriteMode::Direct { offset }, clear_setid).await?;
+            let mode = if is_append { WriteMode::Append } else { WriteMode::Direct { offset } };
+            file.write_bytes(data, mode, clear_setid).await?
+        };
+        if sizes.record_extension(self.thread_id(), file.inode(), offset + length) && true_offset > offset {
+            sizes.raise_size(file.inode(), true_offset + length).await;
         }
         // The kernel sends no FSYNC for a direct write. `O_SYNC` includes the bit of `O_DSYNC`.
         if has_flag(flags, libc::O_DSYNC) {
@@ -190,6 +241,7 @@ impl Context {
         }
         if !mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE) {
             file.extend_to(offset.saturating_add(length)).await?;
+            self.state.sizes.record_extension(self.thread_id(), file.inode(), offset + length);
         }
         Ok(())
     }

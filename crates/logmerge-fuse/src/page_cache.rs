@@ -11,7 +11,8 @@
 //!    passes and just after the last one, so that a process that keeps faulting falls under 3 and the series ends.
 //!    The wait doubles with each pass, so that the process cannot modify pages as fast as they are written back.
 //! 5. The kernel updates and unlocks a cached page before it sends the WRITE. If the page is then dropped, its next
-//!    READ must not overtake that WRITE.
+//!    READ must not overtake that WRITE. One that arrives first cannot be recognized, so a WRITE drops its pages if
+//!    they have been read since the previous WRITE.
 
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
@@ -23,6 +24,8 @@ use logmerge_runtime::{Counter, Environment, HashMap};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::sleep;
+
+use crate::notifications::run_until_blocked;
 
 /// 2 ms at the default lease.
 const FILL_DELAYS_PER_LEASE: u32 = 5000;
@@ -39,6 +42,8 @@ struct InodePages {
     repeated_pass_count: u32,
     /// Odd until a WRITE through the page cache is applied. The kernel sends one at a time.
     write_phase: u64,
+    /// The start and end of a range that contains every READ since the last such WRITE arrived.
+    read_bytes: Option<(u64, u64)>,
     /// A WRITE that was started during a pass has yet to drop its pages.
     has_transient_write: bool,
     /// READ requests that arrived during a pass and were answered during it.
@@ -98,15 +103,19 @@ impl KernelPageCache {
 
     /// A `length` of 0 extends to the end of the file.
     pub async fn run_pass(&self, inode: InodeNumber, offset: u64, length: u64) {
-        let Some(notifier) = self.notifier.get().cloned() else { return };
-        let result = tokio::task::spawn_blocking(move || {
-            notifier.inval_inode(INodeNo(inode.0), offset as i64, length as i64)
-        })
-        .await;
-        if let Ok(Err(error)) = result {
-            tracing::warn!(%inode, %error, "page invalidation failed");
-        }
+        let _ = tokio::task::spawn_blocking(self.prepare_pass(inode, offset, length)).await;
+    }
+
+    fn prepare_pass(&self, inode: InodeNumber, offset: u64, length: u64) -> impl FnOnce() + use<> {
         self.invalidation_counter.inc();
+        let notifier = self.notifier.get().cloned();
+        move || {
+            if let Some(Err(error)) =
+                notifier.map(|notifier| notifier.inval_inode(INodeNo(inode.0), offset as i64, length as i64))
+            {
+                tracing::warn!(%inode, %error, "page invalidation failed");
+            }
+        }
     }
 
     fn get_pages(&self, inode: InodeNumber) -> InodePages {
@@ -151,10 +160,14 @@ impl KernelPageCache {
     }
 
     /// Called before a READ that fills pages.
-    pub async fn prepare_read(&self, inode: InodeNumber) -> ReadMode {
+    pub async fn prepare_read(&self, inode: InodeNumber, bytes: Range<u64>) -> ReadMode {
         let is_transient =
             self.delay_fill(inode, |pages, is_late| pages.refill_count += u64::from(is_late)).await;
-        let phase = self.get_pages(inode).write_phase;
+        let add_read = |pages: &mut InodePages| {
+            let (start, end) = pages.read_bytes.unwrap_or((bytes.start, bytes.end));
+            pages.read_bytes = Some((start.min(bytes.start), end.max(bytes.end)));
+        };
+        let phase = self.update_pages(inode, add_read).write_phase;
         while !phase.is_multiple_of(2) {
             let write_applied = self.write_applied.notified();
             if self.get_pages(inode).write_phase != phase {
@@ -172,20 +185,33 @@ impl KernelPageCache {
         bytes: Range<u64>,
         write: impl FnOnce(bool) -> F,
     ) -> F::Output {
-        self.update_pages(inode, |pages| pages.write_phase += 1);
+        let mut may_be_overtaken = false;
+        self.update_pages(inode, |pages| {
+            pages.write_phase += 1;
+            may_be_overtaken =
+                pages.read_bytes.take().is_some_and(|(start, end)| start < bytes.end && bytes.start < end);
+        });
         let apply_guard = UpdateGuard { cache: self, inode, update: |pages| pages.write_phase += 1 };
         let _answer_guard =
             UpdateGuard { cache: self, inode, update: |pages| pages.has_transient_write = false };
-        // SAFETY: `sysconf` has no preconditions.
-        let page_bytes = unsafe { libc::sysconf(libc::_SC_PAGESIZE) } as u64;
+        let page_bytes = rustix::param::page_size() as u64;
         let whole_pages = bytes.start.next_multiple_of(page_bytes)..bytes.end / page_bytes * page_bytes;
         let is_transient = !whole_pages.is_empty()
             && self.delay_fill(inode, |pages, _| pages.has_transient_write = true).await;
         let adds_pages = !whole_pages.is_empty() && !is_transient;
         let output = write(adds_pages).await;
         drop(apply_guard);
-        if is_transient {
-            self.run_pass(inode, whole_pages.start, whole_pages.end - whole_pages.start).await;
+        if is_transient || may_be_overtaken {
+            // Leaves the FUSE thread, whose scheduling policy a new thread would inherit.
+            tokio::task::yield_now().await;
+            if !whole_pages.is_empty() {
+                self.run_pass(inode, bytes.start, whole_pages.end - bytes.start).await;
+            }
+        }
+        // A last page that is partly written stays locked until the reply, unless it was cached.
+        let rest_offset = if whole_pages.is_empty() { bytes.start } else { whole_pages.end };
+        if may_be_overtaken && rest_offset < bytes.end {
+            run_until_blocked(self.prepare_pass(inode, rest_offset, bytes.end - rest_offset)).await;
         }
         output
     }

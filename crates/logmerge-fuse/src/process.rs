@@ -54,6 +54,14 @@ impl ThreadStatistics {
         self.get_field(3) == Some("R")
     }
 
+    /// Whether a thread of this process is in an uninterruptible sleep, other than for the lock of its memory map.
+    pub fn is_waiting_for_page(thread_id: u32) -> bool {
+        Self::read(thread_id).get_field(3) == Some("D") && {
+            let function = read_short_file(thread_id, "wchan");
+            !["vma", "mmap", "gup", "user_pages"].iter().any(|part| function.contains(part))
+        }
+    }
+
     fn get_cpu_ticks(&self) -> Option<u64> {
         [14, 15].into_iter().map(|number| self.get_field(number)?.parse::<u64>().ok()).sum()
     }
@@ -68,6 +76,16 @@ pub struct ProgressProbe {
 impl ProgressProbe {
     pub fn new(thread_id: u32) -> Self {
         Self { thread_id, first_cpu_ticks: None }
+    }
+
+    /// Probes at each `interval` until the thread has progressed or `condition` is false.
+    pub async fn wait_while(mut self, interval: std::time::Duration, condition: impl Fn() -> bool) {
+        while condition() {
+            let probe = tokio::task::spawn_blocking(move || (!self.has_progressed()).then_some(self));
+            let Ok(Some(probe)) = probe.await else { return };
+            self = probe;
+            tokio::time::sleep(interval).await;
+        }
     }
 
     /// From the reply until it is applied, the thread is runnable or in an uninterruptible sleep within FUSE, and

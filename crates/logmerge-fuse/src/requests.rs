@@ -110,16 +110,20 @@ impl Filesystem for Adapter {
         reply.error(Errno::ENOTTY);
     }
 
-    fn getattr(&self, request: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+    /// With a `handle`, the caller is `lseek` or a cached read, and uses the kernel's size instead of the reply's.
+    fn getattr(&self, request: &Request, inode: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
         let (cache, thread_id, request_id) =
             (self.0.metadata_cache.clone(), request.pid(), request.request_id());
-        let send = move |reply, attributes| cache.send_attributes(thread_id, request_id, reply, &attributes);
-        self.respond(
-            request,
-            reply,
-            send,
-            |context| async move { context.get_attributes(to_inode(inode)).await },
-        );
+        let send = move |reply, (attributes, _size_handle)| {
+            cache.send_attributes(thread_id, request_id, reply, &attributes)
+        };
+        self.respond(request, reply, send, |context| async move {
+            let attributes = context.get_attributes(to_inode(inode)).await?;
+            let Some(handle) = handle else { return Ok((attributes, None)) };
+            let size_handle =
+                context.synchronize_size(&context.get_file(handle)?, attributes.size_bytes).await?;
+            Ok((attributes, Some(size_handle)))
+        });
     }
 
     fn setattr(
@@ -133,10 +137,21 @@ impl Filesystem for Adapter {
     ) {
         let changes = to_attribute_changes(changes, clear_setid);
         self.respond(request, reply, send_attributes, |context| async move {
-            let attributes = match handle {
+            let announcement_count = context.state.sizes.count_announcements(to_inode(inode));
+            let mut attributes = match handle {
                 Some(handle) => context.get_file(handle)?.set_attributes(changes).await?,
                 None => context.file_system.set_attributes(to_inode(inode), changes).await?,
             };
+            if attributes.file_type == logmerge_fs::FileType::Regular {
+                attributes.size_bytes = context
+                    .prepare_size_assignment(
+                        attributes.inode,
+                        announcement_count,
+                        attributes.size_bytes,
+                        false,
+                    )
+                    .await;
+            }
             if changes.permissions.or(changes.uid).or(changes.gid).is_some() {
                 context.state.permissions.record_local_change(&attributes);
             } else {
@@ -256,6 +271,7 @@ impl Filesystem for Adapter {
         let name = name.to_owned();
         self.respond(request, reply, send_entry, |context| async move {
             let attributes = context.file_system.link(to_inode(inode), to_inode(parent), name).await?;
+            context.state.sizes.record_reply(context.thread_id(), &attributes);
             context.state.permissions.record_reply(&attributes);
             Ok(attributes)
         });
@@ -310,7 +326,7 @@ impl Filesystem for Adapter {
             let options = context.build_file_options(to_inode(parent), mode, owner).await?;
             let (file, attributes) = context.file_system.create_unnamed(to_inode(parent), options).await?;
             context.state.permissions.record_reply(&attributes);
-            Ok((attributes, context.register_file(file, flags).await?))
+            Ok((attributes, context.register_file(file, flags, false).await?))
         });
     }
 

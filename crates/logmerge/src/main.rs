@@ -135,7 +135,14 @@ fn run_command(CommandLine { command, options }: CommandLine) -> anyhow::Result<
 }
 
 fn main() -> std::process::ExitCode {
-    let Err(error) = run_command(CommandLine::parse()) else {
+    let is_watchdog =
+        std::env::args_os().nth(1).is_some_and(|argument| argument == logmerge_fuse::WATCHDOG_ARGUMENT);
+    let result = if is_watchdog {
+        logmerge_fuse::run_watchdog().map_err(Into::into)
+    } else {
+        run_command(CommandLine::parse())
+    };
+    let Err(error) = result else {
         return std::process::ExitCode::SUCCESS;
     };
     if error.downcast_ref::<io::Error>().is_none_or(|error| error.kind() != io::ErrorKind::BrokenPipe) {

@@ -258,6 +258,7 @@ impl State {
         let open_inodes =
             ranges.iter().flat_map(|(range, _)| self.open_inodes.iter_locked(range)).collect::<Vec<_>>();
         self.open_inodes.mark_reported(&open_inodes);
+        self.report_size_watches(&open_inodes);
         if let Some(stream) = &mut self.stream {
             let (grant_count, ranges, time) = (stream.grant_count, ranges.clone(), self.time);
             stream.reported_grant_count = grant_count;
@@ -279,6 +280,7 @@ impl State {
             }
             if let Some((first, last)) = range.get_locked_inodes() {
                 self.open_elsewhere.extract_if(first..=last, |_| true).for_each(drop);
+                self.watched_elsewhere.extract_if(first..=last, |_, _| true).for_each(drop);
             }
         }
         self.evict_cache_entries();

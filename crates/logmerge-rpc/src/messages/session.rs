@@ -119,6 +119,8 @@ pub struct Grant {
     pub view: View,
     /// Inodes in the exclusive `locks` and `transfers` that other clients have reported open.
     pub open_elsewhere: Vec<InodeNumber>,
+    /// Those of them whose size other clients watch, and whether an `AnnounceSize` for each is unanswered.
+    pub watched_elsewhere: Vec<(InodeNumber, bool)>,
     /// The highest committed sequence. The client stamps above it.
     pub max_sequence: Sequence,
     pub time: HybridTime,
@@ -239,6 +241,8 @@ pub struct ClientReport {
     pub locks: Vec<(KeyRange, LockMode)>,
     pub released: ReleasedLocks,
     pub open_inodes: Vec<InodeNumber>,
+    /// See `WatchSize`.
+    pub watched_inodes: Vec<InodeNumber>,
     pub advisory_locks: Vec<AdvisoryLock>,
     /// Credit received and not yet returned, whether it is spent or not.
     pub credit: Credit,
@@ -326,6 +330,19 @@ pub enum ClientMessage {
     },
     /// The client has renamed this directory.
     DirectoryMoved(InodeNumber),
+    /// Subscribes to `RaiseSize` for an open inode. Precedes the release of its lock.
+    WatchSize(InodeNumber),
+    UnwatchSize(InodeNumber),
+    /// Sent under the exclusive lock. Answered by `SizeAnnounced` when every watcher has answered or is fenced.
+    AnnounceSize {
+        request_id: RequestId,
+        inode: InodeNumber,
+        size_bytes: u64,
+    },
+    /// Answers `RaiseSize`.
+    SizeRaised {
+        announcement_id: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -400,4 +417,14 @@ pub enum ServerMessage {
     DirectoriesMoved(Vec<InodeNumber>),
     /// Asks this client to delete the orphans that nobody has open.
     SweepOrphans,
+    /// Another client has extended a watched inode. Precedes every later grant of its lock.
+    RaiseSize {
+        announcement_id: u64,
+        inode: InodeNumber,
+        size_bytes: u64,
+    },
+    SizeAnnounced {
+        request_id: RequestId,
+        is_watched: bool,
+    },
 }

@@ -7,10 +7,12 @@ mod holders;
 mod open_inodes;
 mod policy;
 mod queue;
+mod sizes;
 mod table;
 #[cfg(test)]
 mod tests;
 mod transfers;
 
 pub(crate) use advisory::{AdvisoryRequest, AdvisoryTable};
+pub(crate) use sizes::SizeTable;
 pub(crate) use table::{LockEvent, LockRequest, LockTable};

@@ -17,7 +17,7 @@ use super::lease::Lease;
 use super::moved_directories::MovedDirectories;
 use super::outbox::{Outbox, OutboxSender};
 use super::validation::MAX_REQUEST_COUNT;
-use crate::locks::{AdvisoryRequest, AdvisoryTable, LockEvent, LockRequest, LockTable};
+use crate::locks::{AdvisoryRequest, AdvisoryTable, LockEvent, LockRequest, LockTable, SizeTable};
 
 /// Identifies one stream of one client.
 #[derive(Clone, Copy, Debug)]
@@ -66,6 +66,7 @@ pub(super) struct SoftState {
     unreported: BTreeSet<ClientId>,
     pub locks: LockTable,
     advisory: AdvisoryTable,
+    sizes: SizeTable,
     moved_directories: MovedDirectories,
     pub admission: Admission,
     /// The latest clock reading of any release or report.
@@ -84,6 +85,7 @@ impl SoftState {
             unreported: registered.clone(),
             locks: LockTable::new(settings, now),
             advisory: AdvisoryTable::default(),
+            sizes: SizeTable::default(),
             moved_directories: MovedDirectories::default(),
             admission: Admission::new(settings.clone()),
             time: 0,
@@ -110,6 +112,7 @@ impl SoftState {
         }
         self.locks.remove_client(client_id);
         self.advisory.replace_client(client_id, &[]);
+        self.sizes.replace_client(client_id, &[]);
         self.admission.remove_client(client_id);
         self.mark_reported(client_id);
     }
@@ -155,6 +158,7 @@ impl SoftState {
         self.time = self.time.max(report.time);
         self.admission.replace_client(client_id, report.credit);
         self.advisory.replace_client(client_id, &report.advisory_locks);
+        self.sizes.replace_client(client_id, &report.watched_inodes);
         self.mark_reported(client_id);
         if is_renewed { Ok(receiver) } else { Err(StreamError::NotRenewable) }
     }
@@ -209,6 +213,7 @@ impl SoftState {
             (!self.unreported.is_empty(), self.locks.count_client_waiters(client_id));
         let waiter_count = match message {
             ClientMessage::Advisory { .. } => waiter_count + self.advisory.count_client_requests(client_id),
+            ClientMessage::AnnounceSize { .. } => waiter_count + self.sizes.count_client_requests(client_id),
             _ => waiter_count,
         };
         let client = self.get_client(stream)?;
@@ -220,6 +225,11 @@ impl SoftState {
             ClientMessage::CloseInodes(inodes) => self.locks.open_inodes.remove_inodes(client_id, &inodes),
             ClientMessage::AdvisoryLocksConfirmed { confirmation_id } => {
                 self.advisory.confirm_locks(confirmation_id)
+            }
+            ClientMessage::WatchSize(inode) => self.sizes.watchers.add_inodes(client_id, &[inode]),
+            ClientMessage::UnwatchSize(inode) => self.sizes.watchers.remove_inodes(client_id, &[inode]),
+            ClientMessage::SizeRaised { announcement_id } => {
+                self.sizes.confirm_raise(client_id, announcement_id)
             }
             ClientMessage::ExtendRevocations => {
                 self.locks.restart_revocation_deadlines(client_id, self.advanced_at)
@@ -252,6 +262,9 @@ impl SoftState {
                 return self.locks.request_locks(client_id, LockRequest { request_id, ticket, locks });
             }
             ClientMessage::ReclaimLocks(ranges) => return self.locks.reclaim_locks(client_id, ranges),
+            ClientMessage::AnnounceSize { request_id, inode, size_bytes } => {
+                return self.sizes.announce_size(client_id, request_id, inode, size_bytes);
+            }
             ClientMessage::CheckOpenElsewhere { request_id, inode } => {
                 let holder_id = self
                     .locks
@@ -288,7 +301,12 @@ impl SoftState {
         }
         self.locks.advance_time(now);
         self.admission.advance_time(load, now);
-        for client_id in self.admission.iter_awaited_clients().chain(self.advisory.iter_awaited_clients()) {
+        for client_id in self
+            .admission
+            .iter_awaited_clients()
+            .chain(self.advisory.iter_awaited_clients())
+            .chain(self.sizes.iter_awaited_clients())
+        {
             self.clients.entry(client_id).and_modify(|client| client.lease.mark_awaited());
         }
         self.announce_cut(last_finalized_tree_id);
@@ -339,9 +357,11 @@ impl SoftState {
     pub fn dispatch_messages(&mut self) -> SmallVec<[Arc<Outbox>; 4]> {
         let mut outboxes = SmallVec::new();
         let time = self.time;
+        let size_messages = self.sizes.take_messages().into_iter();
         let lock_messages = self.locks.drain_events().map(|(client_id, event)| match event {
             LockEvent::Grant(mut grant) => {
                 grant.time = time;
+                grant.watched_elsewhere = self.sizes.filter_watched(client_id, &grant.open_elsewhere);
                 (client_id, ServerMessage::Grant(grant))
             }
             LockEvent::ProbeWriter(directory) => (client_id, ServerMessage::ProbeWriter(directory)),
@@ -349,7 +369,7 @@ impl SoftState {
         });
         let notifications = self.advisory.take_messages();
         for (client_id, message) in
-            lock_messages.chain(notifications).chain(self.admission.messages.drain(..))
+            size_messages.chain(lock_messages).chain(notifications).chain(self.admission.messages.drain(..))
         {
             if let Some(outgoing) = self.clients.get(&client_id).and_then(|client| client.outgoing.as_ref()) {
                 outboxes.extend(outgoing.push_message(message));

@@ -113,6 +113,15 @@ impl Cluster {
     }
 
     /// `node` is `ROLE-INDEX`.
+    /// The HTTP response of a node that was started with `LOGMERGE_METRICS_ADDRESS`.
+    pub fn get_metrics_page(&self, node: &str, path: &str) -> String {
+        let address = self.run_script(&format!(r#"grep -oP '"metrics_address":"\K[^"]+' {node}/log"#));
+        let mut stream = std::net::TcpStream::connect(address.trim()).unwrap();
+        let request = format!("GET {path} HTTP/1.1\r\nHost: localhost\r\n\r\n");
+        std::io::Write::write_all(&mut stream, request.as_bytes()).unwrap();
+        std::io::read_to_string(stream).unwrap()
+    }
+
     pub fn get_process_id(&self, node: &str) -> Pid {
         let text = std::fs::read_to_string(self.get_path(node).join("pid")).unwrap();
         Pid::from_raw(text.trim().parse().unwrap()).unwrap()

@@ -1,8 +1,5 @@
 //! Every repair, in one pass under load, and the commands that watch a cluster.
 
-use std::io::{Read, Write};
-use std::net::TcpStream;
-
 use rustix::process::Signal;
 
 use crate::fixture::{Cluster, wait_until};
@@ -91,17 +88,10 @@ fn every_role_exports_metrics_and_the_alert_rules_use_only_those() {
         .output()
         .unwrap();
     assert!(output.status.success(), "{output:?}");
-    let get_page = |node: &str, path: &str| {
-        let address = cluster.run_script(&format!(r#"grep -oP '"metrics_address":"\K[^"]+' {node}/log"#));
-        let mut stream = TcpStream::connect(address.trim()).unwrap();
-        write!(stream, "GET {path} HTTP/1.1\r\nHost: localhost\r\n\r\n").unwrap();
-        let mut response = String::new();
-        stream.read_to_string(&mut response).unwrap();
-        response
-    };
-    assert!(get_page("server-0", "/").starts_with("HTTP/1.1 404"));
+    assert!(cluster.get_metrics_page("server-0", "/").starts_with("HTTP/1.1 404"));
     wait_until(|| cluster.run_script("cat worker-0/log").contains("worker started"));
-    let pages = ["server-0", "store-0", "mount-0", "worker-0"].map(|node| get_page(node, "/metrics"));
+    let pages =
+        ["server-0", "store-0", "mount-0", "worker-0"].map(|node| cluster.get_metrics_page(node, "/metrics"));
     assert!(pages.iter().all(|page| page.contains("\nlogmerge_") && page.ends_with("# EOF\n")), "{pages:?}");
 
     let words =

@@ -6,7 +6,8 @@ use memmap2::{MmapOptions, MmapRaw};
 use rustix::process::Signal;
 
 use super::{
-    assert_no_mount_was_fenced, open_read_write, run_in_each_kernel_mode, run_threads, run_with_background,
+    assert_no_mount_was_fenced, get_round_count, open_read_write, run_in_each_kernel_mode, run_threads,
+    run_with_background,
 };
 
 /// A shared writable mapping of a whole file.
@@ -15,6 +16,22 @@ pub struct Mapping(MmapRaw);
 impl Mapping {
     pub fn new(file: &File) -> Self {
         Self(MmapRaw::map_raw(file).unwrap())
+    }
+
+    /// `length` may exceed the size of the file.
+    pub fn new_read_only(file: &File, length: usize) -> Self {
+        Self(MmapOptions::new().len(length).map_raw_read_only(file).unwrap())
+    }
+
+    /// Returns `None` where a load would raise `SIGBUS`.
+    pub fn try_read_byte(&self, offset: usize) -> Option<u8> {
+        assert!(offset < self.0.len());
+        let ((mut reader, writer), mut byte) = (std::io::pipe().unwrap(), [0]);
+        // SAFETY: `offset` is within the mapping, and only the kernel accesses the slice.
+        rustix::io::write(writer, unsafe { std::slice::from_raw_parts(self.0.as_ptr().add(offset), 1) })
+            .ok()?;
+        std::io::Read::read_exact(&mut reader, &mut byte).unwrap();
+        Some(byte[0])
     }
 
     fn read_byte(&self, offset: usize) -> u8 {
@@ -53,6 +70,26 @@ fn mappings_on_several_nodes_lose_no_store() {
             mappings[index].0.flush().unwrap();
         });
         assert!(fs::read(mounts[0].join("file")).unwrap().chunks(4096).all(|page| page[..3] == [50; 3]));
+    });
+}
+
+/// Each `open` drops the pages, and the fault that follows can overtake a WRITE.
+#[test]
+fn mapping_shows_a_write_that_races_a_page_fault() {
+    run_in_each_kernel_mode("", |_, [mount, ..]| {
+        fs::write(mount.join("file"), [0; 8192]).unwrap();
+        let file = open_read_write(mount.join("file"));
+        let mapping = Mapping::new(&file);
+        let refill_page = |index, _| match index {
+            0 | 1 => drop(File::open(mount.join("file")).unwrap()),
+            _ => drop(mapping.read_byte(0)),
+        };
+        run_with_background(4, refill_page, || {
+            for round in 0..get_round_count(10_000) {
+                file.write_all_at(&vec![round as u8; [1, 4096, 4097][round % 3]], 0).unwrap();
+                assert_eq!(mapping.read_byte(0), round as u8, "round={round}");
+            }
+        });
     });
 }
 

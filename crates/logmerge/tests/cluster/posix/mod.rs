@@ -5,6 +5,7 @@ mod conformance;
 mod contents;
 mod deletion;
 mod kernel_cache;
+mod lease_expiry;
 mod locks;
 mod mappings;
 mod names;
@@ -12,6 +13,7 @@ mod permissions;
 mod pipelines;
 mod programs;
 mod races;
+mod sizes;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -73,6 +75,11 @@ fn run_with_background(
         }
         foreground();
     });
+}
+
+/// The rounds of a race: `default_count`, unless `LOGMERGE_RACE_ROUNDS` is set.
+fn get_round_count(default_count: usize) -> usize {
+    std::env::var("LOGMERGE_RACE_ROUNDS").map_or(default_count, |count| count.parse().unwrap())
 }
 
 fn kill_leader(cluster: &Cluster) {

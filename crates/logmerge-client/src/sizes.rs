@@ -1,0 +1,168 @@
+//! File sizes that a kernel uses without asking its client. See `journal/kernel-file-size.md`.
+//!
+//! A client **watches** an inode that its kernel has open for reading, and tells the leader so before it releases the
+//! lock. The next exclusive grant lists the inode. Its holder then **announces** each larger size, and the operation
+//! returns only when every watcher has raised its kernel's copy.
+
+use logmerge_format::{FixedValue, InodeNumber, InodeValue, Key};
+use logmerge_rpc::messages::{ClientMessage, RequestId};
+use tokio::sync::oneshot;
+
+use crate::client::Shared;
+use crate::items::Changes;
+use crate::listener::SizeRaise;
+use crate::state::State;
+use crate::stream::PendingRequest;
+use crate::{Client, Operation};
+
+/// An inode that this client watches.
+#[derive(Default)]
+pub(crate) struct SizeWatch {
+    handle_count: u32,
+    /// The tick of the last release or report, while the leader lists the watch.
+    reported_tick: Option<u64>,
+}
+
+/// An exclusively locked inode that other clients watch.
+pub(crate) struct RemoteWatch {
+    /// The size that every watcher has. `None` is the size at the grant.
+    announced_bytes: Option<u64>,
+    grant_tick: u64,
+}
+
+pub(crate) struct Announcement {
+    inode: InodeNumber,
+    size_bytes: u64,
+    reply: oneshot::Sender<()>,
+}
+
+/// A `RaiseSize` that the listener has started.
+pub(crate) struct PendingRaise {
+    announcement_id: u64,
+    inode: InodeNumber,
+    received_tick: u64,
+    raise: SizeRaise,
+}
+
+impl Operation<'_> {
+    /// `inode` must be open and locked. Takes effect at once, so call it last, in an operation that writes nothing.
+    pub fn add_size_watcher(&mut self, inode: InodeNumber) {
+        self.state.size_watches.entry(inode).or_default().handle_count += 1;
+    }
+
+    /// Announces `size_bytes` if the operation succeeds and a watcher may have a smaller size. `inode` must be locked
+    /// exclusively. If the result fails, another operation must repeat the call, with an `old_bytes` of 0.
+    pub fn announce_size(
+        &mut self,
+        inode: InodeNumber,
+        old_bytes: u64,
+        size_bytes: u64,
+    ) -> Option<oneshot::Receiver<()>> {
+        let watch = self.state.watched_elsewhere.get_mut(&inode)?;
+        // A writeback extends nothing, and must not wait for another client.
+        if size_bytes <= old_bytes.min(*watch.announced_bytes.get_or_insert(old_bytes)) || self.is_writeback {
+            return None;
+        }
+        let (reply, receiver) = oneshot::channel();
+        self.announcement = Some(Announcement { inode, size_bytes, reply });
+        Some(receiver)
+    }
+}
+
+impl Client {
+    pub fn remove_size_watcher(&self, inode: InodeNumber) {
+        let mut state = self.shared.state.lock();
+        let Some(mut watch) = state.size_watches.remove(&inode) else { return };
+        watch.handle_count -= 1;
+        if watch.handle_count > 0 {
+            state.size_watches.insert(inode, watch);
+        } else if watch.reported_tick.is_some() {
+            state.queue_message(&ClientMessage::UnwatchSize(inode), true);
+        }
+    }
+}
+
+impl State {
+    /// Called before the release of `open_inodes`.
+    pub fn report_size_watches(&mut self, open_inodes: &[InodeNumber]) {
+        for inode in open_inodes {
+            let tick = self.advance_tick();
+            if self
+                .size_watches
+                .get_mut(inode)
+                .is_some_and(|watch| watch.reported_tick.replace(tick).is_none())
+            {
+                self.queue_message(&ClientMessage::WatchSize(*inode), true);
+            }
+        }
+    }
+
+    /// The value of `ClientReport::watched_inodes`.
+    pub fn report_all_size_watches(&mut self) -> Vec<InodeNumber> {
+        let tick = self.advance_tick();
+        self.size_watches.values_mut().for_each(|watch| watch.reported_tick = Some(tick));
+        self.size_watches.keys().copied().collect()
+    }
+
+    pub fn add_remote_watches(&mut self, watched_elsewhere: Vec<(InodeNumber, bool)>) {
+        for (inode, is_pending) in watched_elsewhere {
+            let announced_bytes = (is_pending || self.watched_elsewhere.contains_key(&inode)).then_some(0);
+            self.watched_elsewhere.insert(inode, RemoteWatch { announced_bytes, grant_tick: self.tick });
+        }
+    }
+
+    pub fn send_announcement(&mut self, announcement: Announcement) {
+        let Announcement { inode, size_bytes, .. } = announcement;
+        self.metrics.size_announcements.inc();
+        self.send_request(PendingRequest::Announcement(announcement), |request_id| {
+            ClientMessage::AnnounceSize { request_id, inode, size_bytes }
+        });
+    }
+
+    pub fn finish_announcement(
+        &mut self,
+        request_id: RequestId,
+        announcement: Announcement,
+        is_watched: bool,
+    ) {
+        let Announcement { inode, size_bytes, reply } = announcement;
+        // A request id is a tick. An answer says nothing about the watchers of a later grant.
+        match self.watched_elsewhere.get_mut(&inode).filter(|watch| watch.grant_tick < request_id) {
+            Some(watch) if is_watched => watch.announced_bytes = watch.announced_bytes.max(Some(size_bytes)),
+            Some(_) => drop(self.watched_elsewhere.remove(&inode)),
+            None => {}
+        }
+        reply.send(()).ok();
+    }
+
+    pub fn start_raise(&mut self, announcement_id: u64, inode: InodeNumber, announced_bytes: u64) {
+        let Some(listener) = self.listener.as_ref().and_then(std::sync::Weak::upgrade) else {
+            return self.send(&ClientMessage::SizeRaised { announcement_id });
+        };
+        // An announcement that is repeated on a new stream can be older than the locked inode.
+        let value = self.items.get(&Changes::new(), &Key::for_inode(inode), self.tick).flatten();
+        let value = value.and_then(|value| InodeValue::decode(&value.bytes).ok());
+        let raise = listener.raise_size(inode, value.map_or(announced_bytes, |value| value.size_bytes));
+        let pending = PendingRaise { announcement_id, inode, received_tick: self.advance_tick(), raise };
+        self.signals.invalidations.send(crate::listener::Invalidation::Size(pending)).ok();
+    }
+}
+
+impl Shared {
+    pub async fn finish_raise(
+        &self,
+        PendingRaise { announcement_id, inode, received_tick, raise }: PendingRaise,
+    ) {
+        let is_unbounded = raise.await;
+        let mut state = self.state.lock();
+        if is_unbounded
+            && let Some(watch) = state.size_watches.get_mut(&inode)
+            && watch.reported_tick.take_if(|tick| *tick < received_tick).is_some()
+        {
+            state.queue_message(&ClientMessage::UnwatchSize(inode), true);
+        }
+        if state.stream.as_ref().is_some_and(|stream| stream.opened_tick < received_tick) {
+            state.send(&ClientMessage::SizeRaised { announcement_id });
+        }
+    }
+}

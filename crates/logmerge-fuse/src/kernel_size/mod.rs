@@ -1,0 +1,292 @@
+//! Coherence of the kernel's copy of a file's size (P6).
+//!
+//! Page faults, `splice` and `copy_file_range` stop at that size without a request. `lseek(SEEK_END)` and cached reads
+//! use it after a reply that the kernel may have discarded.
+//!
+//! 1. While a file is open for reading, the size is never too small. A writer on another node waits until this one has
+//!    **raised** it, which the kernel cannot refuse.
+//! 2. It may be too large. Only an attribute reply lowers it, so a request whose result depends on it first waits for a
+//!    **refresh**, in which a thread of this process repeats `statx` until the size is right.
+//! 3. An idle reader raises the size to [`UNBOUNDED_BYTES`], after which writers do not wait for it. By 2, its next
+//!    access restores the size. The watchdog does the same when the lease ends.
+//!
+//! See `journal/kernel-file-size.md`.
+
+mod refresh;
+mod table;
+
+use std::os::fd::AsFd;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::time::{Duration, Instant};
+
+use fuser::{OpenAccMode, OpenFlags};
+use logmerge_fs::{Attributes, Error, FileType, InodeNumber, Result, SizeRaise};
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::Notify;
+
+use self::table::SizeTable;
+use crate::dispatch::Context;
+use crate::notifications::{POLL_INTERVAL, raise_size, run_until_blocked};
+use crate::process::ProgressProbe;
+use crate::watchdog::{ExactSizeGuard, Watchdog};
+
+/// Stands for any size. Its low 32 bits are 0, and `FIONREAD` returns only those.
+pub const UNBOUNDED_BYTES: u64 = (1 << 63) - (1 << 33);
+/// A reader is idle after this many announcements and 1/40 of the lease without a request. The time lets a thread that
+/// has found cached attributes or pages valid read the size.
+const IDLE_ANNOUNCEMENT_COUNT: u32 = 16;
+pub const IDLE_PERIODS_PER_LEASE: u32 = 40;
+
+pub struct KernelSizes {
+    table: Mutex<SizeTable>,
+    /// Notified at the end of each raise and refresh.
+    size_updated: Notify,
+    refresh_count: AtomicU32,
+    has_unsent_replies: AtomicBool,
+    watchdog: Arc<Watchdog>,
+    lease: Duration,
+}
+
+/// Keeps an inode among the table's open inodes.
+pub struct SizeHandle {
+    sizes: Arc<KernelSizes>,
+    inode: InodeNumber,
+    is_writable: bool,
+    exact_size_guard: Option<ExactSizeGuard>,
+}
+
+impl SizeHandle {
+    pub fn clone_if_writable(&self) -> Option<Self> {
+        self.is_writable.then(|| self.sizes.add_handle(&mut self.sizes.lock_table(), self.inode))
+    }
+}
+
+impl Drop for SizeHandle {
+    fn drop(&mut self) {
+        self.exact_size_guard = None;
+        let mut table = self.sizes.lock_table();
+        table.get_open_inode(self.inode).writable_handle_count -= u32::from(self.is_writable);
+        if let Some(slot_index) = table.remove_handle(self.inode) {
+            self.sizes.watchdog.free_slot(slot_index);
+        }
+    }
+}
+
+impl KernelSizes {
+    pub fn new(watchdog: Arc<Watchdog>, lease: Duration) -> Self {
+        Self {
+            table: Mutex::default(),
+            size_updated: Notify::new(),
+            refresh_count: AtomicU32::new(0),
+            has_unsent_replies: AtomicBool::new(false),
+            watchdog,
+            lease,
+        }
+    }
+
+    fn lock_table(&self) -> MutexGuard<'_, SizeTable> {
+        let mut table = self.table.lock();
+        let phase = self.watchdog.get_phase();
+        if std::mem::replace(&mut table.expiry_phase, phase) != phase {
+            table.open_inodes.values_mut().for_each(|open_inode| open_inode.bounds.add_size(UNBOUNDED_BYTES));
+        }
+        table
+    }
+
+    async fn wait_until(&self, mut condition: impl FnMut(&mut SizeTable) -> bool) {
+        loop {
+            let size_updated = self.size_updated.notified();
+            if condition(&mut self.lock_table()) {
+                return;
+            }
+            size_updated.await;
+        }
+    }
+
+    fn add_handle(self: &Arc<Self>, table: &mut SizeTable, inode: InodeNumber) -> SizeHandle {
+        table.add_handle(inode);
+        SizeHandle { sizes: self.clone(), inode, is_writable: false, exact_size_guard: None }
+    }
+
+    pub fn register_handle(self: &Arc<Self>, inode: InodeNumber, flags: OpenFlags) -> Result<SizeHandle> {
+        let mut table = self.lock_table();
+        let mut slot_index = table.open_inodes.get(&inode).and_then(|open_inode| open_inode.slot_index);
+        if slot_index.is_none() && flags.acc_mode() != OpenAccMode::O_WRONLY {
+            slot_index = Some(self.watchdog.allocate_slot(inode).ok_or(Error::from_errno(libc::ENFILE))?);
+        }
+        let mut handle = self.add_handle(&mut table, inode);
+        handle.is_writable = flags.acc_mode() != OpenAccMode::O_RDONLY;
+        let open_inode = table.get_open_inode(inode);
+        open_inode.writable_handle_count += u32::from(handle.is_writable);
+        open_inode.has_appended |= handle.is_writable && flags.0 & libc::O_APPEND != 0;
+        open_inode.slot_index = slot_index;
+        if let Some(slot_index) = slot_index.filter(|_| open_inode.has_appended) {
+            self.watchdog.mark_appended(slot_index);
+        }
+        Ok(handle)
+    }
+
+    /// Records a reply that the kernel discards if another change of the inode overlaps it.
+    pub fn record_reply(&self, thread_id: u32, attributes: &Attributes) {
+        if attributes.file_type == FileType::Regular {
+            let mut table = self.lock_table();
+            table.record_request(thread_id, attributes.inode);
+            table.get_bounds(attributes.inode).add_size(attributes.size_bytes);
+        }
+    }
+
+    /// Changes with each announcement for `inode`, while it is open.
+    pub fn count_announcements(&self, inode: InodeNumber) -> u64 {
+        self.lock_table().count_announcements(inode)
+    }
+
+    fn add_unapplied_reply(
+        &self,
+        table: &mut SizeTable,
+        thread_id: u32,
+        inode: InodeNumber,
+        timeout: Duration,
+    ) {
+        table.add_unapplied_reply(thread_id, inode, Instant::now() + timeout);
+        self.has_unsent_replies.store(true, Ordering::Relaxed);
+    }
+
+    /// Called after each reply is written.
+    pub fn record_sent_reply(&self, thread_id: u32) {
+        if self.has_unsent_replies.load(Ordering::Relaxed) {
+            let replies = &mut self.lock_table().unapplied_replies;
+            replies.entry(thread_id).and_modify(|reply| reply.is_sent = true);
+            self.has_unsent_replies.store(replies.values().any(|reply| !reply.is_sent), Ordering::Relaxed);
+        }
+    }
+
+    /// Records a write or an allocation that, for the kernel, ends at `end_offset`. Returns whether the file has been
+    /// open for reading.
+    pub fn record_extension(&self, thread_id: u32, inode: InodeNumber, end_offset: u64) -> bool {
+        let mut table = self.lock_table();
+        table.unapplied_replies.remove(&thread_id);
+        let open_inode = table.get_open_inode(inode);
+        open_inode.bounds.raise_size(end_offset);
+        open_inode.slot_index.is_some()
+    }
+
+    /// Called at the start of a READ that fills pages.
+    pub fn record_request(&self, thread_id: u32, inode: InodeNumber) {
+        self.lock_table().record_request(thread_id, inode);
+    }
+
+    /// Starts the raise that another node's extension of the file waits for.
+    pub fn apply_announcement(self: &Arc<Self>, inode: InodeNumber, size_bytes: u64) -> SizeRaise {
+        let mut table = self.lock_table();
+        let is_idle = table.open_inodes.get_mut(&inode).is_some_and(|open_inode| {
+            open_inode.announcement_count += 1;
+            open_inode.idle_announcement_count = open_inode.idle_announcement_count.saturating_add(1);
+            if open_inode.idle_announcement_count == 1 {
+                open_inode.idle_start_time = Some(Instant::now());
+            }
+            // An append would leave the file position at the unbounded size.
+            open_inode.writable_handle_count == 0
+                && open_inode.idle_announcement_count >= IDLE_ANNOUNCEMENT_COUNT
+                && open_inode
+                    .idle_start_time
+                    .is_some_and(|time| time.elapsed() >= self.lease / IDLE_PERIODS_PER_LEASE)
+        });
+        let size_bytes =
+            if is_idle { size_bytes.max(UNBOUNDED_BYTES + u64::from(size_bytes as u32)) } else { size_bytes };
+        let raise = self.start_raise(&mut table, inode, size_bytes);
+        Box::pin(async move { raise.await.is_ok() && is_idle })
+    }
+
+    /// Makes the kernel's size at least `size_bytes`.
+    pub async fn raise_size(self: &Arc<Self>, inode: InodeNumber, size_bytes: u64) {
+        let raise = {
+            let mut table = self.lock_table();
+            let open_inode = table.get_open_inode(inode);
+            if open_inode.running_raise_count == 0 && open_inode.bounds.get_min_bytes() >= size_bytes {
+                return;
+            }
+            self.start_raise(&mut table, inode, size_bytes)
+        };
+        let _ = raise.await;
+    }
+
+    fn start_raise(
+        self: &Arc<Self>,
+        table: &mut SizeTable,
+        inode: InodeNumber,
+        size_bytes: u64,
+    ) -> tokio::task::JoinHandle<()> {
+        let handle = self.add_handle(table, inode);
+        let open_inode = table.get_open_inode(inode);
+        open_inode.running_raise_count += 1;
+        open_inode.bounds.raise_size(size_bytes);
+        tokio::spawn(async move {
+            let SizeHandle { sizes, .. } = &handle;
+            if size_bytes > 0 {
+                sizes.wait_for_unapplied_replies(inode).await;
+                let watchdog = sizes.watchdog.clone();
+                run_until_blocked(move || raise_size(watchdog.device().as_fd(), inode, size_bytes)).await;
+            }
+            sizes.lock_table().get_open_inode(inode).running_raise_count -= 1;
+            sizes.size_updated.notify_waiters();
+            drop(handle);
+        })
+    }
+
+    async fn wait_for_unapplied_replies(&self, inode: InodeNumber) {
+        let replies = Vec::from_iter(
+            self.lock_table()
+                .unapplied_replies
+                .iter()
+                .filter(|(_, reply)| reply.inode == inode)
+                .map(|(id, reply)| (*id, reply.deadline)),
+        );
+        for (thread_id, deadline) in replies {
+            let get_reply = |table: &SizeTable| {
+                let reply = table.unapplied_replies.get(&thread_id).copied();
+                reply.filter(|reply| reply.deadline == deadline && Instant::now() < deadline)
+            };
+            while get_reply(&self.lock_table()).is_some_and(|reply| !reply.is_sent) {
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+            ProgressProbe::new(thread_id)
+                .wait_while(POLL_INTERVAL, || get_reply(&self.lock_table()).is_some())
+                .await;
+            let mut table = self.lock_table();
+            if get_reply(&table).is_some() {
+                table.unapplied_replies.remove(&thread_id);
+            }
+        }
+    }
+}
+
+impl Context {
+    /// Prepares a reply after which the kernel assigns a size whenever the caller next runs, even over a later raise: 0
+    /// if `is_emptied`, and otherwise the result. `size_bytes` was read after `announcement_count`.
+    pub async fn prepare_size_assignment(
+        &self,
+        inode: InodeNumber,
+        mut announcement_count: u64,
+        mut size_bytes: u64,
+        is_emptied: bool,
+    ) -> u64 {
+        let sizes = &self.state.sizes;
+        loop {
+            {
+                let mut table = sizes.lock_table();
+                let current_count = table.count_announcements(inode);
+                if std::mem::replace(&mut announcement_count, current_count) == current_count {
+                    table.get_bounds(inode).add_size(if is_emptied { 0 } else { size_bytes });
+                    sizes.add_unapplied_reply(&mut table, self.thread_id(), inode, sizes.lease / 8);
+                    if is_emptied && size_bytes > 0 {
+                        sizes.start_raise(&mut table, inode, size_bytes);
+                    }
+                    return size_bytes;
+                }
+            }
+            let attributes = Box::pin(self.file_system.get_attributes(inode)).await;
+            size_bytes = attributes.map_or(size_bytes, |attributes| attributes.size_bytes);
+        }
+    }
+}

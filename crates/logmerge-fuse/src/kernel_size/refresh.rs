@@ -1,0 +1,148 @@
+//! Makes the kernel's size exact before a reply whose result depends on it.
+
+use std::io;
+use std::os::fd::BorrowedFd;
+use std::sync::atomic::Ordering;
+use std::time::Instant;
+
+use logmerge_fs::{Error, File, InodeNumber, ReadMode, Result};
+use rustix::fs::{AtFlags, StatxFlags};
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+use super::{KernelSizes, SizeHandle, UNBOUNDED_BYTES};
+use crate::dispatch::Context;
+use crate::notifications::POLL_INTERVAL;
+
+/// A refresh fails after this many attempts, if a quarter of the lease has passed too.
+const MIN_ATTEMPT_COUNT: u32 = 16;
+/// How long a write or a release waits for a refresh, and a raise for a reader of the last page: 50 ms by default.
+const SHORT_WAITS_PER_LEASE: u32 = 200;
+
+struct RefreshGuard<'a>(&'a KernelSizes, InodeNumber);
+
+impl Drop for RefreshGuard<'_> {
+    fn drop(&mut self) {
+        self.0.lock_table().get_open_inode(self.1).is_refreshing = false;
+        self.0.refresh_count.fetch_sub(1, Ordering::Relaxed);
+        self.0.size_updated.notify_waiters();
+    }
+}
+
+/// Requests the attributes, after which the kernel discards every older reply. Returns the kernel's size.
+fn update_kernel_size(descriptor: BorrowedFd<'_>) -> io::Result<u64> {
+    let get_status =
+        |sync_flag| rustix::fs::statx(descriptor, "", AtFlags::EMPTY_PATH | sync_flag, StatxFlags::SIZE);
+    get_status(AtFlags::STATX_FORCE_SYNC)?;
+    Ok(get_status(AtFlags::STATX_DONT_SYNC)?.stx_size)
+}
+
+impl KernelSizes {
+    /// Called before a write and before a release, either of which could make the kernel discard every reply of a refresh.
+    pub async fn wait_for_refresh(&self, inode: InodeNumber) {
+        if self.refresh_count.load(Ordering::Relaxed) > 0 {
+            let refresh_end =
+                self.wait_until(|table| table.open_inodes.get(&inode).is_none_or(|open| !open.is_refreshing));
+            let _ = Box::pin(timeout(self.lease / SHORT_WAITS_PER_LEASE, refresh_end)).await;
+        }
+    }
+
+    fn get_max_bytes(&self, inode: InodeNumber) -> u64 {
+        self.lock_table().get_bounds(inode).max_bytes
+    }
+
+    pub fn may_be_unbounded(&self, inode: InodeNumber) -> bool {
+        self.get_max_bytes(inode) >= UNBOUNDED_BYTES
+    }
+}
+
+impl Context {
+    /// Gives the kernel a size that `file` has had since `size_bytes` was read. The watchdog leaves it unchanged until the
+    /// result is dropped.
+    pub async fn synchronize_size(&self, file: &File, size_bytes: u64) -> Result<SizeHandle> {
+        let (sizes, inode) = (&self.state.sizes, file.inode());
+        let handle = {
+            let mut table = sizes.lock_table();
+            let mut handle = sizes.add_handle(&mut table, inode);
+            handle.exact_size_guard =
+                table.get_open_inode(inode).slot_index.map(|index| sizes.watchdog.keep_exact_size(index));
+            handle
+        };
+        sizes.raise_size(inode, size_bytes).await;
+        self.lower_size(file, size_bytes).await?;
+        Ok(handle)
+    }
+
+    /// Called before the reply to a READ that fills pages and reaches the end of the file, which is at least `min_bytes`.
+    /// The kernel pads the last page with zeros, and takes them for data if its size is larger.
+    pub async fn prepare_last_page(&self, file: &File, min_bytes: u64) -> Result<()> {
+        self.lower_size(file, min_bytes).await?;
+        let sizes = &self.state.sizes;
+        let timeout = sizes.lease / SHORT_WAITS_PER_LEASE;
+        sizes.add_unapplied_reply(&mut sizes.lock_table(), self.thread_id(), file.inode(), timeout);
+        Ok(())
+    }
+
+    /// Returns when the kernel's size is no larger than that of `file`, which is at least `min_bytes`.
+    async fn lower_size(&self, file: &File, min_bytes: u64) -> Result<()> {
+        self.state.sizes.watchdog.wait_until_idle().await;
+        if self.state.sizes.get_max_bytes(file.inode()) <= min_bytes {
+            return Ok(());
+        }
+        Box::pin(self.refresh_size(file)).await
+    }
+
+    async fn refresh_size(&self, file: &File) -> Result<()> {
+        let (sizes, inode) = (&self.state.sizes, file.inode());
+        sizes
+            .wait_until(|table| !std::mem::replace(&mut table.get_open_inode(inode).is_refreshing, true))
+            .await;
+        sizes.refresh_count.fetch_add(1, Ordering::Relaxed);
+        let _guard = RefreshGuard(sizes, inode);
+        let deadline = Instant::now() + sizes.lease / 4;
+        let mut attempt_count = 0;
+        while sizes.get_max_bytes(inode) > file.get_size().await? {
+            if attempt_count >= MIN_ATTEMPT_COUNT && Instant::now() >= deadline {
+                let message = format!(
+                    "the kernel keeps an outdated size (inode={inode}, attempt_count={attempt_count})"
+                );
+                return Err(Error::new(libc::EIO, message));
+            }
+            if attempt_count == 1 {
+                // The next release now invalidates pages, and so waits for this refresh.
+                file.read_slices(0, 0, ReadMode::CachedPages).await?;
+            }
+            attempt_count += 1;
+            sizes.wait_for_unapplied_replies(inode).await;
+            let start_attempt = |table: &mut super::SizeTable| {
+                let open_inode = table.get_open_inode(inode);
+                open_inode.bounds.recent_max_bytes = 0;
+                open_inode.running_raise_count == 0
+            };
+            sizes.wait_until(start_attempt).await;
+            let kernel_bytes = self.read_updated_size(inode).await.unwrap_or_else(|error| {
+                // The mount is detached. The reply to the current request still lowers the size, unless it is discarded.
+                tracing::warn!(%inode, %error, "size refresh failed");
+                0
+            });
+            let mut table = sizes.lock_table();
+            let bounds = table.get_bounds(inode);
+            bounds.max_bytes = bounds.recent_max_bytes.max(kernel_bytes);
+        }
+        Ok(())
+    }
+
+    /// A thread that lowers the size then waits for the pages that the current request has locked. So further threads are
+    /// started until one finds the size lowered.
+    async fn read_updated_size(&self, inode: InodeNumber) -> io::Result<u64> {
+        let (mut threads, mut delay) = (JoinSet::new(), POLL_INTERVAL);
+        loop {
+            let (state, thread_id) = (self.state.clone(), self.thread_id());
+            threads.spawn(async move { state.with_kernel_inode(inode, thread_id, update_kernel_size).await });
+            if let Ok(Some(result)) = timeout(delay, threads.join_next()).await {
+                return result?;
+            }
+            delay *= 2;
+        }
+    }
+}

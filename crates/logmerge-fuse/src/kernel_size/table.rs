@@ -1,0 +1,142 @@
+//! What is known of the kernel's copy of each file's size. No I/O.
+
+use std::time::Instant;
+
+use logmerge_fs::InodeNumber;
+use logmerge_runtime::HashMap;
+
+/// Closed files in each of two generations (I12). A file in neither has no request that could overlap another, so the
+/// kernel applies its next reply.
+const GENERATION_INODE_COUNT: usize = 1 << 12;
+/// Expired entries are removed from `SizeTable::unapplied_replies` at this size (I12).
+const REPLY_SWEEP_COUNT: usize = 1 << 10;
+
+/// Contains the kernel's size, now and after any reply or raise that is in progress.
+#[derive(Clone, Copy)]
+pub struct SizeBounds {
+    pub min_bytes: u64,
+    pub max_bytes: u64,
+    /// The largest size that was added since the last refresh started.
+    pub recent_max_bytes: u64,
+}
+
+impl Default for SizeBounds {
+    fn default() -> Self {
+        Self { min_bytes: u64::MAX, max_bytes: 0, recent_max_bytes: 0 }
+    }
+}
+
+impl SizeBounds {
+    /// The kernel may set this size.
+    pub fn add_size(&mut self, size_bytes: u64) {
+        self.min_bytes = self.min_bytes.min(size_bytes);
+        self.max_bytes = self.max_bytes.max(size_bytes);
+        self.recent_max_bytes = self.recent_max_bytes.max(size_bytes);
+    }
+
+    /// The kernel sets this size unless its own is larger.
+    pub fn raise_size(&mut self, size_bytes: u64) {
+        let min_bytes = self.get_min_bytes().max(size_bytes);
+        self.add_size(size_bytes);
+        self.min_bytes = min_bytes;
+    }
+
+    pub fn get_min_bytes(&self) -> u64 {
+        self.min_bytes.min(self.max_bytes)
+    }
+}
+
+#[derive(Default)]
+pub struct OpenInode {
+    pub bounds: SizeBounds,
+    pub handle_count: u32,
+    pub writable_handle_count: u32,
+    /// Whether a handle has had `O_APPEND`.
+    pub has_appended: bool,
+    /// The watchdog's slot, from the first readable handle on.
+    pub slot_index: Option<usize>,
+    pub running_raise_count: u32,
+    pub announcement_count: u64,
+    /// The announcements since the last request that used the size or filled a page, and the time of the first.
+    pub idle_announcement_count: u32,
+    pub idle_start_time: Option<Instant>,
+    pub is_refreshing: bool,
+}
+
+/// The size of `inode` must not change until the caller has processed this reply.
+#[derive(Clone, Copy)]
+pub struct UnappliedReply {
+    pub inode: InodeNumber,
+    /// The end of any wait for the caller.
+    pub deadline: Instant,
+    pub is_sent: bool,
+}
+
+#[derive(Default)]
+pub struct SizeTable {
+    pub open_inodes: HashMap<InodeNumber, OpenInode>,
+    current: HashMap<InodeNumber, SizeBounds>,
+    previous: HashMap<InodeNumber, SizeBounds>,
+    /// By thread id.
+    pub unapplied_replies: HashMap<u32, UnappliedReply>,
+    /// The watchdog's phase that the bounds account for.
+    pub expiry_phase: u64,
+}
+
+impl SizeTable {
+    pub fn get_bounds(&mut self, inode: InodeNumber) -> &mut SizeBounds {
+        if let Some(open_inode) = self.open_inodes.get_mut(&inode) {
+            return &mut open_inode.bounds;
+        }
+        if self.current.len() >= GENERATION_INODE_COUNT {
+            std::mem::swap(&mut self.current, &mut self.previous);
+            self.current.clear();
+        }
+        self.current.entry(inode).or_insert_with(|| self.previous.remove(&inode).unwrap_or_default())
+    }
+
+    pub fn add_handle(&mut self, inode: InodeNumber) -> &mut OpenInode {
+        let open_inode = self.open_inodes.entry(inode).or_insert_with(|| {
+            let bounds = self.current.remove(&inode).or_else(|| self.previous.remove(&inode));
+            OpenInode { bounds: bounds.unwrap_or_default(), ..OpenInode::default() }
+        });
+        open_inode.handle_count += 1;
+        open_inode
+    }
+
+    /// Returns the slot that becomes free.
+    pub fn remove_handle(&mut self, inode: InodeNumber) -> Option<usize> {
+        let open_inode = self.get_open_inode(inode);
+        open_inode.handle_count -= 1;
+        if open_inode.handle_count > 0 {
+            return None;
+        }
+        let OpenInode { bounds, slot_index, .. } = self.open_inodes.remove(&inode)?;
+        *self.get_bounds(inode) = bounds;
+        slot_index
+    }
+
+    pub fn get_open_inode(&mut self, inode: InodeNumber) -> &mut OpenInode {
+        self.open_inodes.get_mut(&inode).expect("the caller has a handle of the inode")
+    }
+
+    pub fn count_announcements(&self, inode: InodeNumber) -> u64 {
+        self.open_inodes.get(&inode).map_or(0, |open_inode| open_inode.announcement_count)
+    }
+
+    pub fn add_unapplied_reply(&mut self, thread_id: u32, inode: InodeNumber, deadline: Instant) {
+        if self.unapplied_replies.len() >= REPLY_SWEEP_COUNT {
+            let now = Instant::now();
+            self.unapplied_replies.retain(|_, reply| reply.deadline > now);
+        }
+        self.unapplied_replies.insert(thread_id, UnappliedReply { inode, deadline, is_sent: false });
+    }
+
+    /// Records a request that uses the size of `inode`.
+    pub fn record_request(&mut self, thread_id: u32, inode: InodeNumber) {
+        self.unapplied_replies.remove(&thread_id);
+        if let Some(open_inode) = self.open_inodes.get_mut(&inode) {
+            open_inode.idle_announcement_count = 0;
+        }
+    }
+}

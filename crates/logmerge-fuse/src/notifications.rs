@@ -1,0 +1,78 @@
+//! Notifications about an inode, written to a `/dev/fuse` descriptor without a `fuser` session.
+
+use std::io;
+use std::os::fd::{AsRawFd, BorrowedFd};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
+
+use logmerge_fs::InodeNumber;
+
+use crate::process::ThreadStatistics;
+
+const FUSE_NOTIFY_INVAL_INODE: u32 = 2;
+const FUSE_NOTIFY_STORE: u32 = 4;
+pub const POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// Consecutive polls that must find a thread in an uninterruptible sleep.
+const BLOCKED_POLL_COUNT: u32 = 2;
+
+/// The message ends with `unreadable_bytes` at the null address.
+fn send_notification(device: BorrowedFd<'_>, code: u32, arguments: [[u8; 8]; 3], unreadable_bytes: usize) {
+    // `fuse_out_header`
+    let mut header = [0, code, 0, 0];
+    header[0] = (size_of_val(&header) + size_of_val(&arguments) + unreadable_bytes) as u32;
+    let parts = [
+        libc::iovec { iov_base: header.as_ptr() as _, iov_len: size_of_val(&header) },
+        libc::iovec { iov_base: arguments.as_ptr() as _, iov_len: size_of_val(&arguments) },
+        libc::iovec { iov_base: std::ptr::null_mut(), iov_len: unreadable_bytes },
+    ];
+    // SAFETY: the kernel only reads `parts`, and reports an invalid address as `EFAULT`.
+    if unsafe { libc::writev(device.as_raw_fd(), parts.as_ptr(), parts.len() as _) } < 0 {
+        let error = io::Error::last_os_error();
+        // `ENOENT` means that the kernel has no such inode, or that the connection has ended.
+        if !matches!(error.raw_os_error(), Some(libc::EFAULT | libc::ENOENT)) {
+            tracing::warn!(code, %error, "notification failed");
+        }
+    }
+}
+
+/// Writes back and drops pages, and waits for each locked one. A `length` of 0 extends to the end of the file.
+pub fn drop_pages(device: BorrowedFd<'_>, inode: InodeNumber, offset: u64, length: u64) {
+    send_notification(device, FUSE_NOTIFY_INVAL_INODE, [inode.0, offset, length].map(u64::to_ne_bytes), 0);
+}
+
+/// Makes the kernel's size at least `size_bytes`, which must not be 0, and makes the kernel discard the attributes of
+/// every reply that it has not applied. Afterward, waits while the last page is locked.
+pub fn raise_size(device: BorrowedFd<'_>, inode: InodeNumber, size_bytes: u64) {
+    // A negative offset invalidates only attributes.
+    drop_pages(device, inode, u64::MAX, 0);
+    // A store of no bytes leaves the size alone. The kernel sets the size before it copies the byte, so the failed copy
+    // changes no page.
+    let mut arguments = [inode.0, size_bytes - 1, 0].map(u64::to_ne_bytes);
+    arguments[2][..size_of::<u32>()].copy_from_slice(&1u32.to_ne_bytes());
+    send_notification(device, FUSE_NOTIFY_STORE, arguments, 1);
+    // The store has allocated an empty page.
+    drop_pages(device, inode, size_bytes - 1, 1);
+}
+
+/// Calls `notify` on another thread. Returns `true` when it has finished, or `false` when it waits for a page, which
+/// may be locked by a request that waits for the caller. Must not be polled on a FUSE thread, whose scheduling policy
+/// would be inherited.
+pub async fn run_until_blocked(notify: impl FnOnce() + Send + 'static) -> bool {
+    let thread_id = Arc::new(AtomicU32::new(0));
+    let published_id = thread_id.clone();
+    let mut task = tokio::task::spawn_blocking(move || {
+        published_id.store(rustix::thread::gettid().as_raw_pid() as u32, Ordering::Release);
+        notify();
+    });
+    let mut blocked_count = 0;
+    while blocked_count < BLOCKED_POLL_COUNT {
+        if tokio::time::timeout(POLL_INTERVAL, &mut task).await.is_ok() {
+            return true;
+        }
+        let thread_id = thread_id.load(Ordering::Acquire);
+        let is_blocked = thread_id != 0 && ThreadStatistics::is_waiting_for_page(thread_id);
+        blocked_count = if is_blocked { blocked_count + 1 } else { 0 };
+    }
+    false
+}

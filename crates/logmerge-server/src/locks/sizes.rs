@@ -1,0 +1,106 @@
+//! Forwards the size of an extended file to the clients that watch it. See `journal/kernel-file-size.md`.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use logmerge_format::{ClientId, InodeNumber};
+use logmerge_rpc::messages::{RequestId, ServerMessage};
+
+use super::open_inodes::OpenInodes;
+
+struct Announcement {
+    writer_id: ClientId,
+    request_id: RequestId,
+    inode: InodeNumber,
+    size_bytes: u64,
+    /// The watchers that have not answered.
+    awaited_ids: BTreeSet<ClientId>,
+}
+
+impl Announcement {
+    fn build_message(&self, announcement_id: u64) -> ServerMessage {
+        ServerMessage::RaiseSize { announcement_id, inode: self.inode, size_bytes: self.size_bytes }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct SizeTable {
+    pub watchers: OpenInodes,
+    announcements: BTreeMap<u64, Announcement>,
+    last_announcement_id: u64,
+    messages: Vec<(ClientId, ServerMessage)>,
+}
+
+impl SizeTable {
+    pub fn announce_size(
+        &mut self,
+        writer_id: ClientId,
+        request_id: RequestId,
+        inode: InodeNumber,
+        size_bytes: u64,
+    ) {
+        self.last_announcement_id += 1;
+        let id = self.last_announcement_id;
+        let awaited_ids =
+            self.watchers.iter_other_opens(writer_id, inode..=inode).map(|watch| watch.1).collect();
+        let announcement = Announcement { writer_id, request_id, inode, size_bytes, awaited_ids };
+        let watcher_ids = announcement.awaited_ids.iter();
+        self.messages.extend(watcher_ids.map(|watcher_id| (*watcher_id, announcement.build_message(id))));
+        self.answer_or_insert(id, announcement);
+    }
+
+    pub fn confirm_raise(&mut self, watcher_id: ClientId, announcement_id: u64) {
+        if let Some(mut announcement) = self.announcements.remove(&announcement_id) {
+            announcement.awaited_ids.remove(&watcher_id);
+            self.answer_or_insert(announcement_id, announcement);
+        }
+    }
+
+    fn answer_or_insert(&mut self, announcement_id: u64, announcement: Announcement) {
+        let Announcement { writer_id, request_id, inode, .. } = announcement;
+        if announcement.awaited_ids.is_empty() {
+            let is_watched = self.is_watched(writer_id, inode);
+            self.messages.push((writer_id, ServerMessage::SizeAnnounced { request_id, is_watched }));
+        } else {
+            self.announcements.insert(announcement_id, announcement);
+        }
+    }
+
+    fn is_watched(&self, writer_id: ClientId, inode: InodeNumber) -> bool {
+        self.watchers.iter_other_opens(writer_id, inode..=inode).next().is_some()
+    }
+
+    /// The value of `Grant::watched_elsewhere`.
+    pub fn filter_watched(&self, writer_id: ClientId, inodes: &[InodeNumber]) -> Vec<(InodeNumber, bool)> {
+        let is_pending = |inode| self.announcements.values().any(|announcement| announcement.inode == inode);
+        let watched = inodes.iter().filter(|inode| self.is_watched(writer_id, **inode));
+        watched.map(|inode| (*inode, is_pending(*inode))).collect()
+    }
+
+    /// Starts a new stream of the client or, with no `watched_inodes`, removes the client.
+    pub fn replace_client(&mut self, client_id: ClientId, watched_inodes: &[InodeNumber]) {
+        self.watchers.remove_client(client_id);
+        self.watchers.add_inodes(client_id, watched_inodes);
+        self.messages.retain(|(recipient_id, _)| *recipient_id != client_id);
+        self.announcements.retain(|_, announcement| announcement.writer_id != client_id);
+        for (id, mut announcement) in std::mem::take(&mut self.announcements) {
+            if announcement.awaited_ids.contains(&client_id) && watched_inodes.contains(&announcement.inode) {
+                self.messages.push((client_id, announcement.build_message(id)));
+            } else {
+                announcement.awaited_ids.remove(&client_id);
+            }
+            self.answer_or_insert(id, announcement);
+        }
+    }
+
+    pub fn count_client_requests(&self, client_id: ClientId) -> usize {
+        self.announcements.values().filter(|announcement| announcement.writer_id == client_id).count()
+    }
+
+    pub fn iter_awaited_clients(&self) -> impl Iterator<Item = ClientId> {
+        self.announcements.values().flat_map(|announcement| &announcement.awaited_ids).copied()
+    }
+
+    pub fn take_messages(&mut self) -> Vec<(ClientId, ServerMessage)> {
+        std::mem::take(&mut self.messages)
+    }
+}

@@ -1,0 +1,69 @@
+//! What the kernel serves from its own caches when the mount process is stopped or dead.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::time::Duration;
+
+use rustix::process::Signal;
+
+use super::mappings::Mapping;
+use super::run_in_each_kernel_mode;
+use super::sizes::read_with_sendfile;
+use crate::fixture::wait_until;
+
+const FILE_BYTES: usize = 8 << 20;
+const LAST_OFFSET: usize = FILE_BYTES - 1;
+
+/// Sends `signals` to a mount that has cached a file's last page, and then overwrites and extends the file elsewhere.
+/// A read of each of the two bytes, by `sendfile` and through a mapping, must give `expected`.
+fn check_reads_after_signals(signals: &[Signal], expected: Option<u8>) {
+    run_in_each_kernel_mode("--set lease=4s", |cluster, [first, second, _]| {
+        fs::write(first.join("file"), vec![1; FILE_BYTES]).unwrap();
+        let reader = &File::open(second.join("file")).unwrap();
+        let mapping = &Mapping::new_read_only(reader, FILE_BYTES + 1);
+        assert_eq!(mapping.try_read_byte(LAST_OFFSET), Some(1));
+        let process_id = cluster.get_process_id("mount-1");
+        let child_ids =
+            cluster.run_script(&format!("cat /proc/{}/task/*/children || true", process_id.as_raw_pid()));
+
+        cluster.send_signal("mount-1", signals[0]);
+        let results = std::thread::scope(|scope| {
+            // An unanswered READ keeps earlier pages locked, which blocks an invalidation of the whole file.
+            scope.spawn(|| read_with_sendfile(reader, 0, 1));
+            std::thread::sleep(Duration::from_millis(100));
+            signals[1..].iter().for_each(|signal| cluster.send_signal("mount-1", *signal));
+            let writer = File::options().write(true).open(first.join("file")).unwrap();
+            writer.write_all_at(&[2, 2], LAST_OFFSET as u64).unwrap();
+            writer.sync_all().unwrap();
+            let threads = [LAST_OFFSET, FILE_BYTES].map(|offset| {
+                let send_byte = move || read_with_sendfile(reader, offset as u64, 1).ok();
+                [
+                    scope.spawn(send_byte),
+                    scope.spawn(move || mapping.try_read_byte(offset).map(|byte| vec![byte])),
+                ]
+            });
+            std::thread::sleep(Duration::from_millis(500));
+            if expected.is_some() {
+                cluster.send_signal("mount-1", Signal::CONT);
+            }
+            Vec::from_iter(threads.into_iter().flatten().map(|thread| thread.join().unwrap()))
+        });
+        assert_eq!(results, vec![expected.map(|byte| vec![byte]); 4]);
+        if expected.is_none() {
+            assert_eq!(reader.metadata().unwrap_err().kind(), std::io::ErrorKind::NotConnected);
+            wait_until(|| {
+                child_ids.split_whitespace().all(|id| fs::read_link(format!("/proc/{id}/exe")).is_err())
+            });
+        }
+    });
+}
+
+#[test]
+fn mount_that_is_stopped_past_its_lease_serves_no_old_page_or_size() {
+    check_reads_after_signals(&[Signal::STOP], Some(2));
+}
+
+#[test]
+fn killed_mount_serves_no_old_page_or_size_and_leaves_no_process() {
+    check_reads_after_signals(&[Signal::STOP, Signal::KILL], None);
+}

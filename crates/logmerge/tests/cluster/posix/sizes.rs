@@ -1,0 +1,187 @@
+//! System calls that use the kernel's copy of a file's size, while another node changes the size.
+
+use std::fs::{self, File};
+use std::io::{Read, Seek, SeekFrom, Write};
+use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use super::mappings::Mapping;
+use super::{
+    assert_no_mount_was_fenced, get_round_count, kill_leader, open_read_write, run_in_each_kernel_mode,
+    run_with_background,
+};
+
+const MAX_READ_BYTES: usize = 1 << 15;
+
+pub fn read_with_sendfile(file: &File, mut offset: u64, length: usize) -> std::io::Result<Vec<u8>> {
+    let (mut reader, writer) = std::io::pipe()?;
+    let mut contents = vec![0; rustix::fs::sendfile(&writer, file, Some(&mut offset), length)?];
+    reader.read_exact(&mut contents).map(|()| contents)
+}
+
+fn read_with_copy(file: &File, mut offset: u64, target: &File) -> Vec<u8> {
+    let length = rustix::fs::copy_file_range(file, Some(&mut offset), target, Some(&mut 0), MAX_READ_BYTES);
+    read_with_pread(target, 0, length.unwrap())
+}
+
+fn read_with_pread(file: &File, offset: u64, length: usize) -> Vec<u8> {
+    let mut contents = vec![0; length];
+    let length = file.read_at(&mut contents, offset).unwrap();
+    contents[..length].to_vec()
+}
+
+/// Asserts that `expected` is at `offset` and ends the file, with the system call that `round` selects.
+#[track_caller]
+fn assert_file_end(
+    round: usize,
+    file: &File,
+    mapping: &Mapping,
+    target: &File,
+    offset: u64,
+    expected: &[u8],
+) {
+    let size = offset as usize + expected.len();
+    let contents = match round % 5 {
+        0 => read_with_copy(file, offset, target),
+        1 => read_with_sendfile(file, offset, MAX_READ_BYTES).unwrap(),
+        2 => read_with_pread(file, offset, MAX_READ_BYTES),
+        3 => return assert_eq!((&*file).seek(SeekFrom::End(0)).unwrap(), size as u64, "round={round}"),
+        _ => {
+            let bytes = [size - 1, size.next_multiple_of(4096)].map(|offset| mapping.try_read_byte(offset));
+            return assert_eq!(bytes, [expected.last().copied(), None], "round={round}");
+        }
+    };
+    assert_eq!(contents.len(), expected.len(), "round={round}");
+    assert!(contents == expected, "round={round}");
+}
+
+/// Extends and truncates a file on one node, and checks its end on another, where `thread_count` threads call `fstat`.
+fn check_remote_size_changes(thread_count: usize) {
+    run_in_each_kernel_mode("", |cluster, [first, second, _]| {
+        let writer = open_read_write(first.join("file"));
+        let (reader, target) =
+            (File::open(second.join("file")).unwrap(), open_read_write(second.join("copy")));
+        let mapping = Mapping::new_read_only(&reader, MAX_READ_BYTES);
+        let change_sizes = || {
+            let mut expected = Vec::new();
+            for round in 0..get_round_count(500) {
+                let (old_size, size) = (expected.len(), 1 + (round + 1) * 7919 % 20_011);
+                expected.resize(size, round as u8 | 1);
+                match expected.get(old_size..) {
+                    Some(appended) => writer.write_all_at(appended, old_size as u64).unwrap(),
+                    None => writer.set_len(size as u64).unwrap(),
+                }
+                assert_file_end(round, &reader, &mapping, &target, 0, &expected);
+            }
+        };
+        run_with_background(
+            thread_count,
+            |_, _| assert!(reader.metadata().unwrap().len() <= 20_011),
+            change_sizes,
+        );
+        assert_no_mount_was_fenced(cluster);
+    });
+}
+
+#[test]
+fn open_file_ends_where_another_node_extended_or_truncated_it() {
+    check_remote_size_changes(0);
+}
+
+#[test]
+fn concurrent_fstat_does_not_hide_a_remote_size_change() {
+    check_remote_size_changes(4);
+}
+
+#[test]
+fn write_only_descriptor_seeks_to_the_true_end_during_concurrent_fstat() {
+    run_in_each_kernel_mode("", |_, [first, second, _]| {
+        let [remote, local] = [first, second].map(|mount| File::create(mount.join("file")).unwrap());
+        let change_sizes = || {
+            for size in (0..get_round_count(500) as u64).map(|round| round * 7919 % 20_011) {
+                remote.set_len(size).unwrap();
+                assert_eq!((&local).seek(SeekFrom::End(0)).unwrap(), size);
+            }
+        };
+        run_with_background(4, |_, _| assert!(local.metadata().unwrap().len() < 20_011), change_sizes);
+    });
+}
+
+#[test]
+fn readers_that_follow_a_growing_file_get_every_completed_append_and_no_padding() {
+    run_in_each_kernel_mode("", |cluster, mounts| {
+        let mut writer = open_read_write(mounts[0].join("file"));
+        let readers = [1, 2].map(|index| File::open(mounts[index].join("file")).unwrap());
+        let completed_bytes = AtomicU64::new(0);
+        let read_last_byte = |index: usize, _| {
+            let Some(offset) = completed_bytes.load(Ordering::SeqCst).checked_sub(1) else { return };
+            let contents = match index {
+                0 => read_with_sendfile(&readers[0], offset, MAX_READ_BYTES).unwrap(),
+                _ => read_with_pread(&readers[1], offset, MAX_READ_BYTES),
+            };
+            assert!(
+                !contents.is_empty() && !contents.contains(&0),
+                "index={index}, offset={offset}, contents={contents:?}"
+            );
+        };
+        run_with_background(2, read_last_byte, || {
+            for _ in 0..get_round_count(500) {
+                writer.write_all(&[1; 100]).unwrap();
+                completed_bytes.fetch_add(100, Ordering::SeqCst);
+            }
+        });
+        assert_no_mount_was_fenced(cluster);
+    });
+}
+
+#[test]
+fn idle_reader_stops_costing_messages_and_still_finds_the_true_end() {
+    run_in_each_kernel_mode("", |cluster, [first, second, _]| {
+        cluster.run_command("cluster down .");
+        cluster.restart_nodes(&[("LOGMERGE_METRICS_ADDRESS", "127.0.0.1:0")]);
+        let mut writer = File::create(first.join("file")).unwrap();
+        let (reader, target) =
+            (File::open(second.join("file")).unwrap(), open_read_write(second.join("copy")));
+        let mapping = Mapping::new_read_only(&reader, 1 << 30);
+        let count_announcements = || -> u64 {
+            let page = cluster.get_metrics_page("mount-0", "/metrics");
+            let count =
+                page.lines().find_map(|line| line.strip_prefix("logmerge_client_size_announcements_total "));
+            count.unwrap().parse().unwrap()
+        };
+        for round in 0..get_round_count(500) / 100 {
+            let initial_count = count_announcements();
+            crate::fixture::wait_until(|| {
+                let old_count = count_announcements();
+                (0..100).for_each(|_| writer.write_all(b"record\n").unwrap());
+                count_announcements() == old_count
+            });
+            assert!(count_announcements() > initial_count, "round={round}");
+            assert_file_end(
+                round,
+                &reader,
+                &mapping,
+                &target,
+                writer.stream_position().unwrap() - 7,
+                b"record\n",
+            );
+        }
+    });
+}
+
+#[test]
+fn readable_descriptor_appends_at_its_reported_position_across_a_failover() {
+    run_in_each_kernel_mode("", |cluster, [first, second, _]| {
+        fs::write(first.join("file"), "").unwrap();
+        let files = [first, second]
+            .map(|mount| File::options().read(true).append(true).open(mount.join("file")).unwrap());
+        for round in 1..=20 {
+            if round == 11 {
+                kill_leader(cluster);
+            }
+            let mut file = &files[round / 2 % 2];
+            file.write_all(b"record\n").unwrap();
+            assert_eq!(file.stream_position().unwrap(), 7 * round as u64);
+        }
+    });
+}
