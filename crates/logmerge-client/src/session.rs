@@ -5,6 +5,7 @@
 //! successor is elected.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::{self, BoxFuture, FutureExt, OptionFuture};
@@ -17,8 +18,9 @@ use crate::client::Shared;
 use crate::commit::run_commits;
 use crate::state::Lifecycle;
 
-/// For each lock range to report, the longest extra delay before a report to a leader with many clients.
-const REPORT_DELAY_PER_RANGE: Duration = Duration::from_micros(500);
+const RELAY_CHECKS_PER_LEASE: u32 = 64;
+/// Checks without a message after which the client looks for another route. That is over two heartbeat gaps.
+const SILENT_RELAY_CHECKS: u32 = 4;
 
 /// A connection on which a server has said `Ready`.
 pub(crate) struct LeaderConnection {
@@ -70,12 +72,19 @@ async fn sleep_randomly(shared: &Shared, max_delay: Duration) {
     sleep(max_delay.mul_f64(random as f64 / u64::MAX as f64)).await;
 }
 
-/// Connects to the leader through a random follower.
+/// Connects to the leader through a random follower, or through the next one if that does not answer promptly.
 async fn connect_through_relay(shared: &Shared, leader_index: usize) -> Option<LeaderConnection> {
     let server_count = shared.transport.server_addresses().len();
-    let random = shared.transport.environment().random.generate_u64() as usize;
-    let relay_index = (leader_index + 1 + random.checked_rem(server_count - 1)?) % server_count;
-    let relayed = connect_session(shared, relay_index, Service::RelayedSession).await.ok()??;
+    let random = shared.transport.environment().random.generate_u64() as u32;
+    let attempts = [0, 1].map(|attempt_index| {
+        Box::pin(async move {
+            let offset = (random as usize + attempt_index as usize).checked_rem(server_count - 1).ok_or(())?;
+            sleep(shared.settings().lease / 100 * attempt_index).await;
+            let relay_index = (leader_index + 1 + offset) % server_count;
+            connect_session(shared, relay_index, Service::RelayedSession).await.ok().flatten().ok_or(())
+        })
+    });
+    let (relayed, _) = future::select_ok(attempts).await.ok()?;
     Some(LeaderConnection { server_index: leader_index, ..relayed })
 }
 
@@ -94,10 +103,7 @@ async fn choose_route(shared: &Shared, direct: LeaderConnection) -> LeaderConnec
     if !direct.needs_relay || direct.is_relayed {
         return direct;
     }
-    // The simultaneous reports of hundreds of clients would delay a new leader's heartbeats until it is deposed.
-    let (lease, range_count) = (shared.settings().lease, shared.state.lock().locks.count_ranges() as u32);
-    sleep_randomly(shared, (REPORT_DELAY_PER_RANGE * range_count).min(lease / 4)).await;
-    timeout(lease / 20, connect_through_relay(shared, direct.server_index))
+    timeout(shared.settings().lease / 10, connect_through_relay(shared, direct.server_index))
         .await
         .ok()
         .flatten()
@@ -188,6 +194,7 @@ async fn run_registration(shared: &Shared, mut connection: LeaderConnection) -> 
 
 async fn run_stream(shared: &Shared, connection: LeaderConnection) -> StreamEnd {
     let LeaderConnection { server_index, is_relayed, sender, mut receiver, .. } = connection;
+    shared.transport.leader_index().store(server_index, Ordering::Relaxed);
     let clock = &shared.transport.environment().clock;
     let open_time = clock.get_monotonic_time();
     shared.state.lock().open_stream(sender, shared.options.name.clone());
@@ -199,6 +206,8 @@ async fn run_stream(shared: &Shared, connection: LeaderConnection) -> StreamEnd 
     let mut unanswered_renewal_count = 1;
     let mut search: Option<BoxFuture<'_, LeaderConnection>> = None;
     let mut relay_search: Option<BoxFuture<'_, LeaderConnection>> = None;
+    let mut relay_timer = std::pin::pin!(sleep(lease / RELAY_CHECKS_PER_LEASE));
+    let mut silent_check_count = 0;
     loop {
         tokio::select! {
             biased;
@@ -221,8 +230,12 @@ async fn run_stream(shared: &Shared, connection: LeaderConnection) -> StreamEnd 
                 }
             }
             message = receiver.receive() => {
+                if std::mem::take(&mut silent_check_count) >= SILENT_RELAY_CHECKS {
+                    relay_search = None;
+                }
                 let mut state = shared.state.lock();
                 match message {
+                    Ok(ServerMessage::RelayHeartbeat) => {}
                     Ok(ServerMessage::Opened { client_id, lease: granted_lease }) => {
                         tracing::debug!(%client_id, server_index, "session opened");
                         (lease, is_open, unanswered_renewal_count, search) = (granted_lease, true, 0, None);
@@ -246,6 +259,13 @@ async fn run_stream(shared: &Shared, connection: LeaderConnection) -> StreamEnd 
                         return StreamEnd::Disconnected;
                     }
                     Ok(message) => state.apply_message(message),
+                }
+            }
+            () = &mut relay_timer, if is_relayed => {
+                relay_timer.as_mut().reset(Instant::now() + lease / RELAY_CHECKS_PER_LEASE);
+                silent_check_count += 1;
+                if silent_check_count == SILENT_RELAY_CHECKS {
+                    relay_search = Some(find_leader(shared, |_| None).boxed());
                 }
             }
             Some(connection) = OptionFuture::from(search.as_mut()) => return StreamEnd::Replaced(connection),

@@ -7,12 +7,18 @@ use futures::{Stream, TryStreamExt};
 use openraft::alias::StoredMembershipOf;
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder};
+use parking_lot::{RwLockUpgradableReadGuard, RwLockWriteGuard};
 use serde::{Deserialize, Serialize};
 
 use crate::StateMachine;
 use crate::replica::Shared;
 use crate::storage::{Snapshot, SnapshotFile, SnapshotStore, decode_value};
+use crate::task_scope::spawn_in_scope;
 use crate::types::{CommandBatch, Entry, LogId, SnapshotMeta, Types};
+
+const MAX_CHUNK_ENTRIES: usize = 64;
+/// Raft's thread applies this many bytes of commands itself, which takes less time than waking another thread.
+const MAX_INLINE_BYTES: usize = 1024;
 
 /// The contents of a snapshot.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -24,12 +30,25 @@ pub(crate) struct AppliedState<S> {
     pub state: S,
 }
 
+#[derive(Clone)]
 pub(crate) struct Applier<S: StateMachine> {
     pub shared: Arc<Shared<S>>,
     pub snapshots: Arc<SnapshotStore>,
 }
 
 impl<S: StateMachine> Applier<S> {
+    fn apply_entries(&self, entries: Vec<EntryResponder<Types>>) -> io::Result<()> {
+        let start_time = tokio::time::Instant::now();
+        for (entry, responder) in entries {
+            self.apply_entry(entry)?;
+            if let Some(responder) = responder {
+                responder.send(());
+            }
+        }
+        self.shared.metrics.apply_busy_nanos.inc_by(start_time.elapsed().as_nanos() as u64);
+        Ok(())
+    }
+
     fn apply_entry(&self, entry: Entry) -> io::Result<()> {
         if let EntryPayload::Normal(batch) = &entry.payload {
             return self.apply_batch(entry.log_id, batch);
@@ -57,7 +76,12 @@ impl<S: StateMachine> Applier<S> {
         }
         applied.command_count += batch.command_count;
         let indexed_commands = commands.into_iter().zip(batch.first_command_index..);
-        let outputs = indexed_commands.map(|(command, index)| applied.state.apply(index, command)).collect();
+        let mut outputs = Vec::with_capacity(batch.command_count as usize);
+        for (command, index) in indexed_commands {
+            // Admits the readers that wait, but not a snapshot, which must contain whole entries.
+            applied = RwLockUpgradableReadGuard::upgrade(RwLockWriteGuard::downgrade_to_upgradable(applied));
+            outputs.push(applied.state.apply(index, command));
+        }
         drop(applied);
 
         self.shared.metrics.applied_commands.inc_by(batch.command_count);
@@ -87,14 +111,26 @@ impl<S: StateMachine> RaftStateMachine<Types> for Applier<S> {
         Ok((meta.last_log_id, meta.last_membership))
     }
 
-    async fn apply<Entries>(&mut self, mut entries: Entries) -> io::Result<()>
+    async fn apply<Entries>(&mut self, entries: Entries) -> io::Result<()>
     where
         Entries: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
-        while let Some((entry, responder)) = entries.try_next().await? {
-            self.apply_entry(entry)?;
-            if let Some(responder) = responder {
-                responder.send(());
+        let mut chunks = entries.try_ready_chunks(MAX_CHUNK_ENTRIES);
+        while let Some(chunk) = chunks.try_next().await.map_err(|error| error.1)? {
+            let get_size_bytes = |(entry, _): &EntryResponder<Types>| match &entry.payload {
+                EntryPayload::Normal(batch) => batch.encoded_commands.len(),
+                _ => 0,
+            };
+            if chunk.iter().map(get_size_bytes).sum::<usize>() <= MAX_INLINE_BYTES {
+                self.apply_entries(chunk)?;
+            } else {
+                let applier = self.clone();
+                spawn_in_scope(
+                    async move { applier.apply_entries(chunk) },
+                    self.shared.apply_thread.handle(),
+                )
+                .await
+                .map_err(io::Error::other)??;
             }
             // The first call after a start applies the whole log.
             tokio::task::coop::consume_budget().await;
@@ -103,7 +139,7 @@ impl<S: StateMachine> RaftStateMachine<Types> for Applier<S> {
     }
 
     async fn get_snapshot_builder(&mut self) -> Self {
-        Self { shared: self.shared.clone(), snapshots: self.snapshots.clone() }
+        self.clone()
     }
 
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, file: Arc<SnapshotFile>) -> io::Result<()> {
@@ -127,7 +163,7 @@ impl<S: StateMachine> RaftSnapshotBuilder<Types> for Applier<S> {
     type SnapshotData = Arc<SnapshotFile>;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let (snapshots, applied) = (self.snapshots.clone(), self.shared.applied.read().clone());
+        let (snapshots, applied) = (self.snapshots.clone(), self.shared.applied.upgradable_read().clone());
         let write_snapshot =
             move |_| snapshots.publish(applied.meta.clone(), snapshots.write_snapshot(&applied)?);
         let snapshot = self.snapshots.directory.run_blocking(write_snapshot).await?;

@@ -10,14 +10,13 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::OptionFuture;
 use openraft::alias::WatchReceiverOf;
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::WriteOption;
 use openraft::{LogIdOptionExt, ReadPolicy};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, oneshot};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::applier::AppliedState;
@@ -273,12 +272,19 @@ impl<S: StateMachine> Leadership<S> {
         };
         let mut next_command_index = self.0.first_command_index;
         let mut uncommitted: VecDeque<(CommandBatch, futures::stream::BoxStream<_>)> = VecDeque::new();
-        let mut next_batch_time = None;
+        let mut next_batch_time = Instant::now();
+        let convert_timer_error = |error| {
+            tracing::error!(%error, "timer failed; ending the term");
+            NotLeader
+        };
+        let executor = self.0.peers.transport.environment().executor;
+        let mut timer = executor.create_timer().map_err(convert_timer_error)?;
         loop {
             let has_capacity = uncommitted.len() < MAX_UNCOMMITTED_BATCHES;
+            let delay = timer.sleep(next_batch_time.saturating_duration_since(Instant::now()));
             let next_batch = async move {
-                OptionFuture::from(next_batch_time.map(tokio::time::sleep_until)).await;
-                self.take_queued_batch().await
+                delay.await.map_err(convert_timer_error)?;
+                Ok(self.take_queued_batch().await)
             };
             tokio::select! {
                 biased;
@@ -293,10 +299,12 @@ impl<S: StateMachine> Leadership<S> {
                         uncommitted.push_back(submit(batch).await?);
                     }
                 }
-                QueuedBatch { command_count, encoded_commands } = next_batch, if has_capacity => {
-                    let interval = Duration::from_nanos(self.0.batch_interval_nanos.load(Ordering::Relaxed));
-                    let is_paced = !interval.is_zero() && encoded_commands.len() < BATCH_BYTES;
-                    next_batch_time = is_paced.then(|| tokio::time::Instant::now() + interval);
+                batch = next_batch, if has_capacity => {
+                    let QueuedBatch { command_count, encoded_commands } = batch?;
+                    if encoded_commands.len() < BATCH_BYTES {
+                        let interval_nanos = self.0.batch_interval_nanos.load(Ordering::Relaxed);
+                        next_batch_time = Instant::now() + Duration::from_nanos(interval_nanos);
+                    }
                     let batch = CommandBatch {
                         term: self.term(),
                         first_command_index: next_command_index,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use logmerge_rpc::{Incoming, Transport};
-use logmerge_runtime::{ClusterId, Counter, Disk, Gauge};
+use logmerge_runtime::{ClusterId, Counter, Disk, Gauge, TaskThread};
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, SetOnce};
@@ -21,6 +21,7 @@ use crate::{Leadership, ReplicaError, StateMachine, peer_service};
 pub(crate) struct ReplicaMetrics {
     pub applied_commands: Counter,
     pub applied_batches: Counter,
+    pub apply_busy_nanos: Counter,
     pub leader_terms: Counter,
     pub written_snapshots: Counter,
     pub installed_snapshots: Counter,
@@ -34,6 +35,10 @@ impl ReplicaMetrics {
             applied_commands: metrics.register_metric("raft_applied_commands", "Commands applied"),
             applied_batches: metrics
                 .register_metric("raft_applied_batches", "Raft entries with commands applied"),
+            apply_busy_nanos: metrics.register_metric(
+                "raft_apply_busy_nanoseconds",
+                "Time spent applying commands, by one thread",
+            ),
             leader_terms: metrics
                 .register_metric("raft_leader_terms", "Terms that this server started as leader"),
             written_snapshots: metrics.register_metric("raft_written_snapshots", "Snapshots taken"),
@@ -49,6 +54,9 @@ pub(crate) struct Shared<S: StateMachine> {
     pub identity: Identity,
     pub peers: Arc<Peers>,
     pub metrics: ReplicaMetrics,
+    /// Runs Raft and its connections, so that no other work delays a heartbeat.
+    raft_thread: TaskThread,
+    pub apply_thread: TaskThread,
     pub applied: Arc<RwLock<AppliedState<S>>>,
     incarnation: Mutex<Option<Arc<Incarnation<S>>>>,
     leadership: Mutex<Option<Leadership<S>>>,
@@ -220,7 +228,12 @@ impl<S: StateMachine> Replica<S> {
         };
         let identity =
             directory.run_blocking(check).await.map_err(|error| ReplicaError::new("start server", error))?;
+        let executor = transport.environment().executor;
+        let start_thread =
+            |name| executor.start_thread(name).map_err(|error| ReplicaError::new("start thread", error));
         let shared = Arc::new(Shared {
+            raft_thread: start_thread("raft")?,
+            apply_thread: start_thread("apply")?,
             identity,
             metrics: ReplicaMetrics::register(&transport.environment().metrics),
             peers: Arc::new(Peers::new(transport, disk)),
@@ -233,16 +246,20 @@ impl<S: StateMachine> Replica<S> {
             stop_requested: CancellationToken::new(),
             stopped: CancellationToken::new(),
         });
-        tokio::spawn(tracing::Instrument::in_current_span(
-            shared.clone().run_until_stopped(directory.clone()),
-        ));
+        shared
+            .raft_thread
+            .handle()
+            .spawn(tracing::Instrument::in_current_span(shared.clone().run_until_stopped(directory.clone())));
         Ok(Self(Arc::new(Owner { shared, directory })))
     }
 
     /// Serves a connection to `Service::Raft` until it ends or the replica stops.
     pub async fn serve_peer(&self, incoming: Incoming) {
-        let shared = &self.0.shared;
-        shared.stopped.run_until_cancelled(peer_service::serve_connection(shared, incoming)).await;
+        let shared = self.0.shared.clone();
+        let serve = async move |incoming| {
+            shared.stopped.run_until_cancelled(peer_service::serve_connection(&shared, incoming)).await;
+        };
+        incoming.serve_on_thread(&self.0.shared.raft_thread, serve).await;
     }
 
     /// Reads the applied state, which may be arbitrarily old. `reader` must not call `read` again.

@@ -12,6 +12,7 @@ use openraft::{AsyncRuntime, Instant, TokioInstant, TokioRuntime};
 use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
+use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
@@ -41,6 +42,21 @@ impl TaskScope {
     }
 }
 
+/// Spawns a task of the current scope on `runtime`.
+pub(crate) fn spawn_in_scope<T>(future: T, runtime: &Handle) -> oneshot::Receiver<T::Output>
+where
+    T: Future<Output: Send> + Send + 'static,
+{
+    let scope = CURRENT_SCOPE.get();
+    let (sender, receiver) = oneshot::channel();
+    let future = Box::pin(future);
+    if let Some(tasks) = &mut *scope.tasks.lock() {
+        while tasks.try_join_next().is_some() {}
+        tasks.spawn_on(scope.enter(async move { drop(sender.send(future.await)) }), runtime);
+    }
+    receiver
+}
+
 #[derive(Debug)]
 pub(crate) struct ScopedRuntime(TokioRuntime);
 
@@ -62,14 +78,7 @@ impl AsyncRuntime for ScopedRuntime {
         T: Future + Send + 'static,
         T::Output: Send + 'static,
     {
-        let scope = CURRENT_SCOPE.get();
-        let (sender, receiver) = oneshot::channel();
-        let future = Box::pin(future);
-        if let Some(tasks) = &mut *scope.tasks.lock() {
-            while tasks.try_join_next().is_some() {}
-            tasks.spawn(scope.enter(async move { drop(sender.send(future.await)) }));
-        }
-        receiver
+        spawn_in_scope(future, &Handle::current())
     }
 
     /// In an open scope, only a panic ends a task without an output.

@@ -28,4 +28,4 @@ pub use handshake::{PROTOCOL_VERSION, Service};
 pub use multiplexer::*;
 pub use rpc_client::{PendingResponse, RpcClient};
 pub use server_client::ServerClient;
-pub use transport::{Incoming, Listener, Transport};
+pub use transport::{Incoming, Listener, Transport, resume_panic};

@@ -3,24 +3,19 @@
 //! Like a connection, a stream delivers a prefix of the messages sent on it. One side of a connection opens streams
 //! and the other accepts them.
 
+use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
-use std::time::Duration;
+use std::sync::atomic::{AtomicU64, Ordering};
 
-use futures::future::OptionFuture;
-use logmerge_runtime::HashMap;
+use futures::FutureExt;
+use logmerge_runtime::{Environment, HashMap};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, mpsc};
-use tokio::time::{Instant, sleep_until};
 
 use crate::{Receiver, RpcError, Sender};
 
-/// A packet is sent when it has this many messages, or after `FLUSH_DELAY`.
-const PACKET_MESSAGE_COUNT: usize = 10;
-/// tokio rounds the deadline up to a whole millisecond.
-const FLUSH_DELAY: Duration = Duration::from_micros(100);
 /// A stream with more unread messages ends, so that it does not delay the others.
 const MAX_UNREAD_MESSAGES: usize = 1 << 16;
 
@@ -35,8 +30,7 @@ pub struct Multiplexer<Tx, Rx> {
     sender: Sender<StreamFrame<Tx>>,
     streams: Mutex<HashMap<u64, mpsc::Sender<Rx>>>,
     next_stream_id: AtomicU64,
-    sent_count: AtomicUsize,
-    packet_started: Notify,
+    frame_queued: Notify,
 }
 
 type StreamPair<Tx, Rx> = (StreamSender<Tx, Rx>, StreamReceiver<Rx>);
@@ -61,52 +55,63 @@ impl<Tx: Serialize, Rx> Multiplexer<Tx, Rx> {
         )
     }
 
+    /// A frame waits only if the last packet is younger than `relay_packet_interval`.
+    async fn flush_packets(&self, environment: &Environment) -> Result<Infallible, RpcError> {
+        let mut timer = environment.executor.create_timer()?;
+        loop {
+            self.frame_queued.notified().await;
+            // The other streams that are runnable add their frames first.
+            tokio::task::yield_now().await;
+            self.frame_queued.notified().now_or_never();
+            self.sender.flush_deferred();
+            timer.sleep(environment.settings.relay_packet_interval).await?;
+        }
+    }
+
     fn send_frame(&self, frame: StreamFrame<&Tx>) -> Result<(), RpcError> {
         self.sender.append_message(&frame, true)?;
-        match self.sent_count.fetch_add(1, Ordering::Relaxed) % PACKET_MESSAGE_COUNT + 1 {
-            PACKET_MESSAGE_COUNT => self.sender.flush_deferred(),
-            1 => self.packet_started.notify_one(),
-            _ => {}
-        }
+        self.frame_queued.notify_one();
         Ok(())
     }
 }
 
-/// The streams make progress only while [`Self::accept_stream`] is polled, and end when this is dropped.
+/// The streams make progress only while [`Self::run`] is polled, and end when this is dropped.
 pub struct MultiplexedConnection<Tx, Rx> {
     pub multiplexer: Arc<Multiplexer<Tx, Rx>>,
     receiver: Receiver<StreamFrame<Rx>>,
-    flush_deadline: Option<Instant>,
 }
 
 impl<Tx: Serialize, Rx: DeserializeOwned> MultiplexedConnection<Tx, Rx> {
     pub fn new((sender, receiver): (Sender<StreamFrame<Tx>>, Receiver<StreamFrame<Rx>>)) -> Self {
-        let (streams, next_stream_id, sent_count, packet_started) = Default::default();
-        let multiplexer =
-            Arc::new(Multiplexer { sender, streams, next_stream_id, sent_count, packet_started });
-        Self { multiplexer, receiver, flush_deadline: None }
+        let (streams, next_stream_id, frame_queued) = Default::default();
+        Self {
+            multiplexer: Arc::new(Multiplexer { sender, streams, next_stream_id, frame_queued }),
+            receiver,
+        }
     }
 
-    /// Cancel-safe. Every error is final.
-    pub async fn accept_stream(&mut self) -> Result<StreamPair<Tx, Rx>, RpcError> {
+    /// Passes each stream that the peer opens to `accept_stream`, until the connection ends.
+    pub async fn run(
+        mut self,
+        environment: &Environment,
+        accept_stream: impl FnMut(StreamPair<Tx, Rx>),
+    ) -> Result<Infallible, RpcError> {
+        let multiplexer = self.multiplexer.clone();
+        tokio::select! {
+            biased;
+            result = multiplexer.flush_packets(environment) => result,
+            result = self.receive_frames(accept_stream) => result,
+        }
+    }
+
+    async fn receive_frames(
+        &mut self,
+        mut accept_stream: impl FnMut(StreamPair<Tx, Rx>),
+    ) -> Result<Infallible, RpcError> {
         let multiplexer = &self.multiplexer;
         loop {
-            let frame = tokio::select! {
-                biased;
-                Some(()) = OptionFuture::from(self.flush_deadline.map(sleep_until)) => {
-                    self.flush_deadline = None;
-                    multiplexer.sent_count.store(0, Ordering::Relaxed);
-                    multiplexer.sender.flush_deferred();
-                    continue;
-                }
-                () = multiplexer.packet_started.notified(), if self.flush_deadline.is_none() => {
-                    self.flush_deadline = Some(Instant::now() + FLUSH_DELAY);
-                    continue;
-                }
-                frame = self.receiver.receive() => frame?,
-            };
-            match frame {
-                StreamFrame::Open { stream_id } => return Ok(multiplexer.add_stream(stream_id)),
+            match self.receiver.receive().await? {
+                StreamFrame::Open { stream_id } => accept_stream(multiplexer.add_stream(stream_id)),
                 StreamFrame::Message { stream_id, message } => {
                     let mut streams = multiplexer.streams.lock();
                     if streams.get(&stream_id).is_some_and(|stream| stream.try_send(message).is_err()) {

@@ -1,7 +1,7 @@
 //! Requests to whichever server is the leader.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use crate::messages::{ServerError, ServerRequest, ServerResponse};
@@ -10,15 +10,13 @@ use crate::{Backoff, RpcClient, RpcError, Service, Transport};
 /// A fifth of the lease: about as long as the other servers take to elect a new leader.
 const MAX_SILENT_INTERVALS: u32 = 4;
 
-/// Clones share their connections and their knowledge of the leader.
+/// Clones share their connections.
 #[derive(Clone)]
 pub struct ServerClient(Arc<ServerSet>);
 
 struct ServerSet {
     transport: Transport,
     servers: Vec<RpcClient<ServerRequest, Result<ServerResponse, ServerError>>>,
-    /// The server that the next request tries first.
-    leader_index: AtomicUsize,
 }
 
 impl ServerClient {
@@ -32,7 +30,7 @@ impl ServerClient {
             )
         };
         let servers = transport.server_addresses().iter().map(create_client).collect();
-        Self(Arc::new(ServerSet { transport, servers, leader_index: AtomicUsize::new(0) }))
+        Self(Arc::new(ServerSet { transport, servers }))
     }
 
     /// Repeats `request` until the leader answers, waiting up to one lease for each answer. Fails only with
@@ -63,7 +61,8 @@ impl ServerClient {
         request: &ServerRequest,
         errors: &mut Vec<Option<RpcError>>,
     ) -> Result<ServerResponse, RpcError> {
-        let ServerSet { transport, servers, leader_index } = &*self.0;
+        let ServerSet { transport, servers } = &*self.0;
+        let leader_index = transport.leader_index();
         let environment = transport.environment();
         let mut backoff = Backoff::new(environment);
         let mut index = leader_index.load(Ordering::Relaxed);

@@ -2,12 +2,16 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
-use logmerge_runtime::{ByteStream, ClusterConfig, ConfigError, Counter, Environment, StreamListener};
+use logmerge_runtime::{
+    ByteStream, ClusterConfig, ConfigError, Counter, Environment, StreamListener, TaskThread,
+};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::task::JoinSet;
+use tokio::task::{JoinError, JoinSet};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::channel::create_channel;
 use crate::handshake::{Hello, SecureStream};
@@ -26,12 +30,19 @@ struct TransportParts {
     credentials: Credentials,
     /// By server index. Starts as `config.servers`.
     current_server_addresses: parking_lot::Mutex<Vec<String>>,
+    leader_index: AtomicUsize,
 }
 
 impl Transport {
     pub fn new(environment: Environment, config: Arc<ClusterConfig>, credentials: Credentials) -> Self {
         let current_server_addresses = config.servers.clone().into();
-        Self(Arc::new(TransportParts { environment, config, credentials, current_server_addresses }))
+        Self(Arc::new(TransportParts {
+            environment,
+            config,
+            credentials,
+            current_server_addresses,
+            leader_index: AtomicUsize::new(0),
+        }))
     }
 
     /// Uses the system environment and the credentials of `role` in `config.credentials_directory`.
@@ -46,6 +57,11 @@ impl Transport {
 
     pub fn config(&self) -> &Arc<ClusterConfig> {
         &self.0.config
+    }
+
+    /// The server that this node's next request to the leader tries first.
+    pub fn leader_index(&self) -> &AtomicUsize {
+        &self.0.leader_index
     }
 
     pub fn role(&self) -> Role {
@@ -201,7 +217,29 @@ pub struct Incoming {
 }
 
 impl Incoming {
+    /// Runs `serve` on `thread`, which then also polls the socket. Dropping the future cancels `serve`.
+    pub async fn serve_on_thread<F: Future<Output = ()> + Send>(
+        mut self,
+        thread: &TaskThread,
+        serve: impl FnOnce(Self) -> F + Send + 'static,
+    ) {
+        let task = thread.handle().spawn(async move {
+            match self.stream.stream.get_mut().0.move_to_current_runtime() {
+                Ok(()) => serve(self).await,
+                Err(error) => tracing::warn!(%error, "move connection to its thread failed"),
+            }
+        });
+        resume_panic(AbortOnDropHandle::new(task).await);
+    }
+
     pub fn into_channel<Tx: Serialize, Rx: DeserializeOwned>(self) -> (Sender<Tx>, Receiver<Rx>) {
         create_channel(self.stream, self.peer_address, self.transport.environment())
+    }
+}
+
+/// Repeats a task's panic in the task that joins it.
+pub fn resume_panic(result: Result<(), JoinError>) {
+    if let Err(Ok(panic)) = result.map_err(JoinError::try_into_panic) {
+        std::panic::resume_unwind(panic);
     }
 }

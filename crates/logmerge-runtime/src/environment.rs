@@ -7,7 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use tokio::io::{AsyncRead, AsyncWrite};
 
-use crate::{Metrics, Settings};
+use crate::{Executor, Metrics, Settings};
 
 pub trait Clock: Send + Sync {
     /// Time since an arbitrary origin, including time spent suspended (`CLOCK_BOOTTIME`). Leases use it.
@@ -20,8 +20,12 @@ pub trait Random: Send + Sync {
     fn generate_u64(&self) -> u64;
 }
 
-pub trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin {}
-impl<T: AsyncRead + AsyncWrite + Send + Unpin> ByteStream for T {}
+pub trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin {
+    /// Makes the current runtime poll the socket, instead of the one that created it.
+    fn move_to_current_runtime(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
 
 #[async_trait]
 pub trait StreamListener: Send {
@@ -39,6 +43,7 @@ pub trait Network: Send + Sync {
 #[derive(Clone)]
 pub struct Environment {
     pub clock: Arc<dyn Clock>,
+    pub executor: Executor,
     pub network: Arc<dyn Network>,
     pub random: Arc<dyn Random>,
     pub metrics: Arc<Metrics>,

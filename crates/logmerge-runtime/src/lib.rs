@@ -6,6 +6,7 @@
 mod config;
 mod disk;
 mod environment;
+mod executor;
 mod metrics;
 mod settings;
 pub mod simulated;
@@ -14,6 +15,7 @@ mod system;
 pub use config::*;
 pub use disk::*;
 pub use environment::*;
+pub use executor::*;
 pub use metrics::*;
 pub use settings::*;
 pub use system::*;

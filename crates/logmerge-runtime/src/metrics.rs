@@ -1,13 +1,25 @@
 //! The metrics of one process. Components that register the same name share one metric.
 
 use std::any::Any;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 pub use prometheus_client::metrics::counter::Counter;
 pub use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
 
 use crate::HashMap;
+
+/// In seconds, with buckets that double from 62.5 µs to 8 s.
+#[derive(Clone)]
+pub struct DurationHistogram(Histogram);
+
+impl DurationHistogram {
+    pub fn record_duration(&self, duration: Duration) {
+        self.0.observe(duration.as_secs_f64());
+    }
+}
 
 #[derive(Default)]
 pub struct Metrics {
@@ -18,9 +30,24 @@ pub struct Metrics {
 impl Metrics {
     /// Returns the counter or gauge `logmerge_{name}`, registering it on first use.
     pub fn register_metric<M: Metric + Clone + Default>(&self, name: &'static str, help: &str) -> M {
+        self.get_or_register(name, help, M::default)
+    }
+
+    /// Returns the histogram `logmerge_{name}`, registering it on first use.
+    pub fn register_histogram(&self, name: &'static str, help: &str) -> DurationHistogram {
+        let create_histogram = || Histogram::new(exponential_buckets(62.5e-6, 2.0, 18));
+        DurationHistogram(self.get_or_register(name, help, create_histogram))
+    }
+
+    fn get_or_register<M: Metric + Clone>(
+        &self,
+        name: &'static str,
+        help: &str,
+        create_metric: fn() -> M,
+    ) -> M {
         let mut metrics_by_name = self.metrics_by_name.lock();
         let metric = metrics_by_name.entry(name).or_insert_with(|| {
-            let metric = M::default();
+            let metric = create_metric();
             self.registry.lock().register(format!("logmerge_{name}"), help, metric.clone());
             Box::new(metric)
         });

@@ -75,6 +75,12 @@ pub struct Settings {
     pub direct_session_limit: usize,
     /// Whether the followers pass sessions on to the leader in batches, which saves the leader packets and CPU.
     pub relay_sessions: bool,
+    /// Least time between two packets in one direction between a relay and the leader.
+    #[serde(with = "humantime_serde")]
+    pub relay_packet_interval: Duration,
+    /// Least time between two Raft entries while sessions are relayed.
+    #[serde(with = "humantime_serde")]
+    pub raft_entry_interval: Duration,
 }
 
 impl Default for Settings {
@@ -115,6 +121,8 @@ impl Default for Settings {
             raft_log_size: ByteSize::mib(64),
             direct_session_limit: 128,
             relay_sessions: true,
+            relay_packet_interval: Duration::from_micros(400),
+            raft_entry_interval: Duration::from_millis(2),
         }
     }
 }
@@ -153,6 +161,8 @@ impl Settings {
             backlog_soft_bytes: kib(0)..=self.backlog_hard_bytes,
             log_index_limit: kib(64)..=gib(1024),
             raft_log_size: kib(1)..=gib(16),
+            relay_packet_interval: millis(0)..=millis(20),
+            raft_entry_interval: millis(0)..=millis(20),
         }
         Ok(())
     }

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -14,7 +14,9 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::io::BufReader;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
-use crate::{ByteStream, Clock, Disk, DiskFile, Environment, Network, Random, Settings, StreamListener};
+use crate::{
+    ByteStream, Clock, Disk, DiskFile, Environment, Executor, Network, Random, Settings, StreamListener,
+};
 
 /// Every client reconnects at once after a failover. The kernel lowers this to `net.core.somaxconn`.
 const ACCEPT_BACKLOG: u32 = 65_535;
@@ -25,6 +27,7 @@ impl Environment {
     pub fn for_system(settings: Settings) -> Self {
         Self {
             clock: Arc::new(SystemClock),
+            executor: Executor::System,
             network: Arc::new(SystemNetwork { lease: settings.lease }),
             random: Arc::new(SystemRandom),
             metrics: Arc::default(),
@@ -50,6 +53,13 @@ struct SystemRandom;
 impl Random for SystemRandom {
     fn generate_u64(&self) -> u64 {
         rand::random()
+    }
+}
+
+impl ByteStream for BufReader<TcpStream> {
+    fn move_to_current_runtime(&mut self) -> io::Result<()> {
+        *self.get_mut() = TcpStream::from_std(self.get_ref().as_fd().try_clone_to_owned()?.into())?;
+        Ok(())
     }
 }
 

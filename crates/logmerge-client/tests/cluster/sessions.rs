@@ -136,12 +136,29 @@ async fn clients_of_an_isolated_relay_reconnect_without_a_fence() {
         put_item(client, &create_name(index), "value").await;
     }
     cluster.network().isolate_host(&relay.to_host());
-    for (index, client) in clients.iter().rev().enumerate() {
+    let lookups = clients.iter().rev().enumerate().map(async |(index, client)| {
         assert_eq!(get_item(client, &create_name(index)).await.unwrap(), "value");
-    }
+    });
+    timeout(Duration::from_secs(1), futures::future::join_all(lookups)).await.unwrap();
+    sleep(Settings::default().lease * 2).await;
     let sum_counters = |name| clients.iter().map(|client| get_counter(client, name)).sum::<u64>();
     assert!((13..24).contains(&sum_counters("client_streams")));
     assert_eq!(sum_counters("client_fences"), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn relayed_clients_commit_as_soon_as_a_silent_leader_is_replaced() {
+    let (cluster, clients) =
+        start_cluster::<12>(Settings { direct_session_limit: 0, ..Settings::default() }).await;
+    let leader = cluster.wait_for_leader().await;
+    cluster.network().isolate_host(&leader.to_host());
+    cluster.kill_node(leader);
+    cluster.wait_for_leader().await;
+    let commits = clients.iter().enumerate().map(async |(index, client)| {
+        put_item(client, &create_name(index), "value").await;
+        client.commit().await.unwrap();
+    });
+    timeout(Duration::from_millis(300), futures::future::join_all(commits)).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]

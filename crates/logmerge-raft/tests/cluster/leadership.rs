@@ -25,6 +25,25 @@ async fn commands_apply_in_call_order_and_share_entries() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn batch_interval_limits_the_entries_and_does_not_delay_a_single_command() {
+    let cluster = Cluster::start(3).await;
+    let (leader, leadership) = &cluster.wait_for_leader().await;
+    let interval = Duration::from_millis(20);
+    leadership.set_batch_interval(interval);
+    let initial_count = cluster.get_counter(*leader, "raft_applied_batches");
+    let measure_commit = |delay_millis| async move {
+        sleep(Duration::from_millis(delay_millis)).await;
+        let start_time = Instant::now();
+        leadership.propose(Command::default()).await.unwrap();
+        start_time.elapsed()
+    };
+    let max_latency = join_all((0..200).map(measure_commit)).await.into_iter().max().unwrap();
+    assert_eq!(cluster.get_counter(*leader, "raft_applied_batches") - initial_count, 11);
+    assert!(max_latency < interval * 3 / 2, "max_latency={max_latency:?}");
+    assert!(measure_commit(100).await < interval / 2);
+}
+
+#[tokio::test(start_paused = true)]
 async fn overlapping_commits_each_take_one_round_trip() {
     let cluster = Cluster::start(3).await;
     let latency = Duration::from_millis(50);

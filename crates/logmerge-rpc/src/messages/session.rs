@@ -352,6 +352,8 @@ pub enum ServerMessage {
     /// Like `Ready`, from a leader with so many clients that this one should connect through a follower.
     /// It is also sent once on an open stream, whose client then moves to a follower unless it uses one.
     ReadyForRelay,
+    /// From a relay that has sent nothing else for a hundredth of a lease, so that its failure is noticed early.
+    RelayHeartbeat,
     /// Also a lease renewal, counted from the time at which `Open` was sent.
     Opened {
         client_id: ClientId,

@@ -15,7 +15,7 @@ use tokio::time::Instant;
 
 use super::stream::{Connection, SimulatedStream};
 use super::{SeededRandom, SimulatedClock, TimeSource};
-use crate::{ByteStream, Environment, HashMap, Network, Settings, StreamListener};
+use crate::{ByteStream, Environment, Executor, HashMap, Network, Settings, StreamListener};
 
 const ACCEPT_BACKLOG: usize = 4096;
 
@@ -113,6 +113,7 @@ impl SimulatedNetwork {
         };
         Environment {
             clock,
+            executor: Executor::Simulated,
             network: Arc::new(network),
             random: Arc::new(SeededRandom::new(self.state.lock().links.random.random())),
             metrics: Arc::default(),

@@ -173,6 +173,8 @@ impl SimulatedStream {
     }
 }
 
+impl ByteStream for SimulatedStream {}
+
 impl AsyncRead for SimulatedStream {
     fn poll_read(
         mut self: Pin<&mut Self>,

@@ -1,9 +1,12 @@
 //! Which clients hold which key range in which mode.
 //!
-//! Compatible modes are equal, so all holders of a key have one mode, and a conflict check takes constant time however
-//! many they are. Sets are changed in place: a range map would copy a set of 1,000 clients for each new reader.
+//! Sets are changed in place: a range map would copy a set of 1,000 clients for each new reader.
+//!
+//! Removing a client only makes its entries **stale**, since finding them takes a scan of every group that it has used.
+//! A sweep removes the stale entries of all clients together, in bounded steps. Until then they may make a grant smaller,
+//! but [`Holders::remove_stale_conflicts`] keeps them from blocking one.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use logmerge_format::{ClientId, InodeGroup, Key, KeyRange};
@@ -12,48 +15,18 @@ use logmerge_runtime::{HashMap, HashSet};
 use rangemap::RangeSet;
 use smallvec::SmallVec;
 
-#[derive(Clone, Default, PartialEq)]
-pub(super) struct HolderSet {
-    /// `None` exactly if `client_ids` is empty.
-    mode: Option<LockMode>,
-    /// Sorted.
-    client_ids: SmallVec<[ClientId; 2]>,
-    /// Reset to 0 when the mode stops being `Shared`.
-    tag: u64,
-}
+use super::holder_set::{HolderId, HolderSet};
 
-impl HolderSet {
-    /// The holders, other than `client_id`, whose mode conflicts with `mode`.
-    pub fn iter_conflicts(&self, client_id: ClientId, mode: LockMode) -> impl Iterator<Item = ClientId> {
-        let is_compatible = self.mode.is_some_and(|held| held.is_compatible(mode));
-        let client_ids = if is_compatible { &[] } else { &self.client_ids[..] };
-        client_ids.iter().copied().filter(move |id| *id != client_id)
-    }
-
-    fn get_mode(&self, client_id: ClientId) -> Option<LockMode> {
-        self.mode.filter(|_| self.client_ids.binary_search(&client_id).is_ok())
-    }
-
-    fn set_mode(&mut self, client_id: ClientId, mode: Option<LockMode>) {
-        let conflict = mode.and_then(|mode| self.iter_conflicts(client_id, mode).next());
-        assert_eq!(conflict, None, "conflicting lock (client_id={client_id}, mode={mode:?})");
-        match (self.client_ids.binary_search(&client_id), mode) {
-            (Ok(index), None) => drop(self.client_ids.remove(index)),
-            (Err(index), Some(_)) => self.client_ids.insert(index, client_id),
-            _ => {}
-        }
-        self.mode = mode.or(self.mode).filter(|_| !self.client_ids.is_empty());
-        if self.mode != Some(LockMode::Shared) {
-            self.tag = 0;
-        }
-    }
-}
+/// The holders that one step of the sweep visits, in about half a millisecond.
+const SWEEP_STEP_HOLDERS: usize = 1 << 16;
+/// A boundary takes the sweep as long as this many holders.
+const BOUNDARY_COST: usize = 4;
 
 /// Each set applies from its key up to the next key. Adjacent sets differ, the first is not empty, and the last is.
 type Boundaries = BTreeMap<Key, HolderSet>;
 
-#[derive(Default)]
 struct ClientLocks {
+    holder_id: HolderId,
     /// The groups in which the client has held a lock.
     groups: HashSet<InodeGroup>,
     /// The ranges of the grants that no release has counted yet, each with its 1-based position on the stream.
@@ -64,6 +37,12 @@ struct ClientLocks {
 pub(super) struct Holders {
     by_group: HashMap<InodeGroup, Boundaries>,
     by_client: HashMap<ClientId, ClientLocks>,
+    generation: u64,
+    /// Groups that may have stale entries.
+    unswept_groups: BTreeSet<InodeGroup>,
+    swept_group: InodeGroup,
+    /// The part of `swept_group` that the sweep has not reached.
+    unswept_range: Option<KeyRange>,
 }
 
 impl Holders {
@@ -96,7 +75,8 @@ impl Holders {
     }
 
     pub fn is_held(&self, client_id: ClientId, range: &KeyRange, mode: LockMode) -> bool {
-        self.is_covered(range, |holders| holders.get_mode(client_id).is_some_and(|held| held.includes(mode)))
+        let Some(&ClientLocks { holder_id, .. }) = self.by_client.get(&client_id) else { return false };
+        self.is_covered(range, |holders| holders.get_mode(holder_id).is_some_and(|held| held.includes(mode)))
     }
 
     /// Whether all of `range` has been locked shared since it got `tag`.
@@ -126,7 +106,11 @@ impl Holders {
         mode: LockMode,
         grant_number: Option<u64>,
     ) -> SmallVec<[(KeyRange, LockMode); 1]> {
-        let locks = self.by_client.entry(client_id).or_default();
+        let locks = self.by_client.entry(client_id).or_insert_with(|| ClientLocks {
+            holder_id: HolderId::new(client_id, self.generation),
+            groups: HashSet::default(),
+            recent_grants: VecDeque::new(),
+        });
         locks.groups.insert(range.start.group());
         locks.recent_grants.extend(grant_number.map(|grant_number| (grant_number, range.clone())));
         let mut granted = SmallVec::<[(KeyRange, LockMode); 1]>::new();
@@ -166,8 +150,56 @@ impl Holders {
     }
 
     pub fn remove_client(&mut self, client_id: ClientId) {
-        for group in self.by_client.remove(&client_id).unwrap_or_default().groups {
-            self.update_modes(client_id, &KeyRange::for_group(group), |_, _| None);
+        if let Some(locks) = self.by_client.remove(&client_id) {
+            self.generation += 1;
+            let was_sweeping = self.is_sweeping();
+            self.unswept_groups.extend(locks.groups);
+            if !was_sweeping {
+                self.sweep_stale_entries();
+            }
+        }
+    }
+
+    fn is_sweeping(&self) -> bool {
+        self.unswept_range.is_some() || !self.unswept_groups.is_empty()
+    }
+
+    /// Afterwards every holder that conflicts with `mode` on `range` is current.
+    pub fn remove_stale_conflicts(&mut self, client_id: ClientId, range: &KeyRange, mode: LockMode) {
+        if self.is_sweeping() && self.has_conflict(client_id, range, mode) {
+            self.remove_stale_entries(range);
+        }
+    }
+
+    fn remove_stale_entries(&mut self, range: &KeyRange) {
+        let by_client = std::mem::take(&mut self.by_client);
+        let is_current =
+            |id: HolderId| by_client.get(&id.client_id()).is_some_and(|locks| locks.holder_id == id);
+        self.update_sets(range, |_, holders| holders.retain_holders(is_current));
+        self.by_client = by_client;
+    }
+
+    /// Runs one step of the sweep, which visits the groups in cyclic order.
+    pub fn sweep_stale_entries(&mut self) {
+        let mut cost = 0;
+        while cost < SWEEP_STEP_HOLDERS {
+            let Some(mut range) = self.unswept_range.take() else {
+                let following = self.unswept_groups.range(InodeGroup(self.swept_group.0 + 1)..);
+                let Some(&group) = following.chain(&self.unswept_groups).next() else { return };
+                self.unswept_groups.remove(&group);
+                (self.swept_group, self.unswept_range) = (group, Some(KeyRange::for_group(group)));
+                continue;
+            };
+            let Some(boundaries) = self.by_group.get(&self.swept_group) else { continue };
+            for (key, holders) in boundaries.range::<Key, _>(&range.start..&range.end) {
+                if cost >= SWEEP_STEP_HOLDERS {
+                    let end = std::mem::replace(&mut range.end, key.clone());
+                    self.unswept_range = Some(KeyRange::new(key.clone(), end));
+                    break;
+                }
+                cost += BOUNDARY_COST + holders.count_holders();
+            }
+            self.remove_stale_entries(&range);
         }
     }
 
@@ -184,11 +216,12 @@ impl Holders {
         range: &KeyRange,
         mut update: impl FnMut(&Key, Option<LockMode>) -> Option<LockMode>,
     ) {
+        let holder_id = self.by_client[&client_id].holder_id;
         self.update_sets(range, |start, holders| {
-            let held = holders.get_mode(client_id);
+            let held = holders.get_mode(holder_id);
             let mode = update(start, held);
             if mode != held {
-                holders.set_mode(client_id, mode);
+                holders.set_mode(holder_id, mode);
             }
         });
     }
@@ -234,6 +267,36 @@ mod tests {
     use rand::prelude::*;
 
     use super::*;
+
+    #[test]
+    fn one_sweep_of_bounded_steps_removes_any_number_of_clients() {
+        const RANGE_COUNT: usize = 60_000;
+        let mut holders = Holders::default();
+        let get_range = |index: usize| KeyRange::for_attributes(InodeNumber(index as u64 * 3));
+        for index in 0..RANGE_COUNT {
+            holders.add_lock(ClientId(index as u64 % 600), &get_range(index), LockMode::Exclusive, None);
+        }
+        let initial_count = holders.count_ranges();
+        (0..600).for_each(|id| holders.remove_client(ClientId(id)));
+        assert!(initial_count - holders.count_ranges() < 100, "only the first removal visits ranges");
+
+        // A client that reconnects holds only what it reports, and stale entries block nobody.
+        holders.add_lock(ClientId(0), &get_range(600), LockMode::Shared, None);
+        assert!(!holders.is_held(ClientId(0), &get_range(0), LockMode::Shared));
+        assert!(!holders.is_held(ClientId(0), &get_range(600), LockMode::Exclusive));
+        for (index, expected) in [(0, false), (2, false), (600, true)] {
+            holders.remove_stale_conflicts(ClientId(1), &get_range(index), LockMode::Exclusive);
+            assert_eq!(holders.has_conflict(ClientId(1), &get_range(index), LockMode::Exclusive), expected);
+        }
+
+        for _ in 0..(RANGE_COUNT * (2 * BOUNDARY_COST + 1)).div_ceil(SWEEP_STEP_HOLDERS) {
+            let previous_count = holders.count_ranges();
+            holders.sweep_stale_entries();
+            assert!(previous_count - holders.count_ranges() <= SWEEP_STEP_HOLDERS / BOUNDARY_COST);
+        }
+        assert_eq!(holders.count_ranges(), 1);
+        assert!(holders.is_held(ClientId(0), &get_range(600), LockMode::Shared));
+    }
 
     #[test]
     fn sets_match_a_table_and_have_no_redundant_boundary() {

@@ -3,6 +3,7 @@
 mod active_writers;
 mod advisory;
 mod contention;
+mod holder_set;
 mod holders;
 mod open_inodes;
 mod policy;

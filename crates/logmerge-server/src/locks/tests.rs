@@ -385,6 +385,7 @@ fn delayed_messages_never_give_conflicting_locks_and_every_request_is_granted() 
         }
         assert!(clients.iter().all(|client| client.unanswered_count == 0), "seed={seed}");
         (0..clients.len()).for_each(|index| table.remove_client(ClientId(index as u64)));
+        table.advance_time(Duration::from_secs(1 << 20));
         assert_eq!((table.count_ranges(), table.count_waiters()), (0, 0), "seed={seed}");
     }
 }

@@ -19,6 +19,13 @@ use crate::merge::MergeScheduler;
 use crate::session::SessionService;
 use crate::state::{ClusterState, Command, StoreSpec};
 
+pub(super) struct LastStoreReport {
+    pub report: StoreReport,
+    arrival_time: Instant,
+    /// The ledger version when the store was last found up again. It may have missed writes up to that version.
+    pub catch_up_version: u64,
+}
+
 pub(super) struct Leader {
     pub transport: Transport,
     pub server_index: u32,
@@ -26,10 +33,8 @@ pub(super) struct Leader {
     pub sessions: SessionService,
     pub merge_scheduler: MergeScheduler,
     pub merge_request: Arc<Notify>,
-    /// The last report of each store in the cluster map, and its arrival time.
-    pub store_reports: Mutex<BTreeMap<StoreId, (StoreReport, Instant)>>,
-    /// The ledger version when each store was last found up again. It may have missed writes up to that version.
-    pub catch_up_versions: Mutex<BTreeMap<StoreId, u64>>,
+    /// Of each store in the cluster map.
+    pub store_reports: Mutex<BTreeMap<StoreId, LastStoreReport>>,
     pub held_snapshots: Mutex<HeldSnapshots>,
     start_time: Instant,
 }
@@ -56,6 +61,7 @@ impl Leader {
                 transport.environment().clone(),
                 leadership.clone(),
                 merge_request.clone(),
+                node.lock_thread.handle().clone(),
             ),
             merge_scheduler: MergeScheduler::start(
                 transport.clone(),
@@ -68,7 +74,6 @@ impl Leader {
             leadership,
             merge_request,
             store_reports: Mutex::default(),
-            catch_up_versions: Mutex::default(),
             held_snapshots: Mutex::default(),
             start_time: Instant::now(),
         })
@@ -79,10 +84,21 @@ impl Leader {
     }
 
     pub fn is_store_up(&self, store_id: StoreId) -> bool {
-        self.store_reports
-            .lock()
-            .get(&store_id)
-            .is_some_and(|(_, arrival_time)| arrival_time.elapsed() < self.lease() / 2)
+        self.store_reports.lock().get(&store_id).is_some_and(|last| self.is_report_recent(last))
+    }
+
+    fn is_report_recent(&self, last: &LastStoreReport) -> bool {
+        last.arrival_time.elapsed() < self.lease() / 2
+    }
+
+    pub fn record_store_report(&self, report: StoreReport, ledger_version: u64) {
+        let mut reports = self.store_reports.lock();
+        let recent = reports.get(&report.store_id).filter(|last| self.is_report_recent(last));
+        let catch_up_version = recent.map_or(ledger_version, |last| last.catch_up_version);
+        reports.insert(
+            report.store_id,
+            LastStoreReport { report, arrival_time: Instant::now(), catch_up_version },
+        );
     }
 
     /// Returns the usage of the fullest store that is up, scaled to the cluster's capacity.
@@ -90,7 +106,7 @@ impl Leader {
         let store_ids =
             state.cluster_map().store_addresses.keys().filter(|store_id| self.is_store_up(**store_id));
         let scaled_sizes = store_ids.filter_map(|store_id| {
-            let used_bytes = self.store_reports.lock().get(store_id)?.0.used_bytes;
+            let used_bytes = self.store_reports.lock().get(store_id)?.report.used_bytes;
             (u128::from(used_bytes) * u128::from(state.get_capacity_bytes()))
                 .checked_div(state.get_store_capacity_bytes(*store_id).ok()?.into())
         });
@@ -99,11 +115,7 @@ impl Leader {
 
     /// Returns the time since the store's last report, or since the start of this term.
     pub fn get_store_silence(&self, store_id: StoreId) -> Duration {
-        self.store_reports
-            .lock()
-            .get(&store_id)
-            .map_or(self.start_time, |(_, arrival_time)| *arrival_time)
-            .elapsed()
+        self.store_reports.lock().get(&store_id).map_or(self.start_time, |last| last.arrival_time).elapsed()
     }
 
     /// Proposes one step at a time, so that commits are applied between the steps.

@@ -7,19 +7,22 @@ mod requests;
 mod snapshots;
 mod status;
 mod store_probe;
+mod threads;
 
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use logmerge_raft::{Replica, ReplicaError};
 use logmerge_rpc::messages::{ClientMessage, ServerMessage};
-use logmerge_rpc::{Incoming, Listener, Service, StreamReceiver, StreamSender, Transport};
-use logmerge_runtime::{ClusterConfig, Disk};
+use logmerge_rpc::{Incoming, Listener, Service, StreamReceiver, StreamSender, Transport, resume_panic};
+use logmerge_runtime::{ClusterConfig, Disk, TaskThread};
 use parking_lot::RwLock;
+use tokio::sync::Notify;
 use tokio::task::{JoinError, JoinSet};
 
 use self::leader::Leader;
-use self::relay::{RelayConnection, resume_panic};
+use self::relay::RelayConnection;
+use self::threads::SessionThreads;
 use crate::ClusterState;
 
 /// Of one connection.
@@ -34,6 +37,8 @@ pub enum ServerFailure {
     UnknownIndex { server_index: u32, server_count: usize },
     #[error(transparent)]
     Listen(std::io::Error),
+    #[error("start thread failed: {0}")]
+    StartThread(std::io::Error),
     #[error(transparent)]
     Replica(#[from] ReplicaError),
     #[error(transparent)]
@@ -51,6 +56,11 @@ struct Node {
     server_index: u32,
     replica: Replica<ClusterState>,
     leader: RwLock<Option<Arc<Leader>>>,
+    leader_started: Notify,
+    lock_thread: TaskThread,
+    session_threads: SessionThreads,
+    /// Runs the follower's side of relayed sessions.
+    relay_thread: TaskThread,
     relay_connection: tokio::sync::Mutex<Option<RelayConnection>>,
 }
 
@@ -90,7 +100,12 @@ impl Server {
                 transport.resolve_server_address(get_server_address(transport.config(), server_index)?);
             let listener = transport.listen(&address).await.map_err(ServerFailure::Listen)?;
             let replica = Replica::start(transport.clone(), disk.clone(), server_index).await?;
+            let executor = transport.environment().executor;
             let node = Arc::new(Node {
+                lock_thread: executor.start_thread("locks").map_err(ServerFailure::StartThread)?,
+                session_threads: SessionThreads::start(executor).map_err(ServerFailure::StartThread)?,
+                relay_thread: executor.start_thread("relay").map_err(ServerFailure::StartThread)?,
+                leader_started: Notify::new(),
                 transport,
                 server_index,
                 replica,
@@ -147,6 +162,7 @@ impl Node {
                     "serving as leader"
                 );
                 *self.leader.write() = Some(leader.clone());
+                self.leader_started.notify_waiters();
                 futures::try_join!(
                     leader.sweep_log_index(),
                     leader.repair_placement(),
@@ -181,6 +197,13 @@ impl Node {
         sender: StreamSender<ServerMessage, ClientMessage>,
         receiver: StreamReceiver<ClientMessage>,
     ) {
+        // Clients probe all servers at once. Waiting here answers them as soon as an election ends, and saves the
+        // handshakes of their retries.
+        let leader_started = self.leader_started.notified();
+        if self.get_leader().is_none() {
+            let _ =
+                tokio::time::timeout(self.transport.environment().settings.lease / 4, leader_started).await;
+        }
         match self.get_leader() {
             Some(leader) => leader.sessions.serve_session(sender, receiver).await,
             None => _ = sender.send(&ServerMessage::NotLeader { leader: self.replica.get_leader_hint() }),
@@ -201,10 +224,17 @@ impl Node {
                 self.serve_session(StreamSender::Direct(sender), StreamReceiver::Direct(receiver)).await;
             }
             Service::RelayedSession => {
-                let Err(error) = self.relay_session(incoming).await;
-                tracing::debug!(%error, "relayed session ended");
+                let node = self.clone();
+                let serve = async move |incoming| {
+                    let Err(error) = node.relay_session(incoming).await;
+                    tracing::debug!(%error, "relayed session ended");
+                };
+                incoming.serve_on_thread(&self.relay_thread, serve).await;
             }
-            Service::Relay => self.serve_relayed_sessions(incoming).await,
+            Service::Relay => {
+                let thread = self.session_threads.acquire_thread();
+                incoming.serve_on_thread(&thread, |incoming| self.serve_relayed_sessions(incoming)).await;
+            }
             Service::Store => {
                 tracing::warn!(
                     peer_address = incoming.peer_address,

@@ -1,13 +1,15 @@
 //! Carries the sessions of many clients from a follower to the leader on one connection, which reduces the leader's
 //! packets and system calls (`relay_sessions`).
 //!
-//! A relay holds no state and interprets no message. To both ends it is a connection that may be slow or may break.
+//! A relay holds no state and changes no message. To both ends it is a connection that may be slow or may break.
 
 use std::sync::Arc;
 
 use logmerge_rpc::messages::{ClientMessage, ServerMessage};
-use logmerge_rpc::{Incoming, MultiplexedConnection, Multiplexer, RpcError, Service};
-use tokio::task::{JoinError, JoinSet};
+use logmerge_rpc::{Incoming, MultiplexedConnection, Multiplexer, RpcError, Service, resume_panic};
+use logmerge_runtime::Environment;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, MissedTickBehavior, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Node;
@@ -19,7 +21,9 @@ pub(super) struct RelayConnection {
 }
 
 impl Node {
-    async fn connect_to_leader(&self) -> Result<Arc<Multiplexer<ClientMessage, ServerMessage>>, RpcError> {
+    async fn connect_to_leader(
+        self: &Arc<Self>,
+    ) -> Result<Arc<Multiplexer<ClientMessage, ServerMessage>>, RpcError> {
         let mut current = self.relay_connection.lock().await;
         let leader_index = self
             .replica
@@ -32,19 +36,29 @@ impl Node {
             return Ok(current.multiplexer.clone());
         }
         let address = &self.transport.server_addresses()[leader_index as usize];
-        let mut connection =
-            MultiplexedConnection::new(self.transport.connect(address, Service::Relay).await?);
+        let connection = MultiplexedConnection::new(self.transport.connect(address, Service::Relay).await?);
         let multiplexer = connection.multiplexer.clone();
-        // The leader opens no stream, so the call returns only when the connection ends.
-        let task =
-            AbortOnDropHandle::new(tokio::spawn(async move { drop(connection.accept_stream().await) }));
+        let (environment, node) = (self.transport.environment().clone(), Arc::downgrade(self));
+        let task = AbortOnDropHandle::new(tokio::spawn(async move {
+            // A leader that has lost power closes no connection.
+            let wait_for_leader_change = async {
+                while node.upgrade().and_then(|node| node.replica.get_leader_hint()) == Some(leader_index) {
+                    sleep(environment.settings.lease / 200).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                _ = connection.run(&environment, drop) => {}
+                () = wait_for_leader_change => {}
+            }
+        }));
         *current = Some(RelayConnection { leader_index, multiplexer: multiplexer.clone(), _task: task });
         Ok(multiplexer)
     }
 
     /// The follower's side. Returns why the session ended.
     pub(super) async fn relay_session(
-        &self,
+        self: &Arc<Self>,
         incoming: Incoming,
     ) -> Result<std::convert::Infallible, RpcError> {
         let (client_sender, mut client_receiver) = incoming.into_channel::<ServerMessage, ClientMessage>();
@@ -53,35 +67,53 @@ impl Node {
             RpcError::TimedOut(format!("connect to the leader timed out (timeout={timeout:?})"))
         })??;
         let (leader_sender, mut leader_receiver) = multiplexer.open_stream()?;
+        let Environment { settings, metrics, .. } = self.transport.environment();
+        let commit_seconds = metrics
+            .register_histogram("relayed_commit_seconds", "Time from a commit to its outcome, at a relay");
+        let mut heartbeat_timer = tokio::time::interval(settings.lease / 100);
+        heartbeat_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        client_sender.send(&leader_receiver.receive().await?)?;
+        let (mut is_idle, mut commit_time) = (false, Instant::now());
         loop {
             tokio::select! {
                 biased;
-                message = leader_receiver.receive() => client_sender.send(&message?)?,
-                message = client_receiver.receive() => leader_sender.send(&message?)?,
+                message = leader_receiver.receive() => {
+                    if let Ok(ServerMessage::Committed { .. }) = message {
+                        commit_seconds.record_duration(commit_time.elapsed());
+                    }
+                    if matches!(&message, Ok(ServerMessage::Grant(grant)) if grant.request_id == 0) {
+                        client_sender.send_deferred(&message?)?;
+                    } else {
+                        is_idle = false;
+                        client_sender.send(&message?)?;
+                    }
+                }
+                message = client_receiver.receive() => {
+                    if let Ok(ClientMessage::Commit { .. }) = message {
+                        commit_time = Instant::now();
+                    }
+                    leader_sender.send(&message?)?;
+                }
+                _ = heartbeat_timer.tick() => {
+                    if is_idle {
+                        client_sender.send(&ServerMessage::RelayHeartbeat)?;
+                    }
+                    is_idle = !is_idle;
+                }
             }
         }
     }
 
     /// The leader's side.
     pub(super) async fn serve_relayed_sessions(self: Arc<Self>, incoming: Incoming) {
-        let (mut connection, mut sessions) =
+        let (connection, mut sessions) =
             (MultiplexedConnection::new(incoming.into_channel()), JoinSet::new());
-        loop {
-            tokio::select! {
-                biased;
-                Some(result) = sessions.join_next() => resume_panic(result),
-                accepted = connection.accept_stream() => {
-                    let (Ok((sender, receiver)), node) = (accepted, self.clone()) else { return };
-                    sessions.spawn(async move { node.serve_session(sender, receiver).await });
-                }
-            }
-        }
-    }
-}
-
-/// A panic may have left the leader's soft state inconsistent, so it stops the server.
-pub(super) fn resume_panic(result: Result<(), JoinError>) {
-    if let Err(Ok(panic)) = result.map_err(JoinError::try_into_panic) {
-        std::panic::resume_unwind(panic);
+        let accept_stream = |(sender, receiver)| {
+            std::iter::from_fn(|| sessions.try_join_next()).for_each(resume_panic);
+            let node = self.clone();
+            sessions.spawn(async move { node.serve_session(sender, receiver).await });
+        };
+        let Err(error) = connection.run(self.transport.environment(), accept_stream).await;
+        tracing::debug!(%error, "relay connection ended");
     }
 }

@@ -64,12 +64,8 @@ impl Leader {
     }
 
     fn get_reconciled_epochs(&self) -> ReconciledEpochs {
-        let mut epochs: ReconciledEpochs = self
-            .store_reports
-            .lock()
-            .iter()
-            .map(|(&id, (report, _))| (id, report.reconciled_epoch))
-            .collect();
+        let mut epochs: ReconciledEpochs =
+            self.store_reports.lock().iter().map(|(&id, last)| (id, last.report.reconciled_epoch)).collect();
         epochs.retain(|&store_id, _| self.is_store_up(store_id));
         epochs
     }

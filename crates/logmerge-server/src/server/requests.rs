@@ -7,7 +7,6 @@ use logmerge_format::StoreId;
 use logmerge_raft::NotLeader;
 use logmerge_rpc::Role;
 use logmerge_rpc::messages::{ServerError, ServerRequest, ServerResponse};
-use tokio::time::Instant;
 
 use super::store_probe::probe_stores;
 use super::{Leader, Node};
@@ -95,10 +94,7 @@ impl Leader {
             ServerRequest::ReportStore(report) => {
                 let state = self.leadership.read(ClusterState::clone);
                 check_store(&state, report.store_id)?;
-                if !self.is_store_up(report.store_id) {
-                    self.catch_up_versions.lock().insert(report.store_id, state.ledger.version());
-                }
-                self.store_reports.lock().insert(report.store_id, (report, Instant::now()));
+                self.record_store_report(report, state.ledger.version());
                 if self.sessions.update_stored_bytes(self.compute_stored_bytes(&state)) {
                     self.held_snapshots.lock().release_outdated_snapshots(&state);
                 }
@@ -154,7 +150,7 @@ impl Leader {
                 ServerResponse::Clients(self.list_clients(&self.read_confirmed_state().await?))
             }
             ServerRequest::ListContendedDirectories => {
-                ServerResponse::ContendedDirectories(self.sessions.list_contended_directories())
+                ServerResponse::ContendedDirectories(self.sessions.list_contended_directories().await)
             }
             ServerRequest::EvictClient(client_id) => {
                 if !self.leadership.read(|state| state.was_registered(client_id)) {

@@ -91,11 +91,11 @@ impl Leader {
         let map = state.cluster_map();
         let statuses = map.store_addresses.iter().map(|(&store_id, address)| {
             let up = self.is_store_up(store_id);
-            let report = self
+            let (report, catch_up_version) = self
                 .store_reports
                 .lock()
                 .get(&store_id)
-                .map(|(report, _)| report.clone())
+                .map(|last| (last.report.clone(), last.catch_up_version))
                 .unwrap_or_default();
             let mut groups = map.groups.iter().filter(|group| group.stores.contains(&store_id));
             StoreStatus {
@@ -112,7 +112,7 @@ impl Leader {
                 up,
                 caught_up: up
                     && report.lost_blocks == 0
-                    && self.catch_up_versions.lock().get(&store_id) <= Some(&report.reconciled_version)
+                    && catch_up_version <= report.reconciled_version
                     && groups.all(|group| group.epoch <= report.reconciled_epoch),
                 used_bytes: report.used_bytes,
                 capacity_bytes: state.get_store_capacity_bytes(store_id).unwrap_or_default(),

@@ -4,7 +4,10 @@
 //! first. A renewal is recorded before it is confirmed, and none is recorded once a fence is proposed. A new leader
 //! starts every lease anew, which outlasts any that its predecessor confirmed.
 
+use std::sync::Arc;
 use std::time::Duration;
+
+use parking_lot::Mutex;
 
 /// Leases of silence after which a client is fenced even though nobody waits for it.
 const SILENT_LEASE_LIMIT: u32 = 18;
@@ -17,23 +20,40 @@ enum LeaseState {
     FenceProposed,
 }
 
+/// Shared by the client's streams and the soft state.
+pub(super) type SharedLease = Arc<Mutex<Lease>>;
+
 pub(super) struct Lease {
     duration: Duration,
     renewed_at: Duration,
     state: LeaseState,
     /// Another client has needed something that this one holds since its last renewal.
     is_awaited: bool,
+    has_overdue_revocation: bool,
+    /// The number of the client's newest stream.
+    pub stream_number: Option<u64>,
 }
 
 impl Lease {
     pub fn new(duration: Duration, now: Duration) -> Self {
-        Self { duration, renewed_at: now, state: LeaseState::Renewable, is_awaited: false }
+        Self {
+            duration,
+            renewed_at: now,
+            state: LeaseState::Renewable,
+            is_awaited: false,
+            has_overdue_revocation: false,
+            stream_number: None,
+        }
+    }
+
+    pub fn check_revocation_deadline(&mut self, now: Duration, oldest_revocation_time: Option<Duration>) {
+        self.has_overdue_revocation =
+            oldest_revocation_time.is_some_and(|sent_at| now >= sent_at + self.duration);
     }
 
     /// Extends the lease, unless the client is evicted or has left a revocation unanswered for a whole lease.
-    pub fn try_renew(&mut self, now: Duration, oldest_revocation_time: Option<Duration>) -> bool {
-        let is_renewable = self.state == LeaseState::Renewable
-            && oldest_revocation_time.is_none_or(|sent_at| now < sent_at + self.duration);
+    pub fn try_renew(&mut self, now: Duration) -> bool {
+        let is_renewable = self.state == LeaseState::Renewable && !self.has_overdue_revocation;
         if is_renewable {
             self.renewed_at = self.renewed_at.max(now);
             self.is_awaited = false;
@@ -98,10 +118,13 @@ mod tests {
     #[test]
     fn overdue_revocation_and_proposed_fence_stop_renewals() {
         let mut lease = Lease::new(SECOND * 10, Duration::ZERO);
-        assert!(lease.try_renew(SECOND * 9, Some(Duration::ZERO)));
-        assert!(!lease.try_renew(SECOND * 10, Some(Duration::ZERO)));
-        assert!(lease.try_renew(SECOND * 11, None));
+        for (seconds, sent_at, expected) in
+            [(9, Some(Duration::ZERO), true), (10, Some(Duration::ZERO), false), (11, None, true)]
+        {
+            lease.check_revocation_deadline(SECOND * seconds, sent_at);
+            assert_eq!(lease.try_renew(SECOND * seconds), expected);
+        }
         lease.mark_fence_proposed();
-        assert!(!lease.try_renew(SECOND * 12, None));
+        assert!(!lease.try_renew(SECOND * 12));
     }
 }

@@ -1,21 +1,19 @@
 //! All that a leader knows of its clients beyond the replicated state: leases, locks and credit.
 //!
-//! One mutex guards this state. Messages for a client are queued under it, which fixes their order; the client's
-//! stream task adds views and encodes them outside it.
+//! One task owns this state. It queues the messages for a client, which fixes their order; the client's stream task
+//! adds views and encodes them.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 
 use logmerge_format::{ClientId, HybridTime, TreeId};
 use logmerge_rpc::messages::{ClientMessage, ClientReport, ServerMessage};
 use logmerge_runtime::Settings;
-use smallvec::SmallVec;
+use tokio::sync::mpsc;
 
 use super::admission::{Admission, ClusterLoad, CreditRequest};
-use super::lease::Lease;
+use super::lease::SharedLease;
 use super::moved_directories::MovedDirectories;
-use super::outbox::{Outbox, OutboxSender};
 use super::validation::MAX_REQUEST_COUNT;
 use crate::locks::{AdvisoryRequest, AdvisoryTable, LockEvent, LockRequest, LockTable, SizeTable};
 
@@ -43,18 +41,19 @@ pub(super) enum StreamError {
 }
 
 struct ClientState {
-    lease: Lease,
+    lease: SharedLease,
     stream_number: Option<u64>,
     /// Bounded by the client's unanswered requests and by the requests that wait for its locks.
-    outgoing: Option<OutboxSender>,
+    outgoing: Option<mpsc::UnboundedSender<ServerMessage>>,
     /// Requests that wait for lock recovery.
     deferred: Vec<ClientMessage>,
 }
 
 impl ClientState {
+    /// Drops `message` if the stream has ended, since the client repeats its requests on its next stream.
     fn send_message(&self, message: ServerMessage) {
         if let Some(outgoing) = &self.outgoing {
-            outgoing.push_message(message).inspect(|outbox| outbox.wake_stream());
+            let _ = outgoing.send(message);
         }
     }
 }
@@ -78,11 +77,12 @@ pub(super) struct SoftState {
 }
 
 impl SoftState {
+    /// The caller adds each client of `registered`.
     pub fn new(settings: &Settings, registered: BTreeSet<ClientId>, now: Duration) -> Self {
-        let mut state = Self {
+        Self {
             lease_duration: settings.lease,
             clients: BTreeMap::new(),
-            unreported: registered.clone(),
+            unreported: registered,
             locks: LockTable::new(settings, now),
             advisory: AdvisoryTable::default(),
             sizes: SizeTable::default(),
@@ -92,13 +92,10 @@ impl SoftState {
             announced_tree_id: TreeId::default(),
             advanced_at: now,
             last_sweep: (ClientId::default(), now),
-        };
-        registered.into_iter().for_each(|client_id| state.add_client(client_id, now));
-        state
+        }
     }
 
-    pub fn add_client(&mut self, client_id: ClientId, now: Duration) {
-        let lease = Lease::new(self.lease_duration, now);
+    pub fn add_client(&mut self, client_id: ClientId, lease: SharedLease) {
         self.clients.insert(
             client_id,
             ClientState { lease, stream_number: None, outgoing: None, deferred: Vec::new() },
@@ -117,10 +114,6 @@ impl SoftState {
         self.mark_reported(client_id);
     }
 
-    pub fn get_lease(&mut self, client_id: ClientId) -> Option<&mut Lease> {
-        self.clients.get_mut(&client_id).map(|client| &mut client.lease)
-    }
-
     fn get_client(&mut self, stream: StreamId) -> Result<&mut ClientState, StreamError> {
         let client = self.clients.get_mut(&stream.client_id).ok_or(StreamError::Fenced)?;
         if client.stream_number == Some(stream.stream_number) {
@@ -130,37 +123,34 @@ impl SoftState {
         }
     }
 
-    /// Makes `stream` the client's only stream, renews its lease and replaces its state by `report`.
+    /// Makes `stream` the client's only stream, and replaces the client's state by `report`.
     pub fn open_stream(
         &mut self,
         StreamId { client_id, stream_number }: StreamId,
         report: &ClientReport,
-        now: Duration,
-    ) -> Result<Arc<Outbox>, StreamError> {
-        // Earlier updates of this batch answered the previous stream. The report cancels what they granted.
-        self.dispatch_messages().iter().for_each(|outbox| outbox.wake_stream());
+        outgoing: mpsc::UnboundedSender<ServerMessage>,
+    ) -> Result<(), StreamError> {
+        // The messages of earlier updates belong to the previous stream.
+        self.dispatch_messages();
         let client = self.clients.get_mut(&client_id).ok_or(StreamError::Fenced)?;
         if client.stream_number >= Some(stream_number) {
             return Err(StreamError::Superseded);
         }
+        client.stream_number = Some(stream_number);
         if let Err(range) = self.locks.replace_client(client_id, report) {
-            client.lease.stop_renewals();
             return Err(StreamError::Protocol(format!(
                 "reported lock conflicts with another client's (range={range:?})"
             )));
         }
-        let (sender, receiver) = Outbox::create_pair();
-        client.stream_number = Some(stream_number);
-        client.outgoing = Some(sender);
+        client.outgoing = Some(outgoing);
         client.deferred.clear();
-        let is_renewed = client.lease.try_renew(now, self.locks.get_oldest_revocation_time(client_id));
 
         self.time = self.time.max(report.time);
         self.admission.replace_client(client_id, report.credit);
         self.advisory.replace_client(client_id, &report.advisory_locks);
         self.sizes.replace_client(client_id, &report.watched_inodes);
         self.mark_reported(client_id);
-        if is_renewed { Ok(receiver) } else { Err(StreamError::NotRenewable) }
+        Ok(())
     }
 
     fn mark_reported(&mut self, client_id: ClientId) {
@@ -175,11 +165,6 @@ impl SoftState {
                 messages.into_iter().for_each(|message| self.apply_lock_request(client_id, message));
             }
         }
-    }
-
-    pub fn renew_lease(&mut self, stream: StreamId, now: Duration) -> Result<bool, StreamError> {
-        let oldest_revocation_time = self.locks.get_oldest_revocation_time(stream.client_id);
-        Ok(self.get_client(stream)?.lease.try_renew(now, oldest_revocation_time))
     }
 
     pub fn request_credit(
@@ -202,7 +187,7 @@ impl SoftState {
         );
         if let Ok(client) = self.get_client(stream) {
             client.outgoing = None;
-            client.lease.stop_renewals();
+            client.lease.lock().stop_renewals();
         }
     }
 
@@ -281,8 +266,8 @@ impl SoftState {
                 .handle_request(AdvisoryRequest { client_id, request_id, action, lock, confirms_conflict }),
             message => unreachable!("the stream task handles {message:?}"),
         };
-        if let Some(lease) = holder_id.and_then(|holder_id| self.get_lease(holder_id)) {
-            lease.mark_awaited();
+        if let Some(holder) = holder_id.and_then(|holder_id| self.clients.get(&holder_id)) {
+            holder.lease.lock().mark_awaited();
         }
     }
 
@@ -295,7 +280,7 @@ impl SoftState {
     ) -> Vec<ClientId> {
         if now > std::mem::replace(&mut self.advanced_at, now) + self.lease_duration / 2 {
             for (client_id, client) in &mut self.clients {
-                client.lease.extend_after_pause(now);
+                client.lease.lock().extend_after_pause(now);
                 self.locks.restart_revocation_deadlines(*client_id, now);
             }
         }
@@ -307,7 +292,7 @@ impl SoftState {
             .chain(self.advisory.iter_awaited_clients())
             .chain(self.sizes.iter_awaited_clients())
         {
-            self.clients.entry(client_id).and_modify(|client| client.lease.mark_awaited());
+            self.clients.entry(client_id).and_modify(|client| client.lease.lock().mark_awaited());
         }
         self.announce_cut(last_finalized_tree_id);
         if let Some(batch) = self.moved_directories.take_batch(now, self.lease_duration / 20) {
@@ -321,10 +306,11 @@ impl SoftState {
 
         let mut due = Vec::new();
         for (&client_id, client) in &mut self.clients {
-            let blocks_locks = self.unreported.contains(&client_id)
-                || self.locks.get_oldest_revocation_time(client_id).is_some();
-            if client.lease.is_fence_due(now, blocks_locks) {
-                client.lease.mark_fence_proposed();
+            let (mut lease, revocation_time) =
+                (client.lease.lock(), self.locks.get_oldest_revocation_time(client_id));
+            lease.check_revocation_deadline(now, revocation_time);
+            if lease.is_fence_due(now, self.unreported.contains(&client_id) || revocation_time.is_some()) {
+                lease.mark_fence_proposed();
                 due.push(client_id);
             }
         }
@@ -353,9 +339,8 @@ impl SoftState {
         }
     }
 
-    /// Moves the messages that the tables have produced to their clients' streams, and returns those to wake.
-    pub fn dispatch_messages(&mut self) -> SmallVec<[Arc<Outbox>; 4]> {
-        let mut outboxes = SmallVec::new();
+    /// Moves the messages that the tables have produced to their clients' streams.
+    pub fn dispatch_messages(&mut self) {
         let time = self.time;
         let size_messages = self.sizes.take_messages().into_iter();
         let lock_messages = self.locks.drain_events().map(|(client_id, event)| match event {
@@ -371,33 +356,34 @@ impl SoftState {
         for (client_id, message) in
             size_messages.chain(lock_messages).chain(notifications).chain(self.admission.messages.drain(..))
         {
-            if let Some(outgoing) = self.clients.get(&client_id).and_then(|client| client.outgoing.as_ref()) {
-                outboxes.extend(outgoing.push_message(message));
+            if let Some(client) = self.clients.get(&client_id) {
+                client.send_message(message);
             }
         }
-        outboxes
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use futures::FutureExt;
     use logmerge_format::{InodeNumber, KeyRange};
 
     use super::*;
+    use crate::session::lease::Lease;
 
     #[test]
-    fn grant_of_a_replaced_stream_is_not_sent_on_the_next() {
-        let (client_id, report) = (ClientId(1), ClientReport::default());
-        let [old_stream, new_stream] = [1, 2].map(|stream_number| StreamId { client_id, stream_number });
-        let mut state = SoftState::new(&Settings::default(), [client_id].into(), Duration::ZERO);
-        let old_outbox = state.open_stream(old_stream, &report, Duration::ZERO).unwrap();
-        let request = ClientMessage::ReclaimLocks(vec![KeyRange::for_attributes(InodeNumber::ROOT)]);
-        state.handle_message(old_stream, request).unwrap();
-        let new_outbox = state.open_stream(new_stream, &report, Duration::ZERO).unwrap();
+    fn grant_for_a_replaced_stream_does_not_reach_the_new_one() {
+        let (settings, client_id) = (Settings::default(), ClientId(1));
+        let mut state = SoftState::new(&settings, BTreeSet::new(), Duration::ZERO);
+        state.add_client(client_id, SharedLease::new(Lease::new(settings.lease, Duration::ZERO).into()));
+        let receivers = [1, 2].map(|stream_number| {
+            let (stream, (sender, receiver)) =
+                (StreamId { client_id, stream_number }, mpsc::unbounded_channel());
+            state.open_stream(stream, &ClientReport::default(), sender).unwrap();
+            let ranges = vec![KeyRange::for_attributes(InodeNumber::ROOT)];
+            state.handle_message(stream, ClientMessage::ReclaimLocks(ranges)).unwrap();
+            receiver
+        });
         state.dispatch_messages();
-        assert_eq!(new_outbox.receive_messages().now_or_never(), None);
-        let messages = old_outbox.receive_messages().now_or_never().flatten().unwrap();
-        assert!(matches!(messages[..], [ServerMessage::Grant(_)]));
+        assert_eq!(receivers.map(|receiver| receiver.len()), [1, 1]);
     }
 }

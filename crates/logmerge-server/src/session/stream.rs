@@ -6,20 +6,24 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use logmerge_format::{ClientId, KeyKind, KeyRange};
-use logmerge_rpc::messages::{ClientMessage, CommitOutcome, Grant, LockMode, ServerMessage};
+use logmerge_rpc::messages::{ClientMessage, CommitOutcome, Grant, LockMode, Release, ServerMessage};
 use logmerge_rpc::{StreamReceiver, StreamSender};
+use tokio::sync::{Semaphore, mpsc};
+use tokio::time::Instant;
 
 use super::Context;
 use super::admission::CreditRequest;
 use super::held_releases::HeldReleases;
-use super::lease::Lease;
-use super::outbox::Outbox;
+use super::lease::SharedLease;
+use super::metrics::LatencySampler;
 use super::soft_state::{SoftState, StreamError, StreamId};
 use super::validation::validate_message;
 use crate::state::{ClusterState, Command, Output};
 
 /// The stream is not read while this many of its messages wait for Raft.
 const MAX_PENDING_REPLIES: usize = 256;
+/// The stream is not read while this many of its messages wait for the soft state.
+const MAX_QUEUED_UPDATES: usize = 1024;
 
 pub(super) async fn serve_stream(
     context: &Context,
@@ -34,13 +38,16 @@ pub(super) async fn serve_stream(
         has_requested_relay: false,
         held_releases: HeldReleases::default(),
         replies: FuturesUnordered::new(),
+        update_permits: Arc::new(Semaphore::new(MAX_QUEUED_UPDATES)),
+        grant_sampler: LatencySampler::default(),
+        revocation_sampler: LatencySampler::default(),
     };
     let Err(error) = tokio::select! {
         biased;
         () = context.leadership.wait_for_end() => Err(logmerge_raft::NotLeader.into()),
         result = async {
-            let outgoing = stream.open_session(&mut receiver).await?;
-            stream.exchange_messages(&mut receiver, outgoing).await
+            let (lease, outgoing) = stream.open_session(&mut receiver).await?;
+            stream.exchange_messages(&mut receiver, &lease, outgoing).await
         } => result,
     };
     let client_id = stream.id.client_id;
@@ -53,7 +60,8 @@ pub(super) async fn serve_stream(
             ServerMessage::Fenced { last_applied_transaction }
         }
         StreamError::Protocol(reason) => {
-            return context.update_state(|state| state.evict_stream_client(stream.id, &reason));
+            let id = stream.id;
+            return context.inbox.queue_update(move |state| state.evict_stream_client(id, &reason));
         }
         StreamError::Superseded | StreamError::NotRenewable | StreamError::Connection(_) => return,
     };
@@ -88,13 +96,31 @@ struct Stream<'a> {
     held_releases: HeldReleases,
     /// Replies that wait for Raft.
     replies: FuturesUnordered<BoxFuture<'a, Result<ServerMessage, StreamError>>>,
+    update_permits: Arc<Semaphore>,
+    grant_sampler: LatencySampler,
+    revocation_sampler: LatencySampler,
 }
 
 impl<'a> Stream<'a> {
+    /// Queues `update` behind the stream's earlier ones.
+    async fn queue_update(
+        &mut self,
+        update: impl FnOnce(&mut SoftState) -> Result<(), StreamError> + Send + 'static,
+    ) {
+        let (id, permit) = (self.id, self.update_permits.clone().acquire_owned().await);
+        self.context.inbox.queue_update(move |state| {
+            // After any other error the soft state has already dropped the stream's sender.
+            if let Err(StreamError::Protocol(reason)) = update(state) {
+                state.evict_stream_client(id, &reason);
+            }
+            drop(permit);
+        });
+    }
+
     async fn open_session(
         &mut self,
         receiver: &mut StreamReceiver<ClientMessage>,
-    ) -> Result<Arc<Outbox>, StreamError> {
+    ) -> Result<(SharedLease, mpsc::UnboundedReceiver<ServerMessage>), StreamError> {
         let context = self.context;
         self.sender.send(&if context.needs_relays() {
             ServerMessage::ReadyForRelay
@@ -110,35 +136,47 @@ impl<'a> Stream<'a> {
             Some(client_id) => context.leadership.confirm_leadership().await.map(|()| client_id)?,
             None => match context.leadership.propose(Command::RegisterClient { name }).await? {
                 Output::Registered(client_id) => {
-                    let now = context.get_time();
-                    context.run_update(move |state| state.add_client(client_id, now)).await;
+                    context.add_client(client_id);
                     client_id
                 }
                 output => return Err(convert_refusal(output)),
             },
         };
         self.id = StreamId { client_id, stream_number };
-        // After a failover the reports of all clients take seconds, during which Raft must keep its threads.
-        let (id, now) = (self.id, context.get_time());
+        let lease = context.get_lease(client_id).ok_or(StreamError::Fenced)?;
+        let is_renewed = {
+            let mut lease = lease.lock();
+            if lease.stream_number >= Some(stream_number) {
+                return Err(StreamError::Superseded);
+            }
+            lease.stream_number = Some(stream_number);
+            lease.try_renew(context.get_time())
+        };
+        // After a failover the reports of all clients take seconds. Commits and renewals do not wait for them.
+        let (id, (sender, outgoing)) = (self.id, mpsc::unbounded_channel());
         let leadership = context.leadership.clone();
         let open_stream = move |state: &mut SoftState| {
-            // Checked under the mutex, since until then the previous stream may pass these locks on.
+            // Checked in the update, since until then the previous stream may pass these locks on.
             if leadership.read(|state| state.get_last_applied_transaction(client_id))
                 < report.released.transaction_number
             {
                 report.locks.append(&mut report.released.locks);
             }
-            state.open_stream(id, &report, now)
+            state.open_stream(id, &report, sender)
         };
-        let outgoing = context.run_update(open_stream).await?;
+        self.queue_update(open_stream).await;
+        if !is_renewed {
+            return Err(StreamError::NotRenewable);
+        }
         self.sender.send(&ServerMessage::Opened { client_id, lease: context.environment.settings.lease })?;
-        Ok(outgoing)
+        Ok((lease, outgoing))
     }
 
     async fn exchange_messages(
         &mut self,
         receiver: &mut StreamReceiver<ClientMessage>,
-        outgoing: Arc<Outbox>,
+        lease: &SharedLease,
+        mut outgoing: mpsc::UnboundedReceiver<ServerMessage>,
     ) -> Result<std::convert::Infallible, StreamError> {
         loop {
             tokio::select! {
@@ -148,31 +186,42 @@ impl<'a> Stream<'a> {
                         matches!(reply, Ok(ServerMessage::Committed { outcome: CommitOutcome::TreeFinalized, .. }));
                     self.send_message(reply?)?;
                     if is_refused {
-                        self.context.announce_cut(self.id).await;
+                        self.announce_cut().await;
                     }
                     self.apply_held_releases().await;
                 }
-                messages = outgoing.receive_messages() => {
-                    for message in messages.ok_or(StreamError::Superseded)? {
-                        self.send_message(message)?;
-                    }
-                }
+                message = outgoing.recv() => self.send_message(message.ok_or(StreamError::Superseded)?)?,
                 message = receiver.receive(), if self.replies.len() < MAX_PENDING_REPLIES => {
-                    self.handle_message(message?, &outgoing).await?;
+                    self.handle_message(message?, lease).await?;
                 }
             }
         }
     }
 
+    /// Called at the first refused commit. Waiting for the timer would refuse the commits of a whole tick.
+    async fn announce_cut(&mut self) {
+        let tree_id = self.context.leadership.read(ClusterState::last_finalized_tree_id);
+        self.queue_update(move |state| {
+            state.announce_cut(tree_id);
+            Ok(())
+        })
+        .await;
+    }
+
     fn send_message(&mut self, mut message: ServerMessage) -> Result<(), StreamError> {
+        let metrics = &self.context.metrics;
         if let ServerMessage::Grant(grant) = &mut message {
+            let start_time = Instant::now();
             self.context.leadership.read(|state| complete_grant(grant, state));
+            metrics.view_busy_nanos.inc_by(start_time.elapsed().as_nanos() as u64);
             if grant.request_id == 0 {
                 return Ok(self.sender.send_deferred(&message)?);
             }
-            self.context.grant_count.inc();
-        } else if let ServerMessage::Revoke(_) = message {
-            self.context.revocation_count.inc();
+            metrics.grant_count.inc();
+            self.grant_sampler.record_answer(grant.request_id, &metrics.grant_seconds);
+        } else if let ServerMessage::Revoke(revocation) = &message {
+            metrics.revocation_count.inc();
+            self.revocation_sampler.record_request(revocation.revocation_id);
         }
         Ok(self.sender.send(&message)?)
     }
@@ -183,7 +232,7 @@ impl<'a> Stream<'a> {
             let last_applied =
                 context.leadership.read(|state| state.get_last_applied_transaction(id.client_id));
             while let Some(message) = self.held_releases.pop_message(last_applied) {
-                context.queue_update(id, move |state| state.handle_message(id, message)).await;
+                self.queue_update(move |state| state.handle_message(id, message)).await;
             }
         }
     }
@@ -198,15 +247,25 @@ impl<'a> Stream<'a> {
         self.replies.push(async move { build_reply(output.await?).map_err(convert_refusal) }.boxed());
     }
 
-    async fn handle_message(&mut self, message: ClientMessage, outgoing: &Outbox) -> Result<(), StreamError> {
+    async fn handle_message(
+        &mut self,
+        message: ClientMessage,
+        lease: &SharedLease,
+    ) -> Result<(), StreamError> {
         let (context, id, client_id) = (self.context, self.id, self.id.client_id);
-        context.message_count.inc();
+        context.metrics.message_count.inc();
+        match message {
+            ClientMessage::RequestLocks { request_id, .. } => self.grant_sampler.record_request(request_id),
+            ClientMessage::Release(Release { revocation_id: Some(revocation_id), .. }) => {
+                self.revocation_sampler.record_answer(revocation_id, &context.metrics.revocation_seconds)
+            }
+            _ => {}
+        }
         validate_message(&message).map_err(StreamError::Protocol)?;
+        let is_superseded = || lease.lock().stream_number != Some(id.stream_number);
         match message {
             ClientMessage::Close => {
-                context
-                    .run_update(move |state| state.get_lease(client_id).map(Lease::mark_fence_proposed))
-                    .await;
+                lease.lock().mark_fence_proposed();
                 context.fence_client(client_id).await?;
                 return Err(StreamError::Fenced);
             }
@@ -215,8 +274,10 @@ impl<'a> Stream<'a> {
                     self.has_requested_relay = true;
                     self.send_message(ServerMessage::ReadyForRelay)?;
                 }
-                let now = context.get_time();
-                if context.run_update(move |state| state.renew_lease(id, now)).await? {
+                if is_superseded() {
+                    return Err(StreamError::Superseded);
+                }
+                if lease.lock().try_renew(context.get_time()) {
                     let confirmation = async move {
                         context.leadership.confirm_leadership().await?;
                         Ok(ServerMessage::LeaseRenewed { sent_at })
@@ -234,14 +295,15 @@ impl<'a> Stream<'a> {
                         .for_each(|directory| state.locks.record_directory_commit(client_id, directory));
                     Ok(())
                 };
-                context.queue_update(id, record_directories).await;
+                self.queue_update(record_directories).await;
                 // A newer stream may have sent this record and the next, after which this one would be invalid.
-                if outgoing.is_closed() {
+                if is_superseded() {
                     return Ok(());
                 }
-                let transaction_number = record.transaction_number;
+                let (transaction_number, start_time) = (record.transaction_number, Instant::now());
                 self.propose_command(Command::Commit { client_id, record }, move |output| match output {
                     Output::Committed(outcome) => {
+                        context.metrics.commit_seconds.record_duration(start_time.elapsed());
                         Ok(ServerMessage::Committed { transaction_number, outcome })
                     }
                     output => Err(output),
@@ -275,7 +337,7 @@ impl<'a> Stream<'a> {
                     received_at: context.get_time(),
                 };
                 let load = context.read_load();
-                context.queue_update(id, move |state| state.request_credit(id, request, &load)).await;
+                self.queue_update(move |state| state.request_credit(id, request, &load)).await;
             }
             message if self.held_releases.must_hold(&message) => {
                 self.held_releases.hold_message(message).map_err(StreamError::Protocol)?;
@@ -291,7 +353,7 @@ impl<'a> Stream<'a> {
                 {
                     context.leadership.check_leader_lease().await?;
                 }
-                context.queue_update(id, move |state| state.handle_message(id, message)).await;
+                self.queue_update(move |state| state.handle_message(id, message)).await;
             }
         }
         Ok(())

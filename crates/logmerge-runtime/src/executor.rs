@@ -1,0 +1,83 @@
+//! Dedicated threads and precise timers. A simulation has neither, and uses the current runtime instead.
+
+use std::io;
+use std::os::fd::OwnedFd;
+use std::time::Duration;
+
+use rustix::time::{
+    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create, timerfd_settime,
+};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+use tokio::runtime::{Builder, Handle, Runtime};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Executor {
+    System,
+    Simulated,
+}
+
+impl Executor {
+    pub fn start_thread(self, name: &str) -> io::Result<TaskThread> {
+        // Unlike a current-thread runtime, this one needs no system call to wake a task while its thread is busy.
+        let build_runtime =
+            || Builder::new_multi_thread().worker_threads(1).thread_name(name).enable_all().build();
+        let runtime = (self == Self::System).then(build_runtime).transpose()?;
+        let handle = runtime.as_ref().map_or_else(Handle::current, |runtime| runtime.handle().clone());
+        Ok(TaskThread { handle, runtime })
+    }
+
+    /// The timer belongs to the current runtime.
+    pub fn create_timer(self) -> io::Result<PreciseTimer> {
+        let create_descriptor = || {
+            let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
+            let descriptor = timerfd_create(TimerfdClockId::Monotonic, flags)?;
+            // SAFETY: the `AsyncFd` owns the descriptor, which is never replaced.
+            unsafe { AsyncFd::register_with_interest(descriptor, Interest::READABLE) }
+                .map_err(io::Error::from)
+        };
+        Ok(PreciseTimer((self == Self::System).then(create_descriptor).transpose()?))
+    }
+}
+
+/// A thread with its own task queue, sockets and timers, which no other thread's tasks delay. Dropping it cancels its
+/// tasks, except in a simulation.
+pub struct TaskThread {
+    handle: Handle,
+    runtime: Option<Runtime>,
+}
+
+impl TaskThread {
+    pub fn handle(&self) -> &Handle {
+        &self.handle
+    }
+}
+
+impl Drop for TaskThread {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.runtime.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
+/// For delays of about a millisecond or less, to which tokio's timers add 1 to 2 ms.
+pub struct PreciseTimer(Option<AsyncFd<OwnedFd>>);
+
+impl PreciseTimer {
+    /// Cancel-safe.
+    pub async fn sleep(&mut self, duration: Duration) -> io::Result<()> {
+        match &self.0 {
+            _ if duration.is_zero() => {}
+            None => tokio::time::sleep(duration).await,
+            Some(descriptor) => {
+                let it_value = duration.try_into().map_err(io::Error::other)?;
+                let expiry = Itimerspec { it_interval: Timespec::default(), it_value };
+                timerfd_settime(descriptor, TimerfdTimerFlags::empty(), &expiry)?;
+                let read_count = |descriptor: &OwnedFd| Ok(rustix::io::read(descriptor, &mut [0; 8])?);
+                descriptor.async_io(Interest::READABLE, read_count).await?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,52 @@
+//! The leader's session metrics. The histograms show where the time of a lock's transfer goes.
+
+use logmerge_runtime::{Counter, DurationHistogram, Metrics};
+use tokio::time::Instant;
+
+pub(super) struct SessionMetrics {
+    pub message_count: Counter,
+    pub grant_count: Counter,
+    pub revocation_count: Counter,
+    pub view_busy_nanos: Counter,
+    pub grant_seconds: DurationHistogram,
+    pub revocation_seconds: DurationHistogram,
+    pub commit_seconds: DurationHistogram,
+}
+
+impl SessionMetrics {
+    pub fn register(metrics: &Metrics) -> Self {
+        Self {
+            message_count: metrics.register_metric("session_messages", "Messages received from clients"),
+            grant_count: metrics.register_metric("lock_grants", "Lock requests granted"),
+            revocation_count: metrics.register_metric("lock_revocations", "Lock revocations sent"),
+            view_busy_nanos: metrics.register_metric(
+                "view_busy_nanoseconds",
+                "Time spent on the views of grants, by all threads",
+            ),
+            grant_seconds: metrics
+                .register_histogram("lock_grant_seconds", "Time from a lock request to its grant, sampled"),
+            revocation_seconds: metrics.register_histogram(
+                "lock_revocation_seconds",
+                "Time from a revocation to its release, sampled",
+            ),
+            commit_seconds: metrics
+                .register_histogram("commit_seconds", "Time from a commit to its outcome, at the leader"),
+        }
+    }
+}
+
+/// Times one of a stream's outstanding requests at a time.
+#[derive(Default)]
+pub(super) struct LatencySampler(Option<(u64, Instant)>);
+
+impl LatencySampler {
+    pub fn record_request(&mut self, request_id: u64) {
+        self.0.get_or_insert_with(|| (request_id, Instant::now()));
+    }
+
+    pub fn record_answer(&mut self, request_id: u64, histogram: &DurationHistogram) {
+        if let Some((_, start_time)) = self.0.take_if(|sample| sample.0 == request_id) {
+            histogram.record_duration(start_time.elapsed());
+        }
+    }
+}
