@@ -55,6 +55,14 @@ pub(crate) struct Run {
 }
 
 impl Run {
+    /// The length of the timed phase, which `drain` shortens.
+    pub fn get_duration(&self) -> Duration {
+        self.router
+            .duration_limit
+            .get()
+            .map_or(self.parameters.duration, |&limit| limit.min(self.parameters.duration))
+    }
+
     pub fn count_generators(&self) -> u32 {
         self.client_count * self.parameters.threads
     }

@@ -48,6 +48,7 @@ pub(crate) enum Event {
     Start(Phase),
     Handoff { handoff: Handoff, route: Route, arrival: Instant },
     HostLost,
+    LoadShortened,
     Stop,
 }
 
@@ -124,7 +125,7 @@ impl<B: Backend, W: Workload<B>> Generator<B, W> {
         };
         self.activity.set_busy(true);
         match event {
-            None => {}
+            None | Some(Event::LoadShortened) => {}
             Some(Event::Stop) => return Err(Stopped),
             Some(Event::Start(phase)) => return Ok(Some(phase)),
             Some(Event::Handoff { handoff, route, arrival }) => {
@@ -236,7 +237,7 @@ impl<B: Backend, W: Workload<B>> Generator<B, W> {
         let run = self.context.run.clone();
         let start = Instant::now();
         let timed_start = start + run.parameters.warmup;
-        let end = timed_start + run.parameters.duration;
+        let get_end = || timed_start + run.get_duration();
         let mut is_warming_up = timed_start > start;
         self.context.first_timed_number = if is_warming_up { u64::MAX } else { 0 };
         self.context.checker.statistics.time_series.origin = Some(start);
@@ -255,7 +256,7 @@ impl<B: Backend, W: Workload<B>> Generator<B, W> {
 
         loop {
             yield_task::<B>().await;
-            let now = Instant::now();
+            let (now, end) = (Instant::now(), get_end());
             self.publish_progress(now);
             self.activity.set_busy(true);
             let Self { context, workload, events, .. } = self;
@@ -309,7 +310,7 @@ impl<B: Backend, W: Workload<B>> Generator<B, W> {
         }
         self.context.checker.statistics.max_unit_count = next_number;
         if run.parameters.rate.is_some() {
-            let unit_count = end.duration_since(next_arrival).as_secs_f64()
+            let unit_count = get_end().duration_since(next_arrival).as_secs_f64()
                 / compute_mean_interval_seconds(self.live_generator_count);
             self.context.checker.statistics.unstarted_units = unit_count.ceil() as u64;
         }

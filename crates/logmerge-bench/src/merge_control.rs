@@ -1,7 +1,5 @@
 //! Pauses, forces and measures merging, for the benchmarks whose subject it is.
 
-use std::time::Duration;
-
 use anyhow::{Result, bail, ensure};
 use logmerge_admin::AdminClient;
 use logmerge_rpc::messages::ClusterStatus;
@@ -81,19 +79,6 @@ impl MergeControl {
             merge_written_bytes: progress.written_bytes - stalled.merge.progress.written_bytes,
             ..DrainReport::default()
         })
-    }
-
-    /// Pauses merging for `duration`, with `cut_count` evenly spaced cuts, and then merges them.
-    pub async fn stall_and_drain(&self, duration: Duration, cut_count: u32) -> Result<DrainReport> {
-        let start = Instant::now();
-        self.build_and_drain(async {
-            for cut_index in 1..=cut_count {
-                tokio::time::sleep_until(start + duration * cut_index / cut_count).await;
-                self.admin.make_cut().await?;
-            }
-            Ok(())
-        })
-        .await
     }
 
     /// Adds the main tree's size and the merge totals since the baseline. Returns the status that it used.

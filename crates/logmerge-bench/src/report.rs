@@ -8,9 +8,9 @@ use logmerge_runtime::ByteSize;
 use serde::Serialize;
 
 use crate::args::{BenchArgs, Parameters, WorkloadKind};
+use crate::backlog::drain::LoadedDrainReport;
 use crate::context::Run;
 use crate::generator::Phase;
-use crate::merge_control::DrainReport;
 use crate::monitor::ClusterReport;
 use crate::network::{LostHost, RunRecord};
 use crate::statistics::{CheckResults, Failures, Latencies, Operation, Statistics};
@@ -80,7 +80,7 @@ pub(crate) struct Report {
     pub uncommitted_changes: Failures,
     pub latencies: BTreeMap<Operation, LatencySummary>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub drain: Option<DrainReport>,
+    pub drain: Option<LoadedDrainReport>,
     pub cluster: Option<ClusterReport>,
     pub phases: Vec<PhaseTime>,
     /// The start of the warm-up, by the clock of host 0.
@@ -152,7 +152,11 @@ fn format_name(variant: impl Serialize) -> String {
     serde_json::json!(variant).as_str().unwrap_or_default().to_owned()
 }
 
-fn write_row(output: &mut fmt::Formatter<'_>, label: &str, value: impl fmt::Display) -> fmt::Result {
+pub(crate) fn write_row(
+    output: &mut fmt::Formatter<'_>,
+    label: &str,
+    value: impl fmt::Display,
+) -> fmt::Result {
     writeln!(output, "{label:<20}{value}")
 }
 
@@ -207,12 +211,7 @@ impl fmt::Display for Report {
             format_name(workload)
         )?;
         self.throughput.fmt(output)?;
-        if let Some(drain) = &self.drain {
-            let DrainReport { trees, files, seconds, files_per_second, main_tree_items, .. } = drain;
-            let backlog = format!("{trees} trees, {files} files, {}", ByteSize(drain.bytes));
-            write_row(output, "backlog", format_args!("{backlog}, over {main_tree_items} main tree items"))?;
-            write_row(output, "merged files/s", format_args!("{files_per_second:.0} ({seconds:.2} s)"))?;
-        }
+        self.drain.iter().try_for_each(|drain| drain.fmt(output))?;
         write_checks(output, &self.checks)?;
         write_lost_hosts(output, &self.lost_hosts)?;
         if !self.lost_hosts.is_empty() {

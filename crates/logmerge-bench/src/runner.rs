@@ -10,6 +10,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::args::{BenchArgs, WorkloadKind};
 use crate::backend::{Backend, spawn_generator};
+use crate::backlog::drain::{LoadedDrainReport, stall_and_drain};
 use crate::context::{Context, Run};
 use crate::generator::{Event, Generator, Phase};
 use crate::monitor::Monitor;
@@ -140,12 +141,13 @@ impl Host {
         let mut report = Report::new(args, &run);
         if self.run_until_failure(&[Phase::CreateSharedDirectories, Phase::SetUp, Phase::Commit]).await? {
             let start = Instant::now();
-            let cut_count = args.sizes.trees.div_ceil(run.client_count);
-            let drain = monitor.as_mut().and_then(|monitor| monitor.merge_control.take()).map(|control| {
-                let duration = run.parameters.warmup;
-                AbortOnDropHandle::new(tokio::spawn(async move {
-                    control.stall_and_drain(duration, cut_count).await
-                }))
+            let drain = monitor.as_mut().and_then(|monitor| {
+                let task = tokio::spawn(stall_and_drain(
+                    monitor.merge_control.take()?,
+                    run.clone(),
+                    args.sizes.trees,
+                ));
+                Some((AbortOnDropHandle::new(task), monitor.commit_interval))
             });
             let sampler = monitor.map(|monitor| monitor.start_sampling(start));
             let prints_progress = args.hosts.host_index == 0 && !std::io::stderr().is_terminal();
@@ -160,6 +162,7 @@ impl Host {
             self.run_phase(Phase::Commit).await?;
             let load_time = start.elapsed();
             drop(printer);
+            report.parameters.duration = run.get_duration();
             let measurements = async { Ok(self.measurements.take_all()) };
             let statistics = Self::gather_statistics(&self.network, &mut self.checks, measurements).await?;
             report.record_timed_phase(
@@ -170,10 +173,16 @@ impl Host {
             if prints_progress && args.hosts.host_count > 1 {
                 eprint!("{}", report.throughput);
             }
-            if let Some(drain) = drain {
-                report.drain = Some(drain.await??.with_file_count(statistics.warmup_units));
+            if let Some((task, commit_interval)) = drain {
+                let (backlog, record) = (task.await??, self.network.record.lock());
+                report.drain = Some(LoadedDrainReport::new(
+                    backlog,
+                    &record.time_series,
+                    run.parameters.warmup,
+                    commit_interval,
+                ));
             }
-            report.cluster = sampler.map(|sampler| sampler.finish(&run.parameters));
+            report.cluster = sampler.map(|sampler| sampler.finish(&report.parameters));
 
             if !run.parameters.keep || run.parameters.verify {
                 self.run_phase(Phase::VerifyFiles).await?;

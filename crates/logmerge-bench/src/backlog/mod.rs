@@ -1,5 +1,6 @@
 //! Benchmarks that build a backlog of a given shape through library clients on one host, and drain it.
 
+pub(crate) mod drain;
 mod lookups;
 mod overlap;
 

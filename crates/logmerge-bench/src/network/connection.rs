@@ -36,6 +36,7 @@ pub(super) struct HostDescription {
 pub(super) enum Message {
     Heartbeat,
     Handoff { generator_index: u32, handoff: Handoff, route: Route },
+    ShortenLoad { duration: Duration },
 
     // To the coordinator.
     Join { host_index: u32, description: HostDescription, signature: String },

@@ -228,6 +228,7 @@ impl Coordinator {
                     member.committed_units.saturating_sub(statistics.count_created_units());
                 self.add_statistics(*statistics);
             }
+            Message::ShortenLoad { .. } => self.broadcast_message(message),
             Message::Leave => _ = self.members.remove(&host_index),
             _ => {}
         }

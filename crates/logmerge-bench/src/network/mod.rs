@@ -157,6 +157,7 @@ async fn dispatch_messages(
             Message::Handoff { generator_index, handoff, route } => {
                 router.send_handoff(generator_index, handoff, route)
             }
+            Message::ShortenLoad { duration } => router.set_duration_limit(duration),
             Message::HostLost { host_index } => router.mark_lost(host_index),
             message => _ = barrier_messages.send(message),
         }

@@ -4,7 +4,9 @@
 //! hosts need 63 peers each instead of 999.
 
 use std::ops::Range;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +37,7 @@ pub(crate) struct Router {
     coordinator: flume::Sender<Message>,
     /// The event queue of each generator of this host.
     pub generators: Vec<flume::Sender<Event>>,
+    pub duration_limit: OnceLock<Duration>,
 }
 
 /// Numbers the generators of all hosts consecutively.
@@ -57,7 +60,13 @@ impl Router {
         let hosts = (assign_generators(descriptions).zip(links))
             .map(|(generators, link)| Host { is_lost: generators.is_empty().into(), generators, link })
             .collect();
-        Self { host_index: host_index as usize, hosts, coordinator, generators }
+        Self {
+            host_index: host_index as usize,
+            hosts,
+            coordinator,
+            generators,
+            duration_limit: OnceLock::new(),
+        }
     }
 
     pub fn get_local_generators(&self) -> Range<u32> {
@@ -92,6 +101,16 @@ impl Router {
             host.is_lost.store(true, Ordering::Relaxed);
             self.generators.iter().for_each(|queue| _ = queue.send(Event::HostLost));
         }
+    }
+
+    /// Limits the timed phase of every host to `duration`.
+    pub fn shorten_load(&self, duration: Duration) {
+        self.send_to_coordinator(Message::ShortenLoad { duration });
+    }
+
+    pub(super) fn set_duration_limit(&self, duration: Duration) {
+        _ = self.duration_limit.set(duration);
+        self.generators.iter().for_each(|queue| _ = queue.send(Event::LoadShortened));
     }
 
     /// The host in this host's row and the column of `destination`, or `destination` if there is no other.

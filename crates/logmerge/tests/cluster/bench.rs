@@ -23,6 +23,14 @@ fn every_workload_passes_its_checks_through_mounts_and_the_library() {
     assert_eq!(cluster.run_script("ls -A mnt/0"), "");
 }
 
+/// The socket is bound but not listening, so host 0 can listen on its port.
+fn reserve_port() -> tokio::net::TcpSocket {
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.set_reuseaddr(true).unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    socket
+}
+
 /// Host 3 exits and host 4 becomes silent, each together with its mount, which loses its uncommitted changes.
 #[test]
 fn benchmark_on_several_hosts_survives_dead_clients() {
@@ -30,10 +38,7 @@ fn benchmark_on_several_hosts_survives_dead_clients() {
     for workload in
         ["churn --rate 1000 --time-scale 0.02", "shared-directory --rate 300", "pipeline --rate 20"]
     {
-        // Bound but not listening, which reserves the port for host 0.
-        let socket = tokio::net::TcpSocket::new_v4().unwrap();
-        socket.set_reuseaddr(true).unwrap();
-        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let socket = reserve_port();
         let first_commit_count = cluster.get_status_number("commit_count");
         let [first, survivors @ .., mut exited, mut silent] = [0, 1, 2, 3, 4].map(|index| {
             let arguments = format!(
@@ -95,7 +100,32 @@ fn backlog_benchmarks_drain_their_backlogs() {
     assert_figures(&cluster, "overlap --trees 30", &[("read_bytes_per_input_byte", 1.1)]);
     let limits = [("backlog_shared_present_log_trees", 2.0), ("backlog_shared_absent_log_trees", 0.0)];
     assert_figures(&cluster, "backlog --clients 10 --trees 50 --tree-files 20 --lookups 20", &limits);
-    let output = cluster.run_command("bench drain --clients 4 --trees 8 --rate 200 --warmup 2 --duration 1");
-    assert!(output.contains("merged files/s"), "{output}");
+}
+
+#[test]
+fn drain_shares_files_counts_only_its_backlog_and_ends_the_load_of_every_host() {
+    let cluster = Cluster::start("--mounts 0 --set commit_interval=1s");
+    let socket = reserve_port();
+    let hosts = [0, 1].map(|index| {
+        let arguments = format!(
+            "bench drain --clients 2 --trees 8 --rate 400 --warmup 3 --duration 1h --time-scale 0.02 --json \
+             --host-count 2 --host-index {index} --coordinator {}",
+            socket.local_addr().unwrap()
+        );
+        cluster.create_command(&arguments).stdout(Stdio::piped()).spawn().unwrap()
+    });
+    let outputs = hosts.map(|host| host.wait_with_output().unwrap());
+    assert!(outputs.iter().all(|output| output.status.success()));
+    let report: Value = serde_json::from_slice(&outputs[0].stdout).unwrap();
+    let get_figure = |path: &str| report.pointer(path).and_then(Value::as_f64).expect(path);
+    for operation in ["rename_shared", "first_lookup", "unlink_remote"] {
+        assert!(get_figure(&format!("/latencies/{operation}/count")) > 0.0);
+    }
+    let file_count = get_figure("/time_series/0/created_files") + get_figure("/time_series/1/created_files");
+    let drain_seconds = get_figure("/drain/seconds");
+    assert_eq!((get_figure("/drain/trees"), get_figure("/drain/files")), (8.0, file_count));
+    assert_eq!((get_figure("/drain/files_per_second") * drain_seconds).round(), file_count);
+    assert!(get_figure("/drain/arriving_files_per_second") > 0.0);
+    assert!((drain_seconds..3600.0).contains(&get_figure("/duration_seconds")));
     assert_eq!(cluster.get_status()["merge"]["paused"], false);
 }
