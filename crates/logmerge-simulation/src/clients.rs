@@ -39,9 +39,13 @@ struct Workload {
 
 impl Workload {
     async fn connect_client(&self, transport: Transport, name: String, process_id: ProcessId) -> FileSystem {
-        self.history.append_record(Record::Start { process_id, client_name: name.clone() });
-        let options =
-            Options { name, wait_for_admission: process_id.is_multiple_of(2), ..Options::default() };
+        let waits_for_admission = process_id.is_multiple_of(2);
+        self.history.append_record(Record::Start {
+            process_id,
+            client_name: name.clone(),
+            waits_for_admission,
+        });
+        let options = Options { name, wait_for_admission: waits_for_admission, ..Options::default() };
         FileSystem::connect(transport, options).await.expect("connect")
     }
 
@@ -58,6 +62,7 @@ impl Workload {
     async fn run_client(self, transport: Transport, name: String, process_id: ProcessId, thread_count: u32) {
         let _worker =
             transport.config().settings.mount_worker.then(|| Worker::start(transport.clone(), &name));
+        let can_fill = crate::options::can_fill_stores(transport.config());
         let client = self.connect_client(transport, name, process_id).await;
         let run_thread = async |index| {
             self.create_thread(&client, process_id, index)
@@ -68,8 +73,10 @@ impl Workload {
         let poll_object = async |index| {
             self.create_thread(&client, process_id, thread_count + index).poll_until(&self.is_stopped).await;
         };
-        let increments =
-            self.increment_count.as_ref().map(|count| run_increments(&client, count, &self.is_stopped));
+        let increments = self
+            .increment_count
+            .as_ref()
+            .map(|count| run_increments(&client, count, can_fill, &self.is_stopped));
         futures::join!(
             join_all(increments),
             join_all((0..thread_count).map(run_thread)),

@@ -34,6 +34,7 @@ async fn increment_counter(client: &FileSystem, acknowledged_count: &AtomicU64) 
 pub(crate) async fn run_increments(
     client: &FileSystem,
     acknowledged_count: &AtomicU64,
+    can_fill_stores: bool,
     is_stopped: &AtomicBool,
 ) {
     let client = client.with_caller(Caller { id: u32::MAX, ..client.caller() });
@@ -42,7 +43,7 @@ pub(crate) async fn run_increments(
         let result = increment_counter(&client, acknowledged_count).await;
         sleep(LEASE / 4).await;
         if let Err(error) = result {
-            let is_refusal = error.is_retryable() || error.errno() == libc::ENOSPC;
+            let is_refusal = error.is_retryable() || error.errno() == libc::ENOSPC && can_fill_stores;
             assert!(
                 is_refusal || client.fence_count() > fence_count,
                 "increment failed without a fence: {error}"

@@ -1,11 +1,11 @@
-//! Checks P2 to P4 on the events of docs/events.md.
+//! Checks P2 to P5 on the events of docs/events.md.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Deserializer};
 
 use super::HistoryReport;
-use super::ViolationKind::{self, CommitOrder, EarlyFree, MergeAttempt, ServersDiverged};
+use super::ViolationKind::{self, CommitOrder, EarlyFree, EarlyRefusal, MergeAttempt, ServersDiverged};
 
 /// The variants are in the order in which one replicated command logs them.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
@@ -59,8 +59,38 @@ pub enum EventKind {
     AttemptAbandoned {
         attempt_id: u64,
     },
+    CreditRefused(Refusal),
     #[serde(other)]
     Other,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+pub struct Refusal {
+    pub client_id: u64,
+    pub is_retryable: bool,
+    pub is_backlog_full: bool,
+    pub demanded_bytes: u64,
+    pub capacity_bytes: u64,
+}
+
+impl Refusal {
+    /// A delete on a full file system is refused as retryable too.
+    fn is_justified(&self) -> bool {
+        /// Upper bounds on the reserves of docs/merging.md together, for large and for small clusters.
+        const MAX_RESERVE_PERCENT: u64 = 12;
+        const MAX_FIXED_RESERVE_BYTES: u64 = 24 << 20;
+        let reserve_bytes = (self.capacity_bytes / 100 * MAX_RESERVE_PERCENT).max(MAX_FIXED_RESERVE_BYTES);
+        self.is_retryable && self.is_backlog_full
+            || self.demanded_bytes > self.capacity_bytes.saturating_sub(reserve_bytes)
+    }
+}
+
+/// The times of the events of all clients of one name, each sorted.
+#[derive(Default)]
+pub(super) struct ClientEvents {
+    pub fence_times: Vec<u64>,
+    pub space_refusal_times: Vec<u64>,
+    pub backlog_refusal_times: Vec<u64>,
 }
 
 fn parse_id_list<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Vec<u64>, D::Error> {
@@ -99,7 +129,8 @@ struct Replay<'a> {
     closed_attempts: BTreeSet<u64>,
     clients: BTreeMap<u64, Client<'a>>,
     last_client_id: Option<u64>,
-    fence_times: BTreeMap<&'a str, Vec<u64>>,
+    client_names: BTreeMap<u64, &'a str>,
+    client_events: BTreeMap<&'a str, ClientEvents>,
     /// The last tree id of each cut.
     cuts: BTreeMap<u64, u64>,
     last_finalized_tree_id: u64,
@@ -127,7 +158,8 @@ impl<'a> Replay<'a> {
                     "client id is reused",
                 );
                 self.clients.insert(client_id, Client { name, last_commit: None });
-                self.fence_times.entry(name).or_default();
+                self.client_names.insert(client_id, name);
+                self.client_events.entry(name).or_default();
             }
             EventKind::Commit { client_id, transaction_number, tree_id, sequence, ref log_segment_ids } => {
                 require(
@@ -156,7 +188,7 @@ impl<'a> Replay<'a> {
                 };
                 let is_exact = client.last_commit.is_none_or(|last| last.0 == last_applied_transaction);
                 require(is_exact, CommitOrder, "fence does not report the last applied commit");
-                self.fence_times.entry(client.name).or_default().push(time);
+                self.client_events.entry(client.name).or_default().fence_times.push(time);
             }
             EventKind::Cut { cut_number, first_tree_id, last_tree_id } => {
                 require(
@@ -212,24 +244,28 @@ impl<'a> Replay<'a> {
                     require(self.freed_segments.insert(*segment_id), EarlyFree, "segment is freed twice");
                 }
             }
-            EventKind::Attempt { .. } | EventKind::AttemptAbandoned { .. } | EventKind::Other => {}
+            EventKind::Attempt { .. }
+            | EventKind::AttemptAbandoned { .. }
+            | EventKind::CreditRefused(_)
+            | EventKind::Other => {}
         }
     }
 }
 
-/// Returns the sorted fence times of each client name.
+/// Returns the events of each client name.
 pub(super) fn check_events<'a>(
     events: &'a [Event],
     report: &mut HistoryReport,
-) -> BTreeMap<&'a str, Vec<u64>> {
+) -> BTreeMap<&'a str, ClientEvents> {
     let mut replay = Replay::default();
-    let mut replicated = Vec::new();
+    let (mut replicated, mut refusals) = (Vec::new(), Vec::new());
     for event in events {
         match event.kind {
             EventKind::Attempt { attempt_id, cut_number } => {
                 _ = replay.attempt_cuts.insert(attempt_id, cut_number)
             }
             EventKind::AttemptAbandoned { attempt_id } => _ = replay.closed_attempts.insert(attempt_id),
+            EventKind::CreditRefused(ref refusal) => refusals.push((event.time, refusal)),
             EventKind::Other => {}
             _ => replicated.extend(event.raft_index.map(|raft_index| (raft_index, &event.kind, event.time))),
         }
@@ -259,6 +295,23 @@ pub(super) fn check_events<'a>(
             }
         });
     }
-    replay.fence_times.values_mut().for_each(|times| times.sort_unstable());
-    replay.fence_times
+    refusals.sort_unstable();
+    for (time, refusal) in refusals {
+        if !refusal.is_justified() {
+            report.add_violation(
+                EarlyRefusal,
+                format!("no limit was reached (time={time}, event={refusal:?})"),
+            );
+        } else if let Some(name) = replay.client_names.get(&refusal.client_id) {
+            let events = replay.client_events.entry(name).or_default();
+            if refusal.is_retryable {
+                &mut events.backlog_refusal_times
+            } else {
+                &mut events.space_refusal_times
+            }
+            .push(time);
+        }
+    }
+    replay.client_events.values_mut().for_each(|events| events.fence_times.sort_unstable());
+    replay.client_events
 }

@@ -1,4 +1,4 @@
-//! The losses and errors that the promises allow.
+//! The losses that the promises allow.
 //!
 //! A change may be lost only if all of these hold:
 //!
@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use logmerge_runtime::{HashMap, HashSet};
 
 use super::operations::{Operation, Process};
-use super::{Change, HistoryReport, Object, ObjectKind, ProcessId, Request, Response, Value, ViolationKind};
+use super::{Change, ObjectKind, ProcessId, Request, Response, Value};
 
 /// When the servers fenced the clients of one name.
 #[derive(Clone, Copy)]
@@ -33,57 +33,6 @@ impl Fences<'_> {
 
     fn has_fence_between(self, start_time: u64, end_time: u64) -> bool {
         self.find_next_time(start_time).is_some_and(|time| time <= end_time)
-    }
-}
-
-/// A rename or removal reports an earlier loss of its thread, or of the directory that it renames. Returns the time
-/// before which no fence can cause such a report from the last of `operations`, which changes `object`.
-fn find_unreported_since(operations: &[Operation], object: Object) -> u64 {
-    let Some((last, earlier)) = operations.split_last() else { return 0 };
-    let boundary = if last.request == Request::Change(object, Change::Remove)
-        && object.kind() == ObjectKind::Directory
-    {
-        earlier.iter().find(|other| matches!(other.request, Request::Change(changed, _) if changed == object))
-    } else {
-        None
-    };
-    let previous_success = earlier.iter().rfind(|other| {
-        other.thread_id == last.thread_id
-            && other.response == Some(&Response::Done)
-            && matches!(other.request, Request::Change(changed, _) if changed.is_name())
-    });
-    previous_success.map_or(0, |other| other.invoke_time).min(boundary.unwrap_or(last).invoke_time)
-}
-
-pub(super) fn check_errors(operations: &[Operation], fences: Fences, report: &mut HistoryReport) {
-    for (index, operation) in operations.iter().enumerate() {
-        match operation.response {
-            Some(Response::Corrupt(_)) => {
-                report.add_violation(ViolationKind::CorruptData, operation.to_string())
-            }
-            Some(&Response::Failed { errno }) => {
-                *report.counts_by_errno.entry(errno).or_default() += 1;
-                let is_expected = match (errno, operation.request) {
-                    (libc::ENOTCONN | libc::ECONNABORTED, _) => true,
-                    (libc::EIO, Request::Commit) => fences.has_fence_between(0, operation.return_time),
-                    (libc::EIO, Request::Change(object, _)) if object.is_name() => fences.has_fence_between(
-                        find_unreported_since(&operations[..=index], object),
-                        operation.return_time,
-                    ),
-                    (_, Request::Commit) => false,
-                    (_, Request::Change(..)) if operation.is_refused() => true,
-                    // A request takes several system calls, and a fence may discard what the first ones made.
-                    (libc::EIO | libc::ENOENT | libc::ESTALE | libc::ENODATA, _) => {
-                        fences.has_fence_between(operation.invoke_time, operation.return_time)
-                    }
-                    _ => false,
-                };
-                if !is_expected {
-                    report.add_violation(ViolationKind::UnexpectedError, operation.to_string());
-                }
-            }
-            _ => {}
-        }
     }
 }
 

@@ -3,9 +3,10 @@
 //!
 //! 1. `events` checks the life cycle of log trees and merge attempts (P2 to P4), and finds when clients were fenced.
 //! 2. `operations` pairs requests with responses.
-//! 3. `losses` decides which changes P6 allows to be lost, and which errors have a cause.
+//! 3. `errors` requires a cause for each error, and `losses` decides which changes P6 allows to be lost.
 //! 4. `linearizability` checks each object against a register that can lose only those changes.
 
+mod errors;
 mod events;
 mod linearizability;
 mod losses;
@@ -19,7 +20,7 @@ use std::fmt;
 
 use serde::Serialize;
 
-pub use self::events::{Event, EventKind, parse_event};
+pub use self::events::{Event, EventKind, Refusal, parse_event};
 pub use self::record::*;
 
 const MAX_PRINTED_VIOLATIONS: usize = 10;
@@ -31,7 +32,7 @@ pub enum ViolationKind {
     /// The search for an order of one object's operations reached its step limit.
     Inconclusive,
     CorruptData,
-    /// An error other than a refusal (P5), from a client that neither died nor was fenced.
+    /// An error without a cause, or one that repeats the report of its cause.
     UnexpectedError,
     /// P2.
     CommitOrder,
@@ -39,6 +40,8 @@ pub enum ViolationKind {
     MergeAttempt,
     /// P4.
     EarlyFree,
+    /// P5: the leader refused credit below the backlog limit, or with space free.
+    EarlyRefusal,
     /// I5.
     ServersDiverged,
     MalformedHistory,
@@ -108,17 +111,19 @@ impl fmt::Display for HistoryReport {
 /// No two clocks differ by more than `max_clock_skew`.
 pub fn check_history(records: &[Record], events: &[Event], max_clock_skew: u64) -> HistoryReport {
     let mut report = HistoryReport::default();
-    let fence_times = events::check_events(events, &mut report);
+    let client_events = events::check_events(events, &mut report);
     let mut processes = operations::pair_records(records, &mut report);
     for process in processes.values_mut() {
-        let times = fence_times.get(process.client_name).map(Vec::as_slice);
+        let events = client_events.get(process.client_name);
+        let times = events.map(|events| events.fence_times.as_slice());
         let fences = losses::Fences { times, max_clock_skew };
-        losses::check_errors(&process.operations, fences, &mut report);
+        errors::check_errors(process, events, max_clock_skew, &mut report);
         losses::mark_losable_changes(&mut process.operations, fences);
     }
     let observed_values = losses::find_observed_values(&processes);
     for process in processes.values_mut() {
-        let times = fence_times.get(process.client_name).map(Vec::as_slice);
+        let events = client_events.get(process.client_name);
+        let times = events.map(|events| events.fence_times.as_slice());
         let fences = losses::Fences { times, max_clock_skew };
         losses::unmark_committed_prefixes(&mut process.operations, fences, &observed_values);
     }

@@ -6,7 +6,7 @@ use std::fmt;
 use super::{HistoryReport, ProcessId, Record, Request, Response, ThreadId, ViolationKind};
 
 /// The return time of an unfinished operation. Adding a clock skew to it does not overflow an `i64`.
-const NEVER: u64 = 1 << 62;
+pub(super) const NEVER: u64 = 1 << 62;
 
 #[derive(Debug)]
 pub(super) struct Operation<'a> {
@@ -22,6 +22,10 @@ pub(super) struct Operation<'a> {
 impl Operation<'_> {
     pub fn is_successful_commit(&self) -> bool {
         self.request == Request::Commit && self.response == Some(&Response::Done)
+    }
+
+    pub fn is_successful_change(&self) -> bool {
+        matches!(self.request, Request::Change(..)) && self.response == Some(&Response::Done)
     }
 
     /// Whether admission refused the operation, which then has no effect (P5).
@@ -54,6 +58,7 @@ impl fmt::Display for Operation<'_> {
 #[derive(Default)]
 pub(super) struct Process<'a> {
     pub client_name: &'a str,
+    pub waits_for_admission: bool,
     /// Sorted by invoke time.
     pub operations: Vec<Operation<'a>>,
 }
@@ -66,12 +71,13 @@ pub(super) fn pair_records<'a>(
     let mut outstanding_indexes = BTreeMap::new();
     for record in records {
         match *record {
-            Record::Start { process_id, ref client_name } => {
+            Record::Start { process_id, ref client_name, waits_for_admission } => {
                 if processes.contains_key(&process_id) {
                     let message = format!("process id is repeated (process_id={process_id})");
                     report.add_violation(ViolationKind::MalformedHistory, message);
                 }
-                processes.entry(process_id).or_default().client_name = client_name;
+                let process = processes.entry(process_id).or_default();
+                (process.client_name, process.waits_for_admission) = (client_name, waits_for_admission);
             }
             Record::Invoke { thread_id, time, request } => {
                 let operations = &mut processes.entry(thread_id.process_id).or_default().operations;

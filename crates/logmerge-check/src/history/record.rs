@@ -119,6 +119,8 @@ pub enum Record {
     Start {
         process_id: ProcessId,
         client_name: String,
+        /// Whether the client waits at the hard backlog limit, as a mount does.
+        waits_for_admission: bool,
     },
     Invoke {
         thread_id: ThreadId,

@@ -20,7 +20,11 @@ fn change_file(change: Change) -> Request {
 }
 
 fn create_records(calls: &[Call]) -> Vec<Record> {
-    let starts = (1..=3).map(|process_id| Record::Start { process_id, client_name: process_id.to_string() });
+    let starts = (1..=3).map(|process_id| Record::Start {
+        process_id,
+        client_name: process_id.to_string(),
+        waits_for_admission: process_id == 3,
+    });
     let calls = (1..).zip(calls.iter().cloned()).flat_map(|(number, (process_id, request, response))| {
         let (thread_id, time) = (ThreadId { process_id, thread_index: 0 }, 10 * number);
         [Record::Invoke { thread_id, time, request }, Record::Return { thread_id, time: time + 1, response }]
@@ -34,10 +38,26 @@ fn list_violations(records: &[Record], events: &[Event], max_clock_skew: u64) ->
 
 /// Process 1 is fenced at `fence_time`.
 fn check_calls(calls: &[Call], fence_time: Option<u64>) -> Vec<ViolationKind> {
+    check_calls_with_events(calls, fence_time.map(create_fence))
+}
+
+fn create_fence(time: u64) -> (u64, EventKind) {
+    (time, EventKind::Fence { client_id: 1, last_applied_transaction: 0 })
+}
+
+fn create_refusal(client_id: u64, errno: i32) -> Refusal {
+    let (is_retryable, capacity_bytes) = (errno == libc::EAGAIN, 1 << 30);
+    let demanded_bytes = if is_retryable { 0 } else { capacity_bytes };
+    Refusal { client_id, is_retryable, is_backlog_full: is_retryable, demanded_bytes, capacity_bytes }
+}
+
+fn check_calls_with_events(
+    calls: &[Call],
+    events: impl IntoIterator<Item = (u64, EventKind)>,
+) -> Vec<ViolationKind> {
     let registrations =
         (1..=3).map(|client_id| (0, EventKind::Register { client_id, name: client_id.to_string() }));
-    let fence = fence_time.map(|time| (time, EventKind::Fence { client_id: 1, last_applied_transaction: 0 }));
-    let events = (1..).zip(registrations.chain(fence));
+    let events = (1..).zip(registrations.chain(events));
     let events: Vec<_> =
         events.map(|(index, (time, kind))| Event { time, raft_index: Some(index), kind }).collect();
     list_violations(&create_records(calls), &events, 0)
@@ -108,9 +128,10 @@ fn wrong_answers_after_a_change_are_detected() {
     for ((request, response), (last_request, valid_response, invalid_response)) in cases {
         let mut calls =
             [(1, change_file(Write(7)), Done), (2, request, response), (3, last_request, valid_response)];
-        assert_eq!(check_calls(&calls, None), [], "{calls:?}");
+        let events = [(20, EventKind::CreditRefused(create_refusal(2, libc::EAGAIN)))];
+        assert_eq!(check_calls_with_events(&calls, events.clone()), [], "{calls:?}");
         calls[2].2 = invalid_response;
-        assert_eq!(check_calls(&calls, None), [NotLinearizable], "{calls:?}");
+        assert_eq!(check_calls_with_events(&calls, events), [NotLinearizable], "{calls:?}");
     }
 }
 
@@ -158,6 +179,67 @@ fn errors_need_a_cause() {
     assert_eq!(check_calls(&calls, Some(5)), [UnexpectedError]);
     assert_eq!(check_calls(&[(1, Commit, Failed { errno: libc::ENOSPC })], Some(10)), [UnexpectedError]);
     assert_eq!(check_calls(&[(1, READ, Response::Corrupt(String::new()))], Some(10)), [CorruptData]);
+}
+
+#[test]
+fn refused_change_needs_its_own_recent_refusal_of_that_client_for_that_reason() {
+    for (errno, other_errno) in [(libc::ENOSPC, libc::EAGAIN), (libc::EAGAIN, libc::ENOSPC)] {
+        let refused = (1, change_file(Write(8)), Failed { errno });
+        let calls = [(1, change_file(Write(7)), Done), (1, Commit, Done), refused.clone(), refused];
+        let check_refusal = |call_count: usize, time, refusal| {
+            check_calls_with_events(&calls[..call_count], [(time, EventKind::CreditRefused(refusal))])
+        };
+        assert_eq!(check_refusal(3, 30, create_refusal(1, errno)), []);
+        for (call_count, time, client_id, errno) in [
+            (4, 30, 1, errno),
+            (3, 5, 1, errno),
+            (3, 35, 1, errno),
+            (3, 30, 2, errno),
+            (3, 30, 1, other_errno),
+        ] {
+            assert_eq!(check_refusal(call_count, time, create_refusal(client_id, errno)), [UnexpectedError]);
+        }
+        let refusal =
+            Refusal { is_backlog_full: false, demanded_bytes: 800 << 20, ..create_refusal(1, errno) };
+        assert_eq!(check_refusal(3, 30, refusal), [EarlyRefusal, UnexpectedError]);
+    }
+}
+
+#[test]
+fn client_that_waits_for_admission_never_returns_eagain() {
+    for (process_id, expected_count) in [(2, 0), (3, 1)] {
+        let calls = [(process_id, change_file(Write(7)), Failed { errno: libc::EAGAIN })];
+        let refusal = EventKind::CreditRefused(create_refusal(process_id, libc::EAGAIN));
+        assert_eq!(check_calls_with_events(&calls, [(10, refusal)]).len(), expected_count);
+    }
+}
+
+#[test]
+fn disconnected_client_is_fenced_and_changes_nothing_afterwards() {
+    let write = (1, change_file(Write(7)), Done);
+    let calls = [write.clone(), (1, READ, Failed { errno: libc::ENOTCONN }), write];
+    assert_eq!(check_calls(&calls[..2], Some(100)), []);
+    for (call_count, fence_time) in [(2, None), (2, Some(5)), (3, Some(100))] {
+        assert_eq!(check_calls(&calls[..call_count], fence_time), [UnexpectedError]);
+    }
+}
+
+#[test]
+fn loss_is_reported_once_and_only_if_a_change_was_uncommitted() {
+    let (write, commit) = ((1, change_file(Write(7)), Done), (1, Commit, Done));
+    let [failed_commit, failed_removal] =
+        [Commit, change_file(Remove)].map(|request| (1, request, Failed { errno: libc::EIO }));
+    for (calls, fence_time, expected_count) in [
+        ([&write, &failed_removal, &failed_commit], 15, 0),
+        ([&write, &failed_commit, &failed_commit], 15, 1),
+        ([&write, &failed_commit, &failed_commit], 21, 1),
+        ([&write, &failed_removal, &failed_removal], 15, 1),
+        ([&write, &failed_commit, &failed_removal], 15, 1),
+        ([&write, &commit, &failed_commit], 25, 1),
+    ] {
+        let violations = check_calls(&calls.map(Clone::clone), Some(fence_time));
+        assert_eq!(violations, vec![UnexpectedError; expected_count], "{calls:?}");
+    }
 }
 
 #[test]

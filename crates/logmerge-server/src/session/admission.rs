@@ -212,6 +212,19 @@ impl Admission {
             account.is_revoked = false;
             account.revocable_at = now + self.settings.lease / 50;
             self.outstanding_bytes += granted_bytes * SPACE_COSTS[request.kind as usize];
+        } else {
+            tracing::debug!(
+                target: crate::state::EVENT_TARGET,
+                event = "credit_refused",
+                client_id = request.client_id.0,
+                is_retryable = result == Err(CreditRefusal::BacklogFull),
+                is_backlog_full = load.compute_backlog_pressure(&self.settings) >= 1.0,
+                demanded_bytes = load.used_bytes.max(load.stored_bytes)
+                    + load.get_unmerged_bytes()
+                    + self.outstanding_bytes
+                    + request.required_bytes * SPACE_COSTS[request.kind as usize],
+                capacity_bytes = load.capacity_bytes,
+            );
         }
         self.messages.push((request.client_id, ServerMessage::Credit { kind: request.kind, result }));
         true

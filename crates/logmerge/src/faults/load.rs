@@ -99,7 +99,11 @@ impl Load {
             };
             let hasher = BuildHasherDefault::<DefaultHasher>::new();
             let process_id = hasher.hash_one((seed, &client_name, history_path, attempt_number)) >> 22;
-            self.history.append_record(Record::Start { process_id, client_name: client_name.clone() });
+            self.history.append_record(Record::Start {
+                process_id,
+                client_name: client_name.clone(),
+                waits_for_admission: true,
+            });
             let is_complete = self.run_threads(mount_index, process_id, Arc::new(directory));
             if self.options.read_all {
                 ensure!(is_complete, "some objects were not read (mount_point={mount_point:?})");

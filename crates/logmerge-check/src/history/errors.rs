@@ -1,0 +1,171 @@
+//! Requires a cause for each error.
+//!
+//! | Error | Cause |
+//! |---|---|
+//! | `ENOSPC`, `EAGAIN` | The leader refused the client credit for that reason. A mount never returns `EAGAIN` |
+//! | `ENOTCONN`, `ECONNABORTED` | The client is gone: it changes nothing afterwards, and is fenced after its last change |
+//! | `EIO` from a commit | A fence since the thread's previous commit, with a change to lose |
+//! | `EIO` from a change of a name | A fence since the thread's previous commit or change of a name; or one since the client changed the directory that it renames |
+//! | `EIO`, `ENOENT`, `ESTALE`, `ENODATA` | A fence during the request, which discards what its first system calls made |
+//!
+//! A refusal, or a fence before the request, explains one error of each row for each thread or directory.
+
+use std::collections::BTreeMap;
+
+use super::events::ClientEvents;
+use super::operations::{Operation, Process};
+use super::{Change, HistoryReport, Object, ObjectKind, Request, Response, ThreadId, ViolationKind};
+
+/// The events of one kind that can still explain an error.
+#[derive(Clone, Copy, Default)]
+struct CauseCursor {
+    first_unused_index: usize,
+    earliest_time: u64,
+}
+
+impl CauseCursor {
+    /// Uses the first such event of `times`, if it is not after `end_time`, and returns its time.
+    fn take_cause(&mut self, times: &[u64], end_time: u64, max_clock_skew: u64) -> Option<u64> {
+        let first_index = times.partition_point(|time| time + max_clock_skew < self.earliest_time);
+        let index = first_index.max(self.first_unused_index);
+        let time = times.get(index).filter(|&&time| time <= end_time + max_clock_skew)?;
+        self.first_unused_index = index + 1;
+        Some(*time)
+    }
+}
+
+#[derive(Default)]
+struct ThreadCauses {
+    commit_fences: CauseCursor,
+    name_change_fences: CauseCursor,
+    space_refusals: CauseCursor,
+    backlog_refusals: CauseCursor,
+    last_change_time: u64,
+}
+
+impl ThreadCauses {
+    /// Excludes the events that `operation` would have reported, or has shown to be over.
+    fn expire_causes(&mut self, operation: &Operation) {
+        let time = operation.invoke_time;
+        match operation.request {
+            Request::Commit => {
+                (self.commit_fences.earliest_time, self.name_change_fences.earliest_time) = (time, time);
+                // The reply to a commit follows each refusal from before the committed change.
+                if operation.is_successful_commit() {
+                    self.space_refusals.earliest_time = self.last_change_time;
+                    self.backlog_refusals.earliest_time = self.last_change_time;
+                }
+            }
+            Request::Change(object, _) if operation.is_successful_change() => {
+                self.last_change_time = time;
+                if object.is_name() {
+                    self.name_change_fences.earliest_time = time;
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+struct ErrorChecker<'a> {
+    process: &'a Process<'a>,
+    /// `None` means unknown, so that any event may have occurred.
+    events: Option<&'a ClientEvents>,
+    max_clock_skew: u64,
+    threads: BTreeMap<ThreadId, ThreadCauses>,
+    /// For each directory that the process has changed.
+    directory_fences: BTreeMap<Object, CauseCursor>,
+}
+
+impl ErrorChecker<'_> {
+    fn has_cause(&mut self, operation: &Operation, errno: i32) -> bool {
+        let Self { process, events, max_clock_skew, .. } = *self;
+        let take_cause = |cursor: &mut CauseCursor, get_times: fn(&ClientEvents) -> &Vec<u64>, end_time| {
+            events
+                .is_none_or(|events| cursor.take_cause(get_times(events), end_time, max_clock_skew).is_some())
+        };
+        let has_fence_between = |earliest_time, end_time| {
+            let mut cursor = CauseCursor { earliest_time, first_unused_index: 0 };
+            take_cause(&mut cursor, |events| &events.fence_times, end_time)
+        };
+        let (thread, end_time) =
+            (self.threads.entry(operation.thread_id).or_default(), operation.return_time);
+        let take_loss = |cursor: &mut CauseCursor| {
+            events.is_none_or(|events| {
+                std::iter::from_fn(|| cursor.take_cause(&events.fence_times, end_time, max_clock_skew))
+                    .any(|time| has_change_to_lose(&process.operations, time, max_clock_skew))
+            })
+        };
+        match (errno, operation.request) {
+            (libc::ENOTCONN | libc::ECONNABORTED, _) => {
+                let last_change = process.operations.iter().rfind(|other| other.is_successful_change());
+                let last_change_time = last_change.map_or(0, |change| change.invoke_time);
+                last_change_time <= end_time && has_fence_between(last_change_time, super::operations::NEVER)
+            }
+            (libc::EIO, Request::Commit) => take_loss(&mut thread.commit_fences),
+            (_, Request::Commit) => false,
+            (libc::ENOSPC, Request::Change(..)) => {
+                take_cause(&mut thread.space_refusals, |events| &events.space_refusal_times, end_time)
+            }
+            (libc::EAGAIN, Request::Change(..)) if !process.waits_for_admission => {
+                take_cause(&mut thread.backlog_refusals, |events| &events.backlog_refusal_times, end_time)
+            }
+            (libc::EIO | libc::ENOENT | libc::ESTALE | libc::ENODATA, _)
+                if has_fence_between(operation.invoke_time, end_time) =>
+            {
+                true
+            }
+            (libc::EIO, Request::Change(object, change)) if object.is_name() => {
+                let directory = self.directory_fences.get_mut(&object).filter(|_| change == Change::Remove);
+                take_loss(&mut thread.name_change_fences) || directory.is_some_and(take_loss)
+            }
+            _ => false,
+        }
+    }
+}
+
+/// Whether a change may have been uncommitted at `fence_time`. A request without effect counts too, since it makes
+/// temporary files.
+fn has_change_to_lose(operations: &[Operation], fence_time: u64, max_clock_skew: u64) -> bool {
+    let earlier =
+        &operations[..operations.partition_point(|other| other.invoke_time <= fence_time + max_clock_skew)];
+    let last_commit = earlier
+        .iter()
+        .rfind(|other| other.is_successful_commit() && other.return_time + max_clock_skew < fence_time);
+    let commit_time = last_commit.map_or(0, |commit| commit.invoke_time);
+    earlier
+        .iter()
+        .rev()
+        .any(|other| matches!(other.request, Request::Change(..)) && other.return_time >= commit_time)
+}
+
+pub(super) fn check_errors(
+    process: &Process,
+    events: Option<&ClientEvents>,
+    max_clock_skew: u64,
+    report: &mut HistoryReport,
+) {
+    let (threads, directory_fences) = Default::default();
+    let mut checker = ErrorChecker { process, events, max_clock_skew, threads, directory_fences };
+    for operation in &process.operations {
+        match operation.response {
+            Some(Response::Corrupt(_)) => {
+                report.add_violation(ViolationKind::CorruptData, operation.to_string())
+            }
+            Some(&Response::Failed { errno }) => {
+                *report.counts_by_errno.entry(errno).or_default() += 1;
+                if !checker.has_cause(operation, errno) {
+                    report.add_violation(ViolationKind::UnexpectedError, operation.to_string());
+                }
+            }
+            _ => {}
+        }
+        checker.threads.entry(operation.thread_id).or_default().expire_causes(operation);
+        if let Request::Change(object, _) = operation.request
+            && object.kind() == ObjectKind::Directory
+        {
+            let cursor = CauseCursor { earliest_time: operation.invoke_time, first_unused_index: 0 };
+            checker.directory_fences.entry(object).or_insert(cursor);
+        }
+    }
+}
