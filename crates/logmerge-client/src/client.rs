@@ -132,7 +132,7 @@ impl Client {
             tasks.spawn(listener::run_invalidations(shared.clone(), invalidations));
             tasks.spawn(listener::run_orphan_sweeps(shared.clone()));
             tasks.spawn(listener::run_lock_confirmations(shared.clone()));
-            tasks.spawn(listener::forward_moved_directories(shared.clone()));
+            tasks.spawn(crate::moved_directories::forward_moved_directories(shared.clone()));
             tasks.spawn(listener::watch_lease(shared.clone()));
             shared.wait_until(|state| state.client_id).await?;
             Ok(Self { shared, _tasks: Arc::new(tasks) })
@@ -211,11 +211,6 @@ impl Client {
         if state.open_inodes.close_inode(inode) {
             state.send(&ClientMessage::CloseInodes(vec![inode]));
         }
-    }
-
-    /// Sends the other clients' listeners a hint that `directory` has been renamed.
-    pub fn announce_moved_directory(&self, directory: InodeNumber) {
-        self.shared.state.lock().send(&ClientMessage::DirectoryMoved(directory));
     }
 
     /// Whether another client has reported `inode` open. A client that holds the inode's lock reports nothing,

@@ -19,6 +19,7 @@ mod loader;
 mod locks;
 mod metadata_cache;
 mod metrics;
+mod moved_directories;
 mod operation;
 mod pages;
 mod runner;

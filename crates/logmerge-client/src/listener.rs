@@ -5,7 +5,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use futures::{StreamExt, stream};
 use logmerge_format::InodeNumber;
-use logmerge_rpc::messages::ClientMessage;
+use logmerge_rpc::messages::{ClientMessage, DirectorySet};
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 
@@ -41,8 +41,8 @@ pub trait ClientListener: Send + Sync {
     /// not overlap.
     async fn finish_closes(&self, _inodes: Vec<InodeNumber>) {}
 
-    /// A hint that other clients have renamed `directories`. Calls do not overlap.
-    async fn handle_moved_directories(&self, _directories: Vec<InodeNumber>) {}
+    /// Other clients may have renamed `directories`. Calls do not overlap.
+    async fn handle_moved_directories(&self, _directories: DirectorySet) {}
 }
 
 pub(crate) enum Invalidation {
@@ -101,17 +101,6 @@ pub(crate) async fn run_lock_confirmations(shared: Arc<Shared>) {
             Vec::from_iter(stream.confirmations.extract_if(.., |(.., is_started)| *is_started))
         {
             state.send(&ClientMessage::AdvisoryLocksConfirmed { confirmation_id });
-        }
-    }
-}
-
-pub(crate) async fn forward_moved_directories(shared: Arc<Shared>) {
-    loop {
-        shared.signals.directories_moved.notified().await;
-        let directories =
-            shared.state.lock().stream.as_mut().map(|stream| std::mem::take(&mut stream.moved_directories));
-        if let Some((listener, directories)) = shared.get_listener().zip(directories) {
-            listener.handle_moved_directories(directories).await;
         }
     }
 }

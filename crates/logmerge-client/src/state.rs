@@ -20,6 +20,7 @@ use crate::locks::{
     EarlyReleases, Loans, LockCache, LockUsage, PendingRevocation, ScanLocks, TransferHistory,
 };
 use crate::metrics::ClientMetrics;
+use crate::moved_directories::MovedDirectories;
 use crate::runner::{OperationContext, OperationId};
 use crate::sizes::{RemoteWatch, SizeWatch};
 use crate::stream::Stream;
@@ -92,6 +93,7 @@ pub(crate) struct State {
     pub loans: Loans,
     pub early_releases: EarlyReleases,
     pub scan_locks: ScanLocks,
+    pub moved_directories: MovedDirectories,
     pub transfer_history: TransferHistory,
     pub items: Items,
     pub credit: CreditAccount,
@@ -139,6 +141,7 @@ impl State {
             loans: Loans::default(),
             early_releases: EarlyReleases::default(),
             scan_locks: ScanLocks::default(),
+            moved_directories: MovedDirectories::default(),
             transfer_history: TransferHistory::default(),
             credit: CreditAccount::default(),
             free_inodes: FreeInodes::default(),

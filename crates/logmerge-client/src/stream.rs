@@ -17,8 +17,6 @@ use crate::state::{Lifecycle, State};
 
 /// The leader ends a stream that has more requests outstanding.
 const MAX_OUTSTANDING_REQUESTS: usize = 4096;
-/// Further hints are dropped (I12).
-const MAX_MOVED_DIRECTORIES: usize = 1 << 16;
 
 /// A reply channel closes when its stream ends. The requester then sends the request again.
 pub(crate) enum PendingRequest {
@@ -39,8 +37,6 @@ pub(crate) struct Stream {
     pub grant_count: u64,
     /// The ids and inodes of unanswered `ConfirmAdvisoryLocks`, and whether their confirmation has started.
     pub confirmations: Vec<(u64, InodeNumber, bool)>,
-    /// Hints that the listener has not received.
-    pub moved_directories: Vec<InodeNumber>,
     /// The `grant_count` of the last release.
     pub reported_grant_count: u64,
 }
@@ -56,7 +52,6 @@ impl State {
             grant_count: 0,
             reported_grant_count: 0,
             confirmations: Vec::new(),
-            moved_directories: Vec::new(),
         });
         let report = ClientReport {
             locks: self.locks.iter_held(&KeyRange::for_all_keys()).collect(),
@@ -70,6 +65,7 @@ impl State {
         self.open_inodes.mark_reported(&report.open_inodes);
         let stream_number = self.advance_tick();
         self.send(&ClientMessage::Open { client_id: self.client_id, stream_number, name, report });
+        self.resynchronize_moved_directories();
         if let Some(pending) = &self.pending_record {
             self.send(&pending.message);
         }
@@ -194,13 +190,8 @@ impl State {
                     .for_each(|stream| stream.confirmations.push((confirmation_id, inode, false)));
                 self.signals.confirmation_requested.notify_one();
             }
-            ServerMessage::DirectoriesMoved(directories) => {
-                if let Some(stream) = &mut self.stream {
-                    stream.moved_directories.extend(directories);
-                    stream.moved_directories.truncate(MAX_MOVED_DIRECTORIES);
-                }
-                self.signals.directories_moved.notify_one();
-            }
+            ServerMessage::DirectoriesMoved(directories) => self.receive_moved_directories(directories),
+            ServerMessage::MovesAnnounced { last_request_id } => self.finish_announcements(last_request_id),
             ServerMessage::ProbeWriter(directory) => self.answer_writer_probe(directory),
             ServerMessage::RaiseSize { announcement_id, inode, size_bytes } => {
                 self.start_raise(announcement_id, inode, size_bytes);

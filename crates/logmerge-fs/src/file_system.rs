@@ -9,7 +9,7 @@ use logmerge_client::{
     AdvisoryLock, BacklogPolicy, Client, ClientListener, ClientOptions, LockMode, Operation,
 };
 use logmerge_format::{InodeNumber, Sequence};
-use logmerge_rpc::messages::{ServerRequest, ServerResponse, SpaceStatus};
+use logmerge_rpc::messages::{DirectorySet, ServerRequest, ServerResponse, SpaceStatus};
 use logmerge_rpc::{Role, ServerClient, Transport};
 use logmerge_runtime::{ClusterConfig, Environment};
 use parking_lot::Mutex;
@@ -71,8 +71,11 @@ pub trait Kernel: Send + Sync {
     /// [`File::close_descriptor`](crate::File::close_descriptor). Calls do not overlap.
     async fn deliver_closes(&self, has_closed_descriptor: bool);
 
-    /// A hint that other clients have renamed the directories `moved`.
-    async fn update_directories(&self, moved: Vec<InodeNumber>);
+    /// Other clients may have renamed the directories `moved`. Their renames wait for this call.
+    async fn update_directories(&self, moved: DirectorySet);
+
+    /// The process of the thread `caller_id`, which is making a change.
+    fn get_process_id(&self, caller_id: u32) -> Option<u32>;
 }
 
 /// One client of a cluster. Clones share it.
@@ -204,9 +207,9 @@ impl FileSystem {
         Ok(result?)
     }
 
-    /// Returns the id of each [`Caller`] with a lost change that has not been reported, and counts it as reported.
-    pub fn take_callers_with_losses(&self) -> Vec<u32> {
-        self.shared.losses.take_callers()
+    /// Returns each [process](Kernel::get_process_id) with a lost change, and counts its callers' losses as reported.
+    pub fn take_processes_with_losses(&self) -> Vec<u32> {
+        self.shared.losses.take_processes()
     }
 
     /// Commits, releases every lock and unregisters the client. Later operations fail with `ENOTCONN`.
@@ -248,7 +251,8 @@ impl FileSystem {
     ) -> Result<T> {
         let (output, transaction) =
             self.run(|operation| Ok((body(operation)?, operation.get_transaction()))).await?;
-        self.shared.losses.record_change(transaction, self.caller.id, inodes);
+        let get_process_id = || self.shared.get_kernel()?.get_process_id(self.caller.id);
+        self.shared.losses.record_change(transaction, self.caller.id, get_process_id, inodes);
         Ok(output)
     }
 
@@ -293,7 +297,7 @@ impl ClientListener for Shared {
         self.lock_holders.wait_for_releases().await;
     }
 
-    async fn handle_moved_directories(&self, directories: Vec<InodeNumber>) {
+    async fn handle_moved_directories(&self, directories: DirectorySet) {
         if let Some(kernel) = self.get_kernel() {
             kernel.update_directories(directories).await;
         }

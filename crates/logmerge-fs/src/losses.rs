@@ -24,6 +24,8 @@ const REMOVAL_GUARD_DURATION: Duration = Duration::from_secs(60);
 struct TransactionChanges {
     transaction: TransactionHandle,
     caller_ids: HashSet<u32>,
+    /// Recorded with the change, because the process of an exited thread cannot be found.
+    process_ids: HashSet<u32>,
     inodes: HashSet<InodeNumber>,
     /// Callers whose next rename or removal fails if the transaction is lost.
     guarded_caller_ids: HashSet<u32>,
@@ -36,7 +38,7 @@ impl TransactionChanges {
     }
 
     fn count_subjects(&self) -> usize {
-        self.caller_ids.len() + self.inodes.len() + self.guarded_caller_ids.len()
+        self.caller_ids.len() + self.process_ids.len() + self.inodes.len() + self.guarded_caller_ids.len()
     }
 
     fn expire_guard(&mut self) {
@@ -63,7 +65,13 @@ pub(crate) enum Removal<T> {
 pub(crate) struct LossTracker(Mutex<VecDeque<TransactionChanges>>);
 
 impl LossTracker {
-    pub fn record_change(&self, transaction: TransactionHandle, caller_id: u32, inodes: &[InodeNumber]) {
+    pub fn record_change(
+        &self,
+        transaction: TransactionHandle,
+        caller_id: u32,
+        get_process_id: impl FnOnce() -> Option<u32>,
+        inodes: &[InodeNumber],
+    ) {
         let mut history = self.0.lock();
         let index =
             history.iter().rposition(|changes| changes.transaction == transaction).unwrap_or_else(|| {
@@ -75,17 +83,21 @@ impl LossTracker {
                 {
                     history.pop_front();
                 }
-                let (caller_ids, inodes, guarded_caller_ids, guard_start_time) = Default::default();
+                let (caller_ids, process_ids, inodes, guarded_caller_ids, guard_start_time) =
+                    Default::default();
                 history.push_back(TransactionChanges {
                     transaction,
                     caller_ids,
+                    process_ids,
                     inodes,
                     guarded_caller_ids,
                     guard_start_time,
                 });
                 history.len() - 1
             });
-        history[index].caller_ids.insert(caller_id);
+        if history[index].caller_ids.insert(caller_id) {
+            history[index].process_ids.extend(get_process_id());
+        }
         history[index].guarded_caller_ids.insert(caller_id);
         history[index].inodes.extend(inodes);
     }
@@ -121,10 +133,15 @@ impl LossTracker {
         Error::new(libc::EIO, message)
     }
 
-    pub fn take_callers(&self) -> Vec<u32> {
+    pub fn take_processes(&self) -> Vec<u32> {
         let mut history = self.0.lock();
         let lost_changes = history.iter_mut().filter(|changes| changes.is_lost());
-        lost_changes.flat_map(|changes| std::mem::take(&mut changes.caller_ids)).collect()
+        lost_changes
+            .flat_map(|changes| {
+                changes.caller_ids.clear();
+                std::mem::take(&mut changes.process_ids)
+            })
+            .collect()
     }
 }
 

@@ -86,11 +86,19 @@ impl FileSystem {
             if new_parent != parent {
                 operation.touch_directory(new_parent)?;
             }
-            Ok(Removal::Done((cleanup, [Some(source), target.filter(|_| mode == RenameMode::Exchange)])))
+            let moved_directories =
+                [Some(source), target.filter(|_| mode == RenameMode::Exchange)].map(|entry| {
+                    Some(
+                        entry
+                            .filter(|entry| entry.is_directory() && operation.may_be_committed(entry.inode))?
+                            .inode,
+                    )
+                });
+            Ok(Removal::Done((cleanup, moved_directories)))
         };
         let (cleanup, moved) = self.finish_removal(self.run_change(&[parent, new_parent], rename).await?)?;
-        for entry in moved.into_iter().flatten().filter(|entry| entry.is_directory()) {
-            self.shared.client.announce_moved_directory(entry.inode);
+        if moved != [None; 2] {
+            Box::pin(self.shared.client.announce_moved_directories(moved.into_iter().flatten())).await;
         }
         self.finish_cleanup(cleanup).await;
         Ok(())

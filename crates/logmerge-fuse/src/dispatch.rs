@@ -26,7 +26,7 @@ use crate::own_mount::OwnThreads;
 use crate::page_cache::KernelPageCache;
 use crate::permission_refresh::KernelPermissions;
 use crate::placement::ThreadPlacement;
-use crate::process::ThreadStatus;
+use crate::process::{ProcessIds, ThreadStatus};
 use crate::request_barrier::RequestBarrier;
 use crate::stale::{RetainedAttributes, Retries};
 use crate::watchdog::Watchdog;
@@ -85,6 +85,7 @@ pub struct MountState {
     pub request_barrier: Arc<RequestBarrier>,
     pub retries: Arc<Retries>,
     pub retained_attributes: RetainedAttributes,
+    pub process_ids: ProcessIds,
     /// Processes whose next `fsync` fails, because a fence discarded a change by one of their threads.
     pub processes_with_losses: Mutex<HashSet<u32>>,
     pending_requests: Mutex<HashMap<RequestId, PendingRequest>>,
@@ -128,6 +129,7 @@ impl MountState {
             request_barrier: Arc::default(),
             retries: Arc::default(),
             retained_attributes: RetainedAttributes::default(),
+            process_ids: ProcessIds::default(),
             processes_with_losses: Mutex::default(),
             pending_requests: Mutex::default(),
             runtime: Handle::current(),

@@ -25,6 +25,7 @@ mod request_barrier;
 mod requests;
 mod stale;
 mod watchdog;
+mod working_directories;
 
 use std::io;
 use std::os::fd::AsFd;

@@ -18,11 +18,24 @@ use crate::process::run_without_descriptors;
 
 /// At this count, the half that was looked up least recently is evicted (I12).
 const MAX_DIRECTORY_COUNT: usize = 1 << 17;
-const MAX_THREAD_COUNT: usize = 1 << 12;
+/// A table whose entries are needed only briefly is cleared at this size.
+const MAX_TRANSIENT_COUNT: usize = 1 << 12;
+/// How long a revalidation of a directory's old name may still arrive after its dentry has moved.
+const FORMER_LOCATION_TTL: Duration = Duration::from_secs(1);
 const LOOKUP_RETRY_INTERVAL: Duration = Duration::from_millis(1);
 
 /// A parent directory and a name in it.
 pub type Location = (InodeNumber, OsString);
+
+/// What the reply to a LOOKUP means for the cached directories.
+#[derive(PartialEq)]
+pub enum Revalidation {
+    /// The kernel keeps the directory that it has under that name.
+    Succeeds,
+    /// The reply to the thread's previous LOOKUP has made the kernel unhash this directory.
+    FollowsFailure(InodeNumber),
+    Other,
+}
 
 #[derive(Default)]
 struct References {
@@ -38,8 +51,20 @@ struct Dentries {
     directories: HashMap<Location, InodeNumber>,
     references: HashMap<InodeNumber, References>,
     last_lookup_number: u64,
+    has_evicted: bool,
+    /// The locations that directories have left, with the time of each move.
+    former_directories: HashMap<Location, (InodeNumber, Instant)>,
+    /// The directory that each thread's last LOOKUP may unhash. The kernel then always sends another.
+    unhashed_by_thread: HashMap<u32, InodeNumber>,
     /// The moved directory that each thread has looked up since its last GETATTR.
     moved_by_thread: HashMap<u32, InodeNumber>,
+}
+
+fn insert_transient<K: Eq + std::hash::Hash, V>(table: &mut HashMap<K, V>, key: K, value: V) {
+    if table.len() >= MAX_TRANSIENT_COUNT {
+        table.clear();
+    }
+    table.insert(key, value);
 }
 
 impl Dentries {
@@ -57,6 +82,7 @@ impl Dentries {
     }
 
     fn evict_directories(&mut self) {
+        self.has_evicted = true;
         let mut directories: Vec<_> = self
             .references
             .iter()
@@ -113,13 +139,12 @@ impl DirectoryLocations {
         }
         let old_location = dentries.remove_directory(directory);
         dentries.insert_directory(directory, location);
-        let has_moved = old_location.is_some_and(|(old_parent, _)| old_parent != parent);
+        let Some(old_location) = old_location else { return false };
+        let has_moved = old_location.0 != parent;
         if has_moved {
-            if dentries.moved_by_thread.len() >= MAX_THREAD_COUNT {
-                dentries.moved_by_thread.clear();
-            }
-            dentries.moved_by_thread.insert(thread_id, directory);
+            insert_transient(&mut dentries.moved_by_thread, thread_id, directory);
         }
+        insert_transient(&mut dentries.former_directories, old_location, (directory, Instant::now()));
         has_moved
     }
 
@@ -147,29 +172,54 @@ impl DirectoryLocations {
         self.0.lock().directories.get(&(parent, name.to_owned())).copied()
     }
 
-    /// The kernel unhashes a dentry whose revalidation fails. It keeps its name and parent.
-    pub fn record_invalidation(&self, directory: InodeNumber) {
-        self.0.lock().unhash_directory(directory);
+    /// Called before the reply to each LOOKUP. The kernel unhashes a dentry whose revalidation fails, wherever it is by then.
+    pub fn revalidate_name(
+        &self,
+        thread_id: u32,
+        parent: InodeNumber,
+        name: &OsStr,
+        found_inode: Option<InodeNumber>,
+    ) -> Revalidation {
+        let (location, mut dentries) = ((parent, name.to_owned()), self.0.lock());
+        if let Some(directory) = dentries.unhashed_by_thread.remove(&thread_id) {
+            return Revalidation::FollowsFailure(directory);
+        }
+        let failed_directory = match dentries.directories.get(&location) {
+            Some(directory) if found_inode == Some(*directory) => return Revalidation::Succeeds,
+            Some(&directory) => {
+                dentries.directories.remove(&location);
+                insert_transient(&mut dentries.former_directories, location, (directory, Instant::now()));
+                Some(directory)
+            }
+            None => (dentries.former_directories.get(&location))
+                .filter(|(directory, time)| {
+                    found_inode != Some(*directory) && time.elapsed() < FORMER_LOCATION_TTL
+                })
+                .map(|(directory, _)| *directory),
+        };
+        if let Some(directory) = failed_directory {
+            insert_transient(&mut dentries.unhashed_by_thread, thread_id, directory);
+        }
+        Revalidation::Other
     }
 
     pub fn get_location(&self, directory: InodeNumber) -> Option<Location> {
         self.0.lock().locations.get(&directory).cloned()
     }
 
-    /// Returns those of `directories` that the kernel has cached.
-    pub fn filter_known(&self, directories: Vec<InodeNumber>) -> HashSet<InodeNumber> {
+    /// Returns those of `directories` that the kernel may have cached.
+    pub fn filter_cached(&self, directories: Vec<InodeNumber>) -> HashSet<InodeNumber> {
         let dentries = self.0.lock();
-        directories.into_iter().filter(|directory| dentries.references.contains_key(directory)).collect()
+        directories
+            .into_iter()
+            .filter(|directory| dentries.has_evicted || dentries.references.contains_key(directory))
+            .collect()
     }
 
     /// Whether the kernel may have `directory` at or below one of `ancestors`.
     pub fn is_within(&self, directory: InodeNumber, ancestors: &HashSet<InodeNumber>) -> bool {
-        let path = std::iter::successors(Some(directory), |child| Some(self.get_location(*child)?.0));
-        // Outdated locations can form a cycle.
-        !path
-            .take(libc::PATH_MAX as usize)
-            .take_while(|inode| !ancestors.contains(inode))
-            .any(|inode| inode == InodeNumber::ROOT)
+        let path = self.0.lock().list_ancestors(directory);
+        path.last() != Some(&InodeNumber::ROOT) || path.iter().any(|inode| ancestors.contains(inode))
     }
 
     /// The kernel moves the dentries of a rename on this mount by itself.
@@ -195,12 +245,18 @@ impl DirectoryLocations {
 }
 
 /// Looks up `path`, which is on this process's own mount, until the kernel has moved its dentry.
-pub async fn move_dentry(path: PathBuf, timeout: Duration) {
+pub async fn move_dentry(path: PathBuf, timeout: Duration) -> Result<(), Errno> {
     let deadline = Instant::now() + timeout;
-    let repeat_lookup = move || {
-        while rustix::fs::lstat(&path).err() == Some(Errno::STALE) && Instant::now() < deadline {
-            std::thread::sleep(LOOKUP_RETRY_INTERVAL);
+    let lookup = tokio::spawn(run_without_descriptors(move || {
+        loop {
+            match rustix::fs::lstat(&path) {
+                Err(Errno::STALE) if Instant::now() < deadline => std::thread::sleep(LOOKUP_RETRY_INTERVAL),
+                result => return result.map(drop),
+            }
         }
+    }));
+    let Ok(Ok(Some(result))) = tokio::time::timeout(timeout, lookup).await else {
+        return Err(Errno::TIMEDOUT);
     };
-    let _ = tokio::time::timeout(timeout, tokio::spawn(run_without_descriptors(repeat_lookup))).await;
+    result
 }

@@ -8,7 +8,7 @@ use rustix::thread::CapabilitySet;
 
 use crate::convert::to_create_options;
 use crate::dispatch::Context;
-use crate::moved_directories::move_dentry;
+use crate::moved_directories::{Revalidation, move_dentry};
 use crate::process::ThreadStatus;
 
 impl Context {
@@ -18,11 +18,11 @@ impl Context {
         }
         let is_retrying = self.state.retries.is_retrying(self.thread_id());
         let result = self.file_system.lookup_for_walk(parent, name, is_retrying).await;
-        let cached_directory = self.state.directory_locations.get_directory(parent, name);
-        if let Some(directory) = cached_directory
-            && !result.as_ref().is_ok_and(|(attributes, _)| attributes.inode == directory)
-        {
-            self.state.directory_locations.record_invalidation(directory);
+        let found_inode = result.as_ref().ok().map(|(attributes, _)| attributes.inode);
+        let revalidation =
+            self.state.directory_locations.revalidate_name(self.thread_id(), parent, name, found_inode);
+        if let Revalidation::FollowsFailure(directory) = revalidation {
+            Box::pin(self.restore_dentry(directory)).await;
         }
         let (attributes, file) = result?;
         self.state.sizes.record_reply(self.thread_id(), &attributes);
@@ -31,7 +31,7 @@ impl Context {
         }
         // A walk to a directory would wait for the lookup that creates its dentry.
         let is_reachable =
-            attributes.file_type != FileType::Directory || cached_directory == Some(attributes.inode);
+            attributes.file_type != FileType::Directory || revalidation == Revalidation::Succeeds;
         self.refresh_permissions(&attributes, is_reachable).await;
         if attributes.file_type == FileType::Directory
             && self.state.directory_locations.record_lookup(self.thread_id(), attributes.inode, parent, name)
@@ -50,7 +50,7 @@ impl Context {
     pub async fn get_attributes(&self, inode: InodeNumber) -> Result<Attributes> {
         if let Some(path) = self.state.directory_locations.take_moved_path(self.thread_id(), inode) {
             let timeout = self.file_system.environment().settings.lease / 4;
-            Box::pin(move_dentry(self.state.mount_point.join(path), timeout)).await;
+            let _ = Box::pin(move_dentry(self.state.mount_point.join(path), timeout)).await;
         }
         let find_open_directory = || {
             self.state.directories.find_map(|directory| {

@@ -250,10 +250,10 @@ impl Context {
     pub fn report_process_loss(&self, commit_result: Result<Sequence>) -> Result<()> {
         let get_process_id = |thread_id| ThreadStatus::read(thread_id).get_process_id();
         let mut processes = self.state.processes_with_losses.lock();
-        let thread_ids = self.file_system.take_callers_with_losses();
-        if !thread_ids.is_empty() {
+        let process_ids = self.file_system.take_processes_with_losses();
+        if !process_ids.is_empty() {
+            processes.extend(process_ids);
             processes.retain(|process_id| get_process_id(*process_id).is_some());
-            processes.extend(thread_ids.into_iter().filter_map(get_process_id));
         }
         if !processes.is_empty()
             && let Some(process_id) = get_process_id(self.thread_id())

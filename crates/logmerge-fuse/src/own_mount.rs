@@ -114,17 +114,17 @@ impl MountState {
         self: Arc<Self>,
         system_calls: impl FnOnce(&Self, u32) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
-        let (sender, receiver) = tokio::sync::oneshot::channel();
         // The state owns descriptors, so that thread must not drop the last reference.
         let state = self.clone();
         run_without_descriptors(move || {
             let thread_id = rustix::thread::gettid().as_raw_pid() as u32;
             state.own_threads.0.write().insert(thread_id, None);
-            let _ = sender.send(system_calls(&state, thread_id));
+            let result = system_calls(&state, thread_id);
             state.own_threads.0.write().remove(&thread_id);
+            result
         })
-        .await;
-        receiver.await.map_err(io::Error::other)?
+        .await
+        .ok_or_else(|| io::Error::other("the thread for a call on the mount failed"))?
     }
 
     fn open_inode(&self, inode: InodeNumber, thread_id: u32, caller_id: u32) -> io::Result<OwnedFd> {

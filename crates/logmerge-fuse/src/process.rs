@@ -1,6 +1,10 @@
 //! What `/proc` says about the thread that sent a request. Each read costs about 10 µs.
 
+use std::time::{Duration, Instant};
+
 use logmerge_fs::Attributes;
+use logmerge_runtime::HashMap;
+use parking_lot::Mutex;
 use rustix::thread::CapabilitySet;
 
 /// Enough for `stat` and for the innermost 64 frames, which is all that `stack` has.
@@ -9,6 +13,10 @@ const SHORT_FILE_BYTES: usize = 4096;
 const STACK_READ_ATTEMPTS: usize = 3;
 /// In clock ticks. CPU times are rounded down, so a rise of the sum of two by this much is at least one whole tick.
 const MIN_PROGRESS_TICKS: u64 = 3;
+/// Shorter than the kernel takes to cycle through its thread ids.
+const PROCESS_ID_TTL: Duration = Duration::from_millis(250);
+/// `ProcessIds` is cleared at this size (I12).
+const MAX_CACHED_THREADS: usize = 1 << 12;
 
 /// Returns an empty string if the file cannot be read. This waits while the thread is in `execve`, which may send
 /// a FLUSH: a FUSE thread may call it only for the sender of its current request, if that is not a FLUSH.
@@ -164,17 +172,40 @@ impl ThreadStatus {
     }
 }
 
+/// Caches the process of each thread, with the time at which it was read.
+#[derive(Default)]
+pub struct ProcessIds(Mutex<HashMap<u32, (Option<u32>, Instant)>>);
+
+impl ProcessIds {
+    pub fn get_process_id(&self, thread_id: u32) -> Option<u32> {
+        let mut by_thread = self.0.lock();
+        if let Some((process_id, _)) =
+            by_thread.get(&thread_id).filter(|entry| entry.1.elapsed() < PROCESS_ID_TTL)
+        {
+            return *process_id;
+        }
+        if by_thread.len() >= MAX_CACHED_THREADS {
+            by_thread.clear();
+        }
+        let process_id = ThreadStatus::read(thread_id).get_process_id();
+        by_thread.insert(thread_id, (process_id, Instant::now()));
+        process_id
+    }
+}
+
 /// Runs `system_calls`, which access this process's own mount and use no inherited descriptor, on a new thread. The thread
 /// gives up its descriptors first: if the process were killed during a call, it would otherwise keep `/dev/fuse` open
 /// and wait for its own request forever. Must not be polled on a FUSE thread, whose scheduling policy would be inherited.
-pub async fn run_without_descriptors(system_calls: impl FnOnce() + Send + 'static) {
+/// `system_calls` must wake no task, since that writes to a descriptor.
+pub async fn run_without_descriptors<T: Send + 'static>(
+    system_calls: impl FnOnce() -> T + Send + 'static,
+) -> Option<T> {
     let run_thread = move || {
         // SAFETY: `CLOSE_RANGE_UNSHARE` closes the descriptors only for this thread, which uses none of them.
-        if unsafe { libc::syscall(libc::SYS_close_range, 3u32, u32::MAX, libc::CLOSE_RANGE_UNSHARE) } == 0 {
-            system_calls();
-        }
+        (unsafe { libc::syscall(libc::SYS_close_range, 3u32, u32::MAX, libc::CLOSE_RANGE_UNSHARE) } == 0)
+            .then(system_calls)
     };
-    let _ = tokio::task::spawn_blocking(move || std::thread::spawn(run_thread).join()).await;
+    tokio::task::spawn_blocking(move || std::thread::spawn(run_thread).join()).await.ok()?.ok()?
 }
 
 #[cfg(test)]

@@ -235,6 +235,34 @@ pub struct ReleasedLocks {
     pub locks: Vec<(KeyRange, LockMode)>,
 }
 
+/// A larger [`DirectorySet`] becomes `All` (I12).
+const MAX_LISTED_DIRECTORIES: usize = 1024;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum DirectorySet {
+    Listed(Vec<InodeNumber>),
+    All,
+}
+
+impl Default for DirectorySet {
+    fn default() -> Self {
+        Self::Listed(Vec::new())
+    }
+}
+
+impl DirectorySet {
+    pub fn add_all(&mut self, other: Self) {
+        match (self, other) {
+            (Self::Listed(listed), Self::Listed(added))
+                if listed.len() + added.len() <= MAX_LISTED_DIRECTORIES =>
+            {
+                listed.extend(added)
+            }
+            (set, _) => *set = Self::All,
+        }
+    }
+}
+
 /// The soft state that a client holds.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ClientReport {
@@ -328,8 +356,6 @@ pub enum ClientMessage {
         directory: InodeNumber,
         is_writing: bool,
     },
-    /// The client has renamed this directory.
-    DirectoryMoved(InodeNumber),
     /// Subscribes to `RaiseSize` for an open inode. Precedes the release of its lock.
     WatchSize(InodeNumber),
     UnwatchSize(InodeNumber),
@@ -343,6 +369,12 @@ pub enum ClientMessage {
     SizeRaised {
         announcement_id: u64,
     },
+    /// The client has renamed `directory`. `request_id` rises, also from one stream to the next.
+    AnnounceMove {
+        request_id: RequestId,
+        directory: InodeNumber,
+    },
+    MovesHandled,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -415,8 +447,12 @@ pub enum ServerMessage {
     },
     /// Answered by `WriterProbed`.
     ProbeWriter(InodeNumber),
-    /// A hint, which may be dropped, that other clients have renamed these directories.
-    DirectoriesMoved(Vec<InodeNumber>),
+    /// Other clients may have renamed these directories. Answered by `MovesHandled`.
+    DirectoriesMoved(DirectorySet),
+    /// Answers each `AnnounceMove` up to `last_request_id`.
+    MovesAnnounced {
+        last_request_id: RequestId,
+    },
     /// Asks this client to delete the orphans that nobody has open.
     SweepOrphans,
     /// Another client has extended a watched inode. Precedes every later grant of its lock.

@@ -1,35 +1,165 @@
-//! Batches the hints that let mounts update `getcwd`, so that the number of messages is independent of the rename rate.
+//! Tells every client of a renamed directory before that rename returns, so that mounts can update `getcwd`.
+//!
+//! Announcements are batched into **rounds**. One round runs at a time and rounds are paced, so the number of messages is
+//! bounded whatever the rename rate. A client has at most one unanswered notification. It delays one round by the timeout,
+//! later rounds skip it, and when it answers it is told to check all its directories.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use logmerge_format::{ClientId, InodeNumber};
-use logmerge_rpc::messages::ServerMessage;
+use logmerge_rpc::messages::{DirectorySet, RequestId, ServerMessage};
 
-/// Further hints are dropped until the next batch (I12).
-const MAX_BATCH_COUNT: usize = 1024;
+/// No further round starts in a timer tick after this many notifications.
+const NOTIFICATIONS_PER_TICK: usize = 500;
+
+#[derive(Default)]
+struct Batch {
+    directories: DirectorySet,
+    /// The last request of each announcing client.
+    requests: BTreeMap<ClientId, RequestId>,
+}
+
+struct Round {
+    requests: BTreeMap<ClientId, RequestId>,
+    awaited_ids: BTreeSet<ClientId>,
+    deadline: Duration,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Recipient {
+    Idle,
+    Notified,
+    Skipped,
+}
 
 #[derive(Default)]
 pub(super) struct MovedDirectories {
-    moves: Vec<(ClientId, InodeNumber)>,
-    started_at: Duration,
+    timeout: Duration,
+    now: Duration,
+    tick_notification_count: usize,
+    /// The connected clients. One that connects checks all its directories unasked.
+    recipients: BTreeMap<ClientId, Recipient>,
+    next_batch: Batch,
+    round: Option<Round>,
+    pub messages: Vec<(ClientId, ServerMessage)>,
 }
 
 impl MovedDirectories {
-    pub fn record_move(&mut self, client_id: ClientId, directory: InodeNumber) {
-        if self.moves.len() < MAX_BATCH_COUNT {
-            self.moves.push((client_id, directory));
+    pub fn new(timeout: Duration, now: Duration) -> Self {
+        Self { timeout, now, ..Self::default() }
+    }
+
+    pub fn replace_client(&mut self, client_id: ClientId) {
+        self.remove_client(client_id);
+        self.recipients.insert(client_id, Recipient::Idle);
+    }
+
+    pub fn remove_client(&mut self, client_id: ClientId) {
+        self.recipients.remove(&client_id);
+        self.record_answer(client_id);
+    }
+
+    pub fn announce_move(&mut self, client_id: ClientId, request_id: RequestId, directory: InodeNumber) {
+        self.next_batch.directories.add_all(DirectorySet::Listed(vec![directory]));
+        self.next_batch.requests.insert(client_id, request_id);
+        self.advance_rounds();
+    }
+
+    pub fn record_answer(&mut self, client_id: ClientId) {
+        match self.recipients.get_mut(&client_id) {
+            Some(recipient @ Recipient::Skipped) => {
+                *recipient = Recipient::Notified;
+                self.messages.push((client_id, ServerMessage::DirectoriesMoved(DirectorySet::All)));
+            }
+            Some(recipient) => *recipient = Recipient::Idle,
+            None => {}
+        }
+        self.round.iter_mut().for_each(|round| _ = round.awaited_ids.remove(&client_id));
+        self.advance_rounds();
+    }
+
+    pub fn advance_time(&mut self, now: Duration) {
+        (self.now, self.tick_notification_count) = (now, 0);
+        self.advance_rounds();
+    }
+
+    fn advance_rounds(&mut self) {
+        loop {
+            let finished =
+                self.round.take_if(|round| round.awaited_ids.is_empty() || self.now >= round.deadline);
+            for (client_id, last_request_id) in finished.into_iter().flat_map(|round| round.requests) {
+                self.messages.push((client_id, ServerMessage::MovesAnnounced { last_request_id }));
+            }
+            if self.round.is_some()
+                || self.next_batch.requests.is_empty()
+                || self.tick_notification_count >= NOTIFICATIONS_PER_TICK
+            {
+                return;
+            }
+            self.start_round();
         }
     }
 
-    /// Returns at most one batch in each `interval`.
-    pub fn take_batch(&mut self, now: Duration, interval: Duration) -> Option<Self> {
-        let is_due = !self.moves.is_empty() && now >= self.started_at + interval;
-        is_due.then(|| std::mem::replace(self, Self { moves: Vec::new(), started_at: now }))
+    fn start_round(&mut self) {
+        let Batch { directories, requests } = std::mem::take(&mut self.next_batch);
+        let mut awaited_ids = BTreeSet::new();
+        for (&client_id, recipient) in &mut self.recipients {
+            if requests.keys().all(|announcer_id| *announcer_id == client_id) {
+                continue;
+            }
+            if *recipient == Recipient::Idle {
+                *recipient = Recipient::Notified;
+                awaited_ids.insert(client_id);
+                self.messages.push((client_id, ServerMessage::DirectoriesMoved(directories.clone())));
+            } else {
+                *recipient = Recipient::Skipped;
+            }
+        }
+        self.tick_notification_count += awaited_ids.len();
+        self.round = Some(Round { requests, awaited_ids, deadline: self.now + self.timeout });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TIMEOUT: Duration = Duration::from_secs(1);
+
+    fn create_table(client_count: u64) -> MovedDirectories {
+        let mut table = MovedDirectories::new(TIMEOUT, Duration::ZERO);
+        (0..client_count).for_each(|id| table.replace_client(ClientId(id)));
+        table
     }
 
-    pub fn build_message(&self, recipient_id: ClientId) -> Option<ServerMessage> {
-        let moves = self.moves.iter().filter(|(client_id, _)| *client_id != recipient_id);
-        let directories: Vec<_> = moves.map(|(_, directory)| *directory).collect();
-        (!directories.is_empty()).then_some(ServerMessage::DirectoriesMoved(directories))
+    #[test]
+    fn silent_client_delays_one_round_and_then_checks_all_directories() {
+        let mut table = create_table(2);
+        let create_reply = |last_request_id| (ClientId(0), ServerMessage::MovesAnnounced { last_request_id });
+        let create_notification = |directories| (ClientId(1), ServerMessage::DirectoriesMoved(directories));
+        table.announce_move(ClientId(0), 1, InodeNumber(10));
+        assert_eq!(
+            table.messages.split_off(0),
+            [create_notification(DirectorySet::Listed(vec![InodeNumber(10)]))]
+        );
+        table.advance_time(TIMEOUT);
+        table.announce_move(ClientId(0), 2, InodeNumber(11));
+        table.record_answer(ClientId(1));
+        assert_eq!(
+            table.messages,
+            [create_reply(1), create_reply(2), create_notification(DirectorySet::All)]
+        );
+    }
+
+    #[test]
+    fn burst_of_renames_costs_one_round_per_tick_and_drops_none() {
+        let mut table = create_table(600);
+        (0..5000).for_each(|number| table.announce_move(ClientId(0), number, InodeNumber(number)));
+        (1..600).for_each(|id| table.record_answer(ClientId(id)));
+        assert_eq!(table.messages.split_off(0).len(), 600);
+        table.advance_time(TIMEOUT / 10);
+        let expected = (1..600).map(|id| (ClientId(id), ServerMessage::DirectoriesMoved(DirectorySet::All)));
+        assert_eq!(table.messages, Vec::from_iter(expected));
     }
 }

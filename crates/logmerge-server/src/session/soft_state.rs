@@ -86,7 +86,7 @@ impl SoftState {
             locks: LockTable::new(settings, now),
             advisory: AdvisoryTable::default(),
             sizes: SizeTable::default(),
-            moved_directories: MovedDirectories::default(),
+            moved_directories: MovedDirectories::new(settings.lease / 10, now),
             admission: Admission::new(settings.clone()),
             time: 0,
             announced_tree_id: TreeId::default(),
@@ -111,6 +111,7 @@ impl SoftState {
         self.advisory.replace_client(client_id, &[]);
         self.sizes.replace_client(client_id, &[]);
         self.admission.remove_client(client_id);
+        self.moved_directories.remove_client(client_id);
         self.mark_reported(client_id);
     }
 
@@ -146,6 +147,7 @@ impl SoftState {
         client.deferred.clear();
 
         self.time = self.time.max(report.time);
+        self.moved_directories.replace_client(client_id);
         self.admission.replace_client(client_id, report.credit);
         self.advisory.replace_client(client_id, &report.advisory_locks);
         self.sizes.replace_client(client_id, &report.watched_inodes);
@@ -219,9 +221,10 @@ impl SoftState {
             ClientMessage::ExtendRevocations => {
                 self.locks.restart_revocation_deadlines(client_id, self.advanced_at)
             }
-            ClientMessage::DirectoryMoved(directory) => {
-                self.moved_directories.record_move(client_id, directory)
+            ClientMessage::AnnounceMove { request_id, directory } => {
+                self.moved_directories.announce_move(client_id, request_id, directory)
             }
+            ClientMessage::MovesHandled => self.moved_directories.record_answer(client_id),
             ClientMessage::WriterProbed { directory, is_writing } => {
                 self.locks.record_probe_answer(client_id, directory, is_writing)
             }
@@ -295,11 +298,7 @@ impl SoftState {
             self.clients.entry(client_id).and_modify(|client| client.lease.lock().mark_awaited());
         }
         self.announce_cut(last_finalized_tree_id);
-        if let Some(batch) = self.moved_directories.take_batch(now, self.lease_duration / 20) {
-            for (client_id, client) in &self.clients {
-                batch.build_message(*client_id).into_iter().for_each(|message| client.send_message(message));
-            }
-        }
+        self.moved_directories.advance_time(now);
         if now >= self.last_sweep.1 + self.lease_duration / 4 && self.unreported.is_empty() {
             self.request_orphan_sweep(now);
         }
@@ -353,8 +352,11 @@ impl SoftState {
             LockEvent::Revoke(revocation) => (client_id, ServerMessage::Revoke(revocation)),
         });
         let notifications = self.advisory.take_messages();
-        for (client_id, message) in
-            size_messages.chain(lock_messages).chain(notifications).chain(self.admission.messages.drain(..))
+        for (client_id, message) in size_messages
+            .chain(lock_messages)
+            .chain(notifications)
+            .chain(self.admission.messages.drain(..))
+            .chain(self.moved_directories.messages.drain(..))
         {
             if let Some(client) = self.clients.get(&client_id) {
                 client.send_message(message);

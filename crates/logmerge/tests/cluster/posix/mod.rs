@@ -4,6 +4,7 @@ mod attributes;
 mod conformance;
 mod contents;
 mod deletion;
+mod fences;
 mod kernel_cache;
 mod lease_expiry;
 mod locks;
@@ -14,6 +15,7 @@ mod pipelines;
 mod programs;
 mod races;
 mod sizes;
+mod working_directories;
 
 use std::path::PathBuf;
 use std::sync::Arc;

@@ -160,20 +160,6 @@ fn names_of_any_bytes_up_to_the_limit_are_linked_and_exchanged() {
     });
 }
 
-/// `env pwd -P` calls `getcwd`, which looks up no name.
-#[test]
-fn getcwd_follows_a_rename_by_another_node() {
-    run_in_each_kernel_mode("", |cluster, _| {
-        cluster.run_script(
-            r#"other=$PWD/mnt/1
-            wait_for_path() { until [[ $(env pwd -P) == */mnt/0/$1 ]]; do ((SECONDS < 60)); sleep 0.05; done; }
-            mkdir -p mnt/0/a/b "$other/c/d"; cd mnt/0/a/b
-            mv "$other/a/b" "$other/a/renamed"; wait_for_path a/renamed
-            mv "$other/a" "$other/c/d/moved"; wait_for_path c/d/moved/renamed"#,
-        );
-    });
-}
-
 #[test]
 fn repeated_renames_of_a_directory_do_not_starve_another_node() {
     run_in_each_kernel_mode("", |cluster, [first, second, _]| {

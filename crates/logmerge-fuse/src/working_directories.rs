@@ -1,0 +1,85 @@
+//! Keeps the dentries of working directories and open directories at their current paths.
+//!
+//! `getcwd` and `..` read dentries without a request, and only a lookup of its new path moves a dentry.
+//! See `journal/posix-across-mounts.md`.
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use logmerge_fs::{DirectorySet, InodeNumber};
+use logmerge_runtime::HashSet;
+use rustix::fs::CWD;
+use rustix::io::Errno;
+
+use crate::dispatch::{Context, MountState};
+use crate::moved_directories::move_dentry;
+use crate::own_mount::identify_file;
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(10);
+
+/// The working directories, on the mount at `mount_point`, of the processes that this one may inspect.
+fn list_working_directories(mount_point: &Path) -> Option<HashSet<InodeNumber>> {
+    let (mount_device, _) =
+        identify_file(CWD, mount_point).filter(|(_, inode)| *inode == InodeNumber::ROOT)?;
+    let directories = std::fs::read_dir("/proc")
+        .ok()?
+        .filter_map(|entry| identify_file(CWD, entry.ok()?.path().join("cwd")));
+    Some(directories.filter_map(|(device, inode)| (device == mount_device).then_some(inode)).collect())
+}
+
+impl MountState {
+    /// Updates the directories in use that may be at or below one of `moved`.
+    pub async fn update_directory_paths(&self, moved: DirectorySet) {
+        let ancestors = match moved {
+            DirectorySet::Listed(directories) => self.directory_locations.filter_cached(directories),
+            DirectorySet::All => HashSet::from_iter([InodeNumber::ROOT]),
+        };
+        if ancestors.is_empty() {
+            return;
+        }
+        let mount_point = self.mount_point.clone();
+        let listing = tokio::task::spawn_blocking(move || list_working_directories(&mount_point)).await;
+        let Ok(Some(mut directories)) = listing else { return };
+        directories
+            .extend(self.directories.filter_map(|directory| Some(directory.initial_attributes().inode)));
+        directories.retain(|directory| {
+            *directory != InodeNumber::ROOT && self.directory_locations.is_within(*directory, &ancestors)
+        });
+        for directory in directories {
+            self.update_directory_path(directory).await;
+        }
+    }
+
+    async fn update_directory_path(&self, directory: InodeNumber) {
+        let timeout = self.file_system.environment().settings.lease;
+        let deadline = Instant::now() + timeout;
+        let get_old_name = |directory| self.directory_locations.get_location(directory).map(|(_, name)| name);
+        // Both steps fail with `ENOENT` if they overlap another rename.
+        while self.file_system.get_parent(directory).await.is_ok() {
+            let result = match self.file_system.find_directory_path(directory, get_old_name).await {
+                Ok(path) => move_dentry(self.mount_point.join(path), timeout).await,
+                Err(error) => Err(Errno::from_raw_os_error(error.errno())),
+            };
+            if result != Err(Errno::NOENT) || Instant::now() >= deadline {
+                return;
+            }
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        }
+    }
+}
+
+impl Context {
+    /// A failed revalidation has unhashed the dentry of `directory`, in which `getcwd` now fails with `ENOENT`.
+    /// The wait is short, because the sender of this request may hold a kernel lock that the update needs.
+    pub async fn restore_dentry(&self, directory: InodeNumber) {
+        self.state.metadata_cache.confirm_reply(self.thread_id());
+        let state = self.state.clone();
+        let update = tokio::spawn(async move {
+            // Usually it has been removed.
+            if state.file_system.get_parent(directory).await.is_ok() {
+                state.update_directory_paths(DirectorySet::Listed(vec![directory])).await;
+            }
+        });
+        let _ = tokio::time::timeout(self.file_system.environment().settings.lease / 100, update).await;
+    }
+}

@@ -1,0 +1,98 @@
+//! `getcwd` and `..`, which the kernel answers without a request, after renames by other nodes.
+
+use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use rustix::fs::AtFlags;
+use rustix::process::Signal;
+use rustix::thread::UnshareFlags;
+
+use super::{kill_leader, run_in_each_kernel_mode, run_threads, run_with_background};
+use crate::fixture::wait_until;
+
+/// Runs `test` on a thread whose working directory is `directory`.
+fn run_in_directory(directory: &Path, test: impl Fn() + Sync) {
+    run_threads(1, |_| {
+        // SAFETY: `CLONE_FS` affects no descriptor.
+        unsafe { rustix::thread::unshare_unsafe(UnshareFlags::FS) }.unwrap();
+        std::env::set_current_dir(directory).unwrap();
+        // A mount finds the working directories of processes, not of threads. This one exits when its input closes.
+        let mut child =
+            std::process::Command::new("cat").stdin(std::process::Stdio::piped()).spawn().unwrap();
+        test();
+        child.wait().unwrap();
+    });
+}
+
+fn get_working_directory() -> Option<PathBuf> {
+    std::env::current_dir().ok()
+}
+
+#[test]
+fn getcwd_and_parent_are_current_when_a_remote_rename_returns() {
+    run_in_each_kernel_mode("--set lease=30s", |cluster, [local, remote, _]| {
+        cluster.run_script("mkdir -p mnt/0/{a/b,opened} mnt/1/c/d");
+        run_in_directory(&local.join("a/b"), || {
+            for (from, to, expected) in
+                [("a/b", "a/renamed", "a/renamed"), ("a", "c/d/moved", "c/d/moved/renamed")]
+            {
+                fs::rename(remote.join(from), remote.join(to)).unwrap();
+                assert!(!local.join(from).try_exists().unwrap());
+                assert_eq!(get_working_directory(), Some(local.join(expected)));
+            }
+        });
+        let opened = File::open(local.join("opened")).unwrap();
+        fs::rename(remote.join("opened"), remote.join("c/opened")).unwrap();
+        let parent = rustix::fs::statat(&opened, "..", AtFlags::empty()).unwrap();
+        assert_eq!(parent.st_ino, remote.join("c").metadata().unwrap().ino());
+    });
+}
+
+/// A failed lookup of the old name unhashes the dentry, even if it has moved meanwhile.
+#[test]
+fn getcwd_recovers_from_lookups_that_race_a_remote_rename() {
+    run_in_each_kernel_mode("", |_, [local, remote, _]| {
+        fs::create_dir(local.join("0")).unwrap();
+        run_in_directory(&local.join("0"), || {
+            for round in 0..40 {
+                let [from, to] = [round, round + 1].map(|number| number.to_string());
+                let rename = || fs::rename(remote.join(&from), remote.join(&to)).unwrap();
+                run_with_background(4, |_, _| _ = local.join(&from).exists(), rename);
+                wait_until(|| get_working_directory() == Some(local.join(&to)));
+            }
+        });
+    });
+}
+
+#[test]
+fn getcwd_follows_a_rename_that_its_node_missed_before_a_leader_change() {
+    run_in_each_kernel_mode("--set lease=3s", |cluster, [local, remote, _]| {
+        cluster.run_script("mkdir -p mnt/0/old/child; sync mnt/0");
+        run_in_directory(&local.join("old/child"), || {
+            cluster.send_signal("mount-0", Signal::STOP);
+            fs::rename(remote.join("old"), remote.join("new")).unwrap();
+            kill_leader(cluster);
+            cluster.send_signal("mount-0", Signal::CONT);
+            wait_until(|| get_working_directory() == Some(local.join("new/child")));
+        });
+    });
+}
+
+#[test]
+fn nodes_that_move_each_others_working_directories_do_not_deadlock() {
+    run_in_each_kernel_mode("", |cluster, mounts| {
+        cluster.run_script("mkdir -p mnt/2/{0/{0,1},{1..10}}");
+        let barrier = std::sync::Barrier::new(2);
+        run_threads(2, |index| {
+            let get_path = |round, name| mounts[index].join(format!("{round}/{name}"));
+            run_in_directory(&get_path(0, index), || {
+                for round in 0..10 {
+                    barrier.wait();
+                    fs::rename(get_path(round, 1 - index), get_path(round + 1, 1 - index)).unwrap();
+                    wait_until(|| get_working_directory() == Some(get_path(round + 1, index)));
+                }
+            })
+        });
+    });
+}
