@@ -335,6 +335,7 @@ impl Committer {
         }
         let mut state = self.shared.state.lock();
         state.items.finish_commit(&data.extents);
+        state.last_commit_tick = state.advance_tick();
         state.finish_early_releases();
         state.answer_revocations();
         state.release_committed_names(changes);

@@ -34,6 +34,7 @@ pub(crate) enum Load {
     Item(Key, Arc<ViewSlot>),
     /// At most the given number of items, from the start of the range.
     Range(KeyRange, usize, Arc<ViewSlot>),
+    View(Arc<ViewSlot>),
     Block(BlockRef),
     UnlockedTime {
         directory: InodeNumber,
@@ -111,7 +112,7 @@ impl Shared {
             Load::Item(key, _) => keys.insert(key.clone()),
             Load::UnlockedTime { directory, .. } => keys.insert(Key::for_directory_time(*directory)),
             Load::Block(block) => block_ids.insert(block.id),
-            Load::Range(..) | Load::OpenElsewhere(_) => true,
+            Load::Range(..) | Load::View(_) | Load::OpenElsewhere(_) => true,
         });
         let results = stream::iter(loads).map(|load| self.run_load(operation_id, load));
         results
@@ -137,6 +138,7 @@ impl Shared {
                     state.items.insert_loaded_range(&range, items, state.tick);
                 })?;
             }
+            Load::View(slot) => drop(self.get_slot_view(&slot).await?),
             Load::Block(block) => {
                 let contents = self.data.read_block(block).await?;
                 if let Some(context) = self.state.lock().operations.get_mut(&operation_id) {
@@ -196,7 +198,7 @@ impl Shared {
         Ok(items)
     }
 
-    /// Caches what was read through `slot`, unless the slot has left the lock range `required` meanwhile.
+    /// Like `cache_loaded`. After an error the next read gets a new view.
     fn cache_result<T>(
         &self,
         required: &KeyRange,
@@ -204,14 +206,27 @@ impl Shared {
         result: Result<T, ClientError>,
         insert: impl FnOnce(&mut State, T),
     ) -> Result<(), ClientError> {
+        let loaded = result.inspect_err(|_| {
+            self.state.lock().items.views.remove_older_slots(required, slot.created_tick + 1)
+        })?;
+        self.cache_loaded(required, slot, |state| insert(state, loaded));
+        Ok(())
+    }
+
+    /// Caches what was read through `slot`. Returns `false` if the slot has left the lock range `required` meanwhile.
+    pub fn cache_loaded(
+        &self,
+        required: &KeyRange,
+        slot: &Arc<ViewSlot>,
+        insert: impl FnOnce(&mut State),
+    ) -> bool {
         let state = &mut *self.state.lock();
-        let loaded =
-            result.inspect_err(|_| state.items.views.remove_older_slots(required, slot.created_tick + 1))?;
-        if state.items.views.get(required) == Some(slot) {
-            insert(state, loaded);
+        let is_current = state.items.views.get(required) == Some(slot);
+        if is_current {
+            insert(state);
             state.evict_cache_entries();
         }
-        Ok(())
+        is_current
     }
 }
 

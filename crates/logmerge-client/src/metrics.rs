@@ -14,6 +14,7 @@ pub(crate) struct ClientMetrics {
     pub lookups: Counter,
     pub lookup_log_trees: Counter,
     pub scans: Counter,
+    pub snapshot_scans: Counter,
     pub commits: Counter,
     pub committed_items: Counter,
     pub commit_retries: Counter,
@@ -44,6 +45,10 @@ impl ClientMetrics {
             lookups: register("client_lookups", "Item lookups that missed the item cache"),
             lookup_log_trees: register("client_lookup_log_trees", "Log trees read by item lookups"),
             scans: register("client_scans", "Range scans that missed the item cache"),
+            snapshot_scans: register(
+                "client_snapshot_scans",
+                "Listings read from many log trees without pinning their lock",
+            ),
             commits: register("client_commits", "Transactions committed"),
             committed_items: register("client_committed_items", "Items committed, delete markers included"),
             commit_retries: register("client_commit_retries", "Commit attempts that failed or were refused"),

@@ -269,7 +269,7 @@ impl<'a> Operation<'a> {
         }
     }
 
-    fn lock_range(&mut self, range: KeyRange, mode: LockMode) -> Result<(), Blocked> {
+    pub(crate) fn lock_range(&mut self, range: KeyRange, mode: LockMode) -> Result<(), Blocked> {
         self.state.lock_usage.record_use(parse_item_key(&range.start).inode, mode);
         let is_held = self.state.locks.is_held(&range, mode);
         let mut revocation_time =

@@ -107,6 +107,8 @@ pub(crate) struct State {
     pub operations: HashMap<OperationId, OperationContext>,
     pub sequential_reads: SequentialReads,
     pub pending_record: Option<PendingRecord>,
+    /// The tick at which the last committed transaction had moved to the item cache.
+    pub last_commit_tick: u64,
     pub last_finalized_tree: Option<TreeId>,
 
     // These fields belong to one stream.
@@ -152,6 +154,7 @@ impl State {
             operations: HashMap::default(),
             sequential_reads: SequentialReads::default(),
             pending_record: None,
+            last_commit_tick: 0,
             last_finalized_tree: None,
             stream: None,
             revocations: Vec::new(),

@@ -5,18 +5,14 @@
 //! are the exception, because their sequences do not follow commit order.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
-use logmerge_btree::{Cursor, NodeReader};
-use logmerge_format::{BlockError, IndexUnit, InodeNumber, Item, Key, KeyRange, NodeRef, Sequence};
+use logmerge_btree::NodeReader;
+use logmerge_format::{BlockError, IndexUnit, InodeNumber, Item, Key, KeyRange, Sequence};
 use logmerge_rpc::messages::{DirectorySources, LogSource, View};
 
-/// Trees whose first leaf a scan reads concurrently.
-const OPEN_CONCURRENCY: usize = 64;
-/// Limits the readahead of a scan that passes many delete markers, for all its trees together.
-const MAX_READAHEAD_BYTES: usize = 8 << 20;
+use crate::MergedCursor;
 
 pub struct ViewReader<'a> {
     nodes: &'a NodeReader,
@@ -36,6 +32,12 @@ impl<'a> ViewReader<'a> {
             return false;
         };
         matches!(self.find_directory(directory), Some(DirectorySources::Trees(trees)) if trees.len() > 1)
+    }
+
+    /// Whether at least `tree_count` log trees hold names of `directory`.
+    pub(crate) fn has_name_trees(&self, directory: InodeNumber, tree_count: usize) -> bool {
+        let sources = self.find_name_sources(directory, 0, u32::MAX);
+        BTreeSet::from_iter(sources.iter().map(|source| source.root_index)).len() >= tree_count
     }
 
     /// Returns the value of the newest version of `key`, unless that is a delete marker.
@@ -131,73 +133,4 @@ fn choose_newer_item(first: Option<Item>, second: Option<Item>) -> Option<Item> 
         .into_iter()
         .chain(second)
         .reduce(|first, second| if second.supersedes(&first) { second } else { first })
-}
-
-/// The next item of one cursor. The greatest is the newest version of the smallest key.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-struct CursorHead {
-    key: Reverse<Key>,
-    sequence: Sequence,
-    value: Option<Bytes>,
-    cursor_index: usize,
-}
-
-impl CursorHead {
-    fn new(Item { key, sequence, value }: Item, cursor_index: usize) -> Self {
-        Self { key: Reverse(key), sequence, value, cursor_index }
-    }
-}
-
-/// Reads the visible items of several trees in key order.
-pub struct MergedCursor {
-    cursors: Vec<Cursor>,
-    heads: BinaryHeap<CursorHead>,
-}
-
-impl MergedCursor {
-    /// `readahead_bytes` is divided among the trees.
-    pub async fn open(
-        nodes: &NodeReader,
-        roots: Vec<NodeRef>,
-        range: &KeyRange,
-        readahead_bytes: usize,
-    ) -> Result<Self, BlockError> {
-        let [readahead_bytes, max_readahead_bytes] =
-            [readahead_bytes, MAX_READAHEAD_BYTES].map(|total_bytes| total_bytes / roots.len().max(1));
-        let mut opened = stream::iter(roots)
-            .map(|root| async move {
-                let mut cursor = Cursor::new(nodes, Some(root), range.clone(), readahead_bytes)
-                    .with_growing_readahead(max_readahead_bytes);
-                cursor.next_item().await.map(|item| (cursor, item))
-            })
-            .buffer_unordered(OPEN_CONCURRENCY);
-        let mut merged = Self { cursors: Vec::new(), heads: BinaryHeap::new() };
-        while let Some((cursor, item)) = opened.try_next().await? {
-            if let Some(item) = item {
-                merged.heads.push(CursorHead::new(item, merged.cursors.len()));
-                merged.cursors.push(cursor);
-            }
-        }
-        Ok(merged)
-    }
-
-    /// Returns the newest version of the next key that is not deleted. The cursor is unusable after an error.
-    pub async fn next_item(&mut self) -> Result<Option<Item>, BlockError> {
-        while let Some(newest) = self.pop_head().await? {
-            while self.heads.peek().is_some_and(|head| head.key == newest.key) {
-                self.pop_head().await?;
-            }
-            if newest.value.is_some() {
-                return Ok(Some(Item { key: newest.key.0, sequence: newest.sequence, value: newest.value }));
-            }
-        }
-        Ok(None)
-    }
-
-    async fn pop_head(&mut self) -> Result<Option<CursorHead>, BlockError> {
-        let Some(head) = self.heads.pop() else { return Ok(None) };
-        let next_item = self.cursors[head.cursor_index].next_item().await?;
-        self.heads.extend(next_item.map(|item| CursorHead::new(item, head.cursor_index)));
-        Ok(Some(head))
-    }
 }

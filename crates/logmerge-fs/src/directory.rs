@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::ffi::{OsStr, OsString};
 use std::path::PathBuf;
 
-use logmerge_client::{LockMode, Operation};
-use logmerge_format::{InodeNumber, Key, KeyKind, KeyRange};
+use logmerge_client::Operation;
+use logmerge_format::{InodeNumber, KeyKind, KeyRange};
 use parking_lot::Mutex;
 
 use crate::error::ensure;
@@ -34,35 +34,50 @@ impl FileSystem {
         after_name: Option<&OsStr>,
         limit: usize,
     ) -> Result<Vec<DirectoryEntry>> {
+        let mut entries = self.read_listing(directory, after_name, limit).await?.entries;
+        entries.truncate(limit);
+        Ok(entries)
+    }
+
+    /// Like `list_entries`, but may return more than `min_count` entries.
+    async fn read_listing(
+        &self,
+        directory: InodeNumber,
+        after_name: Option<&OsStr>,
+        min_count: usize,
+    ) -> Result<Listing> {
         let mut range = KeyRange::for_kind(directory, KeyKind::DirectoryEntry);
-        let mut entries: Vec<DirectoryEntry> = Vec::new();
-        while entries.len() < limit {
-            if let Some(name) = entries.last().map(|entry| entry.name.as_os_str()).or(after_name) {
-                range.start = Entry::build_key(directory, name)?.to_successor();
-            }
-            let batch_count = LIST_BATCH_COUNT.min(limit - entries.len());
-            let scan = |operation: &mut Operation<'_>| {
-                operation.declare_read(&Key::for_inode(directory), LockMode::Shared);
-                let items = operation.scan(&range, LockMode::Shared, batch_count)?;
-                Inode::load_directory(operation, directory).map(|_| items)
-            };
-            let items = self.run(scan).await?;
-            for (key, value) in &items {
+        if let Some(name) = after_name {
+            range.start = Entry::build_key(directory, name)?.to_successor();
+        }
+        let mut listing = Listing { after_name: after_name.map(OsStr::to_owned), ..Listing::default() };
+        while listing.entries.len() < min_count && !listing.is_complete {
+            let batch_count = LIST_BATCH_COUNT.min(min_count - listing.entries.len());
+            let check = |operation: &mut Operation<'_>| Inode::load_directory(operation, directory).map(drop);
+            let batch = self.shared.client.list_entries(&range, batch_count, check).await?;
+            for (key, value) in &batch.items {
                 let Entry { inode, file_type } = Entry::decode(value)?;
-                entries.push(DirectoryEntry { name: extract_name(key), inode, file_type });
+                listing.entries.push(DirectoryEntry { name: extract_name(key), inode, file_type });
             }
-            if items.len() < batch_count {
-                break;
+            listing.is_uncached |= batch.is_uncached;
+            match batch.next_key {
+                Some(key) => range.start = key,
+                None => listing.is_complete = true,
             }
         }
-        Ok(entries)
+        Ok(listing)
     }
 
     /// `opendir`.
     pub async fn open_directory(&self, inode: InodeNumber) -> Result<Directory> {
         let attributes =
             self.run(|operation| Ok(Inode::load_directory(operation, inode)?.to_attributes())).await?;
-        Ok(Directory { file_system: self.clone(), attributes, cursors: Mutex::default() })
+        Ok(Directory {
+            file_system: self.clone(),
+            attributes,
+            cursors: Mutex::default(),
+            readahead: Mutex::default(),
+        })
     }
 
     /// Returns the path of `directory`, relative to the root. Lists the parent of each ancestor whose name
@@ -99,6 +114,26 @@ impl FileSystem {
     /// Returns the `..` of a directory.
     pub async fn get_parent(&self, directory: InodeNumber) -> Result<InodeNumber> {
         self.run(|operation| Ok(Inode::load_directory(operation, directory)?.parent())).await
+    }
+}
+
+/// Consecutive entries of a directory.
+#[derive(Default)]
+struct Listing {
+    after_name: Option<OsString>,
+    entries: Vec<DirectoryEntry>,
+    /// No entry follows `entries`.
+    is_complete: bool,
+    is_uncached: bool,
+}
+
+impl Listing {
+    /// Returns up to `limit` entries after `after_name`, or `None` if the listing does not tell which follow it.
+    fn get_entries(&self, after_name: Option<&OsStr>, limit: usize) -> Option<Vec<DirectoryEntry>> {
+        let following =
+            &self.entries[self.entries.partition_point(|entry| Some(&*entry.name) <= after_name)..];
+        (self.after_name.as_deref() <= after_name && (self.is_complete || !following.is_empty()))
+            .then(|| following.iter().take(limit).cloned().collect())
     }
 }
 
@@ -142,6 +177,8 @@ pub struct Directory {
     file_system: FileSystem,
     attributes: Attributes,
     cursors: Mutex<Cursors>,
+    /// Kept only while other clients write the directory, since each read would revoke them all.
+    readahead: Mutex<Option<Listing>>,
 }
 
 impl Directory {
@@ -158,6 +195,8 @@ impl Directory {
         let (directory, limit) = (self.attributes.inode, limit.min(LIST_BATCH_COUNT));
         let mut entries = Vec::new();
         if offset < DOT_ENTRY_COUNT {
+            // `rewinddir` shows the current entries.
+            *self.readahead.lock() = None;
             let dot_entries = [(".", directory), ("..", self.file_system.get_parent(directory).await?)];
             for (name, inode) in dot_entries.into_iter().skip(offset as usize).take(limit) {
                 entries.push(DirectoryEntry { name: name.into(), inode, file_type: FileType::Directory });
@@ -172,14 +211,27 @@ impl Directory {
             let Some(last) = skipped.pop() else { return Ok(entries) };
             after_name = Some(last.name);
         }
-        let listed =
-            self.file_system.list_entries(directory, after_name.as_deref(), limit - entries.len()).await?;
+        let listed = self.list_entries(after_name.as_deref(), limit - entries.len()).await?;
         let mut cursors = self.cursors.lock();
         for (entry, next_offset) in listed.into_iter().zip(position + 1..) {
             cursors.insert(next_offset, entry.name.clone());
             entries.push(entry);
         }
         Ok(entries)
+    }
+
+    async fn list_entries(&self, after_name: Option<&OsStr>, limit: usize) -> Result<Vec<DirectoryEntry>> {
+        if let Some(entries) =
+            self.readahead.lock().as_ref().and_then(|listing| listing.get_entries(after_name, limit))
+        {
+            return Ok(entries);
+        }
+        let mut listing = self.file_system.read_listing(self.attributes.inode, after_name, limit).await?;
+        if !listing.is_uncached {
+            listing.entries.truncate(limit);
+            return Ok(listing.entries);
+        }
+        Ok(self.readahead.lock().insert(listing).entries.iter().take(limit).cloned().collect())
     }
 }
 

@@ -5,6 +5,7 @@ mod committed;
 mod transaction;
 mod views;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -150,6 +151,21 @@ impl Items {
             break;
         }
         (!prefix.keys.is_empty()).then_some(prefix)
+    }
+
+    /// The uncommitted values of `keys`, which is shortened so that it has at most `limit` in each transaction.
+    pub fn copy_uncommitted_prefix(&self, keys: &mut KeyRange, limit: usize) -> BTreeMap<Key, Option<Bytes>> {
+        let mut values = BTreeMap::new();
+        for changes in self.iter_transactions() {
+            if let Some((last_key, _)) = changes.range(keys.to_std_range()).nth(limit - 1) {
+                keys.end = last_key.to_successor();
+            }
+            for (key, change) in changes.range(keys.to_std_range()) {
+                values.entry(key.clone()).or_insert_with(|| change.value.clone());
+            }
+        }
+        values.split_off(&keys.end);
+        values
     }
 
     /// Whether the open transaction changes an item that the lock range `range` protects.

@@ -89,6 +89,8 @@ struct Model {
     items: BTreeMap<Key, Bytes>,
     times: BTreeMap<InodeNumber, DirectoryTimes>,
     inodes: Vec<InodeNumber>,
+    /// Each written key, with its previous value.
+    undo_log: Vec<(Key, Option<Bytes>)>,
 }
 
 impl Model {
@@ -138,7 +140,7 @@ impl Model {
         match step {
             Step::Get(key) => Output::Value(self.items.get(&key).cloned()),
             Step::Write(key, value) => {
-                self.items.remove(&key);
+                self.undo_log.push((key.clone(), self.items.remove(&key)));
                 self.items.extend(value.map(|value| (key, value)));
                 Output::Value(None)
             }
@@ -164,6 +166,24 @@ impl Model {
     }
 }
 
+/// A listing may be read from a snapshot, so it must equal the model at some moment of the call.
+async fn check_listing(client: &Client, model: &RefCell<Model>, directory_index: usize) {
+    let range = KeyRange::for_kind(model.borrow().inodes[directory_index], KeyKind::DirectoryEntry);
+    let write_count = model.borrow().undo_log.len();
+    let listing = client.list_entries(&range, usize::MAX, |_| Ok::<_, ClientError>(()));
+    let actual = BTreeMap::from_iter(timeout(OPERATION_TIMEOUT, listing).await.unwrap().unwrap().items);
+    let model = model.borrow();
+    let mut expected = BTreeMap::from_iter(model.iter_range(range.clone()));
+    let mut writes = model.undo_log[write_count..].iter().filter(|(key, _)| range.contains(key));
+    while actual != expected
+        && let Some((key, previous)) = writes.next_back()
+    {
+        expected.remove(key);
+        expected.extend(previous.clone().map(|value| (key.clone(), value)));
+    }
+    assert_eq!(actual, expected, "listing matches no state of the model");
+}
+
 async fn run_task(client: &Client, client_index: usize, model: &RefCell<Model>, seed: u64) {
     let mut random = StdRng::seed_from_u64(seed);
     for _ in 0..OPERATIONS_PER_TASK {
@@ -174,6 +194,7 @@ async fn run_task(client: &Client, client_index: usize, model: &RefCell<Model>, 
                 model.borrow_mut().inodes.push(inode);
             }
             3..6 => drop(client.commit().await.unwrap()),
+            7..11 => check_listing(client, model, random.random_range(0..CLIENT_COUNT)).await,
             6 => sleep(Duration::from_millis(random.random_range(0..3000))).await,
             _ => {}
         }
@@ -265,6 +286,7 @@ async fn compare_with_model(seed: u64, has_faults: bool) {
     for node in cluster.list_nodes().into_iter().filter(|node| !cluster.is_running(*node)) {
         cluster.start_node(node).await;
     }
+    assert!(clients.iter().any(|client| get_counter(client, "client_snapshot_scans") > 0));
     for client in &clients {
         client.close().await.unwrap();
         assert_eq!(get_counter(client, "client_fences"), 0);

@@ -113,6 +113,7 @@ fn generate_contents(inode: InodeNumber, size_bytes: usize) -> Vec<u8> {
     contents
 }
 
+/// The counters for each file, and the longest time in milliseconds for each label of `time_call`.
 pub struct Costs(BTreeMap<&'static str, f64>);
 
 impl Costs {
@@ -236,6 +237,7 @@ impl Harness {
             let mean_millis = samples.iter().sum::<Duration>().as_secs_f64() * 1e3 / samples.len() as f64;
             let [p99_millis, max_millis] =
                 [samples.len() * 99 / 100, samples.len() - 1].map(|index| samples[index].as_millis());
+            costs.insert(label, max_millis as f64);
             report += &format!(" {label}={mean_millis:.1}/{p99_millis}/{max_millis}");
         }
         println!("{report}");
