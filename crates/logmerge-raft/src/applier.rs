@@ -7,7 +7,6 @@ use futures::{Stream, TryStreamExt};
 use openraft::alias::StoredMembershipOf;
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder};
-use parking_lot::{RwLockUpgradableReadGuard, RwLockWriteGuard};
 use serde::{Deserialize, Serialize};
 
 use crate::StateMachine;
@@ -53,14 +52,16 @@ impl<S: StateMachine> Applier<S> {
         if let EntryPayload::Normal(batch) = &entry.payload {
             return self.apply_batch(entry.log_id, batch);
         }
-        let mut applied = self.shared.applied.write();
-        applied.meta.last_log_id = Some(entry.log_id);
-        if let EntryPayload::Membership(membership) = entry.payload {
-            applied.meta.last_membership = StoredMembershipOf::<Types>::new(Some(entry.log_id), membership);
-        } else {
-            applied.term = entry.log_id.index;
-            self.shared.end_leadership();
-        }
+        self.shared.applied.write(|applied| {
+            applied.meta.last_log_id = Some(entry.log_id);
+            if let EntryPayload::Membership(membership) = entry.payload {
+                applied.meta.last_membership =
+                    StoredMembershipOf::<Types>::new(Some(entry.log_id), membership);
+            } else {
+                applied.term = entry.log_id.index;
+                self.shared.end_leadership();
+            }
+        });
         Ok(())
     }
 
@@ -69,20 +70,21 @@ impl<S: StateMachine> Applier<S> {
         let commands: Vec<S::Command> =
             (0..batch.command_count).map(|_| decode_value(&mut input)).collect::<io::Result<_>>()?;
 
-        let mut applied = self.shared.applied.write();
-        applied.meta.last_log_id = Some(log_id);
-        if batch.term != applied.term || batch.first_command_index != applied.command_count + 1 {
-            return Ok(());
-        }
-        applied.command_count += batch.command_count;
-        let indexed_commands = commands.into_iter().zip(batch.first_command_index..);
-        let mut outputs = Vec::with_capacity(batch.command_count as usize);
-        for (command, index) in indexed_commands {
-            // Admits the readers that wait, but not a snapshot, which must contain whole entries.
-            applied = RwLockUpgradableReadGuard::upgrade(RwLockWriteGuard::downgrade_to_upgradable(applied));
-            outputs.push(applied.state.apply(index, command));
-        }
-        drop(applied);
+        let outputs = self.shared.applied.write(|applied| {
+            applied.meta.last_log_id = Some(log_id);
+            if batch.term != applied.term || batch.first_command_index != applied.command_count + 1 {
+                return None;
+            }
+            applied.command_count += batch.command_count;
+            let indexed_commands = commands.into_iter().zip(batch.first_command_index..);
+            let mut outputs = Vec::with_capacity(batch.command_count as usize);
+            for (command, index) in indexed_commands {
+                self.shared.applied.run_queued_reads(applied);
+                outputs.push(applied.state.apply(index, command));
+            }
+            Some(outputs)
+        });
+        let Some(outputs) = outputs else { return Ok(()) };
 
         self.shared.metrics.applied_commands.inc_by(batch.command_count);
         self.shared.metrics.applied_batches.inc();
@@ -94,10 +96,10 @@ impl<S: StateMachine> Applier<S> {
     }
 
     pub fn replace_state(&self, applied: AppliedState<S>) {
-        let mut current = self.shared.applied.write();
-        self.shared.end_leadership();
-        let replaced = std::mem::replace(&mut *current, applied);
-        drop(current);
+        let replaced = self.shared.applied.write(|current| {
+            self.shared.end_leadership();
+            std::mem::replace(current, applied)
+        });
         self.snapshots.directory.drop_in_background(replaced);
     }
 }
@@ -163,7 +165,7 @@ impl<S: StateMachine> RaftSnapshotBuilder<Types> for Applier<S> {
     type SnapshotData = Arc<SnapshotFile>;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let (snapshots, applied) = (self.snapshots.clone(), self.shared.applied.upgradable_read().clone());
+        let (snapshots, applied) = (self.snapshots.clone(), self.shared.applied.read().clone());
         let write_snapshot =
             move |_| snapshots.publish(applied.meta.clone(), snapshots.write_snapshot(&applied)?);
         let snapshot = self.snapshots.directory.run_blocking(write_snapshot).await?;

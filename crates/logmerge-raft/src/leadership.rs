@@ -14,7 +14,7 @@ use openraft::alias::WatchReceiverOf;
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::WriteOption;
 use openraft::{LogIdOptionExt, ReadPolicy};
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
@@ -23,6 +23,7 @@ use crate::applier::AppliedState;
 use crate::leader::get_matched_index;
 use crate::network::Peers;
 use crate::replica::Shared;
+use crate::state_lock::StateLock;
 use crate::storage::encode_value;
 use crate::types::{CommandBatch, LogId, Raft, RaftId, RaftMetrics, Types};
 use crate::{NotLeader, StateMachine};
@@ -62,7 +63,7 @@ struct Queues<Output> {
 struct Term<S: StateMachine> {
     entry: LogId,
     first_command_index: u64,
-    applied: Arc<RwLock<AppliedState<S>>>,
+    applied: Arc<StateLock<AppliedState<S>>>,
     peers: Arc<Peers>,
     raft_metrics: WatchReceiverOf<Types, RaftMetrics>,
     /// `None` once the term has ended.
@@ -131,6 +132,11 @@ impl<S: StateMachine> Leadership<S> {
     /// commits, and must not call `read` again.
     pub fn read<T>(&self, reader: impl FnOnce(&S) -> T) -> T {
         reader(&self.0.applied.read().state)
+    }
+
+    /// Like [`Self::read`], but does not block the thread while commands are being applied.
+    pub async fn read_async<T: Send + 'static>(&self, reader: impl FnOnce(&S) -> T + Send + 'static) -> T {
+        self.0.applied.read_async(|applied| reader(&applied.state)).await
     }
 
     /// Succeeds if a quorum confirms, after this call has started, that no later term exists.

@@ -11,6 +11,7 @@ mod network;
 mod peer_service;
 mod replica;
 pub mod restart_rule;
+mod state_lock;
 mod storage;
 mod task_scope;
 mod timeouts;

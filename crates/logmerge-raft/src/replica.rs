@@ -7,7 +7,7 @@ use futures::FutureExt;
 use logmerge_rpc::{Incoming, Transport};
 use logmerge_runtime::{ClusterId, Counter, Disk, Gauge, TaskThread};
 use openraft::async_runtime::WatchReceiver;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
@@ -15,6 +15,7 @@ use tokio_util::sync::CancellationToken;
 use crate::applier::AppliedState;
 use crate::incarnation::{Incarnation, ProbeRound};
 use crate::network::{Connection, Peers, Request};
+use crate::state_lock::StateLock;
 use crate::storage::{DataDirectory, Identity, Storage, check_disk, format_disk};
 use crate::{Leadership, ReplicaError, StateMachine, peer_service};
 
@@ -57,7 +58,7 @@ pub(crate) struct Shared<S: StateMachine> {
     /// Runs Raft and its connections, so that no other work delays a heartbeat.
     raft_thread: TaskThread,
     pub apply_thread: TaskThread,
-    pub applied: Arc<RwLock<AppliedState<S>>>,
+    pub applied: Arc<StateLock<AppliedState<S>>>,
     incarnation: Mutex<Option<Arc<Incarnation<S>>>>,
     leadership: Mutex<Option<Leadership<S>>>,
     leadership_started: Notify,

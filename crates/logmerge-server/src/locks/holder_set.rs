@@ -1,83 +1,140 @@
-//! The clients that hold one key.
+//! The clients that hold one key, as a sparse bitmap of slots.
 //!
-//! Compatible modes are equal, so all holders of a key have one mode, and a conflict check takes constant time however
-//! many they are.
+//! Compatible modes are equal, so all holders of a key have one mode. A client gets a **slot** with its first lock.
+//! Retiring the slot drops all its locks at once: its bits become **stale**, and every reader ignores them.
+
+use std::collections::BTreeSet;
 
 use logmerge_format::ClientId;
 use logmerge_rpc::messages::LockMode;
 use smallvec::SmallVec;
 
-const GENERATION_BITS: u32 = 24;
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Slot(u32);
 
-/// A client id and, in the low bits, a generation that changes whenever all locks of that client are dropped.
+impl Slot {
+    fn to_word(self) -> Word {
+        Word { index: self.0 / u32::BITS, bits: 1 << (self.0 % u32::BITS) }
+    }
+}
+
 #[derive(Clone, Copy, PartialEq)]
-pub(super) struct HolderId(u64);
+struct Word {
+    index: u32,
+    bits: u32,
+}
 
-impl HolderId {
-    pub fn new(client_id: ClientId, generation: u64) -> Self {
-        assert!(
-            client_id.0.leading_zeros() >= GENERATION_BITS,
-            "client id is too large (client_id={client_id})"
-        );
-        Self((client_id.0 << GENERATION_BITS) | (generation % (1 << GENERATION_BITS)))
+#[derive(Default)]
+pub(super) struct Slots {
+    client_ids: Vec<ClientId>,
+    /// By word index, the slots that are allocated and not retired.
+    live_bits: Vec<u32>,
+    free_slots: BTreeSet<Slot>,
+}
+
+impl Slots {
+    pub fn allocate_slot(&mut self, client_id: ClientId) -> Slot {
+        let slot = self.free_slots.pop_first().unwrap_or_else(|| {
+            self.client_ids.push(client_id);
+            self.live_bits.resize(self.client_ids.len().div_ceil(u32::BITS as usize), 0);
+            Slot(self.client_ids.len() as u32 - 1)
+        });
+        self.client_ids[slot.0 as usize] = client_id;
+        self.live_bits[slot.to_word().index as usize] |= slot.to_word().bits;
+        slot
     }
 
-    pub fn client_id(self) -> ClientId {
-        ClientId(self.0 >> GENERATION_BITS)
+    pub fn retire_slot(&mut self, slot: Slot) {
+        self.live_bits[slot.to_word().index as usize] &= !slot.to_word().bits;
+    }
+
+    /// `slots` are retired, and no set has their bits.
+    pub fn free_slots(&mut self, slots: impl Iterator<Item = Slot>) {
+        self.free_slots.extend(slots);
+    }
+
+    fn iter_live_clients(&self, word: Word) -> impl Iterator<Item = ClientId> {
+        let mut bits = word.bits & self.live_bits[word.index as usize];
+        std::iter::from_fn(move || {
+            let bit_index = (bits != 0).then(|| bits.trailing_zeros())?;
+            bits &= bits - 1;
+            Some(self.client_ids[(word.index * u32::BITS + bit_index) as usize])
+        })
     }
 }
 
 #[derive(Clone, Default, PartialEq)]
 pub(super) struct HolderSet {
-    /// `None` exactly if `holder_ids` is empty.
+    /// `None` exactly if `words` is empty.
     pub mode: Option<LockMode>,
     /// Reset to 0 when the mode stops being `Shared`.
     pub tag: u64,
-    /// Sorted, with at most one for each client.
-    holder_ids: SmallVec<[HolderId; 2]>,
+    /// Sorted, and none is zero.
+    words: SmallVec<[Word; 2]>,
+}
+
+/// A set without its stale bits.
+#[derive(Clone, Copy)]
+pub(super) struct LiveHolders<'a> {
+    pub set: &'a HolderSet,
+    pub slots: &'a Slots,
+}
+
+impl LiveHolders<'_> {
+    /// The holders, other than `client_id`, whose mode conflicts with `mode`.
+    pub fn iter_conflicts(self, client_id: ClientId, mode: LockMode) -> impl Iterator<Item = ClientId> {
+        let is_compatible = self.set.mode.is_some_and(|held| held.is_compatible(mode));
+        let words = if is_compatible { &[] } else { &self.set.words[..] };
+        words
+            .iter()
+            .flat_map(move |word| self.slots.iter_live_clients(*word))
+            .filter(move |id| *id != client_id)
+    }
 }
 
 impl HolderSet {
-    /// The holders, other than `client_id`, whose mode conflicts with `mode`.
-    pub fn iter_conflicts(&self, client_id: ClientId, mode: LockMode) -> impl Iterator<Item = ClientId> {
-        let is_compatible = self.mode.is_some_and(|held| held.is_compatible(mode));
-        let holder_ids = if is_compatible { &[] } else { &self.holder_ids[..] };
-        holder_ids.iter().map(|id| id.client_id()).filter(move |id| *id != client_id)
+    fn find_word(&self, index: u32) -> Result<usize, usize> {
+        // In a large set hardly any word is missing, so this first probe saves the cache misses of a search.
+        if self.words.get(index as usize).is_some_and(|word| word.index == index) {
+            return Ok(index as usize);
+        }
+        self.words.binary_search_by_key(&index, |word| word.index)
     }
 
-    pub fn count_holders(&self) -> usize {
-        self.holder_ids.len()
-    }
-
-    fn find_client(&self, holder_id: HolderId) -> Result<usize, usize> {
-        self.holder_ids.binary_search_by_key(&holder_id.client_id(), |id| id.client_id())
-    }
-
-    pub fn get_mode(&self, holder_id: HolderId) -> Option<LockMode> {
+    pub fn get_mode(&self, slot: Slot) -> Option<LockMode> {
+        let Word { index, bits } = slot.to_word();
         self.mode
-            .filter(|_| self.find_client(holder_id).is_ok_and(|index| self.holder_ids[index] == holder_id))
+            .filter(|_| self.find_word(index).is_ok_and(|position| self.words[position].bits & bits != 0))
     }
 
-    pub fn set_mode(&mut self, holder_id: HolderId, mode: Option<LockMode>) {
-        let client_id = holder_id.client_id();
-        let conflict = mode.and_then(|mode| self.iter_conflicts(client_id, mode).next());
-        assert_eq!(conflict, None, "conflicting lock (client_id={client_id}, mode={mode:?})");
-        match (self.find_client(holder_id), mode) {
-            (Ok(index), None) => drop(self.holder_ids.remove(index)),
-            (Ok(index), Some(_)) => self.holder_ids[index] = holder_id,
-            (Err(index), Some(_)) => self.holder_ids.insert(index, holder_id),
+    pub fn set_mode(&mut self, slots: &Slots, slot: Slot, mode: Option<LockMode>) {
+        if let Some(mode) = mode.filter(|mode| self.mode.is_some_and(|held| !held.is_compatible(*mode))) {
+            let client_id = slots.client_ids[slot.0 as usize];
+            let conflict = LiveHolders { set: self, slots }.iter_conflicts(client_id, mode).next();
+            assert_eq!(conflict, None, "conflicting lock (client_id={client_id}, mode={mode:?})");
+            self.words = SmallVec::new();
+        }
+        let word = slot.to_word();
+        match (self.find_word(word.index), mode) {
+            (Ok(position), None) if self.words[position] == word => drop(self.words.remove(position)),
+            (Ok(position), None) => self.words[position].bits &= !word.bits,
+            (Ok(position), Some(_)) => self.words[position].bits |= word.bits,
+            (Err(position), Some(_)) => self.words.insert(position, word),
             (Err(_), None) => {}
         }
         self.update_mode(mode.or(self.mode));
     }
 
-    pub fn retain_holders(&mut self, predicate: impl Fn(HolderId) -> bool) {
-        self.holder_ids.retain(|id| predicate(*id));
+    pub fn remove_stale_bits(&mut self, slots: &Slots) {
+        self.words.retain(|word| {
+            word.bits &= slots.live_bits[word.index as usize];
+            word.bits != 0
+        });
         self.update_mode(self.mode);
     }
 
     fn update_mode(&mut self, mode: Option<LockMode>) {
-        self.mode = mode.filter(|_| !self.holder_ids.is_empty());
+        self.mode = mode.filter(|_| !self.words.is_empty());
         if self.mode != Some(LockMode::Shared) {
             self.tag = 0;
         }

@@ -2,33 +2,28 @@
 //!
 //! Sets are changed in place: a range map would copy a set of 1,000 clients for each new reader.
 //!
-//! Removing a client only makes its entries **stale**, since finding them takes a scan of every group that it has used.
-//! A sweep removes the stale entries of all clients together, in bounded steps. Until then they may make a grant smaller,
-//! but [`Holders::remove_stale_conflicts`] keeps them from blocking one.
+//! Removing a client only retires its slot, since finding its locks takes a scan of the table. A sweep, in bounded steps,
+//! then removes the stale bits of all retired slots together, and frees those slots.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use logmerge_format::{ClientId, InodeGroup, Key, KeyRange};
 use logmerge_rpc::messages::LockMode;
-use logmerge_runtime::{HashMap, HashSet};
+use logmerge_runtime::HashMap;
 use rangemap::RangeSet;
 use smallvec::SmallVec;
 
-use super::holder_set::{HolderId, HolderSet};
+use super::holder_set::{HolderSet, LiveHolders, Slot, Slots};
 
-/// The holders that one step of the sweep visits, in about half a millisecond.
-const SWEEP_STEP_HOLDERS: usize = 1 << 16;
-/// A boundary takes the sweep as long as this many holders.
-const BOUNDARY_COST: usize = 4;
+/// One step of the sweep takes about half a millisecond.
+const SWEEP_STEP_BOUNDARIES: usize = 4096;
 
 /// Each set applies from its key up to the next key. Adjacent sets differ, the first is not empty, and the last is.
 type Boundaries = BTreeMap<Key, HolderSet>;
 
 struct ClientLocks {
-    holder_id: HolderId,
-    /// The groups in which the client has held a lock.
-    groups: HashSet<InodeGroup>,
+    slot: Slot,
     /// The ranges of the grants that no release has counted yet, each with its 1-based position on the stream.
     recent_grants: VecDeque<(u64, KeyRange)>,
 }
@@ -37,12 +32,13 @@ struct ClientLocks {
 pub(super) struct Holders {
     by_group: HashMap<InodeGroup, Boundaries>,
     by_client: HashMap<ClientId, ClientLocks>,
-    generation: u64,
-    /// Groups that may have stale entries.
-    unswept_groups: BTreeSet<InodeGroup>,
-    swept_group: InodeGroup,
-    /// The part of `swept_group` that the sweep has not reached.
-    unswept_range: Option<KeyRange>,
+    slots: Slots,
+    /// For the next sweep.
+    retired_slots: Vec<Slot>,
+    /// Those that were retired before the running sweep started.
+    swept_slots: Vec<Slot>,
+    /// What the running sweep has not reached.
+    unswept_ranges: Vec<KeyRange>,
 }
 
 impl Holders {
@@ -65,8 +61,9 @@ impl Holders {
     pub fn iter_overlapping<'a>(
         &'a self,
         range: &'a KeyRange,
-    ) -> impl Iterator<Item = (Range<&'a Key>, &'a HolderSet)> {
-        self.iter_parts(range).filter(|(_, holders)| holders.mode.is_some())
+    ) -> impl Iterator<Item = (Range<&'a Key>, LiveHolders<'a>)> {
+        let held_parts = self.iter_parts(range).filter(|(_, set)| set.mode.is_some());
+        held_parts.map(|(keys, set)| (keys, LiveHolders { set, slots: &self.slots }))
     }
 
     pub fn has_conflict(&self, client_id: ClientId, range: &KeyRange, mode: LockMode) -> bool {
@@ -75,8 +72,8 @@ impl Holders {
     }
 
     pub fn is_held(&self, client_id: ClientId, range: &KeyRange, mode: LockMode) -> bool {
-        let Some(&ClientLocks { holder_id, .. }) = self.by_client.get(&client_id) else { return false };
-        self.is_covered(range, |holders| holders.get_mode(holder_id).is_some_and(|held| held.includes(mode)))
+        let Some(&ClientLocks { slot, .. }) = self.by_client.get(&client_id) else { return false };
+        self.is_covered(range, |holders| holders.get_mode(slot).is_some_and(|held| held.includes(mode)))
     }
 
     /// Whether all of `range` has been locked shared since it got `tag`.
@@ -90,7 +87,7 @@ impl Holders {
 
     /// Tags the parts of `range` that are locked shared.
     pub fn tag_shared_range(&mut self, range: &KeyRange, tag: u64) {
-        self.update_sets(range, |_, holders| {
+        self.update_sets(range, |_, holders, _| {
             if holders.mode == Some(LockMode::Shared) {
                 holders.tag = tag;
             }
@@ -107,11 +104,9 @@ impl Holders {
         grant_number: Option<u64>,
     ) -> SmallVec<[(KeyRange, LockMode); 1]> {
         let locks = self.by_client.entry(client_id).or_insert_with(|| ClientLocks {
-            holder_id: HolderId::new(client_id, self.generation),
-            groups: HashSet::default(),
+            slot: self.slots.allocate_slot(client_id),
             recent_grants: VecDeque::new(),
         });
-        locks.groups.insert(range.start.group());
         locks.recent_grants.extend(grant_number.map(|grant_number| (grant_number, range.clone())));
         let mut granted = SmallVec::<[(KeyRange, LockMode); 1]>::new();
         self.update_modes(client_id, range, |start, held| {
@@ -141,65 +136,43 @@ impl Holders {
         let in_transit: RangeSet<Key> =
             locks.recent_grants.iter().map(|grant| grant.1.to_std_range()).collect();
         for (range, retained) in ranges {
+            let restrict_mode = |_: &Key, held: Option<LockMode>| held?.restrict_to(*retained);
+            if in_transit.is_empty() {
+                self.update_modes(client_id, range, restrict_mode);
+                continue;
+            }
             for gap in in_transit.gaps(&range.to_std_range()) {
-                self.update_modes(client_id, &KeyRange::new(gap.start, gap.end), |_, held| {
-                    held?.restrict_to(*retained)
-                });
+                self.update_modes(client_id, &KeyRange::new(gap.start, gap.end), restrict_mode);
             }
         }
     }
 
     pub fn remove_client(&mut self, client_id: ClientId) {
         if let Some(locks) = self.by_client.remove(&client_id) {
-            self.generation += 1;
-            let was_sweeping = self.is_sweeping();
-            self.unswept_groups.extend(locks.groups);
-            if !was_sweeping {
-                self.sweep_stale_entries();
-            }
+            self.slots.retire_slot(locks.slot);
+            self.retired_slots.push(locks.slot);
         }
     }
 
-    fn is_sweeping(&self) -> bool {
-        self.unswept_range.is_some() || !self.unswept_groups.is_empty()
-    }
-
-    /// Afterwards every holder that conflicts with `mode` on `range` is current.
-    pub fn remove_stale_conflicts(&mut self, client_id: ClientId, range: &KeyRange, mode: LockMode) {
-        if self.is_sweeping() && self.has_conflict(client_id, range, mode) {
-            self.remove_stale_entries(range);
-        }
-    }
-
-    fn remove_stale_entries(&mut self, range: &KeyRange) {
-        let by_client = std::mem::take(&mut self.by_client);
-        let is_current =
-            |id: HolderId| by_client.get(&id.client_id()).is_some_and(|locks| locks.holder_id == id);
-        self.update_sets(range, |_, holders| holders.retain_holders(is_current));
-        self.by_client = by_client;
-    }
-
-    /// Runs one step of the sweep, which visits the groups in cyclic order.
+    /// Runs one step of the sweep.
     pub fn sweep_stale_entries(&mut self) {
-        let mut cost = 0;
-        while cost < SWEEP_STEP_HOLDERS {
-            let Some(mut range) = self.unswept_range.take() else {
-                let following = self.unswept_groups.range(InodeGroup(self.swept_group.0 + 1)..);
-                let Some(&group) = following.chain(&self.unswept_groups).next() else { return };
-                self.unswept_groups.remove(&group);
-                (self.swept_group, self.unswept_range) = (group, Some(KeyRange::for_group(group)));
-                continue;
+        if self.swept_slots.is_empty() && !self.retired_slots.is_empty() {
+            self.swept_slots = std::mem::take(&mut self.retired_slots);
+            self.unswept_ranges = self.by_group.keys().map(|group| KeyRange::for_group(*group)).collect();
+        }
+        let mut remaining_count = SWEEP_STEP_BOUNDARIES;
+        while remaining_count > 0 {
+            let Some(mut range) = self.unswept_ranges.pop() else {
+                return self.slots.free_slots(self.swept_slots.drain(..));
             };
-            let Some(boundaries) = self.by_group.get(&self.swept_group) else { continue };
-            for (key, holders) in boundaries.range::<Key, _>(&range.start..&range.end) {
-                if cost >= SWEEP_STEP_HOLDERS {
-                    let end = std::mem::replace(&mut range.end, key.clone());
-                    self.unswept_range = Some(KeyRange::new(key.clone(), end));
-                    break;
-                }
-                cost += BOUNDARY_COST + holders.count_holders();
+            let Some(boundaries) = self.by_group.get(&range.start.group()) else { continue };
+            let mut following = boundaries.range::<Key, _>(&range.start..&range.end);
+            remaining_count -= following.by_ref().take(remaining_count).count();
+            if let Some((key, _)) = following.next() {
+                let end = std::mem::replace(&mut range.end, key.clone());
+                self.unswept_ranges.push(KeyRange::new(key.clone(), end));
             }
-            self.remove_stale_entries(&range);
+            self.update_sets(&range, |_, holders, slots| holders.remove_stale_bits(slots));
         }
     }
 
@@ -216,18 +189,18 @@ impl Holders {
         range: &KeyRange,
         mut update: impl FnMut(&Key, Option<LockMode>) -> Option<LockMode>,
     ) {
-        let holder_id = self.by_client[&client_id].holder_id;
-        self.update_sets(range, |start, holders| {
-            let held = holders.get_mode(holder_id);
+        let slot = self.by_client[&client_id].slot;
+        self.update_sets(range, |start, holders, slots| {
+            let held = holders.get_mode(slot);
             let mode = update(start, held);
             if mode != held {
-                holders.set_mode(holder_id, mode);
+                holders.set_mode(slots, slot, mode);
             }
         });
     }
 
     /// Searches the map once, and once more for each boundary that it adds or removes.
-    fn update_sets(&mut self, range: &KeyRange, mut update: impl FnMut(&Key, &mut HolderSet)) {
+    fn update_sets(&mut self, range: &KeyRange, mut update: impl FnMut(&Key, &mut HolderSet, &Slots)) {
         let boundaries = self.by_group.entry(range.start.group()).or_default();
         let (mut added, mut removed) =
             (SmallVec::<[(Key, HolderSet); 2]>::new(), SmallVec::<[Key; 2]>::new());
@@ -244,7 +217,7 @@ impl Holders {
             let remainder = next.is_none().then(|| holders.clone());
             let mut split = (*start < range.start).then(|| holders.clone());
             let updated = split.as_mut().unwrap_or(&mut *holders);
-            update(start.max(&range.start), updated);
+            update(start.max(&range.start), updated, &self.slots);
             removed.extend(next.filter(|next| next.1 == updated).map(|next| next.0.clone()));
             added.extend(remainder.filter(|set| set != updated).map(|set| (range.end.clone(), set)));
             if let Some(split) = split {
@@ -278,23 +251,27 @@ mod tests {
         }
         let initial_count = holders.count_ranges();
         (0..600).for_each(|id| holders.remove_client(ClientId(id)));
-        assert!(initial_count - holders.count_ranges() < 100, "only the first removal visits ranges");
+        assert_eq!(holders.count_ranges(), initial_count, "a removal visits no range");
 
         // A client that reconnects holds only what it reports, and stale entries block nobody.
         holders.add_lock(ClientId(0), &get_range(600), LockMode::Shared, None);
         assert!(!holders.is_held(ClientId(0), &get_range(0), LockMode::Shared));
         assert!(!holders.is_held(ClientId(0), &get_range(600), LockMode::Exclusive));
         for (index, expected) in [(0, false), (2, false), (600, true)] {
-            holders.remove_stale_conflicts(ClientId(1), &get_range(index), LockMode::Exclusive);
             assert_eq!(holders.has_conflict(ClientId(1), &get_range(index), LockMode::Exclusive), expected);
         }
 
-        for _ in 0..(RANGE_COUNT * (2 * BOUNDARY_COST + 1)).div_ceil(SWEEP_STEP_HOLDERS) {
+        for _ in 0..(2 * RANGE_COUNT).div_ceil(SWEEP_STEP_BOUNDARIES) {
             let previous_count = holders.count_ranges();
             holders.sweep_stale_entries();
-            assert!(previous_count - holders.count_ranges() <= SWEEP_STEP_HOLDERS / BOUNDARY_COST);
+            assert!(previous_count - holders.count_ranges() <= SWEEP_STEP_BOUNDARIES + 1);
         }
         assert_eq!(holders.count_ranges(), 1);
+        holders.add_lock(ClientId(600), &get_range(1), LockMode::Shared, None);
+        assert!(
+            holders.by_client[&ClientId(600)].slot < holders.by_client[&ClientId(0)].slot,
+            "slots are reused"
+        );
         assert!(holders.is_held(ClientId(0), &get_range(600), LockMode::Shared));
     }
 

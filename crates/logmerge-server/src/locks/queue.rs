@@ -78,8 +78,9 @@ impl WaitQueue {
         let waiter = self.waiters.remove(&id)?;
         for (lock_index, LockSpec { required, mode, .. }) in waiter.locks.iter().enumerate() {
             let index = &mut self.indexes[*mode as usize];
-            index.indivisible.remove(&(required.start.clone(), (id, lock_index)));
-            index.divisible.remove(&(required.start.group(), (id, lock_index)));
+            if !index.indivisible.remove(&(required.start.clone(), (id, lock_index))) {
+                index.divisible.remove(&(required.start.group(), (id, lock_index)));
+            }
         }
         Some(waiter)
     }

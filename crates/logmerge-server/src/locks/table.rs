@@ -216,10 +216,9 @@ impl LockTable {
     /// Replaces all state of the client by `report`. Fails, changing nothing, with a reported range on which
     /// another client holds a conflicting lock.
     pub fn replace_client(&mut self, client_id: ClientId, report: &ClientReport) -> Result<(), KeyRange> {
-        if let Some((range, _)) = report.locks.iter().find(|(range, mode)| {
-            self.holders.remove_stale_conflicts(client_id, range, *mode);
-            self.holders.has_conflict(client_id, range, *mode)
-        }) {
+        if let Some((range, _)) =
+            report.locks.iter().find(|(range, mode)| self.holders.has_conflict(client_id, range, *mode))
+        {
             return Err(range.clone());
         }
         let oldest_revocation_time = self.get_oldest_revocation_time(client_id);
@@ -356,7 +355,6 @@ impl LockTable {
 
     /// Makes request `id` depend on a revocation from each conflicting holder, and returns their number.
     fn revoke_conflicts(&mut self, id: WaiterId, client_id: ClientId, lock: &LockSpec) -> usize {
-        self.holders.remove_stale_conflicts(client_id, &lock.required, lock.mode);
         let mut holder_ids: SmallVec<[ClientId; 4]> = self
             .holders
             .iter_overlapping(&lock.required)

@@ -7,7 +7,7 @@ pub(super) struct SessionMetrics {
     pub message_count: Counter,
     pub grant_count: Counter,
     pub revocation_count: Counter,
-    pub view_busy_nanos: Counter,
+    pub view_nanos: Counter,
     pub grant_seconds: DurationHistogram,
     pub revocation_seconds: DurationHistogram,
     pub commit_seconds: DurationHistogram,
@@ -19,9 +19,9 @@ impl SessionMetrics {
             message_count: metrics.register_metric("session_messages", "Messages received from clients"),
             grant_count: metrics.register_metric("lock_grants", "Lock requests granted"),
             revocation_count: metrics.register_metric("lock_revocations", "Lock revocations sent"),
-            view_busy_nanos: metrics.register_metric(
-                "view_busy_nanoseconds",
-                "Time spent on the views of grants, by all threads",
+            view_nanos: metrics.register_metric(
+                "lock_view_nanoseconds",
+                "Time that all grants together waited for their views",
             ),
             grant_seconds: metrics
                 .register_histogram("lock_grant_seconds", "Time from a lock request to its grant, sampled"),

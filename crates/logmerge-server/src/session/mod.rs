@@ -66,14 +66,15 @@ impl Context {
         settings.relay_sessions && client_count.max(other_stream_count) >= settings.direct_session_limit
     }
 
-    fn read_load(&self) -> ClusterLoad {
-        self.leadership.read(|state| ClusterLoad {
+    fn create_load_reader(&self) -> impl FnOnce(&ClusterState) -> ClusterLoad + use<> {
+        let stored_bytes = self.stored_bytes.load(Ordering::Relaxed);
+        move |state| ClusterLoad {
             backlog: state.get_backlog_status(),
             used_bytes: state.get_used_bytes(),
-            stored_bytes: self.stored_bytes.load(Ordering::Relaxed),
+            stored_bytes,
             capacity_bytes: state.get_capacity_bytes(),
             is_merge_paused: state.is_merge_paused(),
-        })
+        }
     }
 
     fn get_lease(&self, client_id: ClientId) -> Option<SharedLease> {
@@ -117,8 +118,10 @@ impl Context {
             } else {
                 self.leadership.set_batch_interval(Duration::ZERO);
             }
-            let (load, tree_id) =
-                (self.read_load(), self.leadership.read(ClusterState::last_finalized_tree_id));
+            let (load, tree_id) = (
+                self.leadership.read(self.create_load_reader()),
+                self.leadership.read(ClusterState::last_finalized_tree_id),
+            );
             let (context, merge_request) = (self.clone(), merge_request.clone());
             let (range_count, waiter_count) = (range_count.clone(), waiter_count.clone());
             let advance_time = move |state: &mut SoftState| {
@@ -210,6 +213,6 @@ impl SessionService {
     }
 
     pub fn get_available_bytes(&self) -> u64 {
-        self.context.read_load().get_available_bytes(CreditKind::Data)
+        self.context.leadership.read(self.context.create_load_reader()).get_available_bytes(CreditKind::Data)
     }
 }

@@ -157,8 +157,9 @@ impl<'a> Stream<'a> {
         let leadership = context.leadership.clone();
         let open_stream = move |state: &mut SoftState| {
             // Checked in the update, since until then the previous stream may pass these locks on.
-            if leadership.read(|state| state.get_last_applied_transaction(client_id))
-                < report.released.transaction_number
+            if !report.released.locks.is_empty()
+                && leadership.read(|state| state.get_last_applied_transaction(client_id))
+                    < report.released.transaction_number
             {
                 report.locks.append(&mut report.released.locks);
             }
@@ -184,13 +185,13 @@ impl<'a> Stream<'a> {
                 Some(reply) = self.replies.next() => {
                     let is_refused =
                         matches!(reply, Ok(ServerMessage::Committed { outcome: CommitOutcome::TreeFinalized, .. }));
-                    self.send_message(reply?)?;
+                    self.sender.send(&reply?)?;
                     if is_refused {
                         self.announce_cut().await;
                     }
                     self.apply_held_releases().await;
                 }
-                message = outgoing.recv() => self.send_message(message.ok_or(StreamError::Superseded)?)?,
+                message = outgoing.recv() => self.send_message(message.ok_or(StreamError::Superseded)?).await?,
                 message = receiver.receive(), if self.replies.len() < MAX_PENDING_REPLIES => {
                     self.handle_message(message?, lease).await?;
                 }
@@ -200,7 +201,7 @@ impl<'a> Stream<'a> {
 
     /// Called at the first refused commit. Waiting for the timer would refuse the commits of a whole tick.
     async fn announce_cut(&mut self) {
-        let tree_id = self.context.leadership.read(ClusterState::last_finalized_tree_id);
+        let tree_id = self.context.leadership.read_async(ClusterState::last_finalized_tree_id).await;
         self.queue_update(move |state| {
             state.announce_cut(tree_id);
             Ok(())
@@ -208,29 +209,40 @@ impl<'a> Stream<'a> {
         .await;
     }
 
-    fn send_message(&mut self, mut message: ServerMessage) -> Result<(), StreamError> {
-        let metrics = &self.context.metrics;
-        if let ServerMessage::Grant(grant) = &mut message {
-            let start_time = Instant::now();
-            self.context.leadership.read(|state| complete_grant(grant, state));
-            metrics.view_busy_nanos.inc_by(start_time.elapsed().as_nanos() as u64);
-            if grant.request_id == 0 {
-                return Ok(self.sender.send_deferred(&message)?);
-            }
-            metrics.grant_count.inc();
-            self.grant_sampler.record_answer(grant.request_id, &metrics.grant_seconds);
+    /// Sends a message of the soft state.
+    async fn send_message(&mut self, message: ServerMessage) -> Result<(), StreamError> {
+        if let ServerMessage::Grant(grant) = message {
+            return self.send_grant(grant).await;
         } else if let ServerMessage::Revoke(revocation) = &message {
-            metrics.revocation_count.inc();
+            self.context.metrics.revocation_count.inc();
             self.revocation_sampler.record_request(revocation.revocation_id);
         }
+        Ok(self.sender.send(&message)?)
+    }
+
+    async fn send_grant(&mut self, mut grant: Box<Grant>) -> Result<(), StreamError> {
+        let (metrics, request_id, start_time) = (&self.context.metrics, grant.request_id, Instant::now());
+        let build_message = |state: &ClusterState| {
+            complete_grant(&mut grant, state);
+            ServerMessage::Grant(grant)
+        };
+        let message = self.context.leadership.read_async(build_message).await;
+        metrics.view_nanos.inc_by(start_time.elapsed().as_nanos() as u64);
+        if request_id == 0 {
+            return Ok(self.sender.send_deferred(&message)?);
+        }
+        metrics.grant_count.inc();
+        self.grant_sampler.record_answer(request_id, &metrics.grant_seconds);
         Ok(self.sender.send(&message)?)
     }
 
     async fn apply_held_releases(&mut self) {
         let (context, id) = (self.context, self.id);
         if !self.held_releases.is_empty() {
-            let last_applied =
-                context.leadership.read(|state| state.get_last_applied_transaction(id.client_id));
+            let last_applied = context
+                .leadership
+                .read_async(move |state| state.get_last_applied_transaction(id.client_id))
+                .await;
             while let Some(message) = self.held_releases.pop_message(last_applied) {
                 self.queue_update(move |state| state.handle_message(id, message)).await;
             }
@@ -272,7 +284,7 @@ impl<'a> Stream<'a> {
             ClientMessage::RenewLease { sent_at } => {
                 if !self.has_requested_relay && context.needs_relays() {
                     self.has_requested_relay = true;
-                    self.send_message(ServerMessage::ReadyForRelay)?;
+                    self.sender.send(&ServerMessage::ReadyForRelay)?;
                 }
                 if is_superseded() {
                     return Err(StreamError::Superseded);
@@ -325,8 +337,8 @@ impl<'a> Stream<'a> {
                 });
             }
             ClientMessage::GetView { request_id, range } => {
-                let view = Box::new(context.leadership.read(|state| state.build_view(&[range])));
-                self.send_message(ServerMessage::View { request_id, view })?;
+                let view = Box::new(context.leadership.read_async(|state| state.build_view(&[range])).await);
+                self.sender.send(&ServerMessage::View { request_id, view })?;
             }
             ClientMessage::RequestCredit { kind, required_bytes, desired_bytes } => {
                 let request = CreditRequest {
@@ -336,7 +348,7 @@ impl<'a> Stream<'a> {
                     desired_bytes,
                     received_at: context.get_time(),
                 };
-                let load = context.read_load();
+                let load = context.leadership.read_async(context.create_load_reader()).await;
                 self.queue_update(move |state| state.request_credit(id, request, &load)).await;
             }
             message if self.held_releases.must_hold(&message) => {

@@ -125,22 +125,34 @@ impl<'a> ChunkReader<'a> {
         (self.count_rows_below(first_key)..self.row_count).map(move |row_index| self.read_row(row_index))
     }
 
-    /// Returns a copy of the chunk with `row` added, without repacking it. Returns `None` if the chunk is
-    /// full or has the key, or if a value is outside its column's range.
-    fn splice_row(&self, row: Row) -> Option<Bytes> {
-        let row_index = self.count_rows_below(row.key());
-        let has_key = row_index < self.row_count && self.read_row(row_index).key() == row.key();
-        if has_key || self.row_count == MAX_CHUNK_ROWS {
-            return None;
+    /// Writes to `output` the chunk with the sorted `rows` added, without repacking it. Their keys are distinct. Returns
+    /// the number of new keys, or `None` if they do not fit or a value is outside its column's range.
+    fn splice_rows(&self, rows: &[Row], output: &mut Vec<u8>) -> Option<usize> {
+        output.clear();
+        let (mut copied_count, mut added_count) = (0, 0);
+        for row in rows {
+            let row_index = self.count_rows_below(row.key());
+            let next_row = (row_index < self.row_count).then(|| self.read_row(row_index));
+            let replaced_row = next_row.filter(|next_row| next_row.key() == row.key());
+            if replaced_row.is_some_and(|replaced_row| replaced_row.sequence >= row.sequence) {
+                continue;
+            }
+            added_count += usize::from(replaced_row.is_none());
+            if self.row_count + added_count > MAX_CHUNK_ROWS {
+                return None;
+            }
+            let mut packed_row = [0; 8 * COLUMN_COUNT];
+            for (column, value) in row.to_columns().into_iter().enumerate() {
+                let delta =
+                    value.checked_sub(self.minimums[column]).filter(|delta| *delta <= self.masks[column])?;
+                packed_row[self.offsets[column]..][..8].copy_from_slice(&delta.to_le_bytes());
+            }
+            output.extend_from_slice(&self.bytes[copied_count * self.row_bytes..row_index * self.row_bytes]);
+            output.extend_from_slice(&packed_row[..self.row_bytes]);
+            copied_count = row_index + usize::from(replaced_row.is_some());
         }
-        let mut packed_row = [0; 8 * COLUMN_COUNT];
-        for (column, value) in row.to_columns().into_iter().enumerate() {
-            let delta =
-                value.checked_sub(self.minimums[column]).filter(|delta| *delta <= self.masks[column])?;
-            packed_row[self.offsets[column]..][..8].copy_from_slice(&delta.to_le_bytes());
-        }
-        let (head, tail) = self.bytes.split_at(row_index * self.row_bytes);
-        Some([head, &packed_row[..self.row_bytes], tail].concat().into())
+        output.extend_from_slice(&self.bytes[copied_count * self.row_bytes..]);
+        Some(added_count)
     }
 }
 
@@ -171,6 +183,8 @@ impl Table {
     /// Of rows with equal keys, the one with the highest sequence remains.
     pub fn insert_rows(&mut self, mut new_rows: Vec<Row>) {
         new_rows.sort_unstable();
+        deduplicate_rows(&mut new_rows);
+        let mut new_chunk = Vec::new();
         let mut remaining_rows = &new_rows[..];
         let mut rows = Vec::new();
         while let Some(first_row) = remaining_rows.first() {
@@ -181,12 +195,12 @@ impl Table {
                 remaining_rows.split_at(remaining_rows.partition_point(|row| row.key() <= upper_bound));
             rows.clear();
             if let Some((_, chunk)) = entry {
-                if let [row] = added_rows
-                    && let Some(new_chunk) = ChunkReader::new(chunk).splice_row(*row)
-                {
-                    self.row_count += 1;
+                if let Some(added_count) = ChunkReader::new(chunk).splice_rows(added_rows, &mut new_chunk) {
+                    self.row_count += added_count as u64;
                     self.size_bytes += (new_chunk.len() - chunk.len()) as u64;
-                    *chunk = new_chunk;
+                    if *chunk != new_chunk {
+                        *chunk = Bytes::copy_from_slice(&new_chunk);
+                    }
                     continue;
                 }
                 rows.extend(ChunkReader::new(chunk).into_rows([0; 3]));
@@ -246,6 +260,11 @@ fn merge_rows(rows: &mut Vec<Row>, added_rows: &[Row]) {
         rows[position + index] = *added_row;
         unmoved_count = position;
     }
+    deduplicate_rows(rows);
+}
+
+/// Keeps the highest sequence of each key of the sorted `rows`.
+fn deduplicate_rows(rows: &mut Vec<Row>) {
     rows.dedup_by(|row, previous_row| {
         let is_duplicate = row.key() == previous_row.key();
         if is_duplicate {
