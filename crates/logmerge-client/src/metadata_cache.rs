@@ -19,6 +19,10 @@ pub trait MetadataCache: Send + Sync {
     /// environment's monotonic clock) at the latest.
     fn offer_items(&self, caller_id: u32, keys: &[Key], lease_expiry: Duration);
 
+    /// The offered entry `key` names one of `inodes`, and is invalidated with them too. Only a lookup updates the owner that
+    /// the kernel checks for `chmod`, `chown`, `utimensat` and sticky directories.
+    fn record_name(&self, key: &Key, inodes: [InodeNumber; 2]);
+
     /// Whether the name of a new file is worth offering.
     fn accepts_created_names(&self) -> bool;
 
@@ -52,15 +56,21 @@ impl Operation<'_> {
         self.state.offer_items(caller_id, keys);
     }
 
+    /// Like [`Self::offer_items`], for the entry `key` of `inode`.
+    pub fn offer_name(&self, caller_id: u32, key: &Key, inode: InodeNumber) {
+        self.state.offer_name(caller_id, key, inode);
+    }
+
     /// Offers the inode item and the entry that this operation writes, if the operation succeeds.
     pub fn offer_created_file(&mut self, caller_id: u32, inode: InodeNumber, entry_key: Key) {
         self.offered_file = Some((caller_id, inode, entry_key));
     }
 
-    /// See [`MetadataCache::record_rename`]. The operation must have locked both entries.
-    pub fn record_rename(&self, keys: [&Key; 2]) {
+    /// See [`MetadataCache::record_rename`]. The operation must have locked both entries, which name `inodes`.
+    pub fn record_rename(&self, keys: [&Key; 2], inodes: [InodeNumber; 2]) {
         if let Some(cache) = &self.state.metadata_cache {
             cache.record_rename(keys);
+            keys.into_iter().for_each(|key| cache.record_name(key, inodes));
         }
     }
 
@@ -79,6 +89,15 @@ impl State {
             && keys.iter().all(|key| self.remains_readable(key))
         {
             cache.offer_items(caller_id, keys, self.lease_expiry);
+        }
+    }
+
+    pub fn offer_name(&self, caller_id: u32, key: &Key, inode: InodeNumber) {
+        if let Some(cache) = &self.metadata_cache
+            && self.remains_readable(&Key::for_inode(inode))
+        {
+            self.offer_items(caller_id, std::slice::from_ref(key));
+            cache.record_name(key, [inode; 2]);
         }
     }
 

@@ -406,7 +406,7 @@ impl<'a> Operation<'a> {
         if let Some((caller_id, inode, entry_key)) = self.offered_file {
             state.offer_items(caller_id, &[Key::for_inode(inode)]);
             if state.metadata_cache.as_ref().is_some_and(|cache| cache.accepts_created_names()) {
-                state.offer_items(caller_id, &[entry_key]);
+                state.offer_name(caller_id, &entry_key, inode);
             }
         }
         for (key, change) in writes {

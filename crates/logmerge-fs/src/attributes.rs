@@ -13,7 +13,7 @@ use crate::inode::{Entry, Inode, read_symlink_target};
 use crate::losses::HandleStatus;
 use crate::orphans::{Cleanup, reclaim_inode};
 use crate::types::PERMISSION_MASK;
-use crate::{AttributeChanges, Attributes, File, FileSystem, FileType, Result, TimeChange};
+use crate::{AttributeChanges, Attributes, File, FileSystem, FileType, Owner, Result, TimeChange};
 
 impl FileSystem {
     /// Returns the attributes of `name` in `parent`.
@@ -48,7 +48,7 @@ impl FileSystem {
             }
             let (attributes, _) = self.offer_attributes(operation, &inode, false)?;
             if inode.is_directory() {
-                operation.offer_items(self.caller.id, std::slice::from_ref(&key));
+                operation.offer_name(self.caller.id, &key, inode.number);
             }
             Ok(attributes)
         };
@@ -89,6 +89,13 @@ impl FileSystem {
     /// Whether this client shares the right to change `directory` with others, which locking its time would revoke.
     pub fn is_concurrent_writer(&self, directory: InodeNumber) -> bool {
         self.shared.client.is_concurrent_writer(directory)
+    }
+
+    /// Returns the owner of `inode`, and locks it for a change.
+    pub async fn get_owner(&self, inode: InodeNumber) -> Result<Owner> {
+        let InodeValue { uid, gid, .. } =
+            self.run(|operation| Inode::load(operation, inode, LockMode::Exclusive)).await?.value;
+        Ok(Owner { uid, gid })
     }
 
     /// `stat`.

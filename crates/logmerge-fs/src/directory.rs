@@ -3,7 +3,6 @@
 //! A listing resumes after the last name that it returned, whether or not that name still exists, so it returns
 //! each unchanged name exactly once. [`Directory`] translates the numeric offsets of `readdir` to such names.
 
-use std::collections::BTreeMap;
 use std::ffi::{OsStr, OsString};
 use std::path::PathBuf;
 
@@ -11,6 +10,7 @@ use logmerge_client::Operation;
 use logmerge_format::{InodeNumber, KeyKind, KeyRange};
 use parking_lot::Mutex;
 
+use crate::cursors::{Cursors, DOT_ENTRY_COUNT};
 use crate::error::ensure;
 use crate::inode::{Entry, Inode};
 use crate::xattr::extract_name;
@@ -18,13 +18,6 @@ use crate::{Attributes, DirectoryEntry, Error, FileSystem, FileType, Result};
 
 /// Entries that one operation reads.
 const LIST_BATCH_COUNT: usize = 1024;
-/// `.` and `..` come first.
-const DOT_ENTRY_COUNT: u64 = 2;
-/// Offsets within this distance of the latest always keep their names. It exceeds a batch, so a sequential
-/// reader never needs any other.
-const RECENT_OFFSET_COUNT: u64 = 2 * LIST_BATCH_COUNT as u64;
-/// Names that an open directory keeps: at most 8,192 x 255 bytes.
-const MAX_CURSOR_COUNT: usize = 4 * RECENT_OFFSET_COUNT as usize;
 
 impl FileSystem {
     /// Returns the first `limit` entries after `after_name`, in byte order, without `.` and `..`.
@@ -137,42 +130,12 @@ impl Listing {
     }
 }
 
-/// For some offsets, the name of the entry before that offset.
-#[derive(Default)]
-struct Cursors {
-    names: BTreeMap<u64, OsString>,
-    /// Distant offsets are kept only if they are multiples of `1 << stride_shift`.
-    stride_shift: u32,
+fn convert_cursor_error(error: std::io::Error) -> Error {
+    Error::new(libc::EIO, format!("reading a directory stream's temporary file failed: {error}"))
 }
 
-impl Cursors {
-    fn insert(&mut self, offset: u64, name: OsString) {
-        self.names.insert(offset, name);
-        if self.names.len() > MAX_CURSOR_COUNT {
-            // Dropping a quarter at once keeps the cost per insert constant.
-            while self.retain_near(offset) > MAX_CURSOR_COUNT / 4 * 3 {
-                self.stride_shift += 1;
-            }
-        }
-    }
-
-    /// Returns the number of names that remain.
-    fn retain_near(&mut self, latest_offset: u64) -> usize {
-        self.names.retain(|offset, _| {
-            offset.abs_diff(latest_offset) <= RECENT_OFFSET_COUNT
-                || offset.trailing_zeros() >= self.stride_shift
-        });
-        self.names.len()
-    }
-
-    /// The nearest known position at or before `offset`.
-    fn find_nearest(&self, offset: u64) -> (u64, Option<OsString>) {
-        let nearest = self.names.range(..=offset).next_back();
-        nearest.map_or((DOT_ENTRY_COUNT, None), |(offset, name)| (*offset, Some(name.clone())))
-    }
-}
-
-/// An open directory stream. An offset is the number of entries before a position, `.` and `..` included.
+/// An open directory stream. An offset identifies a position between two names. In a first, sequential listing it is the
+/// number of entries before that position, `.` and `..` included.
 pub struct Directory {
     file_system: FileSystem,
     attributes: Attributes,
@@ -187,37 +150,45 @@ impl Directory {
         self.attributes
     }
 
-    /// Returns up to `limit` entries (1,024 at most) from `offset`. An empty result is the end.
-    ///
-    /// Seeking more than 2,048 entries back in a directory of over 8,192 counts entries from a nearby name, so
-    /// the position shifts by the entries added or removed in between.
-    pub async fn read_entries(&self, offset: u64, limit: usize) -> Result<Vec<DirectoryEntry>> {
+    /// Returns up to `limit` entries (1,024 at most) from `offset`, each with the offset that follows it. An empty result
+    /// is the end. Reading from offset 0 may invalidate earlier offsets, as `rewinddir` does.
+    pub async fn read_entries(&self, offset: u64, limit: usize) -> Result<Vec<(DirectoryEntry, u64)>> {
         let (directory, limit) = (self.attributes.inode, limit.min(LIST_BATCH_COUNT));
         let mut entries = Vec::new();
         if offset < DOT_ENTRY_COUNT {
             // `rewinddir` shows the current entries.
             *self.readahead.lock() = None;
-            let dot_entries = [(".", directory), ("..", self.file_system.get_parent(directory).await?)];
-            for (name, inode) in dot_entries.into_iter().skip(offset as usize).take(limit) {
-                entries.push(DirectoryEntry { name: name.into(), inode, file_type: FileType::Directory });
+            self.cursors.lock().record_rewind();
+            let dot_entries = [(".", directory, 1), ("..", self.file_system.get_parent(directory).await?, 2)];
+            for (name, inode, next_offset) in dot_entries.into_iter().skip(offset as usize).take(limit) {
+                entries.push((
+                    DirectoryEntry { name: name.into(), inode, file_type: FileType::Directory },
+                    next_offset,
+                ));
             }
         }
-        let (mut position, mut after_name) = self.cursors.lock().find_nearest(offset);
-        while position < offset {
-            let skip_count = (offset - position).min(LIST_BATCH_COUNT as u64) as usize;
-            let mut skipped =
-                self.file_system.list_entries(directory, after_name.as_deref(), skip_count).await?;
-            position += skipped.len() as u64;
-            let Some(last) = skipped.pop() else { return Ok(entries) };
-            after_name = Some(last.name);
+        // An offset that this stream has not returned counts entries.
+        let get_last_offset = || self.cursors.lock().last_offset();
+        while get_last_offset() < offset {
+            if self.read_batch(get_last_offset(), LIST_BATCH_COUNT).await?.is_empty() {
+                return Ok(entries);
+            }
         }
-        let listed = self.list_entries(after_name.as_deref(), limit - entries.len()).await?;
-        let mut cursors = self.cursors.lock();
-        for (entry, next_offset) in listed.into_iter().zip(position + 1..) {
-            cursors.insert(next_offset, entry.name.clone());
-            entries.push(entry);
-        }
+        entries.extend(self.read_batch(offset.max(DOT_ENTRY_COUNT), limit - entries.len()).await?);
         Ok(entries)
+    }
+
+    async fn read_batch(&self, offset: u64, limit: usize) -> Result<Vec<(DirectoryEntry, u64)>> {
+        let cursor = self.cursors.lock().get_cursor(offset).map_err(convert_cursor_error)?;
+        let cursor = cursor.ok_or_else(|| {
+            Error::new(libc::EINVAL, format!("directory offset was discarded (offset={offset})"))
+        })?;
+        let after_name = (!cursor.is_empty()).then_some(cursor.as_os_str());
+        let entries = self.list_entries(after_name, limit).await?;
+        let names: Vec<_> = entries.iter().map(|entry| entry.name.as_os_str()).collect();
+        let offsets =
+            self.cursors.lock().record_batch(offset, &cursor, &names).map_err(convert_cursor_error)?;
+        Ok(entries.into_iter().zip(offsets).collect())
     }
 
     async fn list_entries(&self, after_name: Option<&OsStr>, limit: usize) -> Result<Vec<DirectoryEntry>> {
@@ -232,24 +203,5 @@ impl Directory {
             return Ok(listing.entries);
         }
         Ok(self.readahead.lock().insert(listing).entries.iter().take(limit).cloned().collect())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn cursors_stay_bounded_and_keep_recent_offsets() {
-        let mut cursors = Cursors::default();
-        let last_offset = 1_000_000;
-        for offset in DOT_ENTRY_COUNT + 1..=last_offset {
-            cursors.insert(offset, offset.to_string().into());
-            assert!(cursors.names.len() <= MAX_CURSOR_COUNT);
-        }
-        for offset in last_offset - RECENT_OFFSET_COUNT..=last_offset {
-            assert_eq!(cursors.find_nearest(offset), (offset, Some(offset.to_string().into())));
-        }
-        assert!(500_001 - cursors.find_nearest(500_001).0 <= 512);
     }
 }

@@ -25,6 +25,7 @@ mod advisory;
 mod attributes;
 mod chunks;
 mod create;
+mod cursors;
 mod directory;
 mod error;
 mod file;

@@ -66,7 +66,8 @@ impl FileSystem {
             }
             ensure(!is_ancestor(operation, source, parent, new_parent)?, libc::EINVAL)?;
 
-            operation.record_rename([&source_key, &target_key]);
+            operation
+                .record_rename([&source_key, &target_key], [source.inode, target.unwrap_or(source).inode]);
             let mut cleanup = Cleanup::None;
             match target {
                 Some(target) if mode == RenameMode::Exchange => {

@@ -3,7 +3,10 @@
 use std::ffi::OsStr;
 
 use fuser::FileHandle;
-use logmerge_fs::{Attributes, Caller, CreateOptions, DirectoryEntry, FileType, InodeNumber, Result};
+use logmerge_fs::{
+    AttributeChanges, Attributes, Caller, CreateOptions, DirectoryEntry, Error, FileType, InodeNumber,
+    Result, TimeChange,
+};
 use rustix::thread::CapabilitySet;
 
 use crate::convert::to_create_options;
@@ -77,6 +80,25 @@ impl Context {
         }
     }
 
+    /// Repeats the kernel's check that the caller may make `changes`. The kernel uses its copy of the owner without a
+    /// request, however old that is.
+    pub async fn check_owner(&self, inode: InodeNumber, changes: &AttributeChanges) -> Result<()> {
+        let capability = match changes {
+            AttributeChanges { uid: Some(_), .. } | AttributeChanges { gid: Some(_), .. } => {
+                CapabilitySet::CHOWN
+            }
+            AttributeChanges { permissions: Some(_), .. }
+            | AttributeChanges { atime: Some(TimeChange::At(_)), .. }
+            | AttributeChanges { mtime: Some(TimeChange::At(_)), .. } => CapabilitySet::FOWNER,
+            _ => return Ok(()),
+        };
+        let uid = self.file_system.caller().uid;
+        let is_permitted = uid == 0
+            || uid == self.file_system.get_owner(inode).await?.uid
+            || ThreadStatus::read(self.thread_id()).has_capability(capability);
+        is_permitted.then_some(()).ok_or(Error::from_errno(libc::EPERM))
+    }
+
     /// Runs an operation that removes a name. The library's sticky bit check knows only the caller's uid, so a
     /// refusal is overruled for a caller with `CAP_FOWNER`, whose scope the kernel has already checked.
     pub async fn run_removal<T, F: Future<Output = Result<T>>>(
@@ -116,7 +138,7 @@ impl Context {
         handle: FileHandle,
         offset: u64,
         limit: usize,
-    ) -> Result<Vec<DirectoryEntry>> {
+    ) -> Result<Vec<(DirectoryEntry, u64)>> {
         self.state.directories.inspect(handle, Clone::clone)?.read_entries(offset, limit).await
     }
 }

@@ -45,16 +45,16 @@ pub fn send_slices(reply: ReplyData, slices: Vec<Bytes>) {
     reply.data_vectored(&slices.iter().map(|slice| IoSlice::new(slice)).collect::<Vec<_>>());
 }
 
-pub fn send_listing(mut reply: ReplyDirectory, (offset, entries): (u64, Vec<DirectoryEntry>)) {
-    let _is_full = entries.iter().zip(offset + 1..).any(|(entry, next_offset)| {
+pub fn send_listing(mut reply: ReplyDirectory, entries: Vec<(DirectoryEntry, u64)>) {
+    let _is_full = entries.into_iter().any(|(entry, next_offset)| {
         reply.add(INodeNo(entry.inode.0), next_offset, to_fuse_file_type(entry.file_type), &entry.name)
     });
     reply.ok();
 }
 
 /// Sends no attributes: with a TTL of 0 the kernel would create inodes and then look each name up regardless.
-pub fn send_plus_listing(mut reply: ReplyDirectoryPlus, (offset, entries): (u64, Vec<DirectoryEntry>)) {
-    let _is_full = entries.iter().zip(offset + 1..).any(|(entry, next_offset)| {
+pub fn send_plus_listing(mut reply: ReplyDirectoryPlus, entries: Vec<(DirectoryEntry, u64)>) {
+    let _is_full = entries.into_iter().any(|(entry, next_offset)| {
         reply.add_without_attr(
             INodeNo(entry.inode.0),
             next_offset,

@@ -137,6 +137,7 @@ impl Filesystem for Adapter {
     ) {
         let changes = to_attribute_changes(changes, clear_setid);
         self.respond(request, reply, send_attributes, |context| async move {
+            context.check_owner(to_inode(inode), &changes).await?;
             let announcement_count = context.state.sizes.count_announcements(to_inode(inode));
             let mut attributes = match handle {
                 Some(handle) => context.get_file(handle)?.set_attributes(changes).await?,
@@ -471,7 +472,7 @@ impl Filesystem for Adapter {
     fn readdir(&self, request: &Request, _: INodeNo, handle: FileHandle, offset: u64, reply: ReplyDirectory) {
         let limit = reply.remaining_capacity() / MIN_ENTRY_BYTES;
         self.respond(request, reply, send_listing, |context| async move {
-            Ok((offset, context.read_directory(handle, offset, limit).await?))
+            context.read_directory(handle, offset, limit).await
         });
     }
 
@@ -487,10 +488,10 @@ impl Filesystem for Adapter {
         let limit = reply.remaining_capacity() / MIN_PLUS_ENTRY_BYTES;
         self.respond(request, reply, send_plus_listing, |context| async move {
             let entries = context.read_directory(handle, offset, limit).await?;
-            let inodes: Vec<_> = entries.iter().map(|entry| entry.inode).collect();
+            let inodes: Vec<_> = entries.iter().map(|(entry, _)| entry.inode).collect();
             // An unreadable inode fails its own lookup, not the listing.
             let _ = context.file_system.prefetch_attributes(&inodes).await;
-            Ok((offset, entries))
+            Ok(entries)
         });
     }
 

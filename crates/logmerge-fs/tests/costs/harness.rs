@@ -99,7 +99,7 @@ impl Mount {
             if batch.is_empty() {
                 return entries[2..]
                     .iter()
-                    .map(|entry: &DirectoryEntry| format!("{path}/{}", entry.name.display()))
+                    .map(|(entry, _): &(DirectoryEntry, _)| format!("{path}/{}", entry.name.display()))
                     .collect();
             }
             entries.extend(batch);

@@ -79,7 +79,7 @@ async fn listing_returns_each_unchanged_name_once_during_removals() {
         writer.create(ROOT, name, 0o644).await.unwrap();
     }
     let directory = reader.open_directory(ROOT).await.unwrap();
-    assert_eq!(directory.read_entries(5002, 1).await.unwrap()[0].name, "05000");
+    assert_eq!(directory.read_entries(5002, 1).await.unwrap()[0].0.name, "05000");
     assert_eq!(directory.read_entries(u64::MAX, 1).await.unwrap(), []);
     let mut listed = Vec::new();
     loop {
@@ -88,12 +88,14 @@ async fn listing_returns_each_unchanged_name_once_during_removals() {
             break;
         }
         // Like the kernel, use only part of the batch. The entry at the cursor is removed.
-        listed.extend(entries.into_iter().take(200).map(|entry| entry.name.into_string().unwrap()));
+        listed.extend(entries.into_iter().take(200).map(|(entry, _)| entry.name.into_string().unwrap()));
         writer.unlink(ROOT, listed.last().unwrap()).await.unwrap();
     }
     assert_eq!(listed[..2], [".", ".."]);
     assert_eq!(listed[2..], names);
-    assert_eq!(directory.read_entries(9002, 1).await.unwrap()[0].name, "09000");
+    assert_eq!(directory.read_entries(9002, 1).await.unwrap()[0].0.name, "09000");
+    // Just before this distant position, "00197" has been removed.
+    assert_eq!(directory.read_entries(201, 1).await.unwrap()[0].0.name, "00199");
 }
 
 #[tokio::test(start_paused = true)]

@@ -357,6 +357,10 @@ impl MetadataCache for KernelMetadataCache {
         }
     }
 
+    fn record_name(&self, key: &Key, inodes: [InodeNumber; 2]) {
+        self.table.lock().record_name(key, inodes);
+    }
+
     fn accepts_created_names(&self) -> bool {
         read_coarse_clock() >= self.table.lock().uncached_creates_end
     }
@@ -383,24 +387,27 @@ impl MetadataCache for KernelMetadataCache {
     }
 
     fn contains_items(&self, range: &KeyRange) -> bool {
-        self.table.lock().iter_cached(range, read_coarse_clock()).next().is_some()
+        let (mut table, now) = (self.table.lock(), read_coarse_clock());
+        table.list_dependent_ranges(range).iter().any(|range| table.iter_cached(range, now).next().is_some())
     }
 
     fn invalidate_items(&self, range: &KeyRange) -> bool {
         let mut is_finished = true;
         let (mut table, now) = (self.table.lock(), read_coarse_clock());
-        if table.iter_cached(range, now).any(|(key, _)| is_entry(key)) {
-            table.uncached_creates_end = now + self.lease * UNCACHED_CREATE_LEASES;
-        }
-        for (key, item) in table.iter_cached(range, now) {
-            if item.reply_count == 0 && !is_entry(key) {
-                self.invalidate_attributes(key);
-                item.expiry = Duration::ZERO;
-                continue;
+        for range in &table.list_dependent_ranges(range) {
+            if table.iter_cached(range, now).any(|(key, _)| is_entry(key)) {
+                table.uncached_creates_end = now + self.lease * UNCACHED_CREATE_LEASES;
             }
-            is_finished = false;
-            if !std::mem::replace(&mut item.is_invalidating, true) {
-                self.connection().invalidations.send(key.clone()).ok();
+            for (key, item) in table.iter_cached(range, now) {
+                if item.reply_count == 0 && !is_entry(key) {
+                    self.invalidate_attributes(key);
+                    item.expiry = Duration::ZERO;
+                    continue;
+                }
+                is_finished = false;
+                if !std::mem::replace(&mut item.is_invalidating, true) {
+                    self.connection().invalidations.send(key.clone()).ok();
+                }
             }
         }
         is_finished

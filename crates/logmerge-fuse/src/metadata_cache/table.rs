@@ -1,9 +1,9 @@
 //! The items that the kernel may have cached, and the replies that it may not have applied yet. No I/O.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use logmerge_format::{Key, KeyRange};
+use logmerge_format::{InodeNumber, Key, KeyRange};
 use logmerge_runtime::HashMap;
 use smallvec::SmallVec;
 
@@ -44,6 +44,9 @@ pub struct CacheTable {
     pub suspensions: HashMap<Key, Duration>,
     /// The names of new files get no TTL until this time.
     pub uncached_creates_end: Duration,
+    /// The inodes that each entry in `items` may name, and the inverse.
+    inodes_by_name: HashMap<Key, [InodeNumber; 2]>,
+    names_by_inode: BTreeSet<(InodeNumber, Key)>,
     last_reply_id: u64,
 }
 
@@ -70,6 +73,23 @@ impl CacheTable {
             item.last_reply_id = reply.id;
         }
         reply
+    }
+
+    pub fn record_name(&mut self, key: &Key, inodes: [InodeNumber; 2]) {
+        if self.items.contains_key(key) && self.inodes_by_name.get(key) != Some(&inodes) {
+            for old_inode in self.inodes_by_name.insert(key.clone(), inodes).into_iter().flatten() {
+                self.names_by_inode.remove(&(old_inode, key.clone()));
+            }
+            self.names_by_inode.extend(inodes.map(|inode| (inode, key.clone())));
+        }
+    }
+
+    /// Returns `range`, and the range of each name of an inode that it locks.
+    pub fn list_dependent_ranges(&self, range: &KeyRange) -> SmallVec<[KeyRange; 1]> {
+        let names = range.get_locked_inodes().into_iter().flat_map(|(first, last)| {
+            self.names_by_inode.range((first, Key::minimum())..).take_while(move |(inode, _)| *inode <= last)
+        });
+        names.map(|(_, key)| KeyRange::for_key(key.clone())).chain([range.clone()]).collect()
     }
 
     /// A dentry keeps its TTL when it is renamed, and an unconfirmed reply applies to it under its new name.
@@ -106,14 +126,15 @@ impl CacheTable {
 
     pub fn remove_expired(&mut self, now: Duration) {
         self.items.retain(|_, item| item.is_cached(now) || item.is_invalidating);
+        for (key, inodes) in self.inodes_by_name.extract_if(|key, _| !self.items.contains_key(key)) {
+            inodes.into_iter().for_each(|inode| _ = self.names_by_inode.remove(&(inode, key.clone())));
+        }
         self.suspensions.retain(|_, expiry| *expiry > now);
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use logmerge_format::InodeNumber;
-
     use super::*;
 
     fn is_cached(table: &mut CacheTable, key: &Key, seconds: u64) -> bool {

@@ -82,6 +82,23 @@ fn listing_returns_each_name_once_while_another_node_removes_them() {
 }
 
 #[test]
+fn seekdir_returns_to_its_position_after_other_names_have_changed() {
+    run_in_each_kernel_mode("", |cluster, [_, lister, _]| {
+        cluster.run_script("cd mnt/0; touch {000..599}");
+        let mut directory = rustix::fs::Dir::new(File::open(lister).unwrap()).unwrap();
+        let entries: Vec<_> = directory.by_ref().map(Result::unwrap).collect();
+        cluster.run_script("cd mnt/0; rm {110..119} 300; touch 150-{a,b}");
+        // `entries[index + 1]` precedes the name `index`.
+        for (index, expected) in [(100, c"100"), (140, c"140"), (300, c"301"), (160, c"160"), (599, c"599")] {
+            directory.seek(entries[index + 1].offset()).unwrap();
+            assert_eq!(directory.next().unwrap().unwrap().file_name(), expected);
+        }
+        directory.rewind();
+        assert_eq!(directory.count(), entries.len() - 9);
+    });
+}
+
+#[test]
 fn directory_moved_by_another_node_can_be_moved_again() {
     run_in_each_kernel_mode("", |cluster, mounts| {
         cluster.run_script("mkdir -p mnt/0/{0/moved/child,1,2}");

@@ -73,6 +73,25 @@ fn permission_change_applies_at_once_on_other_nodes() {
     );
 }
 
+/// The kernel compares the caller with its copy of the owner, whether or not that copy has been invalidated.
+#[test]
+fn owner_check_follows_a_remote_chown() {
+    let script = "touch mnt/0/opened; chown 1001 mnt/0/opened; exec 3< mnt/1/opened; chown 1002 mnt/0/opened
+        for call in 'chmod(3, 0o777)' 'chown(3, -1, 2000)' 'utime(3, (0, 0))'; do
+            assert_denied 1001 \"/usr/bin/python3 -c 'import os; os.$call'\"
+        done
+        for name in file directory; do
+            if [[ $name == file ]]; then : > mnt/1/file; else mkdir mnt/1/old; test -d mnt/1/old; mv mnt/1/old mnt/1/$name; fi
+            chown 1001 mnt/0/$name
+            run_as 1001 \"/usr/bin/python3 -c 'import os, sys; os.chmod(sys.argv[1], 0o700)' mnt/1/$name\"
+        done";
+    run_as_root(|| {
+        run_in_each_kernel_mode("--set lease=300s", |cluster, _| {
+            drop(cluster.run_script(&format!("{FUNCTIONS}{script}")))
+        })
+    });
+}
+
 /// Restarts `mnt/1` without the capabilities that let a process bypass permissions.
 fn remount_without_dac_capabilities(cluster: &Cluster) {
     cluster.run_command("umount mnt/1");
