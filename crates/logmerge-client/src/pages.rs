@@ -12,7 +12,7 @@ use crate::{Client, Operation};
 
 impl Operation<'_> {
     pub fn has_cached_pages(&self, inode: InodeNumber) -> bool {
-        self.state.open_inodes.has_cached_pages(inode) || self.state.invalidation_counts.contains_key(&inode)
+        self.state.has_cached_pages(inode)
     }
 
     pub fn has_page_writer(&self, inode: InodeNumber) -> bool {
@@ -37,6 +37,10 @@ impl Operation<'_> {
 }
 
 impl Client {
+    pub fn has_cached_pages(&self, inode: InodeNumber) -> bool {
+        self.shared.state.lock().has_cached_pages(inode)
+    }
+
     /// The end of the lease, on the environment's monotonic clock.
     pub fn get_lease_expiry(&self) -> std::time::Duration {
         self.shared.state.lock().lease_expiry
@@ -48,6 +52,10 @@ impl Client {
 }
 
 impl State {
+    fn has_cached_pages(&self, inode: InodeNumber) -> bool {
+        self.open_inodes.has_cached_pages(inode) || self.invalidation_counts.contains_key(&inode)
+    }
+
     /// Called before each lease renewal. The writeback of a large mapping can outlast a revocation's deadline. A
     /// client that cannot commit gets no extension, so it is still fenced.
     pub fn extend_revocations(&mut self) {

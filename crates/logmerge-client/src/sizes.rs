@@ -140,7 +140,9 @@ impl State {
             return self.send(&ClientMessage::SizeRaised { announcement_id });
         };
         // An announcement that is repeated on a new stream can be older than the locked inode.
-        let value = self.items.get(&Changes::new(), &Key::for_inode(inode), self.tick).flatten();
+        let key = Key::for_inode(inode);
+        let value =
+            self.locks.get_mode(&key).and_then(|_| self.items.get(&Changes::new(), &key, self.tick)?);
         let value = value.and_then(|value| InodeValue::decode(&value.bytes).ok());
         let raise = listener.raise_size(inode, value.map_or(announced_bytes, |value| value.size_bytes));
         let pending = PendingRaise { announcement_id, inode, received_tick: self.advance_tick(), raise };

@@ -50,6 +50,11 @@ impl BypassingWrites {
 }
 
 impl File {
+    /// Whether pages have been read, and not invalidated, since the file was last open through no handle.
+    pub fn has_cached_pages(&self) -> bool {
+        self.description.shared.client.has_cached_pages(self.inode())
+    }
+
     /// Until the result is dropped, `data` replaces the bytes at `offset` in each writeback.
     pub fn override_writebacks(&self, offset: u64, data: Bytes) -> impl Send + use<> {
         self.description.shared.bypassing_writes.register_write(BypassingWrite {

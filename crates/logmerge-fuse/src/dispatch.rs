@@ -71,6 +71,7 @@ pub struct MountState {
     pub options: MountOptions,
     /// Whether the kernel can map a file that is open for direct I/O.
     pub has_direct_io_mmap: AtomicBool,
+    pub is_closing: AtomicBool,
     pub files: HandleTable<OpenFile>,
     pub directories: HandleTable<Arc<Directory>>,
     pub page_cache: Arc<KernelPageCache>,
@@ -118,6 +119,7 @@ impl MountState {
             permissions: KernelPermissions::default(),
             options,
             has_direct_io_mmap: AtomicBool::new(false),
+            is_closing: AtomicBool::new(false),
             files: HandleTable::new(),
             directories: HandleTable::new(),
             page_cache: Arc::new(KernelPageCache::new(file_system.environment())),
@@ -138,6 +140,11 @@ impl MountState {
                 .register_metric("fuse_deferred_requests", "FUSE requests that had to wait"),
             file_system,
         })
+    }
+
+    /// A context for work that no request has started.
+    pub fn create_context(self: &Arc<Self>) -> Context {
+        Context { state: self.clone(), file_system: self.file_system.clone() }
     }
 
     fn finish_dispatch(&self) {

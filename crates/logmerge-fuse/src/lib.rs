@@ -61,7 +61,7 @@ pub struct MountOptions {
 
 /// A mounted file system. Dropping it unmounts, which blocks the thread.
 pub struct Mount {
-    file_system: FileSystem,
+    state: Arc<MountState>,
     unmounter: Option<SessionUnmounter>,
     session_result: oneshot::Receiver<io::Result<()>>,
     _metadata_cache_task: AbortOnDropHandle<()>,
@@ -120,7 +120,7 @@ pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountO
     std::thread::Builder::new().name("fuse-session".into()).spawn(move || sender.send(session.run()))?;
     state.cache_alias_directory();
     Ok(Mount {
-        file_system,
+        state,
         unmounter,
         session_result,
         _metadata_cache_task: metadata_cache_task,
@@ -143,7 +143,10 @@ impl Mount {
                 tokio::task::spawn_blocking(move || unmounter.unmount()).await?
             }
         };
-        self.file_system.close().await?;
+        // If the cluster is unreachable, the watchdog takes over at the end of the lease.
+        let lease = self.state.file_system.environment().settings.lease;
+        let _ = tokio::time::timeout(lease, self.state.create_context().invalidate_open_files()).await;
+        self.state.file_system.close().await?;
         result
     }
 }

@@ -32,6 +32,8 @@ impl MountState {
         self.has_direct_io_mmap.store(has_direct_io_mmap, Ordering::Relaxed);
         // Each cached read then sends a GETATTR, so it is not answered past the lease of a paused daemon (I10).
         features.set(InitFlags::FUSE_AUTO_INVAL_DATA, !has_direct_io_mmap);
+        // Locks keep the pages current, so a change of size need not drop them.
+        features.set(InitFlags::FUSE_EXPLICIT_INVAL_DATA, has_direct_io_mmap);
         // The parts of one append must arrive in order.
         config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
 

@@ -10,7 +10,7 @@ use logmerge_fs::{
 };
 
 use crate::dispatch::Context;
-use crate::kernel_size::SizeHandle;
+use crate::kernel_size::{SizeHandle, UNBOUNDED_BYTES};
 use crate::page_cache::MappableHandle;
 use crate::process::ThreadStatus;
 
@@ -32,33 +32,44 @@ impl Context {
         self.state.files.inspect(handle, |open_file| open_file.file.with_caller(self.file_system.caller()))
     }
 
-    /// `is_emptied` is whether the kernel sets the size to 0 after the reply.
-    pub async fn register_file(&self, file: File, flags: OpenFlags, is_emptied: bool) -> Result<OpenReply> {
+    /// `emptied_at` is set if the kernel makes the size 0 after the reply. It is the count of announcements before the
+    /// file was created or truncated.
+    pub async fn register_file(
+        &self,
+        file: File,
+        flags: OpenFlags,
+        emptied_at: Option<u64>,
+    ) -> Result<OpenReply> {
         let state = &self.state;
         // The page cache would place an append at the size that the kernel last saw. A write-only file
         // cannot be mapped, so it needs no pages.
         let uses_page_cache = !state.has_direct_io_mmap.load(Ordering::Relaxed)
             && !has_flag(flags, libc::O_APPEND)
             && flags.acc_mode() != OpenAccMode::O_WRONLY;
+        let fence_count = self.file_system.fence_count();
         let mut mappable_handle = None;
         if flags.acc_mode() == OpenAccMode::O_RDWR {
             file.allow_page_writes().await?;
             mappable_handle = Some(state.page_cache.register_mappable_handle(file.inode()));
         }
         let size_handle = state.sizes.register_handle(file.inode(), flags)?;
-        let announcement_count = if is_emptied { state.sizes.count_announcements(file.inode()) } else { 0 };
         let mut watched_bytes = 0;
         if flags.acc_mode() != OpenAccMode::O_WRONLY {
             watched_bytes = file.watch_size().await?;
             state.sizes.raise_size(file.inode(), watched_bytes).await;
         }
-        if is_emptied {
+        if let Some(announcement_count) = emptied_at {
             self.prepare_size_assignment(file.inode(), announcement_count, watched_bytes, true).await;
         } else if flags.acc_mode() != OpenAccMode::O_RDONLY && state.sizes.may_be_unbounded(file.inode()) {
             Box::pin(self.restore_size(&file)).await?;
         }
         let mut reply_flags = FopenFlags::empty();
         reply_flags.set(FopenFlags::FOPEN_DIRECT_IO, !uses_page_cache);
+        // Two threads that drop a page at once can leave it in a TLB after one of them has returned.
+        if file.has_cached_pages() {
+            reply_flags.insert(FopenFlags::FOPEN_KEEP_CACHE);
+            state.page_cache.record_fill(file.inode(), fence_count);
+        }
         // FLUSH is the only notice that a `close` must release the process's `fcntl` locks.
         reply_flags
             .set(FopenFlags::FOPEN_NOFLUSH, state.options.local_posix_locks && !state.options.legacy_kernel);
@@ -89,6 +100,16 @@ impl Context {
         }
     }
 
+    /// Called before the client closes. Makes every later access to a file that is still open fail.
+    pub async fn invalidate_open_files(self) {
+        self.state.is_closing.store(true, Ordering::SeqCst);
+        let inodes = self.state.files.filter_map(|open_file| Some(open_file.file.inode()));
+        for inode in logmerge_runtime::HashSet::from_iter(inodes) {
+            self.state.page_cache.clone().invalidate_inode(inode).await;
+            self.state.sizes.apply_announcement(inode, UNBOUNDED_BYTES).await;
+        }
+    }
+
     pub async fn open_file(
         &self,
         inode: InodeNumber,
@@ -96,8 +117,9 @@ impl Context {
         clear_setid: bool,
     ) -> Result<OpenReply> {
         let file = self.file_system.open(inode).await?;
+        let emptied_at = has_flag(flags, libc::O_TRUNC).then(|| self.state.sizes.count_announcements(inode));
         truncate_on_open(&file, flags, clear_setid).await?;
-        self.register_file(file, flags, has_flag(flags, libc::O_TRUNC)).await
+        self.register_file(file, flags, emptied_at).await
     }
 
     /// The kernel sends CREATE after a lookup that found nothing, and checks no permission on the result. If the
@@ -124,7 +146,7 @@ impl Context {
                 self.file_system.create(parent, name, options).await.map_err(convert_conflict)?;
             // The size of a new file matters only if it is readable.
             let is_readable = flags.acc_mode() != OpenAccMode::O_WRONLY;
-            return Ok((attributes, self.register_file(file, flags, is_readable).await?));
+            return Ok((attributes, self.register_file(file, flags, is_readable.then_some(0)).await?));
         }
         // If the name is now a symlink or a special file, only the kernel can open it, so `ESTALE` must reach it.
         self.state.retries.finish_retry(self.thread_id());
@@ -143,7 +165,7 @@ impl Context {
             }
             attributes = truncate_on_open(&file, flags, clear_setid).await?.unwrap_or(attributes);
         }
-        Ok((attributes, self.register_file(file, flags, true).await?))
+        Ok((attributes, self.register_file(file, flags, Some(0)).await?))
     }
 
     pub async fn close_file(&self, handle: FileHandle) -> Result<()> {
@@ -161,6 +183,9 @@ impl Context {
         let file = self.get_file(handle)?;
         if !fills_pages {
             return file.read_slices(offset, length, ReadMode::Direct).await;
+        }
+        if self.state.is_closing.load(Ordering::SeqCst) {
+            return Err(Error::from_errno(libc::ENOTCONN));
         }
         self.state.sizes.record_request(self.thread_id(), file.inode());
         let mode = self.state.page_cache.prepare_read(file.inode(), offset..offset + length as u64).await;

@@ -1,6 +1,6 @@
 //! Coherence of the kernel's page cache, which serves mappings and, on older kernels, ordinary reads.
 //!
-//! 1. Pages exist only for an open file whose lock this client holds: an open drops older pages, and the client
+//! 1. Pages exist only for an open file whose lock this client holds: the first open drops older pages, and the client
 //!    calls `Kernel::invalidate_pages` before a release, repeating it if pages were filled meanwhile.
 //! 2. Pages that can become dirty are read under the exclusive lock, so their writeback waits for no other node.
 //! 3. An invalidation is a series of passes over the file. A pass waits for each page that an unanswered request has

@@ -327,7 +327,7 @@ impl Filesystem for Adapter {
             let options = context.build_file_options(to_inode(parent), mode, owner).await?;
             let (file, attributes) = context.file_system.create_unnamed(to_inode(parent), options).await?;
             context.state.permissions.record_reply(&attributes);
-            Ok((attributes, context.register_file(file, flags, false).await?))
+            Ok((attributes, context.register_file(file, flags, None).await?))
         });
     }
 

@@ -3,7 +3,8 @@
 use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering};
+use std::time::Duration;
 
 use memmap2::MmapRaw;
 use rustix::fs::{MemfdFlags, memfd_create};
@@ -31,6 +32,12 @@ pub struct SharedState {
     /// No later slot has ever been used.
     pub used_slot_count: AtomicUsize,
     pub slots: [Slot; SLOT_COUNT],
+}
+
+impl SharedState {
+    pub fn get_lease(&self) -> Duration {
+        Duration::from_nanos(self.lease_nanos.load(Ordering::SeqCst))
+    }
 }
 
 pub struct SharedMemory(MmapRaw);

@@ -24,7 +24,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use self::memory::{SLOT_COUNT, SharedMemory};
 pub use self::process::run_watchdog;
-use crate::dispatch::{Context, MountState};
+use crate::dispatch::MountState;
 use crate::notifications::POLL_INTERVAL;
 
 /// The only argument with which [`mount`](crate::mount) runs the current executable, which must then call [`run_watchdog`].
@@ -136,8 +136,12 @@ impl Watchdog {
         self.memory.phase.load(SeqCst)
     }
 
+    /// Waits for at most one lease, since the watchdog may have been stopped or killed during an invalidation.
     pub async fn wait_until_idle(&self) {
-        while !self.get_phase().is_multiple_of(2) {
+        let mut start_time = None;
+        while !self.get_phase().is_multiple_of(2)
+            && start_time.get_or_insert_with(std::time::Instant::now).elapsed() < self.memory.get_lease()
+        {
             Box::pin(sleep(POLL_INTERVAL)).await;
         }
     }
@@ -155,8 +159,8 @@ impl MountState {
             sleep(self.file_system.environment().settings.lease / PUBLICATIONS_PER_LEASE).await;
             let phase = self.watchdog.get_phase();
             if std::mem::replace(&mut handled_phase, phase) != phase {
-                let context = Context { state: self.clone(), file_system: self.file_system.clone() };
-                _restoration = Some(AbortOnDropHandle::new(tokio::spawn(context.restore_sizes())));
+                _restoration =
+                    Some(AbortOnDropHandle::new(tokio::spawn(self.create_context().restore_sizes())));
             }
         }
     }

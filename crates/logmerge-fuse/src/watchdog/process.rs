@@ -91,15 +91,11 @@ fn report_expiries(state: &SharedState, events: mpsc::SyncSender<Event>) {
         let expiry = Duration::from_nanos(state.expiry_nanos.load(SeqCst));
         is_due = expiry <= now && std::mem::replace(&mut reported_expiry, expiry) != expiry;
         if !is_due {
-            let wake_time = if expiry > now { expiry } else { now + get_lease(state) / 20 };
+            let wake_time = if expiry > now { expiry } else { now + state.get_lease() / 20 };
             let wake_time = wake_time.try_into().expect("64 bits of nanoseconds fit a timespec");
             let _ = rustix::thread::clock_nanosleep_absolute(ClockId::Boottime, &wake_time);
         }
     }
-}
-
-fn get_lease(state: &SharedState) -> Duration {
-    Duration::from_nanos(state.lease_nanos.load(SeqCst))
 }
 
 fn exit_with_connection() {
@@ -140,9 +136,9 @@ async fn invalidate_open_files(state: &'static SharedState, has_parent_exited: b
         return;
     }
     let mut page_task = tokio::spawn(drop_unlocked_pages(files));
-    let is_finished = timeout(get_lease(state) / 20, &mut page_task).await.is_ok();
+    let is_finished = timeout(state.get_lease() / 20, &mut page_task).await.is_ok();
     // A thread that has just found the last page must not take its padding for data.
-    let idle_period = get_lease(state) / IDLE_PERIODS_PER_LEASE;
+    let idle_period = state.get_lease() / IDLE_PERIODS_PER_LEASE;
     sleep(if has_parent_exited { idle_period / 10 } else { idle_period }).await;
     for slot in slots {
         let needs_exact_size = slot.has_appended.load(SeqCst) || slot.exact_size_count.load(SeqCst) > 0;
@@ -150,7 +146,7 @@ async fn invalidate_open_files(state: &'static SharedState, has_parent_exited: b
             raise_size(DEVICE, inode, UNBOUNDED_BYTES);
         }
     }
-    if !is_finished && timeout(get_lease(state) / 4, &mut page_task).await.is_err() {
+    if !is_finished && timeout(state.get_lease() / 4, &mut page_task).await.is_err() {
         page_task.abort();
     }
 }

@@ -104,3 +104,29 @@ impl SizeTable {
         std::mem::take(&mut self.messages)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn announcement_is_resent_on_a_new_stream_and_waits_for_every_remaining_watcher() {
+        let (inode, [writer_id, reconnecting_id, fenced_id]) = (InodeNumber(70_000), [1, 2, 3].map(ClientId));
+        let mut table = SizeTable::default();
+        for client_id in [writer_id, reconnecting_id, fenced_id] {
+            table.replace_client(client_id, &[inode]);
+        }
+        table.announce_size(writer_id, 9, inode, 100);
+        let raise = ServerMessage::RaiseSize { announcement_id: 1, inode, size_bytes: 100 };
+        assert_eq!(table.take_messages(), [(reconnecting_id, raise.clone()), (fenced_id, raise.clone())]);
+        table.replace_client(fenced_id, &[]);
+        table.replace_client(reconnecting_id, &[inode]);
+        assert_eq!(table.take_messages(), [(reconnecting_id, raise)]);
+        assert_eq!(table.filter_watched(writer_id, &[inode]), [(inode, true)]);
+        table.confirm_raise(reconnecting_id, 1);
+        assert_eq!(
+            table.take_messages(),
+            [(writer_id, ServerMessage::SizeAnnounced { request_id: 9, is_watched: true })]
+        );
+    }
+}

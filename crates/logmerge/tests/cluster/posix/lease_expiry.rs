@@ -50,6 +50,7 @@ fn check_reads_after_signals(signals: &[Signal], expected: Option<u8>) {
         });
         assert_eq!(results, vec![expected.map(|byte| vec![byte]); 4]);
         if expected.is_none() {
+            wait_until(|| fs::read_link(format!("/proc/{}/exe", process_id.as_raw_pid())).is_err());
             assert_eq!(reader.metadata().unwrap_err().kind(), std::io::ErrorKind::NotConnected);
             wait_until(|| {
                 child_ids.split_whitespace().all(|id| fs::read_link(format!("/proc/{id}/exe")).is_err())
@@ -66,4 +67,30 @@ fn mount_that_is_stopped_past_its_lease_serves_no_old_page_or_size() {
 #[test]
 fn killed_mount_serves_no_old_page_or_size_and_leaves_no_process() {
     check_reads_after_signals(&[Signal::STOP, Signal::KILL], None);
+}
+
+#[test]
+fn terminated_mount_serves_no_old_page_or_size() {
+    check_reads_after_signals(&[Signal::TERM], None);
+}
+
+/// The reader holds no lock, so only the announcement of the new size waits for it.
+#[test]
+fn stopped_reader_is_fenced_before_an_append_returns_and_later_sees_further_appends() {
+    run_in_each_kernel_mode("--set lease=4s", |cluster, [first, second, _]| {
+        let writer = File::create(first.join("file")).unwrap();
+        let reader = File::open(second.join("file")).unwrap();
+        writer.write_all_at(b"a", 0).unwrap();
+        cluster.send_signal("mount-1", Signal::STOP);
+        std::thread::sleep(Duration::from_millis(100));
+        writer.write_all_at(b"b", 1).unwrap();
+        std::thread::scope(|scope| {
+            let read = scope.spawn(|| read_with_sendfile(&reader, 1, 100).unwrap());
+            std::thread::sleep(Duration::from_millis(100));
+            cluster.send_signal("mount-1", Signal::CONT);
+            assert_eq!(read.join().unwrap(), b"b");
+        });
+        writer.write_all_at(b"c", 2).unwrap();
+        assert_eq!(read_with_sendfile(&reader, 2, 100).unwrap(), b"c");
+    });
 }

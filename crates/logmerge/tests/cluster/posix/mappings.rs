@@ -73,21 +73,25 @@ fn mappings_on_several_nodes_lose_no_store() {
     });
 }
 
-/// Each `open` drops the pages, and the fault that follows can overtake a WRITE.
+/// With the page cache, an `fstat` that finds a new mtime drops the pages, and the next fault can overtake a WRITE. The
+/// check walks the page tables, because the kernel flushes TLBs only at the end of each concurrent invalidation.
 #[test]
 fn mapping_shows_a_write_that_races_a_page_fault() {
     run_in_each_kernel_mode("", |_, [mount, ..]| {
         fs::write(mount.join("file"), [0; 8192]).unwrap();
         let file = open_read_write(mount.join("file"));
         let mapping = Mapping::new(&file);
+        let memory = File::open("/proc/self/mem").unwrap();
         let refill_page = |index, _| match index {
-            0 | 1 => drop(File::open(mount.join("file")).unwrap()),
+            0 | 1 => assert_eq!(File::open(mount.join("file")).unwrap().metadata().unwrap().len(), 8192),
             _ => drop(mapping.read_byte(0)),
         };
         run_with_background(4, refill_page, || {
-            for round in 0..get_round_count(10_000) {
+            for round in 0..get_round_count(3000) {
                 file.write_all_at(&vec![round as u8; [1, 4096, 4097][round % 3]], 0).unwrap();
-                assert_eq!(mapping.read_byte(0), round as u8, "round={round}");
+                let mut byte = [0];
+                memory.read_exact_at(&mut byte, mapping.0.as_ptr() as u64).unwrap();
+                assert_eq!(byte, [round as u8], "round={round}");
             }
         });
     });

@@ -55,8 +55,14 @@ fn assert_file_end(
     assert!(contents == expected, "round={round}");
 }
 
-/// Extends and truncates a file on one node, and checks its end on another, where `thread_count` threads call `fstat`.
-fn check_remote_size_changes(thread_count: usize) {
+/// A release waits for a thread that never sleeps, which would hide races.
+fn call_fstat(file: &File) {
+    assert!(file.metadata().unwrap().len() <= 20_011);
+    std::thread::sleep(std::time::Duration::from_micros(10));
+}
+
+/// Extends and truncates a file on one node, and checks its end on another, where `thread_count` threads call `use_file`.
+fn check_remote_size_changes(thread_count: usize, use_file: fn(&File)) {
     run_in_each_kernel_mode("", |cluster, [first, second, _]| {
         let writer = open_read_write(first.join("file"));
         let (reader, target) =
@@ -74,23 +80,25 @@ fn check_remote_size_changes(thread_count: usize) {
                 assert_file_end(round, &reader, &mapping, &target, 0, &expected);
             }
         };
-        run_with_background(
-            thread_count,
-            |_, _| assert!(reader.metadata().unwrap().len() <= 20_011),
-            change_sizes,
-        );
+        run_with_background(thread_count, |_, _| use_file(&reader), change_sizes);
         assert_no_mount_was_fenced(cluster);
     });
 }
 
 #[test]
 fn open_file_ends_where_another_node_extended_or_truncated_it() {
-    check_remote_size_changes(0);
+    check_remote_size_changes(0, call_fstat);
 }
 
 #[test]
 fn concurrent_fstat_does_not_hide_a_remote_size_change() {
-    check_remote_size_changes(4);
+    check_remote_size_changes(4, call_fstat);
+}
+
+/// The kernel applies the size of a SETATTR reply even if it is outdated.
+#[test]
+fn concurrent_futimens_does_not_hide_a_remote_size_change() {
+    check_remote_size_changes(1, |file| file.set_modified(std::time::UNIX_EPOCH).unwrap());
 }
 
 #[test]
@@ -103,7 +111,7 @@ fn write_only_descriptor_seeks_to_the_true_end_during_concurrent_fstat() {
                 assert_eq!((&local).seek(SeekFrom::End(0)).unwrap(), size);
             }
         };
-        run_with_background(4, |_, _| assert!(local.metadata().unwrap().len() < 20_011), change_sizes);
+        run_with_background(4, |_, _| call_fstat(&local), change_sizes);
     });
 }
 
