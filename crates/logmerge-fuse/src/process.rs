@@ -13,6 +13,8 @@ const SHORT_FILE_BYTES: usize = 4096;
 const STACK_READ_ATTEMPTS: usize = 3;
 /// In clock ticks. CPU times are rounded down, so a rise of the sum of two by this much is at least one whole tick.
 const MIN_PROGRESS_TICKS: u64 = 3;
+/// Parts of the names of the kernel functions in which a thread waits for a page.
+const PAGE_WAIT_FUNCTIONS: [&str; 4] = ["folio_wait", "folio_lock", "wait_on_page", "lock_page"];
 /// Shorter than the kernel takes to cycle through its thread ids.
 const PROCESS_ID_TTL: Duration = Duration::from_millis(250);
 /// `ProcessIds` is cleared at this size (I12).
@@ -97,7 +99,7 @@ impl ProgressProbe {
     }
 
     /// From the reply until it is applied, the thread is runnable or in an uninterruptible sleep within FUSE, and
-    /// it needs only microseconds of CPU time.
+    /// it needs only microseconds of CPU time. It waits for no page before it has applied the reply.
     pub fn has_progressed(&mut self) -> bool {
         let statistics = ThreadStatistics::read(self.thread_id);
         let Some(cpu_ticks) = statistics.get_cpu_ticks() else {
@@ -110,7 +112,9 @@ impl ProgressProbe {
             Some("R") => false,
             Some("D") => {
                 let stack = read_short_file(self.thread_id, "stack");
+                let function = read_short_file(self.thread_id, "wchan");
                 !stack.is_empty() && !stack.contains("fuse_")
+                    || PAGE_WAIT_FUNCTIONS.iter().any(|name| function.contains(name))
             }
             _ => true,
         }
