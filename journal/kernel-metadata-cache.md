@@ -58,3 +58,6 @@ permission check. They do not catch omitting the invalidation after a local writ
 
 - The kernel's tick count stops while the machine is suspended, so up to one TTL remains after it resumes.
 - A caller that gets no CPU time from its reply until after its node has been fenced starts one TTL late.
+
+No daemon that sends a TTL can close these two. A TTL is relative and starts when the caller runs, and a cache hit sends no request. In both cases
+the caller can use the entry before any other process has run to invalidate it.

@@ -35,6 +35,18 @@ writer. And once reached, the state would never end, because idle writers keep t
 instead: 16, each within two commit intervals of the previous one. A lower threshold would also catch nodes that merely take
 turns, which are entitled to exact times.
 
+That count alone was wider than P6: times stayed old for 4 s after the last change of writer, and two nodes that alternated every 0.3 s reached it.
+
+| Option | Outcome |
+|---|---|
+| A shorter window | Rejected: writers that hold their locks send only a commit every 2 s |
+| Each commit releases the time | Rejected: one more request for each directory and transaction in `churn` |
+| Writers report their uncommitted time | Rejected: another node would see a change that can still be lost |
+| **Read unlocked only on evidence of two other recent, uncommitted writers** | A read without evidence probes 4 holders, then 32, and then revokes all |
+
+Only reads of the time pay: `churn` stayed at 2.92 leader packets per file and `shared-directory` at 9.58. With 100 writers, 100 reads caused no revocation
+and under 400 probes. A mount no longer locks the time speculatively in a directory that it writes concurrently, since that could now revoke every writer.
+
 ## A delayed report can replace a newer one
 
 A client reports its locks when it opens a stream. If it gives up on that stream, works on through another, and the first report

@@ -42,7 +42,35 @@ remote `rename` returns is impossible in general: the lookup needs this mount's 
 it waits, so two nodes that rename at once would wait for each other.
 
 - Rejected: polling each working directory. It would keep locks on all of them.
-- Kept: the leader forwards renamed directories every 500 ms. A mount that has one cached scans `/proc/*/cwd` and looks up the new paths.
+- Replaced: the leader forwarded renamed directories every 500 ms, as a hint. `getcwd` was wrong for that long, and indefinitely after a lost hint.
+- Rejected: looking up every cached directory that has moved. Any two nodes that rename in one parent would meet the cycle above.
+- Kept: the rename waits for a round of notifications. A mount that has the directory cached scans `/proc/*/cwd` and its open directories, and
+  looks up the new paths. An overflowing batch, a missed round and a new stream each make it check all of them.
+
+The cycle is a proof that no daemon can be exact in that case. A mount with its own rename pending answers after 100 ms and finishes afterwards.
+
+The first version notified all clients, which by its pacing allows one thread 10 renames a second at 600 clients. Now the leader notifies only
+those that have locked something in the directory's inode group, and a client announces nothing for an inode whose lock it has never released.
+Such a rename costs 0 round trips, one without recipients 1, and any other 2.
+
+`ENOENT` comes from `d_invalidate` after a failed revalidation of the old name, even if the dentry has moved meanwhile. Only `EINTR` and `ENOMEM` avoid
+it, and they reach the caller. The kernel then always sends a second LOOKUP, during which the mount restores the dentry. Without that step,
+`getcwd_recovers_from_lookups_that_race_a_remote_rename` never recovered.
+
+A first attempt sent a thread's result through a Tokio channel after the thread had closed its descriptors, and the wake-up panicked with `EBADF`.
+
+## `seekdir`
+
+The documented shift in directories of over 8,192 entries was not the only one. In a directory of 600, a seek to `140` returned `150`: reading
+again after a removal overwrote the names of later offsets. An offset cannot encode a position in name order, so exactness needs every returned name.
+They now form an append-only log, which moves to a temporary file at 1 MiB.
+
+## Losses of exited threads
+
+`fsync` mapped the threads that had lost a change to processes after the fence, when `/proc` no longer had an exited one. The process is now recorded with
+a thread's first change in each transaction, from a 250 ms cache.
+
+## Cached sizes
 
 `copy_file_range` and `sendfile` have the same shape: both returned 0 on an old descriptor after a remote append, from the cached size. That
 is documented.

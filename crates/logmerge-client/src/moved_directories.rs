@@ -3,13 +3,17 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use logmerge_format::{InodeNumber, Key};
+use logmerge_format::{InodeGroup, InodeNumber};
 use logmerge_rpc::messages::{ClientMessage, DirectorySet, RequestId};
+use rangemap::RangeInclusiveSet;
 use tokio::time::timeout;
 
 use crate::client::Shared;
 use crate::state::State;
 use crate::{Client, Operation};
+
+/// Beyond this many ranges of private inodes, the lowest counts as shared (I12).
+const MAX_PRIVATE_RANGES: usize = 4096;
 
 #[derive(Default)]
 pub(crate) struct MovedDirectories {
@@ -19,12 +23,29 @@ pub(crate) struct MovedDirectories {
     unhandled: DirectorySet,
     /// The tick at which the current stream's unanswered `DirectoriesMoved` arrived.
     notification_tick: Option<u64>,
+    /// The inodes of this client's groups whose exclusive lock it has never given up.
+    private_inodes: RangeInclusiveSet<u64>,
+}
+
+impl MovedDirectories {
+    pub fn record_new_group(&mut self, group: InodeGroup) {
+        self.private_inodes.insert(InodeNumber::new(group, 0).0..=InodeNumber::new(group, u16::MAX).0);
+    }
+
+    pub fn record_release(&mut self, first: InodeNumber, last: InodeNumber) {
+        self.private_inodes.remove(first.0..=last.0);
+        if self.private_inodes.len() > MAX_PRIVATE_RANGES
+            && let Some(lowest) = self.private_inodes.first().cloned()
+        {
+            self.private_inodes.remove(lowest);
+        }
+    }
 }
 
 impl Operation<'_> {
-    /// Whether another client may have seen `inode`, which this operation has locked.
-    pub fn may_be_committed(&self, inode: InodeNumber) -> bool {
-        self.state.items.get_committed(&Key::for_inode(inode), self.state.tick) != Some(None)
+    /// Whether another client may have seen `inode`.
+    pub fn may_be_shared(&self, inode: InodeNumber) -> bool {
+        !self.state.moved_directories.private_inodes.contains(&inode.0)
     }
 }
 

@@ -91,7 +91,7 @@ impl FileSystem {
                 [Some(source), target.filter(|_| mode == RenameMode::Exchange)].map(|entry| {
                     Some(
                         entry
-                            .filter(|entry| entry.is_directory() && operation.may_be_committed(entry.inode))?
+                            .filter(|entry| entry.is_directory() && operation.may_be_shared(entry.inode))?
                             .inode,
                     )
                 });

@@ -72,6 +72,29 @@ async fn racing_directory_renames_form_no_cycle() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn rename_of_a_directory_waits_only_for_clients_that_may_have_seen_it() {
+    let (cluster, [renamer, reader, unrelated]) = start_cluster().await;
+    let parent = renamer.mkdir(ROOT, "parent", 0o755).await.unwrap().inode;
+    let directory = renamer.mkdir(parent, "0", 0o755).await.unwrap().inode;
+    renamer.commit().await.unwrap();
+    unrelated.mkdir(ROOT, "unrelated", 0o755).await.unwrap();
+    let latency = std::time::Duration::from_millis(10);
+    cluster.network().set_latency(latency..=latency);
+    let count_round_trips = async |name: &str, new_name: &str| {
+        // Takes the exclusive lock.
+        renamer.set_attributes(directory, Default::default()).await.unwrap();
+        let start_time = tokio::time::Instant::now();
+        renamer.rename(parent, name, parent, new_name, RenameMode::Replace).await.unwrap();
+        start_time.elapsed().as_millis() / (2 * latency.as_millis())
+    };
+    assert_eq!(count_round_trips("0", "1").await, 0);
+    reader.get_attributes(directory).await.unwrap();
+    assert_eq!(count_round_trips("1", "2").await, 2);
+    reader.close().await.unwrap();
+    assert_eq!(count_round_trips("2", "3").await, 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn listing_returns_each_unchanged_name_once_during_removals() {
     let (_cluster, [writer, reader]) = start_cluster().await;
     let names: Vec<_> = (0..10_000).map(|index| format!("{index:05}")).collect();

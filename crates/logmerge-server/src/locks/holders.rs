@@ -18,6 +18,8 @@ use super::holder_set::{HolderSet, LiveHolders, Slot, Slots};
 
 /// One step of the sweep takes about half a millisecond.
 const SWEEP_STEP_BOUNDARIES: usize = 4096;
+/// 8 KiB for each client. Groups share a bit only after 2^32 inodes.
+const GROUP_FILTER_WORDS: usize = 1024;
 
 /// Each set applies from its key up to the next key. Adjacent sets differ, the first is not empty, and the last is.
 type Boundaries = BTreeMap<Key, HolderSet>;
@@ -26,6 +28,13 @@ struct ClientLocks {
     slot: Slot,
     /// The ranges of the grants that no release has counted yet, each with its 1-based position on the stream.
     recent_grants: VecDeque<(u64, KeyRange)>,
+    /// One bit for each group in which the client has held a lock.
+    group_filter: Box<[u64; GROUP_FILTER_WORDS]>,
+}
+
+/// The word index and mask of `group` in a group filter.
+fn locate_group_bit(group: InodeGroup) -> (usize, u64) {
+    ((group.0 / 64) as usize % GROUP_FILTER_WORDS, 1 << (group.0 % 64))
 }
 
 #[derive(Default)]
@@ -76,6 +85,15 @@ impl Holders {
         self.is_covered(range, |holders| holders.get_mode(slot).is_some_and(|held| held.includes(mode)))
     }
 
+    /// Includes every client that has held a lock in `group` since its last report.
+    pub fn iter_group_users(&self, group: InodeGroup) -> impl Iterator<Item = ClientId> {
+        let (word_index, mask) = locate_group_bit(group);
+        self.by_client
+            .iter()
+            .filter(move |(_, locks)| locks.group_filter[word_index] & mask != 0)
+            .map(|(id, _)| *id)
+    }
+
     /// Whether all of `range` has been locked shared since it got `tag`.
     pub fn has_tag(&self, range: &KeyRange, tag: u64) -> bool {
         self.is_covered(range, |holders| holders.tag == tag)
@@ -106,7 +124,10 @@ impl Holders {
         let locks = self.by_client.entry(client_id).or_insert_with(|| ClientLocks {
             slot: self.slots.allocate_slot(client_id),
             recent_grants: VecDeque::new(),
+            group_filter: Box::new([0; _]),
         });
+        let (word_index, mask) = locate_group_bit(range.start.group());
+        locks.group_filter[word_index] |= mask;
         locks.recent_grants.extend(grant_number.map(|grant_number| (grant_number, range.clone())));
         let mut granted = SmallVec::<[(KeyRange, LockMode); 1]>::new();
         self.update_modes(client_id, range, |start, held| {

@@ -120,6 +120,11 @@ impl LockTable {
         self.contention.list_most_contended()
     }
 
+    /// Includes every client that has locked `inode` on its current stream.
+    pub fn iter_possible_users(&self, inode: InodeNumber) -> impl Iterator<Item = ClientId> {
+        self.holders.iter_group_users(inode.group())
+    }
+
     pub fn count_waiters(&self) -> usize {
         self.queue.len()
     }

@@ -1,4 +1,4 @@
-//! Tells every client of a renamed directory before that rename returns, so that mounts can update `getcwd`.
+//! Tells the clients that may be using a renamed directory before that rename returns, so that mounts can update `getcwd`.
 //!
 //! Announcements are batched into **rounds**. One round runs at a time and rounds are paced, so the number of messages is
 //! bounded whatever the rename rate. A client has at most one unanswered notification. It delays one round by the timeout,
@@ -16,6 +16,7 @@ const NOTIFICATIONS_PER_TICK: usize = 500;
 #[derive(Default)]
 struct Batch {
     directories: DirectorySet,
+    recipient_ids: BTreeSet<ClientId>,
     /// The last request of each announcing client.
     requests: BTreeMap<ClientId, RequestId>,
 }
@@ -38,7 +39,7 @@ pub(super) struct MovedDirectories {
     timeout: Duration,
     now: Duration,
     tick_notification_count: usize,
-    /// The connected clients. One that connects checks all its directories unasked.
+    /// The connected clients. One that connects checks all its directories unasked, and thereby locks them again.
     recipients: BTreeMap<ClientId, Recipient>,
     next_batch: Batch,
     round: Option<Round>,
@@ -60,7 +61,14 @@ impl MovedDirectories {
         self.record_answer(client_id);
     }
 
-    pub fn announce_move(&mut self, client_id: ClientId, request_id: RequestId, directory: InodeNumber) {
+    pub fn announce_move(
+        &mut self,
+        client_id: ClientId,
+        request_id: RequestId,
+        directory: InodeNumber,
+        recipient_ids: impl Iterator<Item = ClientId>,
+    ) {
+        self.next_batch.recipient_ids.extend(recipient_ids);
         self.next_batch.directories.add_all(DirectorySet::Listed(vec![directory]));
         self.next_batch.requests.insert(client_id, request_id);
         self.advance_rounds();
@@ -102,12 +110,10 @@ impl MovedDirectories {
     }
 
     fn start_round(&mut self) {
-        let Batch { directories, requests } = std::mem::take(&mut self.next_batch);
+        let Batch { directories, recipient_ids, requests } = std::mem::take(&mut self.next_batch);
         let mut awaited_ids = BTreeSet::new();
-        for (&client_id, recipient) in &mut self.recipients {
-            if requests.keys().all(|announcer_id| *announcer_id == client_id) {
-                continue;
-            }
+        for client_id in recipient_ids {
+            let Some(recipient) = self.recipients.get_mut(&client_id) else { continue };
             if *recipient == Recipient::Idle {
                 *recipient = Recipient::Notified;
                 awaited_ids.insert(client_id);
@@ -138,13 +144,13 @@ mod tests {
         let mut table = create_table(2);
         let create_reply = |last_request_id| (ClientId(0), ServerMessage::MovesAnnounced { last_request_id });
         let create_notification = |directories| (ClientId(1), ServerMessage::DirectoriesMoved(directories));
-        table.announce_move(ClientId(0), 1, InodeNumber(10));
+        table.announce_move(ClientId(0), 1, InodeNumber(10), (1..2).map(ClientId));
         assert_eq!(
             table.messages.split_off(0),
             [create_notification(DirectorySet::Listed(vec![InodeNumber(10)]))]
         );
         table.advance_time(TIMEOUT);
-        table.announce_move(ClientId(0), 2, InodeNumber(11));
+        table.announce_move(ClientId(0), 2, InodeNumber(11), (1..2).map(ClientId));
         table.record_answer(ClientId(1));
         assert_eq!(
             table.messages,
@@ -155,7 +161,9 @@ mod tests {
     #[test]
     fn burst_of_renames_costs_one_round_per_tick_and_drops_none() {
         let mut table = create_table(600);
-        (0..5000).for_each(|number| table.announce_move(ClientId(0), number, InodeNumber(number)));
+        (0..5000).for_each(|number| {
+            table.announce_move(ClientId(0), number, InodeNumber(number), (1..600).map(ClientId))
+        });
         (1..600).for_each(|id| table.record_answer(ClientId(id)));
         assert_eq!(table.messages.split_off(0).len(), 600);
         table.advance_time(TIMEOUT / 10);

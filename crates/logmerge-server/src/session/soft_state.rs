@@ -50,6 +50,10 @@ struct ClientState {
 }
 
 impl ClientState {
+    fn is_connected(&self) -> bool {
+        self.outgoing.as_ref().is_some_and(|outgoing| !outgoing.is_closed())
+    }
+
     /// Drops `message` if the stream has ended, since the client repeats its requests on its next stream.
     fn send_message(&self, message: ServerMessage) {
         if let Some(outgoing) = &self.outgoing {
@@ -222,7 +226,10 @@ impl SoftState {
                 self.locks.restart_revocation_deadlines(client_id, self.advanced_at)
             }
             ClientMessage::AnnounceMove { request_id, directory } => {
-                self.moved_directories.announce_move(client_id, request_id, directory)
+                let recipient_ids = self.locks.iter_possible_users(directory).filter(|id| {
+                    *id != client_id && self.clients.get(id).is_some_and(ClientState::is_connected)
+                });
+                self.moved_directories.announce_move(client_id, request_id, directory, recipient_ids)
             }
             ClientMessage::MovesHandled => self.moved_directories.record_answer(client_id),
             ClientMessage::WriterProbed { directory, is_writing } => {
@@ -330,9 +337,7 @@ impl SoftState {
     fn request_orphan_sweep(&mut self, now: Duration) {
         let next_id = ClientId(self.last_sweep.0.0 + 1);
         let mut clients = self.clients.range(next_id..).chain(self.clients.range(..next_id));
-        let is_connected =
-            |client: &ClientState| client.outgoing.as_ref().is_some_and(|outgoing| !outgoing.is_closed());
-        if let Some((client_id, client)) = clients.find(|(_, client)| is_connected(client)) {
+        if let Some((client_id, client)) = clients.find(|(_, client)| client.is_connected()) {
             client.send_message(ServerMessage::SweepOrphans);
             self.last_sweep = (*client_id, now);
         }
