@@ -45,7 +45,10 @@ That count alone was wider than P6: times stayed old for 4 s after the last chan
 | **Read unlocked only on evidence of two other recent, uncommitted writers** | A read without evidence probes 4 holders, then 32, and then revokes all |
 
 Only reads of the time pay: `churn` stayed at 2.92 leader packets per file and `shared-directory` at 9.58. With 100 writers, 100 reads caused no revocation
-and under 400 probes. A mount no longer locks the time speculatively in a directory that it writes concurrently, since that could now revoke every writer.
+and under 400 probes.
+
+A mount's speculative lock of the time, after 256 permission checks, could now revoke every writer. Omitting it for concurrent writers cost one more
+request per `open`, indefinitely, in a directory that another node had written once. They now try at 256, 1,024, 4,096 and so on.
 
 ## A delayed report can replace a newer one
 

@@ -22,8 +22,11 @@ pub struct DirectoryTimePolicy(Mutex<HashMap<InodeNumber, u32>>);
 
 impl DirectoryTimePolicy {
     pub fn should_lock_time(&self, directory: InodeNumber, file_system: &FileSystem) -> bool {
-        self.count_request(directory).is_multiple_of(REQUESTS_PER_LOCK)
-            && !file_system.is_concurrent_writer(directory)
+        let count = self.count_request(directory);
+        // The lock may revoke many other writers, so a concurrent writer backs off exponentially.
+        let is_backoff_over = count.is_power_of_two() && count.ilog2().is_multiple_of(2);
+        count.is_multiple_of(REQUESTS_PER_LOCK)
+            && (is_backoff_over || !file_system.is_concurrent_writer(directory))
             || !is_checking_permission(file_system.caller().id)
     }
 

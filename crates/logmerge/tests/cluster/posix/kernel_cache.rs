@@ -46,8 +46,9 @@ fn count_daemon_reads(cluster: &Cluster) -> u64 {
 
 #[test]
 fn cached_walk_needs_no_daemon() {
-    let cluster = Cluster::start("--mounts 1 --set lease=120s");
-    cluster.run_script("mkdir -p mnt/0/a/b/c/d; stat mnt/0");
+    let cluster = Cluster::start("--mounts 2 --set lease=120s");
+    // The other node leaves the time of `a` locked for concurrent writes.
+    cluster.run_script("mkdir -p mnt/0/a/b/c/d; : > mnt/1/a/first; : > mnt/0/a/second; stat mnt/0");
     let first_count = count_daemon_reads(&cluster);
     (0..1000).for_each(|_| assert!(cluster.get_path("mnt/0/a/b/c/d").is_dir()));
     // With a TTL of 0, each walk is 9 requests.
