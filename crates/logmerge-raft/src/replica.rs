@@ -334,12 +334,15 @@ impl<S: StateMachine> Replica<S> {
 
     /// Stops the replica and waits for its tasks. A leader first passes its leadership to another server.
     pub async fn shutdown(&self) {
+        /// A transfer takes a few round trips, whatever the lease. It never ends if the successor is stopping too.
+        const MAX_TRANSFER_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(1);
         let shared = &self.0.shared;
         if let Some(leadership) =
             shared.get_leadership().filter(|current| current.select_successor().is_some())
         {
             leadership.step_down();
-            let deadline = Instant::now() + shared.peers.timeouts.heartbeat_interval;
+            let deadline =
+                Instant::now() + shared.peers.timeouts.heartbeat_interval.min(MAX_TRANSFER_TIMEOUT);
             while Instant::now() < deadline
                 && self.get_leader_hint().is_none_or(|index| index == shared.identity.server_index)
             {
