@@ -3,7 +3,7 @@
 //! | Error | Cause |
 //! |---|---|
 //! | `ENOSPC`, `EAGAIN` | The leader refused the client credit for that reason. A mount never returns `EAGAIN` |
-//! | `ENOTCONN`, `ECONNABORTED` | The client is gone: it changes nothing afterwards, and is fenced after its last change |
+//! | `ENOTCONN`, `ECONNABORTED` | The client is gone: it changes or opens nothing afterwards, and is fenced after its last change |
 //! | `EIO` from a commit | A fence since the thread's previous commit, with a change to lose |
 //! | `EIO` from a change of a name | A fence since the thread's previous commit or change of a name; or one since the client changed the directory that it renames |
 //! | `EIO`, `ENOENT`, `ESTALE`, `ENODATA` | A fence during the request, which discards what its first system calls made |
@@ -13,8 +13,8 @@
 use std::collections::BTreeMap;
 
 use super::events::ClientEvents;
-use super::operations::{Operation, Process};
-use super::{Change, HistoryReport, Object, ObjectKind, Request, Response, ThreadId, ViolationKind};
+use super::operations::{NEVER, Operation, Process};
+use super::{ABSENT, Change, HistoryReport, Object, ObjectKind, Request, Response, ThreadId, ViolationKind};
 
 /// The events of one kind that can still explain an error.
 #[derive(Clone, Copy, Default)]
@@ -98,9 +98,11 @@ impl ErrorChecker<'_> {
         };
         match (errno, operation.request) {
             (libc::ENOTCONN | libc::ECONNABORTED, _) => {
+                let last_use = process.operations.iter().rfind(|other| needs_running_client(other));
                 let last_change = process.operations.iter().rfind(|other| other.is_successful_change());
                 let last_change_time = last_change.map_or(0, |change| change.invoke_time);
-                last_change_time <= end_time && has_fence_between(last_change_time, super::operations::NEVER)
+                last_use.is_none_or(|other| other.invoke_time <= end_time)
+                    && has_fence_between(last_change_time, NEVER)
             }
             (libc::EIO, Request::Commit) => take_loss(&mut thread.commit_fences),
             (_, Request::Commit) => false,
@@ -121,6 +123,16 @@ impl ErrorChecker<'_> {
             }
             _ => false,
         }
+    }
+}
+
+/// Whether the response cannot have come from the kernel's caches.
+fn needs_running_client(operation: &Operation) -> bool {
+    match (operation.request, operation.response) {
+        (Request::Read(object), Some(&Response::Value(value))) => {
+            value != ABSENT && object.kind() != ObjectKind::Mode
+        }
+        _ => operation.is_successful_change(),
     }
 }
 

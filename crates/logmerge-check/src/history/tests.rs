@@ -222,6 +222,8 @@ fn disconnected_client_is_fenced_and_changes_nothing_afterwards() {
     for (call_count, fence_time) in [(2, None), (2, Some(5)), (3, Some(100))] {
         assert_eq!(check_calls(&calls[..call_count], fence_time), [UnexpectedError]);
     }
+    let [write, failed_read, _] = calls;
+    assert_eq!(check_calls(&[write, failed_read, (1, READ, Value(7))], Some(100)), [UnexpectedError]);
 }
 
 #[test]
