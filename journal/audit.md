@@ -93,4 +93,27 @@ Reading the code of transfers, partial lock requests, relaying and leaf deltas f
 | ff252a8 | A pause between cancelled `fsck` runs | Sound: the assertion is unchanged |
 | 0ee4e77, 1f87d52, 691a478 | More faults, latency and checks | Stricter |
 
-`logmerge faults check` still accepts `ENOSPC`, `EAGAIN` and `ENOTCONN` without a cause. The audit's checker requires one, and found none missing.
+## Second reading of the audit's two corrections
+
+The reader wrote neither the simulation nor d887a0c.
+
+| Correction | Judgment |
+|---|---|
+| Only seeds with stores of at most 40 MiB may return `ENOSPC` | Sound: it only removes accepted results, and changes no random draw. Incomplete in two ways. The lock workload still accepted `ENOSPC` in every seed, which is now corrected. And half of all seeds have such stores, where any `ENOSPC` passed; the history check below now covers those, but the model and lock workloads still go by the store size |
+| The stall check skips only seeds that returned `ENOSPC` | Sound and stricter. It is coarse, since one `ENOSPC` exempts every request of the seed; 500 seeds return 23 in all, so few are exempt. It could also fail a correct seed, whose request waits over two leases for space and then succeeds. None of seeds 0 to 499 does, so it was left |
+
+## Causes of errors
+
+`logmerge faults check` accepted `ENOSPC`, `EAGAIN` and `ENOTCONN` without a cause, and any number of `EIO`s after one fence. The leader now logs
+each refusal of credit with its figures, and `history/errors.rs` matches each error with its own event. Simulation seeds 0 to 499 (23 `ENOSPC`, 48
+`EAGAIN`, 16 `EIO`) passed at the first attempt. So did three runs of `faults run`, one with 48 MiB stores: 115 faults, 28 `EIO`, 8 `ENOSPC` and
+155 disconnections.
+
+| Planted bug | Seeds of 0 to 199 that fail | By |
+|---|---|---|
+| A commit reports one loss twice | 1 | `UnexpectedError` |
+| A full backlog gives `ENOSPC` | 4 | `UnexpectedError` |
+| The leader refuses at the soft limit | 5 | `EarlyRefusal` |
+| A full backlog gives `ENOTCONN` | 1 | Not the history check: the thread stops, and its client closes later. So now no read of a file may follow either, which a unit test covers |
+
+The figures of a refusal are the leader's own, and a mount that crashes looks like one that was killed; only `faults run` tells those apart.

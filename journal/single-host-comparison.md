@@ -54,9 +54,29 @@ An idle mount has an RSS of 23 to 24 MiB. The highest peak in these runs was 262
 ## mdtest
 
 One run of `mdtest -F -n 1000` at 4bbb544, with 24 ranks on 24 mounts of the 32-core development host (Linux 7.3). It lasts under a second per phase and
-does not sync, so it mostly measures the clients' caches. The attempt on MooseFS printed no result and was not diagnosed, so there is no comparison yet.
+does not sync, so it mostly measures the clients' caches. With Open MPI, the attempt on MooseFS in a network namespace printed nothing.
 
 | Per second | Create | Stat | Remove |
 |---|---|---|---|
 | Private directories (`-u`) | 108,700 | 204,500 | 131,300 |
 | One shared directory | 15,800 | 146,400 | 109,200 |
+
+MPICH works there. mdtest refuses `-N` with several `-d` paths, so each rank is given its own mount instead. `-N 1` then makes each phase run on
+another mount than the last, and an `fsync` of the root puts the commit inside each phase's time:
+
+```sh
+mpiexec -launcher fork -n 24 sh -c 'mdtest -F -n 1000000 -W 5 -N 1 [-u] -d mnt/$PMI_RANK/test --run-cmd-after-phase="sync mnt/$PMI_RANK"'
+```
+
+These single runs of mdtest 4.2.0+dev were made at a load average of 90 to 150 on 32 cores, so they show only large differences. CephFS ran with `-W 1`.
+
+| Per second | Create | Stat | Open | Remove |
+|---|---|---|---|---|
+| Private directories: logmerge | 38,400 | 58,600 | 47,200 | 12,400 |
+| MooseFS | 6,300 | 14,200 | 9,700 | 5,800 |
+| CephFS, 8 ranks with distributed pinning | 560 | 810 | 1,800 | 630 |
+| One directory: logmerge | 4,100 | 3,100 | 4,900 | 1,500 |
+| MooseFS | 7,300 | 16,100 | 9,800 | 8,400 |
+| CephFS, 1 rank | 660 | 740 | 3,900 | 400 |
+
+We lose every phase in one directory, presumably because nearly every name needs its own lock transfer.

@@ -135,16 +135,22 @@ impl<B: Backend> Checker<B> {
     }
 
     /// Looks up and reads a file that another client has just written, for a handoff that arrived at `arrival`.
+    /// Unless the file was renamed after its write, `writer` may have committed the create alone.
     pub async fn check_remote_file(
         &mut self,
         file: &ExpectedFile,
         writer: UncommittedWriter,
+        is_renamed: bool,
         arrival: Instant,
     ) -> Checked {
         let lookup = self.backend.get_file_size(&file.path);
         let size_bytes =
             self.statistics.run_first_access(Operation::FirstLookup, &file.path, writer, lookup).await?;
         self.statistics.record_latency(Operation::FirstLookupQueued, arrival);
+        if let Some(writer) = writer.filter(|_| size_bytes == 0 && !is_renamed) {
+            self.record_missing_change("size 0", &file.path, writer);
+            return Err(Failed);
+        }
         self.check_equal("size", &file.path, file.size_bytes as u64, size_bytes)?;
         self.check_contents(file).await
     }

@@ -143,6 +143,7 @@ async fn lost_host_does_not_excuse_the_wrong_answers_of_a_live_host() {
         ("churn --keep --rate 200", Fault::LostRename, "FirstLookup failed"),
         ("churn --rate 100", Fault::LostSharedUnlink, "wrong presence in the final listing"),
         ("shared-directory --keep --rate 100", Fault::LostUnlink, "wrong existence after delete"),
+        ("shared-directory --keep --rate 100", Fault::StaleSize, "wrong size 0"),
         ("pipeline --keep --rate 20", Fault::LostRename, "wrong existence after remote write"),
     ];
     let check_case = async |(workload, fault, expected): (&str, Fault, &str)| {

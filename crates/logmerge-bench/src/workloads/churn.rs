@@ -234,7 +234,7 @@ impl<B: Backend> Workload<B> for Churn {
         let (file, mut writer) =
             (FilePlan::new(&context.run, request.unit).file, request.get_uncommitted_writer());
         if request.action == Action::Read {
-            return context.checker.check_remote_file(&file, writer, arrival).await;
+            return context.checker.check_remote_file(&file, writer, true, arrival).await;
         }
         if is_audited(request.unit) {
             context.checker.check_contents_from(&file, writer.take()).await?;

@@ -144,7 +144,7 @@ impl<B: Backend> Workload<B> for Pipeline {
         match request.action {
             Action::Compute => {
                 checker
-                    .check_remote_file(&plan.scripts[1], request.get_uncommitted_writer(), arrival)
+                    .check_remote_file(&plan.scripts[1], request.get_uncommitted_writer(), false, arrival)
                     .await?;
                 checker.check_contents(&plan.scripts[0]).await?;
                 for (path, target) in &plan.symlinks {

@@ -76,7 +76,7 @@ impl<B: Backend> Workload<B> for SharedDirectory {
         arrival: Instant,
     ) -> Checked {
         let (_, file) = plan_file(&context.run, request.unit);
-        context.checker.check_remote_file(&file, request.get_uncommitted_writer(), arrival).await?;
+        context.checker.check_remote_file(&file, request.get_uncommitted_writer(), false, arrival).await?;
         context.checker.remove_file(Operation::UnlinkRemote, &file.path).await
     }
 

@@ -31,6 +31,33 @@ fn reserve_port() -> tokio::net::TcpSocket {
     socket
 }
 
+/// Host 1 forwards the handoffs from hosts 0 to 31 to host 33. The run ends only if each is answered.
+#[test]
+fn handoffs_through_a_silent_host_are_repeated() {
+    let (cluster, socket) = (Cluster::create_directory(), reserve_port());
+    let [first, mut silent, survivors @ ..]: [_; 34] = std::array::from_fn(|index| {
+        let arguments = format!(
+            "bench churn --rate 4000 --time-scale 0.001 --duration 8 --json --mounts . --runtime-threads 1 \
+             --host-count 34 --host-index {index} --host-timeout 6 --coordinator {}",
+            socket.local_addr().unwrap()
+        );
+        cluster
+            .create_command(&arguments)
+            .env_remove("LOGMERGE_CONFIG")
+            .stdout(Stdio::piped())
+            .spawn()
+            .unwrap()
+    });
+    wait_until(|| !cluster.run_script("ls bench-*/node-0001/work || true").is_empty());
+    kill_process(Pid::from_child(&silent), Signal::STOP).unwrap();
+    let output = first.wait_with_output().unwrap();
+    silent.kill().and_then(|()| silent.wait()).unwrap();
+    assert!(output.status.success() && survivors.into_iter().all(|mut host| host.wait().unwrap().success()));
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(report["lost_hosts"][0]["host_index"], 1);
+    assert!(report["latencies"]["handoff_transit"]["max_ms"].as_f64() > Some(1_400.0));
+}
+
 /// Host 3 exits and host 4 becomes silent, each together with its mount, which loses its uncommitted changes.
 #[test]
 fn benchmark_on_several_hosts_survives_dead_clients() {
