@@ -63,13 +63,14 @@ old mode for a concurrent check; that was not reproduced. The added table lookup
 The documents promised more than is true in four places, and were corrected:
 
 - `sendfile` on an open file returned old data while its daemon was stopped past the lease. It reads cached pages without a request, as a
-  mapping does. This is an exception to P1 that a stopped process cannot prevent; a separate process that invalidates pages could.
+  mapping does. This is an exception to P1 that a stopped process cannot prevent; a separate process that invalidates pages could, and
+  [now does](kernel-file-size.md).
 - "Several nodes writing at once" was undefined. With two nodes creating a file in turn every 0.3 s, a third saw old directory times from
   the 18th create on, and for 3.9 s after one of them had stopped.
 - `fsync` of an unrelated directory succeeded in a process whose exited thread had lost a change: `/proc` no longer names its process.
 - A call on a full file system can wait three leases for `ENOSPC`.
 
-**`lseek(SEEK_END)` returned a wrong size after a remote `truncate`. Open, and documented.** It happened once in 1,520 calls at 4bbb544, while
+**`lseek(SEEK_END)` returned a wrong size after a remote `truncate`. [Fixed later](kernel-file-size.md).** It happened once in 1,520 calls at 4bbb544, while
 four other processes of that node called `fstat`. The inferred cause is the same discarded reply. A refresh after every change of
 size would cost a thread for each `stat` of a growing file, and was not tried.
 

@@ -22,7 +22,8 @@ What removing the timeout exposed:
 | A node that renamed directories in a loop was fenced. Wrong guess: the page cache again | Each rename renewed the expiry of the cached name | A rename copies the expiry. An overdue revocation now logs what it waits for |
 | The model test hung | My range invalidation waited for a page that its own WRITE had locked, after `fcntl` added `O_APPEND` | Such an append is a write through the page cache |
 
-Not closed: in legacy mode a READ can still overtake a WRITE that the kernel has not queued yet. It was not observed after the change.
+Not closed: in legacy mode a READ can still overtake a WRITE that the kernel has not queued yet. It was
+[reproduced and fixed later](kernel-file-size.md).
 
 ## `close` and `flock`
 
@@ -73,7 +74,7 @@ a thread's first change in each transaction, from a 250 ms cache.
 ## Cached sizes
 
 `copy_file_range` and `sendfile` have the same shape: both returned 0 on an old descriptor after a remote append, from the cached size. That
-is documented.
+was [fixed later](kernel-file-size.md).
 
 ## Runs by hand
 

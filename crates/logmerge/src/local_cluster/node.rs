@@ -83,7 +83,8 @@ impl Node<'_> {
     /// Removes the mount that this node's process left when it was killed.
     pub(super) fn detach_dead_mount(&self) -> anyhow::Result<()> {
         if self.role == NodeRole::Mount && is_mounted(&self.get_mount_point())? {
-            unmount_file_system(&self.get_mount_point(), UnmountFlags::DETACH)?;
+            // `FORCE` ends the connection even if a killed thread that waits for a page still has it open.
+            unmount_file_system(&self.get_mount_point(), UnmountFlags::DETACH | UnmountFlags::FORCE)?;
         }
         Ok(())
     }

@@ -1,0 +1,87 @@
+# The kernel's copy of a file's size, and pages past the lease
+
+Linux 7.3, debug builds, on a 32-core host with a load average of 40 to 100, so rates are only indicative. The kernel source that was read is 6.12.
+
+## The problem
+
+Each of these was reproduced before the change. The tests are `posix/sizes.rs`, `posix/lease_expiry.rs` and `mappings::mapping_shows_a_write_*`.
+
+| Wrong answer | Cause in the kernel | Frequency |
+|---|---|---|
+| `sendfile` and `copy_file_range` returned 0, and a page fault failed, after a remote append | `filemap_splice_read`, `generic_copy_file_checks` and `filemap_fault` compare with `i_size` before they call the file system | Always |
+| `lseek(SEEK_END)` returned 16,014 for 3,922 | It reads `i_size` after a GETATTR, whose reply is discarded if `attr_version` rose meanwhile | Not in 500 rounds; within 10,000 |
+| Old pages and sizes with the mount process stopped or killed | No request is sent | Always |
+| Legacy mode: a mapping missed a `write` | `fuse_fill_write_pages` unlocks a cached page before it sends WRITE | 49 in 20,000 |
+
+## What a daemon can do to `i_size`
+
+- `FUSE_NOTIFY_STORE` raises it unconditionally. Wrong guess: with a length of 0. `fuse_write_update_attr` needs `written > 0`. A real byte would
+  overwrite a cached page, but the size is set before the copy, so one byte at the null address raises the size and fails with `EFAULT`.
+- Only replies lower it. Those to GETATTR, LOOKUP and a short READ can be discarded. Those to SETATTR and `O_TRUNC` cannot, even when they are outdated.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Implement COPY_FILE_RANGE | Useless: the length is clamped first |
+| Raise to an upper bound at each revocation | Rejected from the source. A thread that has just found its attributes or the last page valid then reads the bound, so `stat` returns 2^63 or a read returns padding. An append leaves the position at the bound |
+| Announce each new size to the nodes that read the file | Right, since `i_size` takes only real values. But one forgotten `less` costs every append two round trips |
+| **Announce, and give an idle read-only node the bound** | Kept. The idle time is the grace period that the second option lacks |
+| Announce to write-only descriptors too | Would fix the position after `O_APPEND`. Rejected: each append to a shared log would cost a message for each writer |
+
+An announcement needs no commit: a size that is lost with its writer is only too large. Before a reply whose result depends on the size, the mount
+compares the true size with the largest that the kernel may have, and repeats `statx` on its own mount if that is larger.
+
+Appends of 100 bytes a second on loopback, one run of 4 s each:
+
+| On another node the file is | Before | After |
+|---|---|---|
+| Closed | 19,200 | 20,000 |
+| Open read-only and idle | 21,300 | 22,300 |
+| Read once a second | 20,000 | 18,400 |
+| Open `O_RDWR` | 21,500 | 2,000 |
+
+Opening, reading and closing a small file sends no notification (`strace`).
+
+## What the stress runs exposed
+
+| Symptom | Cause | Change |
+|---|---|---|
+| With `futimens` on the reading node, 18 of 8,000 rounds stopped short | The client replaced an announced size by its cached one, which after an early release was its own uncommitted item | The cached size counts only under the lock |
+| The same test took over 6 minutes | A refresh waited for a SETATTR caller, which waited for the page of the READ that needed the refresh | `wchan` shows that a thread waits for a page, without privileges |
+| The mapping test failed in the default mode too | See "Races in the kernel" | Further opens keep the pages, and a change of size no longer drops them |
+
+Afterward, on mounts of an unprivileged user, with 16 files at once and in each kernel mode, these gave no wrong answer:
+
+- 100,000 remote extensions and truncations, each checked with one of five calls while 16 threads call `fstat`.
+- 100,000 such changes checked with `lseek` on a write-only descriptor.
+- 100,000 appends, followed by `sendfile` or `read` (over a million calls).
+
+## The watchdog
+
+A stopped process cannot invalidate anything, so a second process does. It adds 1.5 MiB of anonymous memory; its RSS of 7.5 MiB is mostly the shared binary.
+
+- `invalidate_inode_pages2_range` stops at the first page that an unanswered READ has locked, and later pages stay cached. So a blocked range is divided
+  among further threads until each blocked part is one page.
+- It has a cloned device. A duplicated descriptor would keep the dead process's requests alive. After that death it answers `ENOTCONN` until it has finished.
+- Rejected: sending `SIGCONT`, which does nothing under a debugger, and killing the mount, which would lose uncommitted changes in a server outage.
+
+What it cannot do:
+
+- If it is frozen too, nothing runs. A mapped page is read with no kernel code at all, and neither `filemap_fault` nor `filemap_splice_read` reads a clock.
+- A modified page is unmapped but stays cached until its writeback is answered, and `splice` reads a valid page without its lock.
+- It leaves the size of a file with an `O_APPEND` descriptor alone while the mount process lives. Otherwise an append during any long outage would end at
+  position 2^63, or raise `SIGXFSZ`.
+- If both processes are killed while a notification waits for a page, that thread keeps the device open, and its READ is never failed. This was reproduced.
+  `umount -f` ends it, and `cluster down` forces the unmount.
+
+## Races in the kernel
+
+- **A stale TLB entry.** After a mismatch, a read of `/proc/self/mem` gave the new byte and a later load still gave the old one. Inferred: one thread has cleared
+  the page table entry and not yet flushed, while another finds the page unmapped, drops it and returns. With two threads opening the file and two faulting, this
+  happened in 0 of 192,848 writes in the default mode and in 4 of 146,643 in legacy mode, where no other kind of mismatch remained. There, each reply with a new
+  mtime drops the pages. Turning off `FUSE_AUTO_INVAL_DATA` would end that, but a plain `read` past the lease would then depend on the watchdog.
+- **Padding.** A cached read takes a reference to the last page and then reads `i_size`. If the page is dropped and the size raised in between, it returns zeros. A raise
+  waits for the thread that last read that page, but a thread that found it cached is unknown. Not observed.
+- **`O_TRUNC`** sets the size to 0 a second time, under the inode's lock and without a request. A raise is lost if it comes while the caller waits for that lock, until
+  the next announcement or attribute reply. Not observed.
