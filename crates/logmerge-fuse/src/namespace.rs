@@ -28,7 +28,7 @@ impl Context {
             Box::pin(self.restore_dentry(directory)).await;
         }
         let (attributes, file) = result?;
-        self.state.sizes.record_reply(self.thread_id(), &attributes);
+        self.prepare_attribute_reply(&attributes).await;
         if let Some(file) = file {
             self.state.retries.pin_file(self.thread_id(), file);
         }
@@ -69,7 +69,7 @@ impl Context {
             result = self.file_system.get_attributes_for_walk(inode, true).await;
         }
         if let Ok((attributes, _)) = &result {
-            self.state.sizes.record_reply(self.thread_id(), attributes);
+            self.prepare_attribute_reply(attributes).await;
             self.refresh_permissions(attributes, true).await;
         }
         match result.map(|(attributes, _)| attributes) {

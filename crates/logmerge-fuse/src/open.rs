@@ -85,6 +85,12 @@ impl Context {
         ))
     }
 
+    pub fn find_usable_file(&self, inode: InodeNumber) -> Option<File> {
+        self.state.files.find_map(|OpenFile { file, .. }| {
+            (file.inode() == inode && file.check_usable().is_ok()).then(|| file.clone())
+        })
+    }
+
     async fn restore_size(&self, file: &File) -> Result<()> {
         self.synchronize_size(file, file.get_size().await?).await.map(drop)
     }

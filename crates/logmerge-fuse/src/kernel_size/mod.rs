@@ -128,12 +128,19 @@ impl KernelSizes {
     }
 
     /// Records a reply that the kernel discards if another change of the inode overlaps it.
-    pub fn record_reply(&self, thread_id: u32, attributes: &Attributes) {
-        if attributes.file_type == FileType::Regular {
-            let mut table = self.lock_table();
-            table.record_request(thread_id, attributes.inode);
-            table.get_bounds(attributes.inode).add_size(attributes.size_bytes);
+    /// Returns whether it may change the size of a file that has been open for reading.
+    pub fn record_reply(&self, thread_id: u32, attributes: &Attributes) -> bool {
+        if attributes.file_type != FileType::Regular {
+            return false;
         }
+        let mut table = self.lock_table();
+        table.record_request(thread_id, attributes.inode);
+        table.get_bounds(attributes.inode).add_size(attributes.size_bytes);
+        table.open_inodes.get(&attributes.inode).is_some_and(|open_inode| {
+            open_inode.slot_index.is_some()
+                && (open_inode.bounds.min_bytes < open_inode.bounds.max_bytes
+                    || open_inode.running_raise_count > 0)
+        })
     }
 
     /// Changes with each announcement for `inode`, while it is open.

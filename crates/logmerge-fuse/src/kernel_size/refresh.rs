@@ -2,10 +2,11 @@
 
 use std::io;
 use std::os::fd::BorrowedFd;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Instant;
 
-use logmerge_fs::{Error, File, InodeNumber, ReadMode, Result};
+use logmerge_fs::{Attributes, Error, File, InodeNumber, ReadMode, Result};
 use rustix::fs::{AtFlags, StatxFlags};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -29,6 +30,19 @@ impl Drop for RefreshGuard<'_> {
     }
 }
 
+/// A thread that changes the size then zeros the last page past that size, whichever page it finds by then. So the file
+/// must not grow until the thread has finished.
+struct RefreshThreadGuard(SizeHandle);
+
+impl Drop for RefreshThreadGuard {
+    fn drop(&mut self) {
+        let SizeHandle { sizes, inode, .. } = &self.0;
+        sizes.lock_table().get_open_inode(*inode).refresh_thread_count -= 1;
+        sizes.refresh_count.fetch_sub(1, Ordering::Relaxed);
+        sizes.size_updated.notify_waiters();
+    }
+}
+
 /// Requests the attributes, after which the kernel discards every older reply. Returns the kernel's size.
 fn update_kernel_size(descriptor: BorrowedFd<'_>) -> io::Result<u64> {
     let get_status =
@@ -41,10 +55,30 @@ impl KernelSizes {
     /// Called before a write and before a release, either of which could make the kernel discard every reply of a refresh.
     pub async fn wait_for_refresh(&self, inode: InodeNumber) {
         if self.refresh_count.load(Ordering::Relaxed) > 0 {
-            let refresh_end =
-                self.wait_until(|table| table.open_inodes.get(&inode).is_none_or(|open| !open.is_refreshing));
+            let refresh_end = self.wait_until(|table| {
+                table
+                    .open_inodes
+                    .get(&inode)
+                    .is_none_or(|open| !open.is_refreshing && open.refresh_thread_count == 0)
+            });
             let _ = Box::pin(timeout(self.lease / SHORT_WAITS_PER_LEASE, refresh_end)).await;
         }
+    }
+
+    /// Called before a release.
+    pub async fn wait_for_refresh_threads(&self, inode: InodeNumber) {
+        self.wait_for_refresh(inode).await;
+        let is_finished = |table: &mut super::SizeTable| {
+            table.open_inodes.get(&inode).is_none_or(|open| open.refresh_thread_count == 0)
+        };
+        let _ = timeout(self.lease / 4, self.wait_until(is_finished)).await;
+    }
+
+    fn register_refresh_thread(self: &Arc<Self>, inode: InodeNumber) -> RefreshThreadGuard {
+        let mut table = self.lock_table();
+        table.get_open_inode(inode).refresh_thread_count += 1;
+        self.refresh_count.fetch_add(1, Ordering::Relaxed);
+        RefreshThreadGuard(self.add_handle(&mut table, inode))
     }
 
     fn get_max_bytes(&self, inode: InodeNumber) -> u64 {
@@ -57,6 +91,18 @@ impl KernelSizes {
 }
 
 impl Context {
+    /// Called before a LOOKUP or GETATTR reply. If that would change the size of a file that is open for reading, this
+    /// process changes it first, since it cannot wait for another thread (see [`RefreshThreadGuard`]).
+    pub async fn prepare_attribute_reply(&self, attributes: &Attributes) {
+        if self.state.sizes.record_reply(self.thread_id(), attributes)
+            && !self.state.own_threads.contains(self.thread_id())
+            && let Some(file) = self.find_usable_file(attributes.inode)
+            && let Err(error) = Box::pin(self.synchronize_size(&file, attributes.size_bytes)).await
+        {
+            tracing::debug!(%error, "size synchronization failed");
+        }
+    }
+
     /// Gives the kernel a size that `file` has had since `size_bytes` was read. The watchdog leaves it unchanged until the
     /// result is dropped.
     pub async fn synchronize_size(&self, file: &File, size_bytes: u64) -> Result<SizeHandle> {
@@ -108,10 +154,6 @@ impl Context {
                 );
                 return Err(Error::new(libc::EIO, message));
             }
-            if attempt_count == 1 {
-                // The next release now invalidates pages, and so waits for this refresh.
-                file.read_slices(0, 0, ReadMode::CachedPages).await?;
-            }
             attempt_count += 1;
             sizes.wait_for_unapplied_replies(inode).await;
             let start_attempt = |table: &mut super::SizeTable| {
@@ -120,7 +162,7 @@ impl Context {
                 open_inode.running_raise_count == 0
             };
             sizes.wait_until(start_attempt).await;
-            let kernel_bytes = self.read_updated_size(inode).await.unwrap_or_else(|error| {
+            let kernel_bytes = self.read_updated_size(file).await.unwrap_or_else(|error| {
                 // The mount is detached. The reply to the current request still lowers the size, unless it is discarded.
                 tracing::warn!(%inode, %error, "size refresh failed");
                 0
@@ -134,13 +176,21 @@ impl Context {
 
     /// A thread that lowers the size then waits for the pages that the current request has locked. So further threads are
     /// started until one finds the size lowered.
-    async fn read_updated_size(&self, inode: InodeNumber) -> io::Result<u64> {
+    async fn read_updated_size(&self, file: &File) -> io::Result<u64> {
         let (mut threads, mut delay) = (JoinSet::new(), POLL_INTERVAL);
         loop {
-            let (state, thread_id) = (self.state.clone(), self.thread_id());
-            threads.spawn(async move { state.with_kernel_inode(inode, thread_id, update_kernel_size).await });
+            let (state, file, thread_id) = (self.state.clone(), file.clone(), self.thread_id());
+            let guard = state.sizes.register_refresh_thread(file.inode());
+            // The inner task outlives `threads`.
+            let task = tokio::spawn(async move {
+                let _guard = guard;
+                // The next release now invalidates pages, and so waits for the guard.
+                file.read_slices(0, 0, ReadMode::CachedPages).await?;
+                state.with_kernel_inode(file.inode(), thread_id, update_kernel_size).await
+            });
+            threads.spawn(task);
             if let Ok(Some(result)) = timeout(delay, threads.join_next()).await {
-                return result?;
+                return result??;
             }
             delay *= 2;
         }

@@ -61,6 +61,7 @@ pub struct OpenInode {
     pub idle_announcement_count: u32,
     pub idle_start_time: Option<Instant>,
     pub is_refreshing: bool,
+    pub refresh_thread_count: u32,
 }
 
 /// The size of `inode` must not change until the caller has processed this reply.

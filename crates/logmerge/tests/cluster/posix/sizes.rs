@@ -177,6 +177,30 @@ fn idle_reader_stops_costing_messages_and_still_finds_the_true_end() {
     });
 }
 
+/// Each pause makes the size unbounded. The thread that lowers it must not zero a page that was read after a later append.
+#[test]
+fn readers_that_resume_during_appends_get_no_zeros() {
+    run_in_each_kernel_mode("--set lease=4s", |_, [first, second, _]| {
+        let writers = ["a", "b", "c", "d"].map(|name| File::create(first.join(name)).unwrap());
+        let readers = ["a", "b", "c", "d"].map(|name| File::open(second.join(name)).unwrap());
+        let append_byte = |index: usize, _| {
+            (&writers[index]).write_all(&[1]).unwrap();
+            std::thread::sleep(std::time::Duration::from_millis(1));
+        };
+        let follow_file = |index: usize| {
+            let mut offset = 0;
+            for _ in 0..get_round_count(500) / 10 {
+                std::thread::sleep(std::time::Duration::from_millis(150));
+                let contents = read_with_sendfile(&readers[index], offset, MAX_READ_BYTES).unwrap();
+                assert!(!contents.contains(&0), "offset={offset}, contents={contents:?}");
+                offset += contents.len() as u64;
+            }
+            assert!(offset > 0);
+        };
+        run_with_background(4, append_byte, || drop(super::run_threads(4, follow_file)));
+    });
+}
+
 #[test]
 fn readable_descriptor_appends_at_its_reported_position_across_a_failover() {
     run_in_each_kernel_mode("", |cluster, [first, second, _]| {
