@@ -338,7 +338,7 @@ impl Committer {
         state.last_commit_tick = state.advance_tick();
         state.finish_early_releases();
         state.answer_revocations();
-        state.release_committed_names(changes);
+        state.expire_deleted_names(changes);
         state.return_credit(transaction.contents.credit);
     }
 }

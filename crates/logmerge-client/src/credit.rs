@@ -34,6 +34,8 @@ struct KindState {
 pub(crate) struct CreditAccount {
     /// Received and not spent.
     pub available: Credit,
+    /// Of committed transactions. It is returned with the next lease renewal or credit request.
+    committed: Credit,
     kinds: [KindState; 3],
     /// The leader has asked for all credit since its last grant, so returns are not deferred.
     is_revoked: bool,
@@ -106,12 +108,23 @@ impl State {
             let desired_bytes =
                 (state.desired_bytes * 2).min(max_bytes).max(MIN_REQUEST_BYTES).max(required_bytes);
             (state.requested_bytes, state.desired_bytes) = (Some(required_bytes), desired_bytes);
+            self.return_committed_credit();
             self.send(&ClientMessage::RequestCredit { kind, required_bytes, desired_bytes });
         }
     }
 
-    pub fn return_credit(&self, credit: Credit) {
-        self.queue_message(&ClientMessage::ReturnCredit(credit), !self.credit.is_revoked);
+    pub fn return_credit(&mut self, credit: Credit) {
+        add_credit(&mut self.credit.committed, credit);
+        if self.credit.is_revoked || self.credit.committed.iter().sum::<u64>() >= MIN_REQUEST_BYTES {
+            self.return_committed_credit();
+        }
+    }
+
+    pub fn return_committed_credit(&mut self) {
+        let credit = std::mem::take(&mut self.credit.committed);
+        if credit != Credit::default() {
+            self.queue_message(&ClientMessage::ReturnCredit(credit), !self.credit.is_revoked);
+        }
     }
 
     /// Returns the unspent credit now, and starts the commit that returns the rest.
@@ -125,6 +138,7 @@ impl State {
     /// The credit that the client has received and not returned.
     pub fn compute_held_credit(&self) -> Credit {
         let mut held = self.credit.available;
+        add_credit(&mut held, self.credit.committed);
         add_credit(&mut held, self.items.open.credit);
         if let Some(frozen) = &self.items.frozen {
             add_credit(&mut held, frozen.contents.credit);

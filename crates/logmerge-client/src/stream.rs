@@ -201,6 +201,7 @@ impl State {
                     self.finish_announcement(request_id, announcement, is_watched);
                 }
             }
+            ServerMessage::DirectoryWalked(directory) => self.commit_for_walker(directory),
             ServerMessage::SweepOrphans => self.signals.sweep_requested.notify_one(),
             message => tracing::warn!(?message, "unexpected message from the leader"),
         }

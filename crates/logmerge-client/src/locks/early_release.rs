@@ -12,7 +12,7 @@
 use std::time::Duration;
 
 use logmerge_format::KeyRange;
-use logmerge_rpc::messages::{LockMode, ReleasedLocks};
+use logmerge_rpc::messages::{LockMode, Release, ReleasedLocks};
 
 use super::release::{Restriction, is_permitted};
 use crate::state::State;
@@ -70,7 +70,11 @@ impl State {
     pub fn repeat_early_releases(&mut self) {
         if !self.early_releases.is_empty() {
             let EarlyReleases { restrictions, released, .. } = &self.early_releases;
-            self.send_release(None, restrictions.clone(), Vec::new(), released.transaction_number);
+            self.send_release(Release {
+                ranges: restrictions.clone(),
+                awaited_transaction: released.transaction_number,
+                ..Release::default()
+            });
         }
     }
 

@@ -10,6 +10,7 @@ mod release;
 mod scan;
 mod shared_directories;
 mod transfer;
+mod walks;
 
 pub(crate) use cache::LockCache;
 pub(crate) use early_release::EarlyReleases;

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
-use logmerge_format::{InodeNumber, Key, KeyFields, KeyKind, KeyRange};
+use logmerge_format::{InodeGroup, InodeNumber, Key, KeyFields, KeyKind, KeyRange};
 use logmerge_rpc::messages::{LockMode, Revocation};
 use logmerge_runtime::HashMap;
 
@@ -16,11 +16,13 @@ use crate::state::State;
 pub(super) const BLOCK_INODE_COUNT: u64 = u64::BITS as u64;
 /// Lock misses on distinct inodes of one block, within one period, at which the whole block is requested.
 const BLOCK_MISS_THRESHOLD: u32 = 8;
+/// Lock misses on inodes of another client's group, within one period, at which whole regions are requested.
+const REGION_MISS_THRESHOLD: u32 = 24;
 /// Revocations of absent names in one directory, within `ABSENT_NAME_PERIODS`, at which all its names are released.
 const ABSENT_NAME_THRESHOLD: u32 = 4;
 const ABSENT_NAME_PERIODS: u64 = 8;
 /// An idle writer shares its locks, and takes them back, in aligned regions of this many inodes.
-const REGION_INODE_COUNT: u64 = 1024;
+pub(super) const REGION_INODE_COUNT: u64 = 1024;
 const MAX_TRACKED_INODES: usize = 1 << 16;
 const IDLE_READ_THRESHOLD: u64 = 4;
 const MAX_SHARED_REGIONS: usize = 64;
@@ -44,6 +46,8 @@ pub(crate) struct LockUsage {
     shared_regions: VecDeque<u64>,
     /// For each block, a bit for each inode whose lock was missing in this period.
     missed_inodes: HashMap<u64, u64>,
+    /// The number of those misses in each group.
+    group_miss_counts: HashMap<InodeGroup, u32>,
     /// For each directory, the number of its absent names that were revoked in this period.
     revoked_absent_names: HashMap<InodeNumber, u32>,
     /// Where the search for excess locks resumes.
@@ -67,6 +71,7 @@ impl LockUsage {
     fn start_period(&mut self) {
         self.used_inodes[1] = std::mem::take(&mut self.used_inodes[0]);
         self.missed_inodes = HashMap::default();
+        self.group_miss_counts = HashMap::default();
         self.period_count += 1;
         if self.period_count.is_multiple_of(ABSENT_NAME_PERIODS) {
             self.revoked_absent_names = HashMap::default();
@@ -86,7 +91,7 @@ impl LockUsage {
     }
 }
 
-pub(super) fn get_block_range(inode: InodeNumber) -> KeyRange {
+fn get_block_range(inode: InodeNumber) -> KeyRange {
     KeyRange::for_aligned_inodes(inode, BLOCK_INODE_COUNT)
 }
 
@@ -122,6 +127,14 @@ impl State {
             KeyKind::DirectoryTime if mode != LockMode::Shared => get_directory_range(inode),
             KeyKind::Inode if self.locks.is_held(required, mode) => KeyRange::for_inodes(inode, inode),
             KeyKind::Inode => {
+                let miss_count = self.lock_usage.group_miss_counts.entry(inode.group()).or_default();
+                *miss_count += 1;
+                // Names are listed in another order than their inodes, so a large directory has few misses in each block.
+                if *miss_count >= REGION_MISS_THRESHOLD
+                    && self.free_inodes.iter_ranges().all(|range| range.start.group() != inode.group())
+                {
+                    return KeyRange::for_aligned_inodes(inode, REGION_INODE_COUNT);
+                }
                 let missed = self.lock_usage.missed_inodes.entry(inode.0 / BLOCK_INODE_COUNT).or_default();
                 *missed |= 1 << (inode.0 % BLOCK_INODE_COUNT);
                 let is_repeated = missed.count_ones() >= BLOCK_MISS_THRESHOLD;
@@ -187,19 +200,15 @@ impl State {
         Some(range)
     }
 
-    /// Releases the single names that a commit deleted.
-    pub fn release_committed_names(&mut self, changes: &Changes) {
+    /// Makes the created names that a commit deleted due for release at the end of this period.
+    pub fn expire_deleted_names(&mut self, changes: &Changes) {
         let LockUsage { single_names, created_names, .. } = &mut self.lock_usage;
-        let periods = single_names.iter_mut();
-        let mut names: Vec<_> =
-            periods.flat_map(|names| names.extract_if(.., |name| changes.contains_key(name))).collect();
         if !created_names.is_empty() {
             let deleted = changes.iter().filter(|(key, change)| {
                 change.value.is_none() && key.kind() == Some(KeyKind::DirectoryEntry)
             });
-            names.extend(deleted.filter_map(|(key, _)| created_names.take(key)));
+            single_names[1].extend(deleted.filter_map(|(key, _)| created_names.take(key)));
         }
-        self.release_single_names(names);
     }
 
     /// Ends a period of lock usage.

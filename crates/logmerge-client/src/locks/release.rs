@@ -14,7 +14,7 @@
 use std::time::Duration;
 
 use logmerge_format::{InodeNumber, KeyKind, KeyRange};
-use logmerge_rpc::messages::{ClientMessage, LockMode, Release, Revocation, Transfer};
+use logmerge_rpc::messages::{ClientMessage, LockMode, Release, Revocation};
 
 use super::transfer::get_retained_mode;
 use crate::runner::OperationContext;
@@ -142,6 +142,8 @@ impl State {
             }
             return false;
         }
+        let walked_directory = self.find_walked_directory(&pending.revocation);
+        walked_directory.into_iter().for_each(|directory| self.commit_for_walker(directory));
         let mut offers = self.choose_offers(&pending.revocation);
         offers.insert(0, (required.clone(), retained.unwrap_or(LockMode::Exclusive)));
         let idle_region =
@@ -157,11 +159,15 @@ impl State {
             }
         }
         let restrictions = offers.into_iter().map(|(range, mode)| (range, get_retained_mode(mode)));
-        self.release_locks(
-            Some(revocation_id),
-            restrictions.chain(idle_region.map(|range| (range, retained))).collect(),
+        let ranges = restrictions.chain(idle_region.map(|range| (range, retained))).collect();
+        let revocation_id = Some(revocation_id);
+        self.release_locks(Release {
+            revocation_id,
+            ranges,
             transfers,
-        );
+            walked_directory,
+            ..Release::default()
+        });
         true
     }
 
@@ -222,56 +228,40 @@ impl State {
     /// Releases `ranges`, which must be releasable. The leader learns of it with the next message.
     pub(super) fn release_voluntarily(&mut self, ranges: Vec<KeyRange>) {
         if !ranges.is_empty() {
-            self.release_locks(None, ranges.into_iter().map(|range| (range, None)).collect(), Vec::new());
+            let ranges = ranges.into_iter().map(|range| (range, None)).collect();
+            self.release_locks(Release { ranges, ..Release::default() });
         }
     }
 
     /// Lets the leader forget the grants that have arrived.
     pub(super) fn report_grant_count(&mut self) {
         if self.stream.as_ref().is_some_and(|stream| stream.reported_grant_count < stream.grant_count) {
-            self.release_locks(None, Vec::new(), Vec::new());
+            self.release_locks(Release::default());
         }
     }
 
-    fn release_locks(
-        &mut self,
-        revocation_id: Option<u64>,
-        ranges: Vec<Restriction>,
-        transfers: Vec<Transfer>,
-    ) {
-        let mut awaited_transaction = 0;
-        for restriction in &ranges {
+    fn release_locks(&mut self, mut release: Release) {
+        for restriction in &release.ranges {
             if self.releases_changes(&restriction.0, restriction.1) {
-                awaited_transaction = self.record_early_release(restriction);
+                release.awaited_transaction = self.record_early_release(restriction);
             }
         }
-        self.send_release(revocation_id, ranges, transfers, awaited_transaction);
+        self.send_release(release);
     }
 
-    pub(super) fn send_release(
-        &mut self,
-        revocation_id: Option<u64>,
-        ranges: Vec<Restriction>,
-        transfers: Vec<Transfer>,
-        awaited_transaction: u64,
-    ) {
+    /// Fills in `grant_count`, `open_inodes` and `time`, and restricts the locks.
+    pub(super) fn send_release(&mut self, release: Release) {
+        let ranges = release.ranges.clone();
         let open_inodes =
             ranges.iter().flat_map(|(range, _)| self.open_inodes.iter_locked(range)).collect::<Vec<_>>();
         self.open_inodes.mark_reported(&open_inodes);
         self.report_size_watches(&open_inodes);
         if let Some(stream) = &mut self.stream {
-            let (grant_count, ranges, time) = (stream.grant_count, ranges.clone(), self.time);
-            stream.reported_grant_count = grant_count;
-            let release = Release {
-                revocation_id,
-                grant_count,
-                ranges,
-                transfers,
-                open_inodes,
-                time,
-                awaited_transaction,
-            };
-            self.queue_message(&ClientMessage::Release(release), revocation_id.is_none());
+            stream.reported_grant_count = stream.grant_count;
+            let is_deferred = release.revocation_id.is_none();
+            let release =
+                Release { grant_count: stream.grant_count, open_inodes, time: self.time, ..release };
+            self.queue_message(&ClientMessage::Release(release), is_deferred);
         }
         for (range, retained) in ranges {
             self.locks.restrict_locks(&range, retained);

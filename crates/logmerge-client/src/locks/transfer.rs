@@ -9,9 +9,9 @@ use logmerge_format::{
     ClientId, EntryValue, FixedValue, InodeNumber, InodeValue, Key, KeyFields, KeyKind, KeyRange,
 };
 use logmerge_rpc::messages::{ItemRange, LockMode, MAX_TRANSFER_BYTES, Revocation, Transfer};
-use logmerge_runtime::HashMap;
+use logmerge_runtime::{HashMap, HashSet};
 
-use super::policy::get_block_range;
+use super::policy::{BLOCK_INODE_COUNT, REGION_INODE_COUNT};
 use super::{get_spanned_inodes, is_single_name, iter_protected_ranges, join_ranges};
 use crate::items::Changes;
 use crate::loader::validate_value;
@@ -20,7 +20,7 @@ use crate::state::State;
 /// The most inodes that are offered together with their names.
 const MAX_OFFERED_CHILDREN: usize = 256;
 /// `EntryValue::file_type` of a directory.
-const DIRECTORY_FILE_TYPE: u8 = 4;
+pub(super) const DIRECTORY_FILE_TYPE: u8 = 4;
 /// Files that are offered exclusively for each that is offered shared, while all are changed after their lookup.
 const UPGRADE_SCORE_STEP: u32 = 16;
 
@@ -42,6 +42,8 @@ struct RevokedName {
 pub(crate) struct TransferHistory {
     /// The last existing name that each client revoked in each directory, in this period.
     revoked_names: HashMap<(InodeNumber, ClientId), RevokedName>,
+    /// For this period and the previous one: the new directories whose files were offered to each client with their names.
+    offered_directories: [HashSet<(InodeNumber, ClientId)>; 2],
     /// For idle files and for recently used ones. A score rises if over half of the lookups are followed by a
     /// change of the name, as they are when the kernel runs `unlink`.
     upgrade_scores: [u32; 2],
@@ -50,6 +52,7 @@ pub(crate) struct TransferHistory {
 impl TransferHistory {
     pub fn start_period(&mut self) {
         self.revoked_names = HashMap::default();
+        self.offered_directories[1] = std::mem::take(&mut self.offered_directories[0]);
     }
 
     /// Whether the lookup of a file is expected to be followed by a change.
@@ -63,6 +66,16 @@ impl TransferHistory {
 
 fn get_inode_range(inode: InodeNumber) -> KeyRange {
     KeyRange::for_inodes(inode, inode)
+}
+
+/// The range to offer with `entry`. A path walk needs only the attributes of a directory.
+pub(super) fn get_child_range(entry: &EntryValue, mode: LockMode) -> KeyRange {
+    let child = InodeNumber(entry.inode);
+    if is_walk(entry, mode) { KeyRange::for_attributes(child) } else { get_inode_range(child) }
+}
+
+fn is_walk(entry: &EntryValue, mode: LockMode) -> bool {
+    entry.file_type == DIRECTORY_FILE_TYPE && mode == LockMode::Shared
 }
 
 impl State {
@@ -108,7 +121,11 @@ impl State {
         let adjacent_mode = self.locks.get_mode(&name.end);
         let is_reader = adjacent_mode == Some(LockMode::Shared) && mode == LockMode::Exclusive;
         let Some((entry, requester)) = self.get_cached_entry(&name.start).zip(requester) else {
-            return Vec::from_iter(is_reader.then_some((names, mode)));
+            // This is the requester's second name, though it did not have to ask for the first.
+            let mut periods = self.transfer_history.offered_directories.iter();
+            let has_entries =
+                requester.is_some_and(|id| periods.any(|offered| offered.contains(&(directory, id))));
+            return Vec::from_iter((is_reader || has_entries).then_some((names, mode)));
         };
 
         let (child, history) = (InodeNumber(entry.inode), &mut self.transfer_history);
@@ -132,16 +149,22 @@ impl State {
         }
         history.revoked_names.insert((directory, requester), revoked);
 
-        // A path walk needs only the attributes of a directory.
-        let is_walk = entry.file_type == DIRECTORY_FILE_TYPE && mode == LockMode::Shared;
+        let is_walk = is_walk(&entry, mode);
         let is_moving = is_repeated && !(is_walk && self.lock_usage.is_recently_written(directory));
         if is_reader || is_moving && adjacent_mode.is_some() {
             offers.extend(self.find_child_offers(&names, mode));
             offers.insert(0, (names, mode));
         }
-        let child_range = if is_walk { KeyRange::for_attributes(child) } else { get_inode_range(child) };
+        let child_range = get_child_range(&entry, mode);
         offers.retain(|offer| offer.0 != child_range);
         offers.insert(0, (child_range, mode));
+        if is_walk {
+            let entry_offers = self.choose_walk_offers(name, child);
+            if !entry_offers.is_empty() && self.items.has_uncommitted_changes(name) {
+                self.transfer_history.offered_directories[0].insert((child, requester));
+            }
+            offers.extend(entry_offers);
+        }
         offers
     }
 
@@ -162,10 +185,14 @@ impl State {
         desired: &KeyRange,
         mode: LockMode,
     ) -> Vec<Offer> {
-        let (first, last) = get_spanned_inodes(
-            &get_block_range(required_inode).intersect(desired).unwrap_or(desired.clone()),
-        )
-        .into_inner();
+        // A scan desires whole groups, also where it reads one key.
+        let is_scan = *desired == KeyRange::for_group(required_inode.group());
+        let bounds = KeyRange::for_aligned_inodes(
+            required_inode,
+            if is_scan { BLOCK_INODE_COUNT } else { REGION_INODE_COUNT },
+        );
+        let (first, last) =
+            get_spanned_inodes(&bounds.intersect(desired).unwrap_or(desired.clone())).into_inner();
         let inodes = (first.0..=last.0).map(InodeNumber);
         let is_idle = |inode| match mode {
             LockMode::Shared => !self.lock_usage.is_recently_written(inode),

@@ -55,7 +55,12 @@ async fn churn_stays_within_its_costs() {
         harness.time_call("rmdir", mount.remove_entry(&directory, true)).await;
     };
     let costs = harness.measure_units("churn", 12, FILE_INTERVAL * 20, FILE_COUNT, run_directory).await;
-    costs.assert_at_most(&[("leader_packets", 3.3), ("client_commits", 0.2), ("store_read_blocks", 1.0)]);
+    costs.assert_at_most(&[
+        ("leader_packets", 3.0),
+        ("client_lock_requests", 0.59),
+        ("client_commits", 0.2),
+        ("store_read_blocks", 1.0),
+    ]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -87,9 +92,12 @@ async fn shared_directory_stays_within_its_costs() {
         never = list_periodically => never,
     };
     costs.assert_at_most(&[
-        ("leader_packets", 11.0),
+        ("leader_packets", 9.0),
+        ("session_messages", 4.8),
+        ("create", 200.0),
+        ("list", 1000.0),
         ("client_lock_requests", 2.3),
-        ("store_read_blocks", 1.2),
+        ("store_read_blocks", 2.0),
     ]);
 }
 
@@ -161,26 +169,51 @@ async fn pipeline_stays_within_its_costs() {
         harness.time_call("remove_task", remove_task).await;
     };
     let costs = harness.measure_units("pipeline", 8, Duration::from_millis(600), 1, run_task).await;
-    costs.assert_at_most(&[("leader_packets", 90.0), ("client_commits", 2.5), ("store_read_blocks", 10.0)]);
+    costs.assert_at_most(&[("leader_packets", 64.0), ("client_commits", 2.5), ("store_read_blocks", 10.0)]);
 }
 
 #[tokio::test(start_paused = true)]
 async fn recursive_removal_stays_within_its_costs() {
-    const FILE_COUNT: u64 = 1000;
+    const FILE_COUNT: u64 = 10_000;
     let harness = &Harness::start([]).await;
     let mut random = StdRng::seed_from_u64(1);
-    for index in 0..*CLIENT_COUNT {
-        for _ in 0..FILE_COUNT {
-            let path = format!("node-{index}/work/{:016x}", random.random::<u64>());
-            harness.get_mount(index).write_file(&path, 100).await;
-        }
+    for _ in 0..FILE_COUNT {
+        let path = format!("node-0/work/{:016x}", random.random::<u64>());
+        harness.get_mount(0).write_file(&path, 100).await;
     }
-    let remove_tree = async |creator: usize, _| {
-        let remover = harness.get_mount((creator + 1) % *CLIENT_COUNT);
-        for path in remover.list_directory(&format!("node-{creator}/work")).await {
-            harness.time_call("unlink", remover.remove_entry(&path, false)).await;
+    let remove_tree = async |client_index: usize, _| {
+        let remover = harness.get_mount(client_index);
+        if client_index == 1 {
+            sleep(Duration::from_secs(3)).await;
+            for path in remover.list_directory("node-0/work").await {
+                harness.time_call("unlink", remover.remove_entry(&path, false)).await;
+            }
         }
     };
-    let costs = harness.measure_units("rm -r", 1, Duration::ZERO, FILE_COUNT, remove_tree).await;
-    costs.assert_at_most(&[("client_lock_requests", 3.0)]);
+    let keep_writing = async {
+        for index in 0.. {
+            harness.get_mount(0).write_file(&format!("node-0/{index}"), 100).await;
+            sleep(Duration::from_millis(500)).await;
+        }
+    };
+    let costs = tokio::select! {
+        costs = harness.measure_units("rm -r", 1, Duration::ZERO, FILE_COUNT / *CLIENT_COUNT as u64, remove_tree) => costs,
+        () = keep_writing => unreachable!(),
+    };
+    costs.assert_at_most(&[("client_lock_requests", 0.05)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn first_walk_stays_within_its_costs() {
+    let harness = &Harness::start([]).await;
+    let walk_paths = async |walker: usize, _| {
+        for offset in 1..*CLIENT_COUNT {
+            let path = format!("node-{}/work", (walker + offset) % *CLIENT_COUNT);
+            assert!(harness.time_call("walk", harness.get_mount(walker).is_present(&path)).await);
+            sleep(Duration::from_millis(75)).await;
+        }
+    };
+    let costs =
+        harness.measure_units("first walk", 1, Duration::ZERO, *CLIENT_COUNT as u64 - 1, walk_paths).await;
+    costs.assert_at_most(&[("client_lock_requests", 1.3)]);
 }

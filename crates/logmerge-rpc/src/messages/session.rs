@@ -155,6 +155,8 @@ pub struct Release {
     pub time: HybridTime,
     /// Unless 0, this release and the later ones take effect only when a record with at least this number has applied.
     pub awaited_transaction: u64,
+    /// The revoked name is that of this directory, which the client is writing. See [`ServerMessage::DirectoryWalked`].
+    pub walked_directory: Option<InodeNumber>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -453,6 +455,8 @@ pub enum ServerMessage {
     MovesAnnounced {
         last_request_id: RequestId,
     },
+    /// A hint that a further client has looked up the `walked_directory` of a recent release.
+    DirectoryWalked(InodeNumber),
     /// Asks this client to delete the orphans that nobody has open.
     SweepOrphans,
     /// Another client has extended a watched inode. Precedes every later grant of its lock.

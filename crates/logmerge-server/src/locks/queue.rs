@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use logmerge_format::{ClientId, InodeGroup, InodeNumber, Key, KeyFields, KeyKind, KeyRange};
-use logmerge_rpc::messages::{LockMode, LockSpec, RequestId, Ticket};
+use logmerge_rpc::messages::{LockMode, LockSpec, RequestId, Ticket, Transfer};
 use logmerge_runtime::HashMap;
 
 /// Orders requests: a lower id is served first.
@@ -24,6 +24,8 @@ pub(super) struct Waiter {
     pub request_id: RequestId,
     pub locks: Vec<LockSpec>,
     pub unlocked_times: Vec<InodeNumber>,
+    /// The transfers of holders that released before the last, without their contents.
+    pub offered_locks: Vec<Transfer>,
     /// A request waits for at most one survey of a directory's writers.
     pub has_joined_survey: bool,
     /// Revocations and older requests that must end before this request is evaluated again.

@@ -22,7 +22,7 @@ use super::holders::Holders;
 use super::open_inodes::OpenInodes;
 use super::policy::GrantPolicy;
 use super::queue::{WaitQueue, Waiter, WaiterId};
-use super::transfers::{Offer, TransferCache};
+use super::transfers::{DirectoryWriter, Offer, TransferCache};
 
 /// The holders of a range that has more than this many offer no transfers.
 const MAX_TRANSFERRING_HOLDERS: usize = 4;
@@ -40,6 +40,7 @@ pub(crate) enum LockEvent {
     Grant(Box<Grant>),
     Revoke(Revocation),
     ProbeWriter(InodeNumber),
+    DirectoryWalked(InodeNumber),
 }
 
 struct PendingRevocation {
@@ -74,6 +75,7 @@ pub(crate) struct LockTable {
     last_number: u64,
     /// Age of a revocation at which the requests that wait for it stop delaying other requests.
     stall_timeout: Duration,
+    commit_interval: Duration,
     now: Duration,
 }
 
@@ -100,6 +102,7 @@ impl LockTable {
             unblocked: BTreeSet::new(),
             events: Vec::new(),
             last_number: 0,
+            commit_interval: settings.commit_interval,
             stall_timeout: settings.lease / 20,
             now,
         }
@@ -107,8 +110,10 @@ impl LockTable {
 
     pub fn drain_events(&mut self) -> impl Iterator<Item = (ClientId, LockEvent)> {
         let probes = self.active_writers.probes.drain(..);
+        let writers = self.transfers.walked_writers.drain(..).filter(|writer| self.now < writer.expiry);
         self.events
             .drain(..)
+            .chain(writers.map(|writer| (writer.client_id, LockEvent::DirectoryWalked(writer.directory))))
             .chain(probes.map(|(client_id, directory)| (client_id, LockEvent::ProbeWriter(directory))))
     }
 
@@ -160,6 +165,7 @@ impl LockTable {
             request_id,
             locks,
             unlocked_times: Vec::new(),
+            offered_locks: Vec::new(),
             has_joined_survey: false,
             blocker_count: 0,
             dependents: Vec::new(),
@@ -200,7 +206,8 @@ impl LockTable {
     }
 
     pub fn release_locks(&mut self, client_id: ClientId, release: Release) {
-        let Release { revocation_id, grant_count, ranges, transfers, open_inodes, .. } = release;
+        let Release { revocation_id, grant_count, ranges, transfers, open_inodes, walked_directory, .. } =
+            release;
         self.open_inodes.add_inodes(client_id, &open_inodes);
         self.holders.restrict_locks(client_id, &ranges, grant_count);
         let stream = self.streams.entry(client_id).or_default();
@@ -210,12 +217,19 @@ impl LockTable {
             return;
         };
         let PendingRevocation { required, requester, dependents, .. } = revocation;
-        let offer = Offer { required, requester, transfers };
+        let expiry = self.now + self.commit_interval;
+        let writer = walked_directory.map(|directory| DirectoryWriter { client_id, directory, expiry });
+        let offer = Offer { required, requester, transfers, writer };
         self.transfers.share_offer(&offer, revocation_id, &mut self.holders);
         self.transfers.current_offer = Some(offer);
+        let requester_id = dependents[0];
         self.remove_blocker(dependents);
         self.evaluate_unblocked();
-        self.transfers.current_offer = None;
+        if let Some(offer) = self.transfers.current_offer.take()
+            && let Some(waiter) = self.queue.get_mut(requester_id)
+        {
+            offer.keep_exclusive_locks(&mut waiter.offered_locks);
+        }
     }
 
     /// Replaces all state of the client by `report`. Fails, changing nothing, with a reported range on which
@@ -403,7 +417,9 @@ impl LockTable {
     }
 
     fn grant_request(&mut self, id: WaiterId, waiter: Waiter) {
-        let Waiter { client_id, request_id, mut locks, unlocked_times, dependents, .. } = waiter;
+        let Waiter {
+            client_id, request_id, mut locks, unlocked_times, mut offered_locks, dependents, ..
+        } = waiter;
         let stream = self.streams.entry(client_id).or_default();
         stream.waiters.remove(&id);
         stream.grant_count += 1;
@@ -439,6 +455,7 @@ impl LockTable {
                 grant.locks.extend(self.holders.add_lock(client_id, &range, mode, grant_number));
             }
         }
+        transfers.append(&mut offered_locks);
         self.finish_grant(client_id, grant, transfers);
         self.remove_blocker(dependents);
     }

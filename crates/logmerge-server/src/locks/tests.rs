@@ -57,6 +57,7 @@ fn take_events(table: &mut LockTable) -> Events {
         match event {
             LockEvent::Grant(grant) => events.grants.push((client, grant)),
             LockEvent::ProbeWriter(_) => events.probed_clients.push(client),
+            LockEvent::DirectoryWalked(_) => {}
             LockEvent::Revoke(revocation) => events.revocations.push((client, revocation)),
         }
     }
@@ -326,7 +327,7 @@ impl ModelClient {
             Some(LockEvent::Revoke(revocation)) => {
                 self.release_range(Some(revocation.revocation_id), revocation.desired, revocation.retained);
             }
-            Some(LockEvent::ProbeWriter(_)) | None => {}
+            Some(LockEvent::ProbeWriter(_) | LockEvent::DirectoryWalked(_)) | None => {}
         }
     }
 

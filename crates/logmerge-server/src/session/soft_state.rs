@@ -354,6 +354,7 @@ impl SoftState {
                 (client_id, ServerMessage::Grant(grant))
             }
             LockEvent::ProbeWriter(directory) => (client_id, ServerMessage::ProbeWriter(directory)),
+            LockEvent::DirectoryWalked(directory) => (client_id, ServerMessage::DirectoryWalked(directory)),
             LockEvent::Revoke(revocation) => (client_id, ServerMessage::Revoke(revocation)),
         });
         let notifications = self.advisory.take_messages();
