@@ -1,6 +1,6 @@
 //! Reads the committed items of one view.
 //!
-//! A cut freezes every active tree, and a round's trees leave the log index together. So if any log tree of a
+//! A cut freezes every active tree, and whole cuts leave the log index, oldest first. So if any log tree of a
 //! view holds a key, one of them holds its newest version, and the main tree need not be read. Directory times
 //! are the exception, because their sequences do not follow commit order.
 

@@ -224,10 +224,11 @@ impl<'a> Replay<'a> {
             }
             EventKind::Retire { cut_number, first_tree_id, last_tree_id } => {
                 require(
-                    self.round.take() == Some((cut_number, 0)),
+                    self.round.is_some_and(|round| cut_number <= round.0 && round.1 == 0),
                     EarlyFree,
                     "retired round has unspliced tasks",
                 );
+                self.round.take_if(|round| round.0 == cut_number);
                 let is_in_round = self.cuts.get(&cut_number) == Some(&last_tree_id);
                 require(is_in_round, EarlyFree, "retired trees are not those of the round");
                 require(

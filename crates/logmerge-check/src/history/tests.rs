@@ -292,6 +292,7 @@ fn each_invalid_event_is_detected() {
         (7, "attempt_ids", json!("[3]"), MergeAttempt),
         (7, "old_root", json!("none"), MergeAttempt),
         (4, "task_count", json!(3), EarlyFree),
+        (8, "cut_number", json!(2), EarlyFree),
         (8, "last_tree_id", json!(2), EarlyFree),
         (9, "raft_index", json!(65), EarlyFree),
         (9, "segment_ids", json!("[6]"), EarlyFree),

@@ -9,6 +9,8 @@ use crate::session::compute_merge_reserve;
 /// the time until the first trees retire.
 const MAX_ROUND_TREES: u64 = 4096;
 const MAX_ROUND_ITEM_BYTES: u64 = 32 << 30;
+/// Commits queue behind a retirement, for 1 to 2 µs per tree.
+const MAX_RETIREMENT_STEPS: u64 = 8;
 
 /// Bounds the frees of one command: 64 parents of about 300 leaves are about 400 KiB of block references.
 pub(super) const MAX_SPLICE_PARENTS: usize = 64;
@@ -38,6 +40,22 @@ pub(super) fn select_round(state: &ClusterState) -> Option<u64> {
         has_capacity
     });
     state.round.get_cut_number().or_else(|| cuts.last().map(|cut| cut.cut_number))
+}
+
+/// Divides the round up to `cut_number` into steps of about equal tree counts, and returns the last cut of each.
+pub(super) fn plan_retirement(state: &ClusterState, cut_number: u64) -> Vec<u64> {
+    let list_cuts = || state.get_cuts().take_while(|cut| cut.cut_number <= cut_number);
+    let step_tree_count =
+        list_cuts().map(|cut| cut.totals.tree_count).sum::<u64>().div_ceil(MAX_RETIREMENT_STEPS);
+    let (mut cut_numbers, mut tree_count) = (Vec::new(), 0);
+    for cut in list_cuts() {
+        tree_count += cut.totals.tree_count;
+        if tree_count >= step_tree_count || cut.cut_number == cut_number {
+            cut_numbers.push(cut.cut_number);
+            tree_count = 0;
+        }
+    }
+    cut_numbers
 }
 
 pub(super) fn is_reserve_in_use(state: &ClusterState) -> bool {

@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::dispatcher::Dispatcher;
-use super::policy::{Timeouts, is_reserve_in_use, select_round};
+use super::policy::{Timeouts, is_reserve_in_use, plan_retirement, select_round};
 use super::round_state::InputCount;
 use super::splicer::Splicer;
 use super::task_table::TaskTable;
@@ -77,7 +77,9 @@ impl RoundRunner {
                 self.splice_next_batch().await?;
             }
             let is_space_short = self.leadership.read(is_reserve_in_use);
-            self.apply_command(MergeCommand::RetireRound { cut_number }).await?;
+            for cut_number in self.leadership.read(|state| plan_retirement(state, cut_number)) {
+                self.apply_command(MergeCommand::RetireCuts { cut_number }).await?;
+            }
             if is_space_short {
                 // The stores drop the freed trees within this time.
                 self.dispatcher.serve_until(sleep(self.settings.lease / 20)).await?;

@@ -55,8 +55,9 @@ pub enum MergeCommand {
     CloseAttempts(Vec<AttemptId>),
     CloseAllAttempts,
     Splice(Box<SpliceRecord>),
-    /// Frees the round's log trees, and its intermediate trees by closing all attempts.
-    RetireRound {
+    /// Frees the log trees of a complete round's cuts up to `cut_number`. Its last cut ends the round, and frees its
+    /// intermediate trees by closing all attempts.
+    RetireCuts {
         cut_number: u64,
     },
 }
@@ -148,7 +149,7 @@ fn execute_command(state: &mut ClusterState, command: MergeCommand) -> Result<Me
         MergeCommand::CloseAttempts(attempt_ids) => close_attempts(state, attempt_ids),
         MergeCommand::CloseAllAttempts => close_attempts(state, state.round.open_attempts.clone()),
         MergeCommand::Splice(record) => return apply_splice(state, &record),
-        MergeCommand::RetireRound { cut_number } => retire_round(state, cut_number)?,
+        MergeCommand::RetireCuts { cut_number } => retire_merged_cuts(state, cut_number)?,
     }
     Ok(MergeOutput::Applied)
 }
@@ -272,7 +273,7 @@ fn apply_splice(state: &mut ClusterState, record: &SpliceRecord) -> Result<Merge
     Ok(MergeOutput::Applied)
 }
 
-fn retire_round(state: &mut ClusterState, cut_number: u64) -> Result<(), String> {
+fn retire_merged_cuts(state: &mut ClusterState, cut_number: u64) -> Result<(), String> {
     if let Some(InputCount { item_count: item_count @ 1.., .. }) = state.round.remaining_input {
         return Err(format!(
             "round has unmerged items (cut_number={cut_number}, item_count={})",
@@ -280,15 +281,17 @@ fn retire_round(state: &mut ClusterState, cut_number: u64) -> Result<(), String>
         ));
     }
     let round = &mut state.round.progress.round;
-    if round
-        .take_if(|round| round.cut_number == cut_number && round.spliced_tasks == round.planned_tasks)
-        .is_none()
+    if !round
+        .as_ref()
+        .is_some_and(|round| cut_number <= round.cut_number && round.spliced_tasks == round.planned_tasks)
     {
         return Err(format!("round is not complete (cut_number={cut_number}, round={round:?})"));
     }
-    state.round.spliced_ranges = Arc::default();
-    state.round.progress.retired_rounds += 1;
-    close_attempts(state, state.round.open_attempts.clone());
+    if round.take_if(|round| round.cut_number == cut_number).is_some() {
+        state.round.spliced_ranges = Arc::default();
+        state.round.progress.retired_rounds += 1;
+        close_attempts(state, state.round.open_attempts.clone());
+    }
     state.retire_cuts(cut_number);
     Ok(())
 }

@@ -194,6 +194,39 @@ fn renames_stay_atomic_and_totals_exact_when_the_leader_dies_after_each_splice()
 }
 
 #[test]
+fn partly_retired_round_shows_the_newest_versions_and_ends_after_a_failover() {
+    const CUT_COUNT: u64 = 8;
+    run_scenario(create_options(), async |Simulation { cluster, history, .. }| {
+        let client = connect_client(cluster).await;
+        cluster.set_merge_paused(true).await;
+        client.write("file-0", "").await.unwrap();
+        for number in 1..=CUT_COUNT {
+            client.rename_path(format!("file-{}", number - 1), format!("file-{number}")).await.unwrap();
+            commit_files(&client, number..number + 1, 5000).await;
+            cluster.finalize_trees().await;
+        }
+        client.close().await.unwrap();
+
+        cluster.network().set_latency(Duration::from_millis(3)..=Duration::from_millis(3));
+        cluster.set_merge_paused(false).await;
+        history.wait_for_event("retire").await;
+        cluster.set_merge_paused(true).await;
+        restart_leader(cluster).await;
+        let tree_count = cluster.wait_until_healthy().await.backlog.trees;
+        assert!((1..CUT_COUNT).contains(&tree_count), "tree_count={tree_count}");
+        for _ in 0..2 {
+            let reader = connect_client(cluster).await;
+            assert_eq!(reader.read_dir("/").await.unwrap().len(), 1);
+            assert_files_intact(&reader, CUT_COUNT..CUT_COUNT + 1, 5000).await;
+            reader.close().await.unwrap();
+            assert_eq!(assert_fsck_clean(cluster).await.data_bytes, 5000);
+            cluster.set_merge_paused(false).await;
+            cluster.merge_and_wait().await;
+        }
+    });
+}
+
+#[test]
 fn listing_reads_no_deleted_entry_once_the_deletes_are_merged() {
     run_scenario(create_deep_tree_options(), async |Simulation { cluster, .. }| {
         let client = connect_client(cluster).await;
