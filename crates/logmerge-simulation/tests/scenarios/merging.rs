@@ -299,10 +299,13 @@ fn planning_splicing_and_retiring_3000_trees_delays_no_commit() {
         for _ in 0..100 {
             paused_latencies.push(measure_commit().await);
         }
+        // A commit that races a cut is refused and written again, so the cut precedes the measurement.
+        let cut_number = cluster.finalize_trees().await;
+        measure_commit().await;
         let is_merging = Cell::new(true);
         let merge_trees = async {
             cluster.set_merge_paused(false).await;
-            cluster.merge_and_wait().await;
+            cluster.wait_for_status(|status| status.merge.retired_cut_number == cut_number).await;
             // The stores drop the retired trees within this time.
             sleep(LEASE / 20).await;
             is_merging.set(false);
