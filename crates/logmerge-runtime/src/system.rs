@@ -11,7 +11,6 @@ use std::time::{Duration, SystemTime};
 use async_trait::async_trait;
 use rustix::time::{ClockId, clock_gettime};
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::BufReader;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use crate::{
@@ -20,8 +19,6 @@ use crate::{
 
 /// Every client reconnects at once after a failover. The kernel lowers this to `net.core.somaxconn`.
 const ACCEPT_BACKLOG: u32 = 65_535;
-/// rustls reads 4 KiB at a time, which would otherwise be one system call each.
-const RECEIVE_BUFFER_BYTES: usize = 32 << 10;
 
 impl Environment {
     pub fn for_system(settings: Settings) -> Self {
@@ -56,9 +53,9 @@ impl Random for SystemRandom {
     }
 }
 
-impl ByteStream for BufReader<TcpStream> {
+impl ByteStream for TcpStream {
     fn move_to_current_runtime(&mut self) -> io::Result<()> {
-        *self.get_mut() = TcpStream::from_std(self.get_ref().as_fd().try_clone_to_owned()?.into())?;
+        *self = TcpStream::from_std(self.as_fd().try_clone_to_owned()?.into())?;
         Ok(())
     }
 }
@@ -79,7 +76,7 @@ impl SystemNetwork {
             &TcpKeepalive::new().with_time(probe_interval).with_interval(probe_interval),
         )?;
         socket.set_tcp_user_timeout(Some(3 * probe_interval))?;
-        Ok(Box::new(BufReader::with_capacity(RECEIVE_BUFFER_BYTES, stream)))
+        Ok(Box::new(stream))
     }
 }
 
