@@ -115,10 +115,12 @@ impl Client {
             // Separate caches, so that streaming a file evicts no nodes and a scan does not slow the next commit.
             let cache_bytes = environment.settings.block_cache_size.as_u64() as usize;
             let mut tasks = JoinSet::new();
+            let data = DataCache::start(blocks.clone(), cache_bytes / 2, &mut tasks);
             let shared = Arc::new(Shared {
-                nodes: NodeReader::with_cache(Arc::new(blocks.clone()), cache_bytes / 8 * 3),
+                // An encoded leaf is about a tenth of a decoded one, so `data` is a second level.
+                nodes: NodeReader::with_cache(data.clone(), cache_bytes / 8 * 3),
                 active_tree_nodes: NodeReader::with_cache(Arc::new(blocks.clone()), cache_bytes / 8),
-                data: DataCache::start(blocks.clone(), cache_bytes / 2, &mut tasks),
+                data,
                 state: Mutex::new(State::new(environment, metrics.clone(), signals.clone())),
                 transport,
                 options,

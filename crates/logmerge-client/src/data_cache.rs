@@ -1,5 +1,5 @@
-//! The cache of data blocks, and readahead. Blocks are immutable and their ids are never reused, so the cache
-//! needs no lock and no invalidation.
+//! The cache of data blocks and encoded tree nodes, and readahead. Blocks are immutable and their ids are never
+//! reused, so the cache needs no lock and no invalidation.
 
 use std::collections::VecDeque;
 use std::hash::BuildHasherDefault;
@@ -7,6 +7,7 @@ use std::hash::DefaultHasher;
 use std::ops::Range;
 use std::sync::Arc;
 
+use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use logmerge_format::{BlockError, BlockId, BlockReader, BlockRef, CHUNK_BYTES, InodeNumber};
@@ -67,11 +68,6 @@ impl DataCache {
         self.cache.insert(id, contents);
     }
 
-    /// Concurrent calls for one block share one read.
-    pub async fn read_block(&self, block: BlockRef) -> Result<Bytes, BlockError> {
-        self.cache.get_or_insert_async(&block.id, self.blocks.read_block(block)).await
-    }
-
     pub fn start_readahead(&self, block: BlockRef) {
         if !self.cache.contains_key(&block.id) {
             self.readahead_queue.try_send(block).ok();
@@ -81,6 +77,19 @@ impl DataCache {
     /// The number of chunks that all files together may read ahead without evicting each other's.
     pub fn get_readahead_budget(&self) -> u64 {
         self.cache.capacity() / 4 / CHUNK_BYTES as u64
+    }
+}
+
+#[async_trait]
+impl BlockReader for DataCache {
+    /// Concurrent calls for one block share one read.
+    async fn read_block(&self, block: BlockRef) -> Result<Bytes, BlockError> {
+        self.cache.get_or_insert_async(&block.id, self.blocks.read_block(block)).await
+    }
+
+    /// A batch is part of a scan and is used once, so it bypasses the cache.
+    async fn read_blocks(&self, blocks: &[BlockRef]) -> Result<Vec<Bytes>, BlockError> {
+        self.blocks.read_blocks(blocks).await
     }
 }
 

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use logmerge_format::{
-    BlockError, BlockId, BlockRef, DataValue, DirectoryTimeValue, FixedValue, InodeNumber, Key, KeyKind,
-    KeyRange,
+    BlockError, BlockId, BlockReader, BlockRef, DataValue, DirectoryTimeValue, FixedValue, InodeNumber, Key,
+    KeyKind, KeyRange,
 };
 use logmerge_rpc::messages::{ClientMessage, View};
 use logmerge_runtime::HashSet;
