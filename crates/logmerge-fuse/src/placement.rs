@@ -27,6 +27,8 @@ use crate::process::ThreadStatistics;
 const MONITOR_PERIOD: Duration = Duration::from_millis(3);
 /// How often the follower checks whether the caller has moved.
 const CORE_CHECK_PERIOD: Duration = Duration::from_millis(1);
+/// Both periods grow to this length while nothing changes.
+const MAX_PERIOD: Duration = Duration::from_millis(12);
 /// A longer time between two requests ends a burst.
 const MAX_REQUEST_INTERVAL: Duration = Duration::from_millis(8);
 const MIN_BURST_REQUESTS: u32 = 32;
@@ -49,6 +51,11 @@ fn set_policy(thread: Pid, policy: libc::c_int) -> io::Result<()> {
     }
 }
 
+/// A late check then wastes at most a 16th of `stable_time`, for which the checks have found no change.
+fn extend_period(min_period: Duration, stable_time: Duration) -> Duration {
+    (stable_time / 16).clamp(min_period, MAX_PERIOD)
+}
+
 struct Burst {
     caller_id: u32,
     request_count: u32,
@@ -56,6 +63,7 @@ struct Burst {
     /// The length at which a thread starts to follow.
     required_count: u32,
     core_check_time: Instant,
+    core_change_time: Instant,
     core: Option<usize>,
 }
 
@@ -96,6 +104,7 @@ impl ThreadPlacement {
                 last_request_time: Instant::now(),
                 required_count: MIN_BURST_REQUESTS,
                 core_check_time: Instant::now(),
+                core_change_time: Instant::now(),
                 core: None,
             }),
             follower: AtomicI32::new(0),
@@ -142,7 +151,7 @@ impl ThreadPlacement {
 
     /// A failure costs only speed.
     fn move_to_caller(&self, burst: &mut Burst, now: Instant) {
-        burst.core_check_time = now + CORE_CHECK_PERIOD;
+        burst.core_check_time = now + extend_period(CORE_CHECK_PERIOD, now - burst.core_change_time);
         let core = ThreadStatistics::read(burst.caller_id).get_core();
         let Some(core) = core.filter(|core| *core < CpuSet::MAX_CPU && self.allowed_cores.is_set(*core))
         else {
@@ -150,6 +159,7 @@ impl ThreadPlacement {
         };
         let previous_core = burst.core.replace(core);
         if previous_core != Some(core) {
+            (burst.core_change_time, burst.core_check_time) = (now, now + CORE_CHECK_PERIOD);
             let mut cores = CpuSet::new();
             cores.set(core);
             let _ = sched_setaffinity(None, &cores);
@@ -170,8 +180,10 @@ impl ThreadPlacement {
 
     fn supervise_follower(&self, follower: Pid) {
         let (mut total_count, mut idle_time) = (0u32, Duration::ZERO);
+        let start_time = Instant::now();
         let is_starved = loop {
-            thread::sleep(MONITOR_PERIOD);
+            let period = extend_period(MONITOR_PERIOD, start_time.elapsed());
+            thread::sleep(period);
             let [served_count, foreign_count] =
                 [&self.served_count, &self.foreign_count].map(|count| count.swap(0, Ordering::Relaxed));
             self.followed_counter.inc_by(served_count.into());
@@ -180,7 +192,7 @@ impl ThreadPlacement {
                 break true;
             }
             // A request may be waiting for another node.
-            idle_time = if served_count == 0 { idle_time + MONITOR_PERIOD } else { Duration::ZERO };
+            idle_time = if served_count == 0 { idle_time + period } else { Duration::ZERO };
             if foreign_count * 4 > served_count || idle_time > MAX_REQUEST_INTERVAL {
                 break false;
             }
