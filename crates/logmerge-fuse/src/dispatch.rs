@@ -1,7 +1,8 @@
 //! Runs requests and sends their replies.
 //!
 //! The thread that read a request polls it once. With everything cached that finishes it, and the reply costs no
-//! wake-up of another thread. Otherwise the request continues as a task, so a FUSE thread never blocks.
+//! wake-up of another thread. Otherwise that thread sends the lock or block request, and the answer resumes the FUSE
+//! request as a task. So a FUSE thread never blocks.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -10,7 +11,7 @@ use std::task::Waker;
 
 use fuser::{Errno, Request, RequestId};
 use logmerge_fs::{Caller, Directory, Error, FileSystem, Result};
-use logmerge_runtime::{Counter, HashMap, HashSet};
+use logmerge_runtime::{Counter, HashMap, HashSet, poll_woken_futures, spawn_when_woken};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
@@ -235,7 +236,7 @@ impl Adapter {
         let _runtime_guard = state.runtime.enter();
         let mut future = Box::pin(operation(context));
         if let std::task::Poll::Ready(result) =
-            future.as_mut().poll(&mut std::task::Context::from_waker(Waker::noop()))
+            poll_woken_futures(|| future.as_mut().poll(&mut std::task::Context::from_waker(Waker::noop())))
         {
             finish(state, result);
             return state.finish_dispatch();
@@ -250,7 +251,7 @@ impl Adapter {
         let pending_request = PendingRequest { thread_id, requires_fatal_signal, token: token.clone() };
         state.pending_requests.lock().insert(request_id, pending_request);
         let state = state.clone();
-        tokio::spawn(async move {
+        spawn_when_woken(async move {
             let result = tokio::select! {
                 biased;
                 result = future => result,

@@ -104,7 +104,7 @@ pub(crate) fn create_channel<Tx, Rx>(
         batch_count: metrics.register_metric("rpc_sent_batches", "Batches of messages sent"),
     };
     let batch_count = metrics.register_metric("rpc_received_batches", "Batches of messages received");
-    tokio::spawn(writer.run(environment.settings.lease));
+    logmerge_runtime::spawn_pollable(writer.run(environment.settings.lease));
     (
         Sender { guard: Arc::new(SenderGuard(state.clone())), message_type: PhantomData },
         Receiver { state, stream: read_half, decoder, batch_count, message_type: PhantomData },

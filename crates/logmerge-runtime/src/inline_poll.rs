@@ -1,0 +1,146 @@
+//! Lets a thread outside the runtime send a request without waking a runtime thread, which takes longer than the
+//! system call that sends it. See `journal/cold-reads.md`.
+
+use std::cell::RefCell;
+use std::pin::Pin;
+use std::sync::{Arc, Weak};
+use std::task::{Context, Poll, Wake, Waker};
+
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+
+type BoxedFuture = Pin<Box<dyn Future<Output = ()> + Send>>;
+
+thread_local! {
+    /// `Some` within [`poll_woken_futures`].
+    static WOKEN_FUTURES: RefCell<Option<Vec<Arc<InlineWaker>>>> = const { RefCell::new(None) };
+}
+
+/// Polls `future`, and clears it when it has finished.
+fn poll_optional_future(future: &mut Option<BoxedFuture>, waker: &Waker) -> Poll<()> {
+    future.take_if(|future| future.as_mut().poll(&mut Context::from_waker(waker)).is_ready());
+    if future.is_some() { Poll::Pending } else { Poll::Ready(()) }
+}
+
+struct InlineWaker {
+    future: Weak<Mutex<Option<BoxedFuture>>>,
+    task_waker: Waker,
+}
+
+impl InlineWaker {
+    fn poll_future(self: Arc<Self>) {
+        let Some(future) = self.future.upgrade() else { return };
+        let result =
+            future.try_lock().map(|mut future| poll_optional_future(&mut future, &self.clone().into()));
+        if result != Some(Poll::Pending) {
+            self.task_waker.wake_by_ref();
+        }
+    }
+}
+
+impl Wake for InlineWaker {
+    fn wake(self: Arc<Self>) {
+        let queue_future = |woken: &RefCell<Option<Vec<_>>>| {
+            woken.borrow_mut().as_mut().map(|woken| woken.push(self.clone()))
+        };
+        if WOKEN_FUTURES.try_with(queue_future) != Ok(Some(())) {
+            self.task_waker.wake_by_ref();
+        }
+    }
+}
+
+/// Spawns a task whose future [`poll_woken_futures`] may also poll.
+pub fn spawn_pollable(future: impl Future<Output = ()> + Send + 'static) {
+    let future = Arc::new(Mutex::new(Some(Box::pin(future) as BoxedFuture)));
+    tokio::spawn(async move {
+        let task_waker = std::future::poll_fn(|context| Poll::Ready(context.waker().clone())).await;
+        let waker = Waker::from(Arc::new(InlineWaker { future: Arc::downgrade(&future), task_waker }));
+        std::future::poll_fn(|_| poll_optional_future(&mut future.lock(), &waker)).await;
+    });
+}
+
+/// Calls `action`, and then polls on this thread the futures of [`spawn_pollable`] that it woke. The thread must have
+/// entered their runtime. Calls must not be nested.
+pub fn poll_woken_futures<T>(action: impl FnOnce() -> T) -> T {
+    WOKEN_FUTURES.set(Some(Vec::new()));
+    let output = action();
+    WOKEN_FUTURES.take().into_iter().flatten().for_each(InlineWaker::poll_future);
+    output
+}
+
+enum LazyState {
+    FirstPoll,
+    Waiting(BoxedFuture),
+    Woken,
+}
+
+struct LazyTask {
+    state: Mutex<LazyState>,
+    runtime: Handle,
+}
+
+impl Wake for LazyTask {
+    fn wake(self: Arc<Self>) {
+        let state = std::mem::replace(&mut *self.state.lock(), LazyState::Woken);
+        if let LazyState::Waiting(future) = state {
+            self.runtime.spawn(future);
+        }
+    }
+}
+
+/// Polls `future` on this thread, and spawns it on the current runtime when it is woken.
+pub fn spawn_when_woken(future: impl Future<Output = ()> + Send + 'static) {
+    let task = Arc::new(LazyTask { state: Mutex::new(LazyState::FirstPoll), runtime: Handle::current() });
+    let mut future: BoxedFuture = Box::pin(future);
+    if future.as_mut().poll(&mut Context::from_waker(&task.clone().into())).is_pending() {
+        match &mut *task.state.lock() {
+            state @ LazyState::FirstPoll => return *state = LazyState::Waiting(future),
+            LazyState::Waiting(_) | LazyState::Woken => {}
+        }
+        task.runtime.spawn(future);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::sync::{mpsc, oneshot};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn pollable_future_runs_on_the_waking_thread_only_within_poll_woken_futures() {
+        let (input, mut input_receiver) = mpsc::unbounded_channel();
+        let (output_sender, mut output) = mpsc::unbounded_channel();
+        spawn_pollable(async move {
+            while let Some(number) = input_receiver.recv().await {
+                output_sender.send(number).unwrap();
+            }
+        });
+        for _ in 0..2 {
+            input.send(1).unwrap();
+            assert!(output.is_empty());
+            assert_eq!(output.recv().await, Some(1));
+            poll_woken_futures(|| input.send(2).unwrap());
+            assert_eq!(output.try_recv(), Ok(2));
+        }
+        poll_woken_futures(|| drop(input));
+        tokio::task::yield_now().await;
+        assert_eq!(Handle::current().metrics().num_alive_tasks(), 0);
+    }
+
+    #[tokio::test]
+    async fn future_is_spawned_by_a_wake_during_or_after_its_first_poll() {
+        for is_woken_in_first_poll in [false, true] {
+            let ((input, input_receiver), (output_sender, output)) = (oneshot::channel(), oneshot::channel());
+            spawn_when_woken(async move {
+                if is_woken_in_first_poll {
+                    std::future::poll_fn(|context| Poll::Ready(context.waker().clone())).await.wake();
+                }
+                output_sender.send(input_receiver.await).unwrap();
+            });
+            assert_eq!(Handle::current().metrics().num_alive_tasks(), usize::from(is_woken_in_first_poll));
+            input.send(7).unwrap();
+            assert_eq!(output.await, Ok(Ok(7)));
+        }
+    }
+}
