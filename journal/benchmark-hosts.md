@@ -38,7 +38,14 @@ missing change within the last 2 s of its writer's life is excused.
 | Network thread of host 0; of another host, share of a core | 4.2%; 0.5% | 3.6%; 0.5% |
 | Peak RSS of host 0; of another host | 56; 28 MiB | 55; 26 MiB |
 
-The late end is presumably the overloaded machine, on which handoffs took up to 3.3 s with no fault.
+The late end comes from the overloaded machine. Three runs of 20 s with no fault on a quiet one, at 617848c:
+
+| | First run | Second | Third |
+|---|---|---|---|
+| From the first process to the load | 1.9 s | 0.6 s | 0.5 s |
+| Files started per second | 39,946 | 39,950 | 39,949 |
+| End of the last commit, after `--duration` | 0.95 s | 0.05 s | 0.05 s |
+| Round trip of a handoff, p99 | 2.9 ms | 1.0 ms | 1.0 ms |
 
 ## Why two runs reached 97.2% of their rate
 
