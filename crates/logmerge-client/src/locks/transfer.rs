@@ -21,6 +21,9 @@ use crate::state::State;
 const MAX_OFFERED_CHILDREN: usize = 256;
 /// `EntryValue::file_type` of a directory.
 pub(super) const DIRECTORY_FILE_TYPE: u8 = 4;
+/// Consecutive revocations of single names, by one client in one directory, at which further such names are offered.
+const NAME_STREAK_THRESHOLD: u32 = 8;
+const MAX_OFFERED_NAMES: usize = 64;
 /// Files that are offered exclusively for each that is offered shared, while all are changed after their lookup.
 const UPGRADE_SCORE_STEP: u32 = 16;
 
@@ -44,6 +47,8 @@ pub(crate) struct TransferHistory {
     revoked_names: HashMap<(InodeNumber, ClientId), RevokedName>,
     /// For this period and the previous one: the new directories whose files were offered to each client with their names.
     offered_directories: [HashSet<(InodeNumber, ClientId)>; 2],
+    /// The directory and the requester of the last revoked single name, and how often in succession they were these.
+    name_streak: ((InodeNumber, ClientId), u32),
     /// For idle files and for recently used ones. A score rises if over half of the lookups are followed by a
     /// change of the name, as they are when the kernel runs `unlink`.
     upgrade_scores: [u32; 2],
@@ -53,6 +58,13 @@ impl TransferHistory {
     pub fn start_period(&mut self) {
         self.revoked_names = HashMap::default();
         self.offered_directories[1] = std::mem::take(&mut self.offered_directories[0]);
+    }
+
+    fn extend_name_streak(&mut self, directory: InodeNumber, requester: ClientId) -> u32 {
+        let (last, count) = &mut self.name_streak;
+        let is_same = std::mem::replace(last, (directory, requester)) == (directory, requester);
+        *count = if is_same { count.saturating_add(1) } else { 1 };
+        *count
     }
 
     /// Whether the lookup of a file is expected to be followed by a change.
@@ -153,7 +165,12 @@ impl State {
         let is_moving = is_repeated && !(is_walk && self.lock_usage.is_recently_written(directory));
         if is_reader || is_moving && adjacent_mode.is_some() {
             offers.extend(self.find_child_offers(&names, mode));
-            offers.insert(0, (names, mode));
+            offers.insert(0, (names.clone(), mode));
+        }
+        if adjacent_mode.is_none()
+            && self.transfer_history.extend_name_streak(directory, requester) >= NAME_STREAK_THRESHOLD
+        {
+            offers.extend(self.find_single_name_offers(&names, mode));
         }
         let child_range = get_child_range(&entry, mode);
         offers.retain(|offer| offer.0 != child_range);
@@ -166,6 +183,20 @@ impl State {
             offers.extend(entry_offers);
         }
         offers
+    }
+
+    /// The files whose names this client holds one by one in `names`, as it does in a directory with several writers.
+    fn find_single_name_offers(&self, names: &KeyRange, mode: LockMode) -> Vec<Offer> {
+        let conflicting = self.locks.iter_held(names).filter(|(_, held)| !held.is_compatible(mode));
+        let offers = conflicting.take(MAX_OFFERED_NAMES).filter(|(name, _)| is_single_name(name)).filter_map(
+            |(name, _)| {
+                let entry = self
+                    .get_cached_entry(&name.start)
+                    .filter(|entry| entry.file_type != DIRECTORY_FILE_TYPE)?;
+                Some([(name, mode), (get_child_range(&entry, mode), mode)])
+            },
+        );
+        offers.flatten().collect()
     }
 
     /// The files that the cached entries of `names` refer to.

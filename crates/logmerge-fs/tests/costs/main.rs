@@ -217,3 +217,26 @@ async fn first_walk_stays_within_its_costs() {
         harness.measure_units("first walk", 1, Duration::ZERO, *CLIENT_COUNT as u64 - 1, walk_paths).await;
     costs.assert_at_most(&[("client_lock_requests", 1.3)]);
 }
+
+/// Like `mdtest -N 1` in one directory.
+#[tokio::test(start_paused = true)]
+async fn phased_handoff_stays_within_its_costs() {
+    const FILE_COUNT: u64 = 500;
+    let harness = &Harness::start(["shared".to_owned()]).await;
+    for (offset, (phase, request_limit)) in
+        [("create", 1.2), ("stat", 0.2), ("unlink", 0.9)].into_iter().enumerate()
+    {
+        let run_phase = async |creator: usize, _| {
+            let mount = harness.get_mount((creator + offset) % *CLIENT_COUNT);
+            for path in (0..FILE_COUNT).map(|index| format!("shared/file.{creator}.{index}")) {
+                match phase {
+                    "create" => harness.time_call(phase, mount.write_file(&path, 0)).await,
+                    "stat" => assert!(harness.time_call(phase, mount.is_present(&path)).await),
+                    _ => harness.time_call(phase, mount.remove_entry(&path, false)).await,
+                }
+            }
+        };
+        let costs = harness.measure_units(phase, 1, Duration::ZERO, FILE_COUNT, run_phase).await;
+        costs.assert_at_most(&[("client_lock_requests", request_limit)]);
+    }
+}
