@@ -122,6 +122,9 @@ pub fn run_seed(seed: u64) -> SeedReport {
         silent_hosts.iter().for_each(|host| scheduler.set_paused(host, true));
         // Clients that were fenced rejoin, and find out what they lost.
         sleep(LEASE / 3).await;
+        for name in ["client_early_releases", "client_snapshot_scans"] {
+            counts.insert(name.to_owned(), clients.sum_counter(name));
+        }
         clients.stop_and_read_all().await;
         if !silent_hosts.is_empty() {
             let cut_number = cluster.finalize_trees().await;

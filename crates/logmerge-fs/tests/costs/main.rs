@@ -1,6 +1,6 @@
 //! What the sharing workloads cost in messages, commits and block I/O. Run with `--nocapture` for the counts and for
 //! the simulated latencies, with a 2 ms round trip and a 2 ms `fdatasync`. The environment variables `CLIENT_COUNT` (20) and
-//! `DURATION_FACTOR` (1) scale the runs.
+//! `DURATION_FACTOR` (1) scale the runs. `leader_packets` has no meaning once sessions are relayed.
 
 mod harness;
 
@@ -75,16 +75,18 @@ async fn shared_directory_stays_within_its_costs() {
         harness.time_call("read", reader.check_file(&path, 3901)).await;
         harness.time_call("unlink_remote", reader.remove_entry(&path, false)).await;
     };
+    let (mut random, mut permanent_paths) = (StdRng::seed_from_u64(u64::MAX), Vec::new());
     for index in 0..*CLIENT_COUNT {
-        let name: u128 = StdRng::seed_from_u64(!(index as u64)).random();
-        harness.get_mount(index).write_file(&format!("results/incoming/{name:032x}"), 3901).await;
+        permanent_paths.push(format!("results/incoming/{:032x}", random.random::<u128>()));
+        harness.get_mount(index).write_file(&permanent_paths[index], 3901).await;
     }
     let list_periodically = async {
         loop {
             sleep(Duration::from_secs(10)).await;
             let paths =
                 harness.time_call("list", harness.get_mount(0).list_directory("results/incoming")).await;
-            assert!(paths.len() >= *CLIENT_COUNT);
+            assert!(paths.is_sorted_by(|first, second| first < second));
+            assert!(permanent_paths.iter().all(|path| paths.contains(path)));
         }
     };
     let costs = tokio::select! {
@@ -239,4 +241,35 @@ async fn phased_handoff_stays_within_its_costs() {
         let costs = harness.measure_units(phase, 1, Duration::ZERO, FILE_COUNT, run_phase).await;
         costs.assert_at_most(&[("client_lock_requests", request_limit)]);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn listing_under_writers_takes_few_snapshots() {
+    let harness = &Harness::start(["shared".to_owned()]).await;
+    let mut expected_paths = Vec::from_iter((0..9000).map(|index| format!("shared/{index:04}")));
+    let write_files = expected_paths.chunks(1000).enumerate().map(async |(index, paths)| {
+        for path in paths {
+            harness.get_mount(index).write_file(path, 0).await;
+        }
+    });
+    join_all(write_files).await;
+    let (lister, writer) = (harness.get_mount(0), harness.get_mount(1));
+    lister.file_system.commit().await.unwrap();
+    lister.remove_entry(&expected_paths.remove(5), false).await;
+    let keep_writing = async {
+        for index in 0.. {
+            writer.write_file(&format!("shared/8500.{index}"), 0).await;
+            sleep(Duration::from_millis(1)).await;
+        }
+    };
+    let mut paths = tokio::select! {
+        paths = lister.list_directory("shared") => paths,
+        () = keep_writing => unreachable!(),
+    };
+    paths.retain(|path| !path.contains('.'));
+    assert!(paths == expected_paths, "wrong listing (entry_count={})", paths.len());
+    // Each of the two batches is read again if it was cached and its lock then revoked.
+    let snapshot_count =
+        lister.file_system.environment().metrics.read_counter("client_snapshot_scans").unwrap();
+    assert!((2..=4).contains(&snapshot_count), "snapshot_count={snapshot_count}");
 }
