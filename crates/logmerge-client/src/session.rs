@@ -67,9 +67,9 @@ async fn probe_server(shared: &Shared, server_index: usize) -> Result<LeaderConn
     }
 }
 
-async fn sleep_randomly(shared: &Shared, max_delay: Duration) {
+fn choose_delay(shared: &Shared, max_delay: Duration) -> Duration {
     let random = shared.transport.environment().random.generate_u64();
-    sleep(max_delay.mul_f64(random as f64 / u64::MAX as f64)).await;
+    max_delay.mul_f64(random as f64 / u64::MAX as f64)
 }
 
 /// Connects to the leader through a random follower, or through the next one if that does not answer promptly.
@@ -91,7 +91,7 @@ async fn connect_through_relay(shared: &Shared, leader_index: usize) -> Option<L
 /// Each move costs the leader a report, so the clients spread theirs over a lease.
 async fn find_relay(shared: &Shared, leader_index: usize) -> LeaderConnection {
     loop {
-        sleep_randomly(shared, shared.settings().lease).await;
+        sleep(choose_delay(shared, shared.settings().lease)).await;
         if let Some(relayed) = connect_through_relay(shared, leader_index).await {
             return relayed;
         }
@@ -241,7 +241,9 @@ async fn run_stream(shared: &Shared, connection: LeaderConnection) -> StreamEnd 
                         (lease, is_open, unanswered_renewal_count, search) = (granted_lease, true, 0, None);
                         state.client_id = Some(client_id);
                         state.extend_lease(open_time + lease);
-                        renewal_timer.as_mut().reset(Instant::now() + lease / 10);
+                        // Renewals carry idle releases, which clients that connected together would send in bursts.
+                        let delay = if is_relayed { choose_delay(shared, lease / 10) } else { lease / 10 };
+                        renewal_timer.as_mut().reset(Instant::now() + delay);
                     }
                     Ok(ServerMessage::LeaseRenewed { sent_at }) => {
                         (unanswered_renewal_count, search) = (0, None);

@@ -121,8 +121,8 @@ impl Default for Settings {
             raft_log_size: ByteSize::mib(64),
             direct_session_limit: 128,
             relay_sessions: true,
-            relay_packet_interval: Duration::from_micros(400),
-            raft_entry_interval: Duration::from_millis(2),
+            relay_packet_interval: Duration::from_millis(1),
+            raft_entry_interval: Duration::from_millis(3),
         }
     }
 }

@@ -8,6 +8,7 @@ mod holders;
 mod open_inodes;
 mod policy;
 mod queue;
+mod reports;
 mod sizes;
 mod table;
 #[cfg(test)]

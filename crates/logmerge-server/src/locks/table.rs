@@ -22,6 +22,7 @@ use super::holders::Holders;
 use super::open_inodes::OpenInodes;
 use super::policy::GrantPolicy;
 use super::queue::{WaitQueue, Waiter, WaiterId};
+use super::reports::PendingReports;
 use super::transfers::{DirectoryWriter, Offer, TransferCache};
 
 /// The holders of a range that has more than this many offer no transfers.
@@ -62,6 +63,7 @@ struct Stream {
 
 pub(crate) struct LockTable {
     holders: Holders,
+    pending_reports: PendingReports,
     queue: WaitQueue,
     contention: Contention,
     active_writers: ActiveWriters,
@@ -93,6 +95,7 @@ impl LockTable {
     pub fn new(settings: &Settings, now: Duration) -> Self {
         Self {
             holders: Holders::default(),
+            pending_reports: PendingReports::default(),
             queue: WaitQueue::default(),
             contention: Contention::new(settings.commit_interval),
             active_writers: ActiveWriters::new(settings.lease / WRITER_WINDOWS_PER_LEASE, now),
@@ -210,6 +213,7 @@ impl LockTable {
             release;
         self.open_inodes.add_inodes(client_id, &open_inodes);
         self.holders.restrict_locks(client_id, &ranges, grant_count);
+        self.pending_reports.record_release(client_id, ranges);
         let stream = self.streams.entry(client_id).or_default();
         let Some((revocation_id, revocation)) =
             revocation_id.and_then(|id| stream.revocations.remove_entry(&id))
@@ -255,6 +259,18 @@ impl LockTable {
         Ok(())
     }
 
+    /// Like `replace_client`, during lock recovery. `apply_reports` must be called before the first request.
+    pub fn queue_report(&mut self, client_id: ClientId, report: &mut ClientReport) {
+        self.clear_client(client_id);
+        self.pending_reports.add_report(client_id, std::mem::take(&mut report.locks));
+        self.open_inodes.add_inodes(client_id, &report.open_inodes);
+    }
+
+    /// Returns the clients that reported a conflicting lock, each with such a range.
+    pub fn apply_reports(&mut self) -> BTreeMap<ClientId, KeyRange> {
+        self.pending_reports.apply_reports(&mut self.holders)
+    }
+
     pub fn remove_client(&mut self, client_id: ClientId) {
         self.clear_client(client_id);
         self.evaluate_unblocked();
@@ -289,6 +305,7 @@ impl LockTable {
 
     fn clear_client(&mut self, client_id: ClientId) {
         self.holders.remove_client(client_id);
+        self.pending_reports.remove_client(client_id);
         self.open_inodes.remove_client(client_id);
         let stream = self.streams.remove(&client_id).unwrap_or_default();
         for id in stream.waiters {
@@ -472,6 +489,7 @@ impl LockTable {
 
     /// Adds those of `transfers` that are available to `grant`, and sends it.
     fn finish_grant(&mut self, client_id: ClientId, mut grant: Box<Grant>, transfers: Vec<Transfer>) {
+        assert!(self.pending_reports.is_empty(), "a lock is granted before all reports are applied");
         for transfer in transfers {
             if is_last_lock_sufficient(&grant, &transfer.range, transfer.mode) {
                 grant.transfers.push(transfer);

@@ -390,3 +390,21 @@ fn delayed_messages_never_give_conflicting_locks_and_every_request_is_granted() 
         assert_eq!((table.count_ranges(), table.count_waiters()), (0, 0), "seed={seed}");
     }
 }
+
+#[test]
+fn queued_reports_take_effect_with_their_releases_and_without_their_conflicts() {
+    let mut table = create_table();
+    let get_range = |name| specify_name(name, Exclusive).required;
+    for (client, name) in [(1, "replaced"), (1, "held"), (2, "released"), (3, "held"), (4, "removed")] {
+        let mut report = ClientReport { locks: vec![(get_range(name), Exclusive)], ..Default::default() };
+        table.queue_report(ClientId(client), &mut report);
+    }
+    table.release_locks(ClientId(2), create_release(None, 0, get_range("released"), None));
+    table.remove_client(ClientId(4));
+    assert_eq!(table.apply_reports(), [(ClientId(3), get_range("held"))].into());
+    for name in ["replaced", "released", "removed", "held"] {
+        let events = request_locks(&mut table, 5, None, vec![specify_name(name, Exclusive)]);
+        let holders = Vec::from_iter(events.revocations.iter().map(|(client, _)| *client));
+        assert_eq!(holders, Vec::from_iter((name == "held").then_some(1)), "name={name}");
+    }
+}

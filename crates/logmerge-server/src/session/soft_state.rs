@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use logmerge_format::{ClientId, HybridTime, TreeId};
+use logmerge_format::{ClientId, HybridTime, KeyRange, TreeId};
 use logmerge_rpc::messages::{ClientMessage, ClientReport, ServerMessage};
 use logmerge_runtime::Settings;
 use tokio::sync::mpsc;
@@ -62,11 +62,17 @@ impl ClientState {
     }
 }
 
+fn format_conflict(range: &KeyRange) -> String {
+    format!("reported lock conflicts with another client's (range={range:?})")
+}
+
 pub(super) struct SoftState {
     lease_duration: Duration,
     clients: BTreeMap<ClientId, ClientState>,
     /// Clients of earlier leaders that may hold locks unknown to this one.
     unreported: BTreeSet<ClientId>,
+    /// The length of `unreported` at the last tick.
+    last_unreported_count: usize,
     pub locks: LockTable,
     advisory: AdvisoryTable,
     sizes: SizeTable,
@@ -86,6 +92,7 @@ impl SoftState {
         Self {
             lease_duration: settings.lease,
             clients: BTreeMap::new(),
+            last_unreported_count: registered.len(),
             unreported: registered,
             locks: LockTable::new(settings, now),
             advisory: AdvisoryTable::default(),
@@ -132,7 +139,7 @@ impl SoftState {
     pub fn open_stream(
         &mut self,
         StreamId { client_id, stream_number }: StreamId,
-        report: &ClientReport,
+        mut report: ClientReport,
         outgoing: mpsc::UnboundedSender<ServerMessage>,
     ) -> Result<(), StreamError> {
         // The messages of earlier updates belong to the previous stream.
@@ -142,10 +149,10 @@ impl SoftState {
             return Err(StreamError::Superseded);
         }
         client.stream_number = Some(stream_number);
-        if let Err(range) = self.locks.replace_client(client_id, report) {
-            return Err(StreamError::Protocol(format!(
-                "reported lock conflicts with another client's (range={range:?})"
-            )));
+        if !self.unreported.is_empty() {
+            self.locks.queue_report(client_id, &mut report);
+        } else if let Err(range) = self.locks.replace_client(client_id, &report) {
+            return Err(StreamError::Protocol(format_conflict(&range)));
         }
         client.outgoing = Some(outgoing);
         client.deferred.clear();
@@ -159,9 +166,21 @@ impl SoftState {
         Ok(())
     }
 
+    fn apply_reports(&mut self) {
+        for (client_id, range) in self.locks.apply_reports() {
+            let stream_number = self.clients[&client_id].stream_number.expect("a report has a stream");
+            self.evict_stream_client(StreamId { client_id, stream_number }, &format_conflict(&range));
+        }
+    }
+
     fn mark_reported(&mut self, client_id: ClientId) {
         if self.unreported.remove(&client_id) && self.unreported.is_empty() {
-            tracing::info!(client_count = self.clients.len(), "lock recovery finished");
+            self.apply_reports();
+            tracing::info!(
+                client_count = self.clients.len(),
+                range_count = self.locks.count_ranges(),
+                "lock recovery finished"
+            );
             let deferred: Vec<_> = self
                 .clients
                 .iter_mut()
@@ -294,6 +313,11 @@ impl SoftState {
                 self.locks.restart_revocation_deadlines(*client_id, now);
             }
         }
+        // Uses the time in which recovery waits for a silent client.
+        if std::mem::replace(&mut self.last_unreported_count, self.unreported.len()) == self.unreported.len()
+        {
+            self.apply_reports();
+        }
         self.locks.advance_time(now);
         self.admission.advance_time(load, now);
         for client_id in self
@@ -373,7 +397,7 @@ impl SoftState {
 
 #[cfg(test)]
 mod tests {
-    use logmerge_format::{InodeNumber, KeyRange};
+    use logmerge_format::InodeNumber;
 
     use super::*;
     use crate::session::lease::Lease;
@@ -386,7 +410,7 @@ mod tests {
         let receivers = [1, 2].map(|stream_number| {
             let (stream, (sender, receiver)) =
                 (StreamId { client_id, stream_number }, mpsc::unbounded_channel());
-            state.open_stream(stream, &ClientReport::default(), sender).unwrap();
+            state.open_stream(stream, ClientReport::default(), sender).unwrap();
             let ranges = vec![KeyRange::for_attributes(InodeNumber::ROOT)];
             state.handle_message(stream, ClientMessage::ReclaimLocks(ranges)).unwrap();
             receiver

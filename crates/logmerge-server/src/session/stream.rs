@@ -163,7 +163,7 @@ impl<'a> Stream<'a> {
             {
                 report.locks.append(&mut report.released.locks);
             }
-            state.open_stream(id, &report, sender)
+            state.open_stream(id, report, sender)
         };
         self.queue_update(open_stream).await;
         if !is_renewed {
