@@ -46,6 +46,8 @@ async fn writer_that_missed_the_outcome_sees_the_next_holders_write() {
         cluster.network().partition_one_way(&leader.to_host(), "client-0");
     };
     tokio::join!(put_item(&other, &key, "newer"), drop_replies);
+    // The writer's next request is then granted before its repeated record is answered.
+    other.close().await.unwrap();
     cluster.network().reset_connections("client-0");
     cluster.network().heal_partitions();
     assert_eq!(get_item(&writer, &key).await.unwrap(), "newer");
@@ -70,7 +72,10 @@ async fn extents_of_a_refused_record_are_not_transferred() {
     };
     tokio::join!(get_item(&reader, &key), raise_epoch);
     assert_eq!(["client_commit_retries", "client_streams"].map(|name| get_counter(&writer, name)), [1, 1]);
-    // The stores drop the blocks of the refused attempt meanwhile.
-    sleep(Settings::default().lease * 6).await;
+    // The reader keeps its lock in use while the stores drop the blocks of the refused attempt.
+    for _ in 0..120 {
+        sleep(Settings::default().lease / 20).await;
+        get_item(&reader, &key).await;
+    }
     assert_eq!(run_operation(&reader, |operation| operation.read_chunk(inode, 0)).await, Some(contents));
 }

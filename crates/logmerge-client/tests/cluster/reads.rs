@@ -113,3 +113,21 @@ async fn file_larger_than_the_caches_is_read_ahead() {
     }
     assert_eq!(blocked_count, 3);
 }
+
+#[tokio::test(start_paused = true)]
+async fn snapshot_includes_a_commit_after_the_grant() {
+    let (cluster, [writer, lister]) = start_cluster(Settings::default()).await;
+    cluster.set_merge_paused(true).await;
+    for index in 0..5 {
+        put_item(&writer, &create_name(index), "value").await;
+        writer.commit().await.unwrap();
+        cluster.finalize_trees().await;
+    }
+    writer.close().await.unwrap();
+    put_item(&lister, &create_name(5), "value").await;
+    lister.commit().await.unwrap();
+    tokio::time::sleep(Duration::from_millis(10)).await;
+    let names = KeyRange::for_kind(InodeNumber::ROOT, KeyKind::DirectoryEntry);
+    let batch = lister.list_entries(&names, 100, |_| Ok::<_, ClientError>(())).await.unwrap();
+    assert_eq!((batch.items.len(), get_counter(&lister, "client_snapshot_scans")), (6, 1));
+}
