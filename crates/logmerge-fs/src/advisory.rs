@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use logmerge_client::{AdvisoryLock, Client};
+use logmerge_client::{AdvisoryLock, Client, ClientListener};
 use logmerge_format::InodeNumber;
 use logmerge_runtime::HashMap;
 use parking_lot::Mutex;
@@ -153,6 +153,22 @@ impl LockHolders {
 }
 
 impl FileDescription {
+    /// Waits until no closed file has a lock of `owner` left to release. The kernel derives the owner of an open
+    /// file description's lock from an address, which a new file can reuse before the old one's close arrives.
+    async fn wait_for_previous_owner(&self, owner: LockOwner) {
+        let holders = &self.shared.lock_holders;
+        let may_be_reused = holders.by_inode.lock().get(&self.inode).is_some_and(|holders| {
+            let mut of_owner = holders.iter().filter(|holder| holder.owner == owner);
+            of_owner.clone().any(|holder| holder.has_closed_descriptor)
+                && !of_owner.any(|holder| Arc::ptr_eq(&holder.handle, &self.status))
+        });
+        if may_be_reused {
+            self.shared.finish_closes(vec![self.inode]).await;
+        } else {
+            holders.wait_for_releases().await;
+        }
+    }
+
     fn register_holder(&self, owner: LockOwner) {
         let mut by_inode = self.shared.lock_holders.by_inode.lock();
         let holders = by_inode.entry(self.inode).or_default();
@@ -210,6 +226,7 @@ impl File {
     /// Registers `owner` before `acquire`, for a fence just after the grant, and again after it, because a
     /// concurrent `close_descriptor` removes the registration.
     async fn run_as_holder<T>(&self, owner: LockOwner, acquire: impl Future<Output = T>) -> T {
+        self.description.wait_for_previous_owner(owner).await;
         self.description.register_holder(owner);
         let output = acquire.await;
         self.description.register_holder(owner);

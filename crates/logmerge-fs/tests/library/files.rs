@@ -171,3 +171,15 @@ async fn advisory_locks_exclude_other_clients_until_close() {
     drop(waiter);
     assert!(next.try_lock(posix_lock).await.unwrap());
 }
+
+#[tokio::test(start_paused = true)]
+async fn closed_file_does_not_release_the_lock_of_a_new_file_with_the_same_owner() {
+    let (_cluster, [first, second]) = start_cluster().await;
+    let lock = FileLock::for_whole_file(LockOwner::Posix(1), true);
+    let closed = first.create_path("file").await.unwrap();
+    let holder = first.open_path("file").await.unwrap();
+    assert!(closed.try_lock(lock).await.unwrap());
+    drop(closed);
+    assert!(holder.try_lock(lock).await.unwrap());
+    assert!(!second.open_path("file").await.unwrap().try_lock(lock).await.unwrap());
+}
