@@ -69,12 +69,19 @@ A stopped process cannot invalidate anything, so a second process does. It adds 
 - It has a cloned device. A duplicated descriptor would keep the dead process's requests alive. After that death it answers `ENOTCONN` until it has finished.
 - Rejected: sending `SIGCONT`, which does nothing under a debugger, and killing the mount, which would lose uncommitted changes in a server outage.
 
+An append takes its offset, and so the file position, from the same `i_size` that must be unbounded for readers. No reply restarts a system call: the kernel
+refuses `ERESTARTSYS`.
+
+| For a file with readers and appenders | Outcome |
+|---|---|
+| Leave the size alone | The first version. Readers got a false end of file, and `fcntl` adds `O_APPEND` without a request |
+| Complete the append | The position became 2^63, and each append makes the size unbounded again |
+| **Fail it with `EINTR`, and restore the size** | Kept: no wrong answer. Python and Rust's `write_all` repeat the call. A program that does not gets an error |
+
 What it cannot do:
 
 - If it is frozen too, nothing runs. A mapped page is read with no kernel code at all, and neither `filemap_fault` nor `filemap_splice_read` reads a clock.
 - A modified page is unmapped but stays cached until its writeback is answered, and `splice` reads a valid page without its lock.
-- It leaves the size of a file with an `O_APPEND` descriptor alone while the mount process lives. Otherwise an append during any long outage would end at
-  position 2^63, or raise `SIGXFSZ`.
 - If both processes are killed while a notification waits for a page, that thread keeps the device open, and its READ is never failed. This was reproduced.
   `umount -f` ends it, and `cluster down` forces the unmount.
 

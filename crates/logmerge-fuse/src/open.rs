@@ -95,10 +95,10 @@ impl Context {
         self.synchronize_size(file, file.get_size().await?).await.map(drop)
     }
 
-    /// Gives the kernel the size of each file that is open for writing.
+    /// Gives the kernel the size of each file that is open for reading.
     pub async fn restore_sizes(self) {
         let files = self.state.files.filter_map(|open_file| {
-            Some((open_file.size_handle.clone_if_writable()?, open_file.file.clone()))
+            Some((open_file.size_handle.clone_if_readable()?, open_file.file.clone()))
         });
         for (_size_handle, file) in files {
             // The next request reports a file that a fence has made unusable.
@@ -223,6 +223,9 @@ impl Context {
         sizes.wait_for_refresh(file.inode()).await;
         let clear_setid = write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
         let is_append = has_flag(flags, libc::O_APPEND);
+        if is_append && offset >= UNBOUNDED_BYTES {
+            Box::pin(self.reject_unbounded_append(&file)).await?;
+        }
         let true_offset = if self.state.files.inspect(handle, |open_file| open_file.uses_page_cache)? {
             // A page that was read again before this request arrived lacks the data, and may be written back.
             let _writeback_guard = (!is_append).then(|| file.override_writebacks(offset, data.clone()));

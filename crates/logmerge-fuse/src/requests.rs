@@ -141,6 +141,10 @@ impl Filesystem for Adapter {
             let announcement_count = context.state.sizes.count_announcements(to_inode(inode));
             let mut attributes = match handle {
                 Some(handle) => context.get_file(handle)?.set_attributes(changes).await?,
+                // See `reject_unbounded_append`.
+                None if context.state.own_threads.contains(context.thread_id()) => {
+                    context.file_system.get_attributes(to_inode(inode)).await?
+                }
                 None => context.file_system.set_attributes(to_inode(inode), changes).await?,
             };
             if attributes.file_type == logmerge_fs::FileType::Regular {

@@ -53,18 +53,23 @@ pub struct SizeHandle {
     sizes: Arc<KernelSizes>,
     inode: InodeNumber,
     is_writable: bool,
+    /// Set for a readable handle.
+    reader_slot_index: Option<usize>,
     exact_size_guard: Option<ExactSizeGuard>,
 }
 
 impl SizeHandle {
-    pub fn clone_if_writable(&self) -> Option<Self> {
-        self.is_writable.then(|| self.sizes.add_handle(&mut self.sizes.lock_table(), self.inode))
+    pub fn clone_if_readable(&self) -> Option<Self> {
+        self.reader_slot_index.map(|_| self.sizes.add_handle(&mut self.sizes.lock_table(), self.inode))
     }
 }
 
 impl Drop for SizeHandle {
     fn drop(&mut self) {
         self.exact_size_guard = None;
+        if let Some(slot_index) = self.reader_slot_index {
+            self.sizes.watchdog.remove_reader(slot_index);
+        }
         let mut table = self.sizes.lock_table();
         table.get_open_inode(self.inode).writable_handle_count -= u32::from(self.is_writable);
         if let Some(slot_index) = table.remove_handle(self.inode) {
@@ -106,7 +111,13 @@ impl KernelSizes {
 
     fn add_handle(self: &Arc<Self>, table: &mut SizeTable, inode: InodeNumber) -> SizeHandle {
         table.add_handle(inode);
-        SizeHandle { sizes: self.clone(), inode, is_writable: false, exact_size_guard: None }
+        SizeHandle {
+            sizes: self.clone(),
+            inode,
+            is_writable: false,
+            reader_slot_index: None,
+            exact_size_guard: None,
+        }
     }
 
     pub fn register_handle(self: &Arc<Self>, inode: InodeNumber, flags: OpenFlags) -> Result<SizeHandle> {
@@ -119,10 +130,10 @@ impl KernelSizes {
         handle.is_writable = flags.acc_mode() != OpenAccMode::O_RDONLY;
         let open_inode = table.get_open_inode(inode);
         open_inode.writable_handle_count += u32::from(handle.is_writable);
-        open_inode.has_appended |= handle.is_writable && flags.0 & libc::O_APPEND != 0;
         open_inode.slot_index = slot_index;
-        if let Some(slot_index) = slot_index.filter(|_| open_inode.has_appended) {
-            self.watchdog.mark_appended(slot_index);
+        handle.reader_slot_index = slot_index.filter(|_| flags.acc_mode() != OpenAccMode::O_WRONLY);
+        if let Some(slot_index) = handle.reader_slot_index {
+            self.watchdog.add_reader(slot_index);
         }
         Ok(handle)
     }
@@ -192,7 +203,7 @@ impl KernelSizes {
             if open_inode.idle_announcement_count == 1 {
                 open_inode.idle_start_time = Some(Instant::now());
             }
-            // An append would leave the file position at the unbounded size.
+            // An append at the unbounded size would have to be repeated.
             open_inode.writable_handle_count == 0
                 && open_inode.idle_announcement_count >= IDLE_ANNOUNCEMENT_COUNT
                 && open_inode

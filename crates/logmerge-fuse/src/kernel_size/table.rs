@@ -51,8 +51,6 @@ pub struct OpenInode {
     pub bounds: SizeBounds,
     pub handle_count: u32,
     pub writable_handle_count: u32,
-    /// Whether a handle has had `O_APPEND`.
-    pub has_appended: bool,
     /// The watchdog's slot, from the first readable handle on.
     pub slot_index: Option<usize>,
     pub running_raise_count: u32,

@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use memmap2::MmapRaw;
@@ -18,8 +18,8 @@ pub struct Slot {
     pub inode: AtomicU64,
     /// Replies in progress whose callers would return an unbounded size.
     pub exact_size_count: AtomicU32,
-    /// An append would leave the file position at an unbounded size.
-    pub has_appended: AtomicBool,
+    /// The handles that are open for reading.
+    pub reader_count: AtomicU32,
 }
 
 #[repr(C)]

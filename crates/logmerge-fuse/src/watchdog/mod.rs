@@ -117,12 +117,15 @@ impl Watchdog {
 
     pub fn free_slot(&self, index: usize) {
         self.memory.slots[index].inode.store(0, Release);
-        self.memory.slots[index].has_appended.store(false, Release);
         self.free_slots.lock().push(index);
     }
 
-    pub fn mark_appended(&self, index: usize) {
-        self.memory.slots[index].has_appended.store(true, SeqCst);
+    pub fn add_reader(&self, index: usize) {
+        self.memory.slots[index].reader_count.fetch_add(1, SeqCst);
+    }
+
+    pub fn remove_reader(&self, index: usize) {
+        self.memory.slots[index].reader_count.fetch_sub(1, SeqCst);
     }
 
     /// Takes effect after the next [`Self::wait_until_idle`].
@@ -148,7 +151,7 @@ impl Watchdog {
 }
 
 impl MountState {
-    /// Publishes the end of the lease. After each expiry, restores the sizes of the files that are open for writing.
+    /// Publishes the end of the lease. After each expiry, restores the sizes of the open files.
     pub async fn publish_lease(self: Arc<Self>) {
         let (mut handled_phase, mut _restoration) = (0, None);
         loop {

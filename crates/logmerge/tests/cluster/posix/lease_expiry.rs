@@ -1,6 +1,7 @@
 //! What the kernel serves from its own caches when the mount process is stopped or dead.
 
 use std::fs::{self, File};
+use std::io::{Seek, Write};
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
@@ -20,6 +21,7 @@ fn check_reads_after_signals(signals: &[Signal], expected: Option<u8>) {
     run_in_each_kernel_mode("--set lease=4s", |cluster, [first, second, _]| {
         fs::write(first.join("file"), vec![1; FILE_BYTES]).unwrap();
         let reader = &File::open(second.join("file")).unwrap();
+        let _appender = File::options().append(true).open(second.join("file")).unwrap();
         let mapping = &Mapping::new_read_only(reader, FILE_BYTES + 1);
         assert_eq!(mapping.try_read_byte(LAST_OFFSET), Some(1));
         let process_id = cluster.get_process_id("mount-1");
@@ -92,5 +94,24 @@ fn stopped_reader_is_fenced_before_an_append_returns_and_later_sees_further_appe
         });
         writer.write_all_at(b"c", 2).unwrap();
         assert_eq!(read_with_sendfile(&reader, 2, 100).unwrap(), b"c");
+    });
+}
+
+#[test]
+fn append_that_begins_past_the_lease_ends_at_its_true_position() {
+    run_in_each_kernel_mode("--set lease=4s", |cluster, [first, second, _]| {
+        let mut file = super::open_read_write(second.join("file"));
+        rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::APPEND).unwrap();
+        file.sync_all().unwrap();
+        cluster.send_signal("mount-1", Signal::STOP);
+        std::thread::sleep(Duration::from_millis(100));
+        fs::write(first.join("file"), "ab").unwrap();
+        std::thread::scope(|scope| {
+            scope.spawn(|| file.write_all(b"c").unwrap());
+            std::thread::sleep(Duration::from_millis(100));
+            cluster.send_signal("mount-1", Signal::CONT);
+        });
+        assert_eq!(file.stream_position().unwrap(), 3);
+        assert_eq!(read_with_sendfile(&file, 0, 100).unwrap(), b"abc");
     });
 }
