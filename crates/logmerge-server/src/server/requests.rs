@@ -95,8 +95,10 @@ impl Leader {
                 let state = self.leadership.read(ClusterState::clone);
                 check_store(&state, report.store_id)?;
                 self.record_store_report(report, state.ledger.version());
-                if self.sessions.update_stored_bytes(self.compute_stored_bytes(&state)) {
-                    self.held_snapshots.lock().release_outdated_snapshots(&state);
+                if let Some(request_time) =
+                    self.sessions.update_stored_bytes(self.compute_stored_bytes(&state))
+                {
+                    self.held_snapshots.lock().release_outdated_snapshots(&state, request_time);
                 }
                 ServerResponse::MapEpoch(self.leadership.read(|state| state.cluster_map().epoch))
             }

@@ -22,6 +22,7 @@ const MAX_RESPONSE_SEGMENTS: usize = 4096;
 
 struct HeldSnapshot {
     state: ClusterState,
+    creation_time: Instant,
     expiry_time: Instant,
 }
 
@@ -49,7 +50,8 @@ impl HeldSnapshots {
                     "too many checks are running (max_count={MAX_SNAPSHOT_COUNT})"
                 )));
             }
-            self.snapshots.insert(snapshot_id, HeldSnapshot { state, expiry_time });
+            self.snapshots
+                .insert(snapshot_id, HeldSnapshot { state, creation_time: Instant::now(), expiry_time });
         }
         let Some(snapshot) = self.snapshots.get_mut(&snapshot_id) else { return Ok(SnapshotResponse::Lost) };
         snapshot.expiry_time = expiry_time;
@@ -74,9 +76,11 @@ impl HeldSnapshots {
         })
     }
 
-    /// Releases the snapshots that may keep dead blocks on the stores.
-    pub fn release_outdated_snapshots(&mut self, state: &ClusterState) {
-        self.release_snapshots(|_, snapshot| snapshot.state.ledger.version() < state.ledger.version());
+    /// Releases the snapshots that existed when space was short, at `request_time`, and may keep dead blocks.
+    pub fn release_outdated_snapshots(&mut self, state: &ClusterState, request_time: Instant) {
+        self.release_snapshots(|_, snapshot| {
+            snapshot.creation_time <= request_time && snapshot.state.ledger.version() < state.ledger.version()
+        });
     }
 
     pub fn extend_page(&mut self, mut page: LedgerPage, map: &ClusterMap, store_id: StoreId) -> LedgerPage {

@@ -13,6 +13,7 @@ use std::time::Duration;
 use logmerge_format::ClientId;
 use logmerge_rpc::messages::{BacklogStatus, Credit, CreditKind, CreditRefusal, ServerMessage};
 use logmerge_runtime::Settings;
+use tokio::time::Instant;
 
 /// Stored bytes per byte of credit, by kind: an item has a log copy, one refused rewrite and a main tree copy,
 /// and a data block has itself and one refused rewrite.
@@ -132,8 +133,8 @@ pub(super) struct Admission {
     pub messages: Vec<(ClientId, ServerMessage)>,
     /// Set when an immediate merge round would let requests through.
     pub is_merge_requested: bool,
-    /// Set when the stores should drop the dead blocks that they keep for `fsck`.
-    pub is_space_requested: bool,
+    /// When space was last short, so that the stores should drop the dead blocks that they keep for `fsck`.
+    pub space_request_time: Option<Instant>,
     pub throttled_count: u64,
 }
 
@@ -146,7 +147,7 @@ impl Admission {
             pending: Vec::new(),
             messages: Vec::new(),
             is_merge_requested: false,
-            is_space_requested: false,
+            space_request_time: None,
             throttled_count: 0,
         }
     }
@@ -187,7 +188,9 @@ impl Admission {
             self.revoke_all_credit(now);
         }
         // Merge rounds add dead blocks also while no client asks for credit.
-        self.is_space_requested |= load.get_available_bytes(CreditKind::Deletes) == 0;
+        if load.get_available_bytes(CreditKind::Deletes) == 0 {
+            self.space_request_time = Some(Instant::now());
+        }
         self.is_merge_requested |= pressure > 0.0 && !load.is_merge_paused;
         let mut pending = std::mem::take(&mut self.pending);
         pending.retain(|request| !self.try_answer(request, load, now));
@@ -280,7 +283,7 @@ impl Admission {
         }
 
         // Idle credit, uncommitted deletes, unmerged trees and dead blocks may each give space back.
-        self.is_space_requested = true;
+        self.space_request_time = Some(Instant::now());
         self.revoke_all_credit(request.received_at + waited);
         let can_merge = load.get_unmerged_bytes() > 0 && !load.is_merge_paused;
         self.is_merge_requested |= can_merge;

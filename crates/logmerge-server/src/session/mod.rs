@@ -12,7 +12,7 @@ mod validation;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -25,6 +25,7 @@ use logmerge_runtime::{Environment, Gauge, HashMap};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::admission::ClusterLoad;
@@ -48,7 +49,7 @@ struct Context {
     /// [`ClusterLoad::stored_bytes`].
     stored_bytes: AtomicU64,
     /// Copied from admission at each tick, so that store reports do not wait for the inbox.
-    is_space_requested: AtomicBool,
+    space_request_time: Mutex<Option<Instant>>,
     /// Copied from admission at each tick.
     throttled_count: AtomicU64,
     metrics: SessionMetrics,
@@ -129,9 +130,7 @@ impl Context {
                 range_count.set(state.locks.count_ranges() as i64);
                 waiter_count.set(state.locks.count_waiters() as i64);
                 context.throttled_count.store(state.admission.throttled_count, Ordering::Relaxed);
-                context
-                    .is_space_requested
-                    .fetch_or(std::mem::take(&mut state.admission.is_space_requested), Ordering::Relaxed);
+                *context.space_request_time.lock() = state.admission.space_request_time;
                 if std::mem::take(&mut state.admission.is_merge_requested) {
                     merge_request.notify_one();
                 }
@@ -167,7 +166,7 @@ impl SessionService {
             leases: Mutex::default(),
             stream_counter: Arc::default(),
             stored_bytes: AtomicU64::new(0),
-            is_space_requested: AtomicBool::new(false),
+            space_request_time: Mutex::default(),
             throttled_count: AtomicU64::new(0),
             metrics: SessionMetrics::register(&environment.metrics),
             environment,
@@ -193,10 +192,10 @@ impl SessionService {
         self.context.get_lease(client_id).map(|lease| lease.lock().stop_renewals()).is_some()
     }
 
-    /// Returns whether space has been short since the last call.
-    pub fn update_stored_bytes(&self, stored_bytes: u64) -> bool {
+    /// Returns when space was last short.
+    pub fn update_stored_bytes(&self, stored_bytes: u64) -> Option<Instant> {
         self.context.stored_bytes.store(stored_bytes, Ordering::Relaxed);
-        self.context.is_space_requested.swap(false, Ordering::Relaxed)
+        *self.context.space_request_time.lock()
     }
 
     /// Returns the time since the client's last renewal.
