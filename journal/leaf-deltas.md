@@ -64,6 +64,8 @@ As a block it is written once, so merging writes 17 times less on `churn`; `scat
 The default stays at 4 KiB, because these runs do not show the other side: a block costs 41 bytes on disk, 16 bytes of memory on each
 of three stores (16 GB a replica for a billion small files), and a free that passes through Raft, on a leader that limits `churn`.
 
+[merge-trade-offs.md](merge-trade-offs.md) measures that side, and repeats these comparisons without time scaling.
+
 ## Wrong turns
 
 - The first aged tree measured 7.5 bytes a file. Its files were created microseconds apart, with three equal times. `populate` now

@@ -154,6 +154,41 @@ On a local cluster, one run each:
 The target is still missed: 2x is 28.5 bytes, and the times and random digits alone take 23.3. Bit-packing the times would shrink both
 trees, so it would help the ratio little.
 
+## The entropy floor, and name templates
+
+The workload's random draws bound any encoding. Figures are bytes per existing file, for 240,000 files before and 24,000 after.
+
+| Information | Before | After |
+|---|---|---|
+| mtime and atime: 59.8 bits for 99 files in 100 | 7.40 | 7.41 |
+| Directory names, in inode order: 120 bits each | 0.75 | 7.50 |
+| Sample numbers: 26.6 bits for each directory that still has an output | 0.17 | 1.19 |
+| Which files remain | 0 | 0.59 |
+| **Exact lower bound** | **8.3** | **16.7** |
+| ctimes, estimated from a histogram of their deltas for each inode gap | 1.64 | 2.88 |
+| Directory times, likewise; these depend on how long the deletes take | 0.08 | 2.15 |
+| **Estimated floor** | **10.0** | **21.7** |
+
+So the information itself grows 2.2x, and an ideal encoding misses the target. Twice our own 14.0 is 28, which is above the floor: 2x
+is not impossible, but needs an encoding that wastes a smaller share after the deletes than before.
+
+We dumped both trees' items and modelled the codec again. The model gives 14.14 and 35.60 bytes where the cluster had 14.24 and 35.64.
+
+| Variant, each added to the previous | Before | After | Ratio | Kept |
+|---|---|---|---|---|
+| Unchanged | 14.14 | 35.60 | 2.52 | |
+| No byte for unchanged attributes or for a directory time's key; 16-bit inode gaps; no lengths for hashes | 14.04 | 34.69 | 2.47 | All but the last |
+| **Name templates**: an earlier name of the leaf with another number, and the same inode offset | 13.91 | 31.52 | 2.27 | Yes |
+| Inode keys predicted from the entries that name them | 13.89 | 30.65 | 2.21 | Yes |
+| A column for names, raw inode deltas for hashes, three zstd blocks | 13.94 | 30.45 | 2.18 | No |
+| ctime predicted from the inode gap | 13.84 | 29.85 | 2.16 | No: only a benchmark creates files at a constant rate |
+| Entries that refer forward to their directory's inode item | 14.07 | 29.89 | 2.13 | No: it improves the ratio by growing the tree before |
+| zstd 19 | 13.77 | 29.53 | 2.14 | No |
+
+The real codec gives 13.91 and 30.89 on those items, so **the target is still missed, at 2.2x**. SharedSamples at 16 KiB fell from 21.5
+to 17.7 bytes. In two alternating pairs on a loaded host, encoding an aged file rose from 101 and 151 ns to 207 and 213, and decoding
+from 83 and 115 ns to 143 and 150. Leaves of the earlier encoding no longer decode.
+
 ## Not tried
 
 - Bit-packed time deltas. The three varints are about 10 of the 15.8 bytes, so any further gain is there.

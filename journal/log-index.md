@@ -46,7 +46,7 @@ At 10,000 trees the index counts 580 MB and the snapshot is 340 to 360 MB; the p
 ### A filter for each tree
 
 `cargo run --release -p logmerge-server --example measure_tree_filters`: blocked Bloom filters, all in the memory of one process, which
-is their best case. Lookups are of absent keys, on the same loaded host. Filters were not built into a cluster.
+is their best case. Lookups are of absent keys, on the same loaded host. [merge-trade-offs.md](merge-trade-offs.md) compares them on a cluster.
 
 | Trees | Lookup, at 4 bytes a file | False positives | Lookup, at 16 bytes a file | False positives |
 |---|---|---|---|---|
@@ -78,6 +78,6 @@ samples, and nothing was throttled. The test is `large_commits_keep_the_index_bo
 
 ## Remaining costs
 
-- A retirement is O(trees), at 3 to 6 µs a tree under the lock.
+- A retirement is O(trees), at 3 to 6 µs a tree under the lock, in [up to eight steps](merge-rounds.md#time-on-the-apply-path).
 - The view of a key lists every tree that wrote it, so a file that all clients append to has a view of O(trees).
 - The view of a directory with more than 4,096 unmerged names scans 4,096 rows and then lists all its trees.
