@@ -102,6 +102,7 @@ impl AttemptRunner {
             return Ok(());
         };
         let attempt_id = assignment.attempt_id;
+        tracing::debug!(worker = self.name, attempt_id = attempt_id.0, "attempt started");
         let (server, renewal_interval) = (self.server.clone(), self.settings.lease / RENEWALS_PER_LEASE);
         let send_report = |report| call_leader(&server, WorkerRequest::ReportAttempt(attempt_id, report));
         let renew_until_obsolete = async {
