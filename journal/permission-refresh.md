@@ -24,10 +24,30 @@ mtime, the kernel waits for a page that the delayed write has locked. A write no
 - The previous owner could still `fchmod` a descriptor. The mount now repeats the check in SETATTR.
 - The new owner's `chmod` failed with `EPERM` while the name was cached. A cached name now also expires when its inode is revoked.
 
+Through an open descriptor, `..`, the mount's root or `/proc/self/cwd`, no request precedes the new owner's refusal. So the `chown` has to wait.
+
+| Option | Outcome |
+|---|---|
+| Size watches | Rejected: they cover only regular files that are open for reading |
+| Refresh every inode that a kernel has cached | Rejected: each refresh forces a commit, so `chown -R` after a remote `ls -lR` would commit once per file |
+| **The rounds of renamed directories** | A regular file is announced only if its exclusive grant listed it as open, and only to the clients that have it open |
+
+Directories and FIFOs are used without a reported open. Each costs a round like a rename, unless its lock has never left its creator.
+A change of group is announced too, because the kernel clears the setgid bit by its copy of the group. OPEN and OPENDIR compare the permissions
+again, since a `chown` between the lookup and the open notifies nobody. The tests are in `posix/owners.rs`.
+
+## An unsearchable root
+
+The alias directory is below the root. A descriptor of it would keep the mount busy, and a false mode for the root would apply to every caller.
+The last resort is now the working directories and descriptors of every process in `/proc`.
+
+## Late SETATTR and LINK replies
+
+The kernel applies them unconditionally. A refresh now waits for such a reply, as a raise of the size does, and a reply reads the permissions again if a
+refresh started during its request. LINK had no such protection for the size either.
+
 ## What remains
 
-- The new owner is refused through a descriptor or `.`, until something refreshes the inode. No request precedes that refusal, so the `chown` itself
-  would have to wait for every mount that holds the inode. That is possible, as for renamed directories, and was not built.
-- A file cannot be refreshed if the mount's user may not search the root directory.
-- A SETATTR or LINK reply is applied unconditionally. If its caller gets no CPU time during a whole remote `chmod` and refresh, a check that
-  overlaps its resumption sees the old mode. This was not reproduced.
+- An `O_PATH` descriptor, and a `chdir` that overlaps the `chown`, keep the old owner until a `stat` or permission check. Neither sends an open.
+- Below an unsearchable root, an inode that no process in `/proc` has open, or as its working directory, cannot be refreshed.
+- The wait for a caller that gets no CPU time ends after an eighth of the lease. Without that limit, one frozen process would block other nodes.

@@ -66,6 +66,10 @@ The documented shift in directories of over 8,192 entries was not the only one. 
 again after a removal overwrote the names of later offsets. An offset cannot encode a position in name order, so exactness needs every returned name.
 They now form an append-only log, which moves to a temporary file at 1 MiB.
 
+That file was first in `TMPDIR`, which pipelines often point at the shared file system. A FUSE thread writes it, and would wait for its own mount.
+Another thread would not help: without `O_TMPFILE`, creating the file needs a directory lock that the listing may hold. A `memfd` would be unbounded memory.
+The file is now always in `/var/tmp`, and a mount point that contains that path is refused. An fstab mount runs in a systemd scope, which has no file system sandbox.
+
 ## Losses of exited threads
 
 `fsync` mapped the threads that had lost a change to processes after the fence, when `/proc` no longer had an exited one. The process is now recorded with

@@ -6,6 +6,7 @@
 //! background task commits to the client's log tree.
 
 mod advisory;
+mod changed_inodes;
 mod chunks;
 mod client;
 mod commit;
@@ -20,7 +21,6 @@ mod locks;
 mod merged_cursor;
 mod metadata_cache;
 mod metrics;
-mod moved_directories;
 mod operation;
 mod pages;
 mod runner;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use futures::{StreamExt, stream};
 use logmerge_format::InodeNumber;
-use logmerge_rpc::messages::{ClientMessage, DirectorySet};
+use logmerge_rpc::messages::{ClientMessage, InodeSet};
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 
@@ -41,8 +41,8 @@ pub trait ClientListener: Send + Sync {
     /// not overlap.
     async fn finish_closes(&self, _inodes: Vec<InodeNumber>) {}
 
-    /// Other clients may have renamed `directories`. Calls do not overlap.
-    async fn handle_moved_directories(&self, _directories: DirectorySet) {}
+    /// Other clients may have announced changes of `inodes`. Calls do not overlap.
+    async fn handle_changed_inodes(&self, _inodes: InodeSet) {}
 }
 
 pub(crate) enum Invalidation {

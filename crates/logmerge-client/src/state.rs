@@ -10,6 +10,7 @@ use logmerge_rpc::messages::AdvisoryLock;
 use logmerge_runtime::{Environment, HashMap};
 use tokio::sync::{Notify, mpsc};
 
+use crate::changed_inodes::ChangedInodes;
 use crate::commit::PendingRecord;
 use crate::credit::CreditAccount;
 use crate::data_cache::SequentialReads;
@@ -20,7 +21,6 @@ use crate::locks::{
     EarlyReleases, Loans, LockCache, LockUsage, PendingRevocation, ScanLocks, TransferHistory,
 };
 use crate::metrics::ClientMetrics;
-use crate::moved_directories::MovedDirectories;
 use crate::runner::{OperationContext, OperationId};
 use crate::sizes::{RemoteWatch, SizeWatch};
 use crate::stream::Stream;
@@ -34,7 +34,7 @@ pub(crate) struct Signals {
     pub commit_needed: Notify,
     pub sweep_requested: Notify,
     pub confirmation_requested: Notify,
-    pub directories_moved: Notify,
+    pub inodes_changed: Notify,
     /// Holds at most one entry for each revocation, lease expiry and fence.
     pub invalidations: mpsc::UnboundedSender<Invalidation>,
 }
@@ -48,7 +48,7 @@ impl Signals {
             commit_needed,
             sweep_requested,
             confirmation_requested: Notify::new(),
-            directories_moved: Notify::new(),
+            inodes_changed: Notify::new(),
             invalidations,
         }
     }
@@ -93,7 +93,7 @@ pub(crate) struct State {
     pub loans: Loans,
     pub early_releases: EarlyReleases,
     pub scan_locks: ScanLocks,
-    pub moved_directories: MovedDirectories,
+    pub changed_inodes: ChangedInodes,
     pub transfer_history: TransferHistory,
     pub items: Items,
     pub credit: CreditAccount,
@@ -143,7 +143,7 @@ impl State {
             loans: Loans::default(),
             early_releases: EarlyReleases::default(),
             scan_locks: ScanLocks::default(),
-            moved_directories: MovedDirectories::default(),
+            changed_inodes: ChangedInodes::default(),
             transfer_history: TransferHistory::default(),
             credit: CreditAccount::default(),
             free_inodes: FreeInodes::default(),

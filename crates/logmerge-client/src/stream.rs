@@ -65,7 +65,7 @@ impl State {
         self.open_inodes.mark_reported(&report.open_inodes);
         let stream_number = self.advance_tick();
         self.send(&ClientMessage::Open { client_id: self.client_id, stream_number, name, report });
-        self.resynchronize_moved_directories();
+        self.resynchronize_changed_inodes();
         if let Some(pending) = &self.pending_record {
             self.send(&pending.message);
         }
@@ -190,8 +190,8 @@ impl State {
                     .for_each(|stream| stream.confirmations.push((confirmation_id, inode, false)));
                 self.signals.confirmation_requested.notify_one();
             }
-            ServerMessage::DirectoriesMoved(directories) => self.receive_moved_directories(directories),
-            ServerMessage::MovesAnnounced { last_request_id } => self.finish_announcements(last_request_id),
+            ServerMessage::InodesChanged(directories) => self.receive_changed_inodes(directories),
+            ServerMessage::ChangesAnnounced { last_request_id } => self.finish_announcements(last_request_id),
             ServerMessage::ProbeWriter(directory) => self.answer_writer_probe(directory),
             ServerMessage::RaiseSize { announcement_id, inode, size_bytes } => {
                 self.start_raise(announcement_id, inode, size_bytes);

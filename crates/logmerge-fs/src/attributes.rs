@@ -6,6 +6,7 @@ use std::path::PathBuf;
 
 use logmerge_client::{LockMode, Operation};
 use logmerge_format::{InodeNumber, InodeValue, Key, Timestamp};
+use logmerge_rpc::messages::InodeChange;
 
 use crate::chunks::compute_end;
 use crate::error::ensure;
@@ -98,6 +99,11 @@ impl FileSystem {
         Ok(Owner { uid, gid })
     }
 
+    /// The inodes that have a [`File`] on this client.
+    pub fn list_open_inodes(&self) -> Vec<InodeNumber> {
+        self.shared.client.list_open_inodes()
+    }
+
     /// `stat`.
     pub async fn get_attributes(&self, inode: InodeNumber) -> Result<Attributes> {
         self.run(|operation| Inode::load(operation, inode, LockMode::Shared)?.read_attributes(operation))
@@ -142,15 +148,24 @@ impl FileSystem {
             if inode.has_flag(InodeValue::TRUNCATION_PENDING) {
                 return Ok(None);
             }
-            let old_bytes = inode.value.size_bytes;
+            let (old_bytes, old_owner) = (inode.value.size_bytes, (inode.value.uid, inode.value.gid));
             let output = modify(operation, &mut inode)?;
             inode.store(operation)?;
             let announcement = operation.announce_size(number, old_bytes, inode.value.size_bytes);
             let is_truncating = inode.has_flag(InodeValue::TRUNCATION_PENDING);
-            Ok(Some((output, is_truncating, announcement, operation.get_transaction())))
+            let is_regular_file = inode.file_type == FileType::Regular;
+            let announces_owner = old_owner != (inode.value.uid, inode.value.gid)
+                && match inode.file_type {
+                    FileType::Regular => operation.may_be_open_elsewhere(number),
+                    FileType::Directory | FileType::Fifo => operation.may_be_shared(number),
+                    // These cannot be opened.
+                    _ => false,
+                };
+            let owner_change = announces_owner.then_some(InodeChange { inode: number, is_regular_file });
+            Ok(Some((output, is_truncating, announcement, owner_change, operation.get_transaction())))
         };
         loop {
-            let Some((output, is_truncating, announcement, transaction)) =
+            let Some((output, is_truncating, announcement, owner_change, transaction)) =
                 self.run_change(&[number], try_modify).await?
             else {
                 let _ = Box::pin(reclaim_inode(&self.shared.client, number)).await?;
@@ -161,6 +176,9 @@ impl FileSystem {
             }
             if let Some(reply) = announcement {
                 Box::pin(self.wait_for_watchers(number, reply)).await?;
+            }
+            if let Some(change) = owner_change {
+                Box::pin(self.shared.client.announce_changes([change])).await;
             }
             if is_truncating {
                 self.finish_cleanup(Cleanup::MoreChunks(number)).await;

@@ -15,6 +15,9 @@ use tempfile::SpooledTempFile;
 pub(crate) const DOT_ENTRY_COUNT: u64 = 2;
 /// Each part of the log moves to an unnamed temporary file at this size (I12). It exceeds one batch.
 const MAX_MEMORY_BYTES: usize = 1 << 20;
+/// Holds the unnamed temporary files of large directory streams. `TMPDIR` is ignored: it may be on the mount that this
+/// process serves, or on another network file system.
+pub const TEMPORARY_DIRECTORY: &str = "/var/tmp";
 const BOUNDARY_BYTES: u64 = size_of::<u64>() as u64;
 /// A smaller log is never discarded.
 const MIN_DISCARDED_COUNT: u64 = 1 << 12;
@@ -27,6 +30,7 @@ pub(crate) struct Cursors {
     boundaries: SpooledTempFile,
     /// The size of the log at its first rewind.
     first_pass_count: Option<u64>,
+    temporary_directory: &'static str,
 }
 
 fn read_range(file: &mut SpooledTempFile, bytes: Range<u64>) -> io::Result<Vec<u8>> {
@@ -35,17 +39,21 @@ fn read_range(file: &mut SpooledTempFile, bytes: Range<u64>) -> io::Result<Vec<u
     file.read_exact(&mut buffer).map(|()| buffer)
 }
 
-impl Default for Cursors {
-    fn default() -> Self {
-        Self::new(DOT_ENTRY_COUNT, &[OsStr::new("")])
-    }
-}
-
 impl Cursors {
-    fn new(first_offset: u64, batch: &[&OsStr]) -> Self {
-        let [names, boundaries] = [MAX_MEMORY_BYTES; 2].map(SpooledTempFile::new);
-        let mut cursors =
-            Self { offsets: first_offset..first_offset, names, boundaries, first_pass_count: None };
+    pub fn new(temporary_directory: &'static str) -> Self {
+        Self::with_batch(temporary_directory, DOT_ENTRY_COUNT, &[OsStr::new("")])
+    }
+
+    fn with_batch(temporary_directory: &'static str, first_offset: u64, batch: &[&OsStr]) -> Self {
+        let [names, boundaries] =
+            [temporary_directory; 2].map(|path| SpooledTempFile::new_in(MAX_MEMORY_BYTES, path));
+        let mut cursors = Self {
+            offsets: first_offset..first_offset,
+            names,
+            boundaries,
+            first_pass_count: None,
+            temporary_directory,
+        };
         let result =
             cursors.boundaries.write_all(&0u64.to_ne_bytes()).and_then(|()| cursors.append_names(batch));
         result.expect("one batch stays in memory");
@@ -63,7 +71,7 @@ impl Cursors {
         if self.offsets.start > DOT_ENTRY_COUNT
             || count >= MIN_DISCARDED_COUNT && count > 2 * *self.first_pass_count.get_or_insert(count)
         {
-            *self = Self::default();
+            *self = Self::new(self.temporary_directory);
         }
     }
 
@@ -82,9 +90,10 @@ impl Cursors {
         }
         let first_offset = self.offsets.end - equal_count as u64;
         if let Err(error) = self.append_names(&batch[equal_count..]) {
-            // A full temporary directory must not fail a sequential listing.
-            tracing::warn!(%error, "writing a temporary file failed; seekdir to earlier offsets will fail");
-            *self = Self::new(first_offset - 1, &[&[cursor], batch].concat());
+            // An unusable temporary directory must not fail a sequential listing.
+            tracing::warn!(%error, directory = self.temporary_directory, "writing a temporary file failed; seekdir to earlier offsets will fail");
+            *self =
+                Self::with_batch(self.temporary_directory, first_offset - 1, &[&[cursor], batch].concat());
         }
         Ok(first_offset..self.offsets.end)
     }
@@ -135,15 +144,23 @@ mod tests {
 
     #[test]
     fn large_log_leaves_memory_and_is_reused_by_an_unchanged_listing() {
-        let mut cursors = Cursors::default();
+        let mut cursors = Cursors::new(TEMPORARY_DIRECTORY);
         (0..3).for_each(|_| assert_eq!(list_names(&mut cursors, 3..=10_000), 10_000));
         assert!(cursors.names.is_rolled());
         assert_eq!(cursors.get_cursor(77).unwrap().unwrap(), *format!("{:0200}", 77));
     }
 
     #[test]
+    fn unusable_temporary_directory_discards_only_earlier_offsets() {
+        let mut cursors = Cursors::new("/nonexistent");
+        (0..2).for_each(|_| assert_eq!(list_names(&mut cursors, 3..=20_000), 20_000));
+        assert_eq!(cursors.get_cursor(77).unwrap(), None);
+        assert_eq!(cursors.get_cursor(19_999).unwrap().unwrap(), *format!("{:0200}", 19_999));
+    }
+
+    #[test]
     fn polling_a_changing_directory_keeps_the_log_bounded() {
-        let mut cursors = Cursors::default();
+        let mut cursors = Cursors::new(TEMPORARY_DIRECTORY);
         for pass in 0..100 {
             assert!(list_names(&mut cursors, pass..pass + 500) < 3 * MIN_DISCARDED_COUNT);
         }

@@ -10,7 +10,7 @@ use logmerge_client::Operation;
 use logmerge_format::{InodeNumber, KeyKind, KeyRange};
 use parking_lot::Mutex;
 
-use crate::cursors::{Cursors, DOT_ENTRY_COUNT};
+use crate::cursors::{Cursors, DOT_ENTRY_COUNT, TEMPORARY_DIRECTORY};
 use crate::error::ensure;
 use crate::inode::{Entry, Inode};
 use crate::xattr::extract_name;
@@ -68,7 +68,7 @@ impl FileSystem {
         Ok(Directory {
             file_system: self.clone(),
             attributes,
-            cursors: Mutex::default(),
+            cursors: Mutex::new(Cursors::new(TEMPORARY_DIRECTORY)),
             readahead: Mutex::default(),
         })
     }

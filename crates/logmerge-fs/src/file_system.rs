@@ -9,7 +9,7 @@ use logmerge_client::{
     AdvisoryLock, BacklogPolicy, Client, ClientListener, ClientOptions, LockMode, Operation,
 };
 use logmerge_format::{InodeNumber, Sequence};
-use logmerge_rpc::messages::{DirectorySet, ServerRequest, ServerResponse, SpaceStatus};
+use logmerge_rpc::messages::{InodeSet, ServerRequest, ServerResponse, SpaceStatus};
 use logmerge_rpc::{Role, ServerClient, Transport};
 use logmerge_runtime::{ClusterConfig, Environment};
 use parking_lot::Mutex;
@@ -71,8 +71,8 @@ pub trait Kernel: Send + Sync {
     /// [`File::close_descriptor`](crate::File::close_descriptor). Calls do not overlap.
     async fn deliver_closes(&self, has_closed_descriptor: bool);
 
-    /// Other clients may have renamed the directories `moved`. Their renames wait for this call.
-    async fn update_directories(&self, moved: DirectorySet);
+    /// Other clients may have renamed the directories among `changed`, or changed owners or groups. They wait for this call.
+    async fn update_inodes(self: Arc<Self>, changed: InodeSet);
 
     /// The process of the thread `caller_id`, which is making a change.
     fn get_process_id(&self, caller_id: u32) -> Option<u32>;
@@ -297,9 +297,9 @@ impl ClientListener for Shared {
         self.lock_holders.wait_for_releases().await;
     }
 
-    async fn handle_moved_directories(&self, directories: DirectorySet) {
+    async fn handle_changed_inodes(&self, inodes: InodeSet) {
         if let Some(kernel) = self.get_kernel() {
-            kernel.update_directories(directories).await;
+            kernel.update_inodes(inodes).await;
         }
     }
 

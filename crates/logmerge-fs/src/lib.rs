@@ -43,12 +43,13 @@ mod xattr;
 
 pub use advisory::{FileLock, LockOwner};
 pub use bytes::Bytes;
+pub use cursors::TEMPORARY_DIRECTORY;
 pub use directory::Directory;
 pub use error::{Error, Result};
 pub use file::{File, MAX_ATOMIC_BYTES, ReadMode, WriteMode};
 pub use file_system::{Caller, FileSystem, Kernel, Options};
 pub use logmerge_client::{MetadataCache, SizeRaise};
 pub use logmerge_format::{CHUNK_BYTES, InodeNumber, MAX_NAME_BYTES, Sequence, Timestamp};
-pub use logmerge_rpc::messages::{DirectorySet, SpaceStatus};
+pub use logmerge_rpc::messages::{InodeSet, SpaceStatus};
 pub use types::*;
 pub use xattr::{MAX_XATTR_COUNT, MAX_XATTR_TOTAL_BYTES};

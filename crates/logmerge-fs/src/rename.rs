@@ -8,6 +8,7 @@ use std::ffi::OsStr;
 
 use logmerge_client::{LockMode, Operation};
 use logmerge_format::{FormatError, InodeNumber, Key};
+use logmerge_rpc::messages::InodeChange;
 use logmerge_runtime::HashSet;
 
 use crate::error::ensure;
@@ -99,7 +100,9 @@ impl FileSystem {
         };
         let (cleanup, moved) = self.finish_removal(self.run_change(&[parent, new_parent], rename).await?)?;
         if moved != [None; 2] {
-            Box::pin(self.shared.client.announce_moved_directories(moved.into_iter().flatten())).await;
+            let changes =
+                moved.into_iter().flatten().map(|inode| InodeChange { inode, is_regular_file: false });
+            Box::pin(self.shared.client.announce_changes(Vec::from_iter(changes))).await;
         }
         self.finish_cleanup(cleanup).await;
         Ok(())

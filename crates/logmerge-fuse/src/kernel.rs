@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use logmerge_fs::{DirectorySet, InodeNumber, Kernel, SizeRaise};
+use logmerge_fs::{InodeNumber, InodeSet, Kernel, SizeRaise};
 
 use crate::dispatch::MountState;
 
@@ -40,8 +40,9 @@ impl Kernel for MountState {
         }
     }
 
-    async fn update_directories(&self, moved: DirectorySet) {
-        self.update_directory_paths(moved).await;
+    async fn update_inodes(self: Arc<Self>, changed: InodeSet) {
+        let directories = self.update_directory_paths(changed.clone()).await;
+        self.create_context().update_owners(changed, directories).await;
     }
 
     fn get_process_id(&self, caller_id: u32) -> Option<u32> {

@@ -16,6 +16,7 @@ mod negotiate;
 mod notifications;
 mod open;
 mod own_mount;
+mod owners;
 mod page_cache;
 mod permission_refresh;
 mod placement;
@@ -33,7 +34,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use fuser::{Config, MountOption, Session, SessionACL, SessionUnmounter};
-use logmerge_fs::FileSystem;
+use logmerge_fs::{FileSystem, TEMPORARY_DIRECTORY};
 use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -76,6 +77,12 @@ pub struct Mount {
 pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountOptions) -> io::Result<Mount> {
     if options.thread_count == Some(0) {
         return Err(io::Error::new(io::ErrorKind::InvalidInput, "thread_count must be at least 1"));
+    }
+    if Path::new(TEMPORARY_DIRECTORY).starts_with(std::path::absolute(mount_point)?) {
+        let message = format!(
+            "the mount point must not contain {TEMPORARY_DIRECTORY}, which holds the mount's temporary files (mount_point={mount_point:?})"
+        );
+        return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
     }
     let default_thread_count = std::thread::available_parallelism()?.get().min(MAX_DEFAULT_THREAD_COUNT);
     let mut config = Config::default();

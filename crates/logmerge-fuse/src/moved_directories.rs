@@ -216,9 +216,14 @@ impl DirectoryLocations {
             .collect()
     }
 
+    /// `directory` and its ancestors in the kernel's cache, as far as they are known.
+    pub fn list_ancestors(&self, directory: InodeNumber) -> Vec<InodeNumber> {
+        self.0.lock().list_ancestors(directory)
+    }
+
     /// Whether the kernel may have `directory` at or below one of `ancestors`.
     pub fn is_within(&self, directory: InodeNumber, ancestors: &HashSet<InodeNumber>) -> bool {
-        let path = self.0.lock().list_ancestors(directory);
+        let path = self.list_ancestors(directory);
         path.last() != Some(&InodeNumber::ROOT) || path.iter().any(|inode| ancestors.contains(inode))
     }
 

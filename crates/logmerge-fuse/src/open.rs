@@ -123,6 +123,8 @@ impl Context {
         clear_setid: bool,
     ) -> Result<OpenReply> {
         let file = self.file_system.open(inode).await?;
+        // A `chown` since the lookup has not notified this node.
+        self.refresh_permissions(&self.file_system.get_attributes(inode).await?, true).await;
         let emptied_at = has_flag(flags, libc::O_TRUNC).then(|| self.state.sizes.count_announcements(inode));
         truncate_on_open(&file, flags, clear_setid).await?;
         self.register_file(file, flags, emptied_at).await

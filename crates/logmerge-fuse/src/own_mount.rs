@@ -4,8 +4,8 @@
 //! which takes no lock.
 //!
 //! - A file gets a temporary second dentry in the **alias directory**, which exists only in the kernel's cache.
-//! - A directory has one dentry, and a second name would move it. It is opened by the path that the kernel has cached,
-//!   from the root or, below an unsearchable ancestor, from the sender's working directory or descriptors.
+//! - A directory has one dentry, and a second name would move it. It is opened by the path that the kernel has cached.
+//! - Below an unsearchable directory, the walk starts at a working directory or descriptor of the sender, or else of any process.
 //!
 //! See `journal/permission-refresh.md`.
 
@@ -128,7 +128,9 @@ impl MountState {
     }
 
     fn open_inode(&self, inode: InodeNumber, thread_id: u32, caller_id: u32) -> io::Result<OwnedFd> {
-        let (device, _) = identify_file(CWD, &self.mount_point).ok_or(io::ErrorKind::NotConnected)?;
+        let (device, _) = identify_file(CWD, &self.mount_point)
+            .filter(|(_, root)| *root == InodeNumber::ROOT)
+            .ok_or(io::ErrorKind::NotConnected)?;
         let open_path = |path: PathBuf, flags| {
             let descriptor = rustix::fs::open(path, OFlags::PATH | flags, Mode::empty()).ok()?;
             (identify_file(&descriptor, "")? == (device, inode)).then_some(descriptor)
@@ -138,15 +140,17 @@ impl MountState {
             let relative_path = self.directory_locations.get_relative_path(start, inode)?;
             open_path(start_path.iter().chain(&relative_path).collect(), OFlags::empty())
         };
-        let open_from_caller = || {
-            let caller_path = PathBuf::from(format!("/proc/{caller_id}"));
-            open_from(caller_path.join("cwd")).or_else(|| {
-                caller_path.join("fd").read_dir().ok()?.find_map(|entry| open_from(entry.ok()?.path()))
+        let open_from_process = |process_path: PathBuf| {
+            open_from(process_path.join("cwd")).or_else(|| {
+                process_path.join("fd").read_dir().ok()?.find_map(|entry| open_from(entry.ok()?.path()))
             })
         };
         open_from(self.mount_point.clone())
             .or_else(|| open_path(self.get_alias_path(thread_id), OFlags::NOFOLLOW))
-            .or_else(open_from_caller)
+            .or_else(|| open_from_process(format!("/proc/{caller_id}").into()))
+            .or_else(|| {
+                std::fs::read_dir("/proc").ok()?.find_map(|entry| open_from_process(entry.ok()?.path()))
+            })
             .ok_or_else(|| {
                 io::Error::other(format!("no path reaches the inode (inode={inode}, caller_id={caller_id})"))
             })

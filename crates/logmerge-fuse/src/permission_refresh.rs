@@ -10,9 +10,10 @@
 use std::io;
 use std::os::fd::BorrowedFd;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use logmerge_fs::{Attributes, InodeNumber};
+use logmerge_fs::{Attributes, InodeNumber, Result};
 use logmerge_runtime::HashMap;
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, StatxFlags};
@@ -62,6 +63,7 @@ impl InodeTable {
 #[derive(Default)]
 pub struct KernelPermissions {
     inodes: Mutex<InodeTable>,
+    started_refresh_count: AtomicU64,
 }
 
 impl KernelPermissions {
@@ -73,6 +75,11 @@ impl KernelPermissions {
             *tracked = TrackedInode { permissions, refresh: Some(Refresh::default()) };
         }
         tracked.refresh.clone()
+    }
+
+    /// If `inode` has left the table, makes its next reply start a refresh.
+    pub fn track_inode(&self, inode: InodeNumber) {
+        self.inodes.lock().get_or_insert(inode, None);
     }
 
     /// Records the reply to a `chmod` or `chown` on this node, which the kernel never discards.
@@ -119,11 +126,35 @@ impl Context {
         }
     }
 
+    /// Runs `change` for a SETATTR or LINK, whose reply the kernel applies whenever the caller next runs, even over newer
+    /// attributes. The result includes every earlier refresh, and later ones wait until it has been applied.
+    pub async fn prepare_attribute_assignment(
+        &self,
+        inode: InodeNumber,
+        change: impl Future<Output = Result<Attributes>>,
+    ) -> Result<Attributes> {
+        let count_refreshes = || self.state.permissions.started_refresh_count.load(Ordering::SeqCst);
+        let (refresh_count, announcement_count) =
+            (count_refreshes(), self.state.sizes.count_announcements(inode));
+        let mut attributes = change.await?;
+        attributes.size_bytes =
+            self.prepare_size_assignment(inode, announcement_count, attributes.size_bytes, false).await;
+        if count_refreshes() != refresh_count {
+            // This caller has no thread id, so nothing is offered to the metadata cache.
+            let result = Box::pin(self.state.file_system.get_attributes_for_walk(inode, false)).await;
+            let Attributes { permissions, uid, gid, .. } = result.map_or(attributes, |(current, _)| current);
+            attributes = Attributes { permissions, uid, gid, ..attributes };
+        }
+        Ok(attributes)
+    }
+
     async fn run_refresh(&self, inode: InodeNumber, refresh: Refresh) {
         let mut has_run = refresh.lock().await;
         if *has_run {
             return;
         }
+        self.state.permissions.started_refresh_count.fetch_add(1, Ordering::SeqCst);
+        self.state.sizes.wait_for_unapplied_replies(inode).await;
         let timeout = self.file_system.environment().settings.lease / 4;
         let deadline = Instant::now() + timeout;
         let thread = self.state.with_kernel_inode(inode, self.thread_id(), move |descriptor| {

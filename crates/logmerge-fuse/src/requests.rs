@@ -4,6 +4,7 @@ use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::Path;
+use std::pin::pin;
 use std::sync::Arc;
 
 use fuser::*;
@@ -138,25 +139,18 @@ impl Filesystem for Adapter {
         let changes = to_attribute_changes(changes, clear_setid);
         self.respond(request, reply, send_attributes, |context| async move {
             context.check_owner(to_inode(inode), &changes).await?;
-            let announcement_count = context.state.sizes.count_announcements(to_inode(inode));
-            let mut attributes = match handle {
-                Some(handle) => context.get_file(handle)?.set_attributes(changes).await?,
-                // See `reject_unbounded_append`.
-                None if context.state.own_threads.contains(context.thread_id()) => {
-                    context.file_system.get_attributes(to_inode(inode)).await?
+            let set_attributes = async {
+                match handle {
+                    Some(handle) => context.get_file(handle)?.set_attributes(changes).await,
+                    // See `reject_unbounded_append`.
+                    None if context.state.own_threads.contains(context.thread_id()) => {
+                        context.file_system.get_attributes(to_inode(inode)).await
+                    }
+                    None => context.file_system.set_attributes(to_inode(inode), changes).await,
                 }
-                None => context.file_system.set_attributes(to_inode(inode), changes).await?,
             };
-            if attributes.file_type == logmerge_fs::FileType::Regular {
-                attributes.size_bytes = context
-                    .prepare_size_assignment(
-                        attributes.inode,
-                        announcement_count,
-                        attributes.size_bytes,
-                        false,
-                    )
-                    .await;
-            }
+            let attributes =
+                context.prepare_attribute_assignment(to_inode(inode), pin!(set_attributes)).await?;
             if changes.permissions.or(changes.uid).or(changes.gid).is_some() {
                 context.state.permissions.record_local_change(&attributes);
             } else {
@@ -275,8 +269,8 @@ impl Filesystem for Adapter {
     fn link(&self, request: &Request, inode: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let name = name.to_owned();
         self.respond(request, reply, send_entry, |context| async move {
-            let attributes = context.file_system.link(to_inode(inode), to_inode(parent), name).await?;
-            context.state.sizes.record_reply(context.thread_id(), &attributes);
+            let link = context.file_system.link(to_inode(inode), to_inode(parent), name);
+            let attributes = context.prepare_attribute_assignment(to_inode(inode), pin!(link)).await?;
             context.state.permissions.record_reply(&attributes);
             Ok(attributes)
         });
@@ -469,6 +463,7 @@ impl Filesystem for Adapter {
     fn opendir(&self, request: &Request, inode: INodeNo, _: OpenFlags, reply: ReplyOpen) {
         self.respond(request, reply, send_opened, |context| async move {
             let directory = context.file_system.open_directory(to_inode(inode)).await?;
+            context.refresh_permissions(&directory.initial_attributes(), true).await;
             Ok((context.state.directories.insert(Arc::new(directory)), FopenFlags::empty()))
         });
     }

@@ -91,6 +91,15 @@ impl RetainedAttributes {
         self.0.lock().get(&inode).copied()
     }
 
+    pub fn list_fifos(&self) -> Vec<InodeNumber> {
+        let by_inode = self.0.lock();
+        by_inode
+            .values()
+            .filter(|attributes| attributes.file_type == FileType::Fifo)
+            .map(|fifo| fifo.inode)
+            .collect()
+    }
+
     pub fn forget_inode(&self, inode: InodeNumber) {
         self.0.lock().remove(&inode);
     }

@@ -6,7 +6,7 @@
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use logmerge_fs::{DirectorySet, InodeNumber};
+use logmerge_fs::{InodeNumber, InodeSet};
 use logmerge_runtime::HashSet;
 use rustix::fs::CWD;
 use rustix::io::Errno;
@@ -28,26 +28,27 @@ fn list_working_directories(mount_point: &Path) -> Option<HashSet<InodeNumber>> 
 }
 
 impl MountState {
-    /// Updates the directories in use that may be at or below one of `moved`.
-    pub async fn update_directory_paths(&self, moved: DirectorySet) {
+    /// Updates the directories in use that may be at or below one of `moved`, and returns them.
+    pub async fn update_directory_paths(&self, moved: InodeSet) -> HashSet<InodeNumber> {
         let ancestors = match moved {
-            DirectorySet::Listed(directories) => self.directory_locations.filter_cached(directories),
-            DirectorySet::All => HashSet::from_iter([InodeNumber::ROOT]),
+            InodeSet::Listed(directories) => self.directory_locations.filter_cached(directories),
+            InodeSet::All => HashSet::from_iter([InodeNumber::ROOT]),
         };
         if ancestors.is_empty() {
-            return;
+            return HashSet::default();
         }
         let mount_point = self.mount_point.clone();
         let listing = tokio::task::spawn_blocking(move || list_working_directories(&mount_point)).await;
-        let Ok(Some(mut directories)) = listing else { return };
+        let Ok(Some(mut directories)) = listing else { return HashSet::default() };
         directories
             .extend(self.directories.filter_map(|directory| Some(directory.initial_attributes().inode)));
         directories.retain(|directory| {
             *directory != InodeNumber::ROOT && self.directory_locations.is_within(*directory, &ancestors)
         });
-        for directory in directories {
-            self.update_directory_path(directory).await;
+        for directory in &directories {
+            self.update_directory_path(*directory).await;
         }
+        directories
     }
 
     async fn update_directory_path(&self, directory: InodeNumber) {
@@ -77,7 +78,7 @@ impl Context {
         let update = tokio::spawn(async move {
             // Usually it has been removed.
             if state.file_system.get_parent(directory).await.is_ok() {
-                state.update_directory_paths(DirectorySet::Listed(vec![directory])).await;
+                state.update_directory_paths(InodeSet::Listed(vec![directory])).await;
             }
         });
         let _ = tokio::time::timeout(self.file_system.environment().settings.lease / 100, update).await;

@@ -269,7 +269,7 @@ impl State {
                 self.items.discard_range(&range);
             }
             if let Some((first, last)) = range.get_locked_inodes() {
-                self.moved_directories.record_release(first, last);
+                self.changed_inodes.record_release(first, last);
                 self.open_elsewhere.extract_if(first..=last, |_| true).for_each(drop);
                 self.watched_elsewhere.extract_if(first..=last, |_, _| true).for_each(drop);
             }

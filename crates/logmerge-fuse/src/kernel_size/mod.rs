@@ -252,7 +252,7 @@ impl KernelSizes {
         })
     }
 
-    async fn wait_for_unapplied_replies(&self, inode: InodeNumber) {
+    pub async fn wait_for_unapplied_replies(&self, inode: InodeNumber) {
         let replies = Vec::from_iter(
             self.lock_table()
                 .unapplied_replies

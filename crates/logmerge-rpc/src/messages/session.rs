@@ -237,26 +237,34 @@ pub struct ReleasedLocks {
     pub locks: Vec<(KeyRange, LockMode)>,
 }
 
-/// A larger [`DirectorySet`] becomes `All` (I12).
-const MAX_LISTED_DIRECTORIES: usize = 1024;
+/// A change that kernels must learn of, because they use their copy of the inode without a request.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct InodeChange {
+    pub inode: InodeNumber,
+    /// Clients report the regular files that they have open. Any client that has seen another inode may be using it.
+    pub is_regular_file: bool,
+}
+
+/// A larger [`InodeSet`] becomes `All` (I12).
+const MAX_LISTED_INODES: usize = 1024;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum DirectorySet {
+pub enum InodeSet {
     Listed(Vec<InodeNumber>),
     All,
 }
 
-impl Default for DirectorySet {
+impl Default for InodeSet {
     fn default() -> Self {
         Self::Listed(Vec::new())
     }
 }
 
-impl DirectorySet {
+impl InodeSet {
     pub fn add_all(&mut self, other: Self) {
         match (self, other) {
             (Self::Listed(listed), Self::Listed(added))
-                if listed.len() + added.len() <= MAX_LISTED_DIRECTORIES =>
+                if listed.len() + added.len() <= MAX_LISTED_INODES =>
             {
                 listed.extend(added)
             }
@@ -371,12 +379,12 @@ pub enum ClientMessage {
     SizeRaised {
         announcement_id: u64,
     },
-    /// The client has renamed `directory`. `request_id` rises, also from one stream to the next.
-    AnnounceMove {
+    /// The client has renamed a directory, or changed an owner or group. `request_id` rises, also from one stream to the next.
+    AnnounceChange {
         request_id: RequestId,
-        directory: InodeNumber,
+        change: InodeChange,
     },
-    MovesHandled,
+    ChangesHandled,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -449,10 +457,10 @@ pub enum ServerMessage {
     },
     /// Answered by `WriterProbed`.
     ProbeWriter(InodeNumber),
-    /// Other clients may have renamed these directories. Answered by `MovesHandled`.
-    DirectoriesMoved(DirectorySet),
-    /// Answers each `AnnounceMove` up to `last_request_id`.
-    MovesAnnounced {
+    /// Other clients may have announced changes of these inodes. Answered by `ChangesHandled`.
+    InodesChanged(InodeSet),
+    /// Answers each `AnnounceChange` up to `last_request_id`.
+    ChangesAnnounced {
         last_request_id: RequestId,
     },
     /// A hint that a further client has looked up the `walked_directory` of a recent release.

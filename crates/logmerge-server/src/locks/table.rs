@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use logmerge_format::{ClientId, InodeNumber, KeyFields, KeyKind, KeyRange};
 use logmerge_rpc::messages::{
-    ClientReport, Grant, LockMode, LockSpec, Release, RequestId, Revocation, Ticket, Transfer,
+    ClientReport, Grant, InodeChange, LockMode, LockSpec, Release, RequestId, Revocation, Ticket, Transfer,
     WRITER_WINDOWS_PER_LEASE,
 };
 use logmerge_runtime::{HashMap, Settings};
@@ -128,9 +128,13 @@ impl LockTable {
         self.contention.list_most_contended()
     }
 
-    /// Includes every client that has locked `inode` on its current stream.
-    pub fn iter_possible_users(&self, inode: InodeNumber) -> impl Iterator<Item = ClientId> {
-        self.holders.iter_group_users(inode.group())
+    /// The other clients that have a regular file open, or that may have locked another inode on their current streams.
+    pub fn list_possible_users(&self, changer_id: ClientId, change: InodeChange) -> Vec<ClientId> {
+        let InodeChange { inode, is_regular_file } = change;
+        match is_regular_file {
+            true => self.open_inodes.iter_other_opens(changer_id, inode..=inode).map(|open| open.1).collect(),
+            false => self.holders.iter_group_users(inode.group()).filter(|id| *id != changer_id).collect(),
+        }
     }
 
     pub fn count_waiters(&self) -> usize {

@@ -1,11 +1,11 @@
 //! Client sessions for one term as leader: leases, lock recovery, locks and credit.
 
 mod admission;
+mod changed_inodes;
 mod held_releases;
 mod inbox;
 mod lease;
 mod metrics;
-mod moved_directories;
 mod soft_state;
 mod stream;
 mod validation;

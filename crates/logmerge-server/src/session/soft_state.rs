@@ -12,8 +12,8 @@ use logmerge_runtime::Settings;
 use tokio::sync::mpsc;
 
 use super::admission::{Admission, ClusterLoad, CreditRequest};
+use super::changed_inodes::ChangedInodes;
 use super::lease::SharedLease;
-use super::moved_directories::MovedDirectories;
 use super::validation::MAX_REQUEST_COUNT;
 use crate::locks::{AdvisoryRequest, AdvisoryTable, LockEvent, LockRequest, LockTable, SizeTable};
 
@@ -76,7 +76,7 @@ pub(super) struct SoftState {
     pub locks: LockTable,
     advisory: AdvisoryTable,
     sizes: SizeTable,
-    moved_directories: MovedDirectories,
+    changed_inodes: ChangedInodes,
     pub admission: Admission,
     /// The latest clock reading of any release or report.
     time: HybridTime,
@@ -97,7 +97,7 @@ impl SoftState {
             locks: LockTable::new(settings, now),
             advisory: AdvisoryTable::default(),
             sizes: SizeTable::default(),
-            moved_directories: MovedDirectories::new(settings.lease / 10, now),
+            changed_inodes: ChangedInodes::new(settings.lease / 10, now),
             admission: Admission::new(settings.clone()),
             time: 0,
             announced_tree_id: TreeId::default(),
@@ -122,7 +122,7 @@ impl SoftState {
         self.advisory.replace_client(client_id, &[]);
         self.sizes.replace_client(client_id, &[]);
         self.admission.remove_client(client_id);
-        self.moved_directories.remove_client(client_id);
+        self.changed_inodes.remove_client(client_id);
         self.mark_reported(client_id);
     }
 
@@ -158,7 +158,7 @@ impl SoftState {
         client.deferred.clear();
 
         self.time = self.time.max(report.time);
-        self.moved_directories.replace_client(client_id);
+        self.changed_inodes.replace_client(client_id);
         self.admission.replace_client(client_id, report.credit);
         self.advisory.replace_client(client_id, &report.advisory_locks);
         self.sizes.replace_client(client_id, &report.watched_inodes);
@@ -244,13 +244,15 @@ impl SoftState {
             ClientMessage::ExtendRevocations => {
                 self.locks.restart_revocation_deadlines(client_id, self.advanced_at)
             }
-            ClientMessage::AnnounceMove { request_id, directory } => {
-                let recipient_ids = self.locks.iter_possible_users(directory).filter(|id| {
-                    *id != client_id && self.clients.get(id).is_some_and(ClientState::is_connected)
-                });
-                self.moved_directories.announce_move(client_id, request_id, directory, recipient_ids)
+            ClientMessage::AnnounceChange { request_id, change } => {
+                let recipient_ids = self
+                    .locks
+                    .list_possible_users(client_id, change)
+                    .into_iter()
+                    .filter(|id| self.clients.get(id).is_some_and(ClientState::is_connected));
+                self.changed_inodes.announce_change(client_id, request_id, change.inode, recipient_ids)
             }
-            ClientMessage::MovesHandled => self.moved_directories.record_answer(client_id),
+            ClientMessage::ChangesHandled => self.changed_inodes.record_answer(client_id),
             ClientMessage::WriterProbed { directory, is_writing } => {
                 self.locks.record_probe_answer(client_id, directory, is_writing)
             }
@@ -329,7 +331,7 @@ impl SoftState {
             self.clients.entry(client_id).and_modify(|client| client.lease.lock().mark_awaited());
         }
         self.announce_cut(last_finalized_tree_id);
-        self.moved_directories.advance_time(now);
+        self.changed_inodes.advance_time(now);
         if now >= self.last_sweep.1 + self.lease_duration / 4 && self.unreported.is_empty() {
             self.request_orphan_sweep(now);
         }
@@ -386,7 +388,7 @@ impl SoftState {
             .chain(lock_messages)
             .chain(notifications)
             .chain(self.admission.messages.drain(..))
-            .chain(self.moved_directories.messages.drain(..))
+            .chain(self.changed_inodes.messages.drain(..))
         {
             if let Some(client) = self.clients.get(&client_id) {
                 client.send_message(message);

@@ -65,9 +65,9 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Resul
     ensure!(!is_mounted(&mount_point)?, "a logmerge file system is already mounted (mount_point={path})");
     ensure!(mount_point.is_dir(), "the mount point is not a directory (mount_point={path})");
     check_fuse_access()?;
-    // `logmerge umount` waits for this lock on the covered directory, and thus for the last commit.
-    let _covered_directory = File::open(&mount_point)
-        .and_then(|directory| directory.lock_shared().map(|()| directory))
+    // `logmerge umount` waits for this lock on the covered directory, and thus for the last commit and the exit of this process.
+    File::open(&mount_point)
+        .and_then(|directory| directory.lock_shared().map(|()| std::mem::forget(directory)))
         .with_context(|| format!("lock mount point failed (mount_point={path})"))?;
 
     let name = format_node_name(&path);

@@ -10,6 +10,7 @@ mod lease_expiry;
 mod locks;
 mod mappings;
 mod names;
+mod owners;
 mod permissions;
 mod pipelines;
 mod programs;

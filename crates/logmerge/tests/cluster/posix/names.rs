@@ -98,6 +98,23 @@ fn seekdir_returns_to_its_position_after_other_names_have_changed() {
     });
 }
 
+/// The names exceed what a directory stream keeps in memory.
+#[test]
+fn large_listing_is_independent_of_the_tmpdir_of_its_mount() {
+    run_in_each_kernel_mode("--mount-option --fuse-threads=1", |cluster, [creator, lister, _]| {
+        (0..6000).for_each(|number| drop(File::create(creator.join(format!("{number:0250}"))).unwrap()));
+        for temporary_directory in [cluster.get_path("missing"), lister.clone()] {
+            cluster.run_command("umount mnt/1");
+            cluster.restart_nodes(&[("TMPDIR", temporary_directory.to_str().unwrap())]);
+            let mut directory = rustix::fs::Dir::new(File::open(lister).unwrap()).unwrap();
+            let entries: Vec<_> = directory.by_ref().map(Result::unwrap).collect();
+            assert_eq!(entries.len(), 6002);
+            directory.seek(entries[9].offset()).unwrap();
+            assert_eq!(directory.next().unwrap().unwrap().file_name(), entries[10].file_name());
+        }
+    });
+}
+
 #[test]
 fn directory_moved_by_another_node_can_be_moved_again() {
     run_in_each_kernel_mode("", |cluster, mounts| {

@@ -93,7 +93,7 @@ fn owner_check_follows_a_remote_chown() {
 }
 
 /// Restarts `mnt/1` without the capabilities that let a process bypass permissions.
-fn remount_without_dac_capabilities(cluster: &Cluster) {
+pub fn remount_without_dac_capabilities(cluster: &Cluster) {
     cluster.run_command("umount mnt/1");
     run_threads(1, |_| {
         for capability in [CapabilitySet::DAC_READ_SEARCH, CapabilitySet::DAC_OVERRIDE] {

@@ -1,21 +1,21 @@
-//! Tells the clients that may be using a renamed directory before that rename returns, so that mounts can update `getcwd`.
+//! Tells the clients that may be using an inode before its rename or `chown` returns, so that mounts can update their kernels.
 //!
 //! Announcements are batched into **rounds**. One round runs at a time and rounds are paced, so the number of messages is
-//! bounded whatever the rename rate. A client has at most one unanswered notification. It delays one round by the timeout,
-//! later rounds skip it, and when it answers it is told to check all its directories.
+//! bounded whatever the rate of changes. A client has at most one unanswered notification. It delays one round by the timeout,
+//! later rounds skip it, and when it answers it is told to check all its inodes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use logmerge_format::{ClientId, InodeNumber};
-use logmerge_rpc::messages::{DirectorySet, RequestId, ServerMessage};
+use logmerge_rpc::messages::{InodeSet, RequestId, ServerMessage};
 
 /// No further round starts in a timer tick after this many notifications.
 const NOTIFICATIONS_PER_TICK: usize = 500;
 
 #[derive(Default)]
 struct Batch {
-    directories: DirectorySet,
+    inodes: InodeSet,
     recipient_ids: BTreeSet<ClientId>,
     /// The last request of each announcing client.
     requests: BTreeMap<ClientId, RequestId>,
@@ -35,18 +35,18 @@ enum Recipient {
 }
 
 #[derive(Default)]
-pub(super) struct MovedDirectories {
+pub(super) struct ChangedInodes {
     timeout: Duration,
     now: Duration,
     tick_notification_count: usize,
-    /// The connected clients. One that connects checks all its directories unasked, and thereby locks them again.
+    /// The connected clients. One that connects checks all its inodes unasked, and thereby locks them again.
     recipients: BTreeMap<ClientId, Recipient>,
     next_batch: Batch,
     round: Option<Round>,
     pub messages: Vec<(ClientId, ServerMessage)>,
 }
 
-impl MovedDirectories {
+impl ChangedInodes {
     pub fn new(timeout: Duration, now: Duration) -> Self {
         Self { timeout, now, ..Self::default() }
     }
@@ -61,15 +61,15 @@ impl MovedDirectories {
         self.record_answer(client_id);
     }
 
-    pub fn announce_move(
+    pub fn announce_change(
         &mut self,
         client_id: ClientId,
         request_id: RequestId,
-        directory: InodeNumber,
+        inode: InodeNumber,
         recipient_ids: impl Iterator<Item = ClientId>,
     ) {
         self.next_batch.recipient_ids.extend(recipient_ids);
-        self.next_batch.directories.add_all(DirectorySet::Listed(vec![directory]));
+        self.next_batch.inodes.add_all(InodeSet::Listed(vec![inode]));
         self.next_batch.requests.insert(client_id, request_id);
         self.advance_rounds();
     }
@@ -78,7 +78,7 @@ impl MovedDirectories {
         match self.recipients.get_mut(&client_id) {
             Some(recipient @ Recipient::Skipped) => {
                 *recipient = Recipient::Notified;
-                self.messages.push((client_id, ServerMessage::DirectoriesMoved(DirectorySet::All)));
+                self.messages.push((client_id, ServerMessage::InodesChanged(InodeSet::All)));
             }
             Some(recipient) => *recipient = Recipient::Idle,
             None => {}
@@ -97,7 +97,7 @@ impl MovedDirectories {
             let finished =
                 self.round.take_if(|round| round.awaited_ids.is_empty() || self.now >= round.deadline);
             for (client_id, last_request_id) in finished.into_iter().flat_map(|round| round.requests) {
-                self.messages.push((client_id, ServerMessage::MovesAnnounced { last_request_id }));
+                self.messages.push((client_id, ServerMessage::ChangesAnnounced { last_request_id }));
             }
             if self.round.is_some()
                 || self.next_batch.requests.is_empty()
@@ -110,14 +110,14 @@ impl MovedDirectories {
     }
 
     fn start_round(&mut self) {
-        let Batch { directories, recipient_ids, requests } = std::mem::take(&mut self.next_batch);
+        let Batch { inodes, recipient_ids, requests } = std::mem::take(&mut self.next_batch);
         let mut awaited_ids = BTreeSet::new();
         for client_id in recipient_ids {
             let Some(recipient) = self.recipients.get_mut(&client_id) else { continue };
             if *recipient == Recipient::Idle {
                 *recipient = Recipient::Notified;
                 awaited_ids.insert(client_id);
-                self.messages.push((client_id, ServerMessage::DirectoriesMoved(directories.clone())));
+                self.messages.push((client_id, ServerMessage::InodesChanged(inodes.clone())));
             } else {
                 *recipient = Recipient::Skipped;
             }
@@ -133,41 +133,39 @@ mod tests {
 
     const TIMEOUT: Duration = Duration::from_secs(1);
 
-    fn create_table(client_count: u64) -> MovedDirectories {
-        let mut table = MovedDirectories::new(TIMEOUT, Duration::ZERO);
+    fn create_table(client_count: u64) -> ChangedInodes {
+        let mut table = ChangedInodes::new(TIMEOUT, Duration::ZERO);
         (0..client_count).for_each(|id| table.replace_client(ClientId(id)));
         table
     }
 
     #[test]
-    fn silent_client_delays_one_round_and_then_checks_all_directories() {
+    fn silent_client_delays_one_round_and_then_checks_all_inodes() {
         let mut table = create_table(2);
-        let create_reply = |last_request_id| (ClientId(0), ServerMessage::MovesAnnounced { last_request_id });
-        let create_notification = |directories| (ClientId(1), ServerMessage::DirectoriesMoved(directories));
-        table.announce_move(ClientId(0), 1, InodeNumber(10), (1..2).map(ClientId));
+        let create_reply =
+            |last_request_id| (ClientId(0), ServerMessage::ChangesAnnounced { last_request_id });
+        let create_notification = |inodes| (ClientId(1), ServerMessage::InodesChanged(inodes));
+        table.announce_change(ClientId(0), 1, InodeNumber(10), (1..2).map(ClientId));
         assert_eq!(
             table.messages.split_off(0),
-            [create_notification(DirectorySet::Listed(vec![InodeNumber(10)]))]
+            [create_notification(InodeSet::Listed(vec![InodeNumber(10)]))]
         );
         table.advance_time(TIMEOUT);
-        table.announce_move(ClientId(0), 2, InodeNumber(11), (1..2).map(ClientId));
+        table.announce_change(ClientId(0), 2, InodeNumber(11), (1..2).map(ClientId));
         table.record_answer(ClientId(1));
-        assert_eq!(
-            table.messages,
-            [create_reply(1), create_reply(2), create_notification(DirectorySet::All)]
-        );
+        assert_eq!(table.messages, [create_reply(1), create_reply(2), create_notification(InodeSet::All)]);
     }
 
     #[test]
     fn burst_of_renames_costs_one_round_per_tick_and_drops_none() {
         let mut table = create_table(600);
         (0..5000).for_each(|number| {
-            table.announce_move(ClientId(0), number, InodeNumber(number), (1..600).map(ClientId))
+            table.announce_change(ClientId(0), number, InodeNumber(number), (1..600).map(ClientId))
         });
         (1..600).for_each(|id| table.record_answer(ClientId(id)));
         assert_eq!(table.messages.split_off(0).len(), 600);
         table.advance_time(TIMEOUT / 10);
-        let expected = (1..600).map(|id| (ClientId(id), ServerMessage::DirectoriesMoved(DirectorySet::All)));
+        let expected = (1..600).map(|id| (ClientId(id), ServerMessage::InodesChanged(InodeSet::All)));
         assert_eq!(table.messages, Vec::from_iter(expected));
     }
 }
