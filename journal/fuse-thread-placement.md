@@ -46,6 +46,14 @@ the caller had left the core at 70 to 95% of the checks.
 Pinning the caller from the daemon would give the last column. It was rejected because a process that forks meanwhile passes that affinity on.
 A user who pins processes gets it: the FUSE thread follows by itself.
 
+## Fewer checks
+
+With pinned callers on 24 mounts, a monitor period of 15 ms and a core check every 8 ms raised `private` from 60,800 and 61,800 files/s to 66,200 (one
+run). Both periods now grow with the time for which nothing has changed, up to 12 ms.
+
+A trace of `sched_migrate_task` with unpinned callers showed 30,000 migrations a second. 98% happened in the wake-up by a reply, so the load balancer, which
+was the next guess, is not the cause.
+
 ## What remains
 
 In a profile of one pinned pair on Linux 7.3, context switches took 49% of the samples, the rest of the kernel 28%, and the daemon's own code 19%,

@@ -12,8 +12,14 @@ directory's writer and forced a commit. The counts below are from `strace` of a 
 | The CREATE reply's attributes too: `open` checks permissions on the new file | 12 |
 
 The 12 are four LOOKUP of files, one of the task directory at the delete, and one each of CREATE, WRITE, FLUSH, RELEASE, RENAME, UNLINK
-and FORGET. Caching a created file's name would remove one LOOKUP. It was not built: each revocation of such a name would then need a
-blocking notification, and transfers between nodes matter more.
+and FORGET.
+
+Caching a created file's name removes one LOOKUP. It was first rejected, because each revocation of such a name would need a blocking
+notification. That was half wrong: a reader leaves the creator a shared lock and needs none. For writers, a mount now stops caching new names for
+three leases after any cached name is revoked. On 24 mounts with pinned callers, `private` rose from 56,700 files/s (one run) to 60,800 and 61,800.
+
+The tracepoint `fuse:fuse_request_send` on Linux 6.18 then shows, per file: 3.7 LOOKUP, 2.3 GETATTR, and one each of CREATE, WRITE, FLUSH, RELEASE,
+RENAME and UNLINK. The caller waits for 11 of them.
 
 ## A short TTL is enough
 
