@@ -46,6 +46,10 @@ The last resort is now the working directories and descriptors of every process 
 The kernel applies them unconditionally. A refresh now waits for such a reply, as a raise of the size does, and a reply reads the permissions again if a
 refresh started during its request. LINK had no such protection for the size either.
 
+A `chown` that waits makes this race common: without the fix, three concurrent `fchown`s left the kernels with the owners 3, 4 and 3 in the second round.
+The first fix still failed once in eight runs, in round 0, whose winner restored the initial owner. That mount found its copy current and started no refresh,
+so its own pending reply was not read again. A notification now always counts as a refresh, and half of the test's rounds have that shape.
+
 ## What remains
 
 - An `O_PATH` descriptor, and a `chdir` that overlaps the `chown`, keep the old owner until a `stat` or permission check. Neither sends an open.

@@ -69,6 +69,9 @@ They now form an append-only log, which moves to a temporary file at 1 MiB.
 That file was first in `TMPDIR`, which pipelines often point at the shared file system. A FUSE thread writes it, and would wait for its own mount.
 Another thread would not help: without `O_TMPFILE`, creating the file needs a directory lock that the listing may hold. A `memfd` would be unbounded memory.
 The file is now always in `/var/tmp`, and a mount point that contains that path is refused. An fstab mount runs in a systemd scope, which has no file system sandbox.
+By hand, 12,000 names of 250 bytes were each listed once with `/var/tmp` read-only, and limited to 64 and 1,500 KiB.
+
+The test's remounts found another bug: `logmerge umount` returned before the mount's process had exited, so `cluster up` did not restart it and timed out.
 
 ## Losses of exited threads
 

@@ -121,8 +121,8 @@ pub(crate) async fn forward_changed_inodes(shared: Arc<Shared>) {
             is_finished = timeout(shared.settings().lease / 100, &mut handler).await.is_ok();
             let mut state = shared.state.lock();
             let changed = &mut state.changed_inodes;
-            // The listener may need a kernel lock that a rename or `chown` on this node holds until the next round.
-            if (is_finished || !changed.announcements.is_empty())
+            // The listener may need a directory's kernel lock, which a rename or `chown` on this node holds until the next round.
+            if (is_finished || changed.announcements.iter().any(|(_, change)| !change.is_regular_file))
                 && changed.notification_tick.take_if(|tick| Some(*tick) == notification_tick).is_some()
             {
                 state.send(&ClientMessage::ChangesHandled);

@@ -21,6 +21,8 @@ impl Context {
             inodes = listed.into_iter().filter(|inode| inodes.contains(inode)).collect();
         }
         for inode in inodes {
+            // Needed even if the kernel's copy is current, since a pending reply may change it.
+            self.wait_for_assignments(inode).await;
             if let Ok((attributes, _)) = self.file_system.get_attributes_for_walk(inode, false).await {
                 self.state.permissions.track_inode(inode);
                 self.refresh_permissions(&attributes, true).await;

@@ -148,13 +148,18 @@ impl Context {
         Ok(attributes)
     }
 
+    /// Returns when no SETATTR or LINK reply can give `inode` permissions that are older than this call.
+    pub async fn wait_for_assignments(&self, inode: InodeNumber) {
+        self.state.permissions.started_refresh_count.fetch_add(1, Ordering::SeqCst);
+        self.state.sizes.wait_for_unapplied_replies(inode).await;
+    }
+
     async fn run_refresh(&self, inode: InodeNumber, refresh: Refresh) {
         let mut has_run = refresh.lock().await;
         if *has_run {
             return;
         }
-        self.state.permissions.started_refresh_count.fetch_add(1, Ordering::SeqCst);
-        self.state.sizes.wait_for_unapplied_replies(inode).await;
+        self.wait_for_assignments(inode).await;
         let timeout = self.file_system.environment().settings.lease / 4;
         let deadline = Instant::now() + timeout;
         let thread = self.state.with_kernel_inode(inode, self.thread_id(), move |descriptor| {

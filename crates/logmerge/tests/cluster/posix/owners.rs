@@ -98,7 +98,9 @@ fn delayed_chown_reply_does_not_restore_an_old_owner() {
     run_as_root(|| {
         run_in_each_kernel_mode("", |_, mounts| {
             let files = mounts.each_ref().map(|mount| open_read_write(mount.join("file")));
-            for round in 0..100 {
+            for round in 0..200 {
+                // In every other round, mount 0 restores the owner that the kernels had before the race.
+                fchown(&files[0], Some(round * 3 + round % 2 * 1000), None).unwrap();
                 run_threads(3, |index| fchown(&files[index], Some(round * 3 + index as u32), None).unwrap());
                 let read_uids = |sync_flag| {
                     files.each_ref().map(|file| {
