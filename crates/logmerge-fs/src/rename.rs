@@ -14,8 +14,7 @@ use logmerge_runtime::HashSet;
 use crate::error::ensure;
 use crate::inode::{Entry, Inode};
 use crate::losses::Removal;
-use crate::orphans::Cleanup;
-use crate::{FileSystem, RenameMode, Result};
+use crate::{Attributes, FileSystem, RenameMode, Result};
 
 /// Whether `entry`, a child of `entry_parent`, is `directory` or one of its ancestors.
 fn is_ancestor(
@@ -47,8 +46,20 @@ impl FileSystem {
         new_name: impl AsRef<OsStr>,
         mode: RenameMode,
     ) -> Result<()> {
-        let source_key = Entry::build_key(parent, name.as_ref())?;
-        let target_key = Entry::build_key(new_parent, new_name.as_ref())?;
+        self.rename_entry(parent, name.as_ref(), new_parent, new_name.as_ref(), mode).await.map(drop)
+    }
+
+    /// Like [`rename`](Self::rename). Returns the attributes of the inode that it replaced, after the removal.
+    pub async fn rename_entry(
+        &self,
+        parent: InodeNumber,
+        name: &OsStr,
+        new_parent: InodeNumber,
+        new_name: &OsStr,
+        mode: RenameMode,
+    ) -> Result<Option<Attributes>> {
+        let source_key = Entry::build_key(parent, name)?;
+        let target_key = Entry::build_key(new_parent, new_name)?;
         let rename = |operation: &mut Operation<'_>| {
             Entry::declare_change(operation, parent, &source_key);
             Entry::declare_change(operation, new_parent, &target_key);
@@ -60,7 +71,7 @@ impl FileSystem {
             ensure(mode != RenameMode::NoReplace || target.is_none(), libc::EEXIST)?;
             ensure(mode != RenameMode::Exchange || target.is_some(), libc::ENOENT)?;
             if target == Some(source) {
-                return Ok(Removal::Done((Cleanup::None, [None; 2])));
+                return Ok(Removal::Done((None, [None; 2])));
             }
             if self.shared.losses.is_removal_guarded(self.caller.id, Some(source.inode)) {
                 return Ok(Removal::Guarded { source: Some(source.inode) });
@@ -69,7 +80,7 @@ impl FileSystem {
 
             operation
                 .record_rename([&source_key, &target_key], [source.inode, target.unwrap_or(source).inode]);
-            let mut cleanup = Cleanup::None;
+            let mut replaced = None;
             match target {
                 Some(target) if mode == RenameMode::Exchange => {
                     ensure(!is_ancestor(operation, target, new_parent, parent)?, libc::EINVAL)?;
@@ -77,8 +88,12 @@ impl FileSystem {
                 }
                 Some(target) => {
                     ensure(!is_ancestor(operation, target, new_parent, parent)?, libc::ENOTEMPTY)?;
-                    (_, cleanup) =
-                        self.unlink_inode(operation, &target_directory, target, source.is_directory())?;
+                    replaced = Some(self.unlink_inode(
+                        operation,
+                        &target_directory,
+                        target,
+                        source.is_directory(),
+                    )?);
                     operation.delete(source_key.clone())?;
                 }
                 None => operation.delete(source_key.clone())?,
@@ -96,16 +111,17 @@ impl FileSystem {
                             .inode,
                     )
                 });
-            Ok(Removal::Done((cleanup, moved_directories)))
+            Ok(Removal::Done((replaced, moved_directories)))
         };
-        let (cleanup, moved) = self.finish_removal(self.run_change(&[parent, new_parent], rename).await?)?;
+        let (replaced, moved) = self.finish_removal(self.run_change(&[parent, new_parent], rename).await?)?;
         if moved != [None; 2] {
             let changes =
                 moved.into_iter().flatten().map(|inode| InodeChange { inode, is_regular_file: false });
             Box::pin(self.shared.client.announce_changes(Vec::from_iter(changes))).await;
         }
+        let Some((attributes, cleanup)) = replaced else { return Ok(None) };
         self.finish_cleanup(cleanup).await;
-        Ok(())
+        Ok(Some(attributes))
     }
 
     /// Writes `entry` under `new_key`, and updates its inode's ctime and parent pointer.

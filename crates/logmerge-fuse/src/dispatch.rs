@@ -20,6 +20,7 @@ use crate::MountOptions;
 use crate::directory_times::DirectoryTimePolicy;
 use crate::handles::HandleTable;
 use crate::kernel_size::KernelSizes;
+use crate::link_counts::PendingRemovals;
 use crate::metadata_cache::KernelMetadataCache;
 use crate::moved_directories::DirectoryLocations;
 use crate::open::OpenFile;
@@ -81,6 +82,7 @@ pub struct MountState {
     pub metadata_cache: Arc<KernelMetadataCache>,
     pub directory_time_policy: DirectoryTimePolicy,
     pub permissions: KernelPermissions,
+    pub pending_removals: PendingRemovals,
     pub mount_point: PathBuf,
     pub own_threads: OwnThreads,
     pub directory_locations: DirectoryLocations,
@@ -118,6 +120,7 @@ impl MountState {
             )),
             directory_time_policy: DirectoryTimePolicy::default(),
             permissions: KernelPermissions::default(),
+            pending_removals: PendingRemovals::default(),
             options,
             has_direct_io_mmap: AtomicBool::new(false),
             is_closing: AtomicBool::new(false),

@@ -9,6 +9,7 @@ mod dispatch;
 mod handles;
 mod kernel;
 mod kernel_size;
+mod link_counts;
 mod metadata_cache;
 mod moved_directories;
 mod namespace;

@@ -41,6 +41,10 @@ impl OwnThreads {
     pub fn contains(&self, thread_id: u32) -> bool {
         self.0.read().contains_key(&thread_id)
     }
+
+    pub fn uses_inode(&self, inode: InodeNumber) -> bool {
+        self.0.read().values().any(|used_inode| *used_inode == Some(inode))
+    }
 }
 
 /// Returns the device and inode numbers. Sends no request for the last component.

@@ -39,6 +39,8 @@ struct TrackedInode {
     permissions: Option<Permissions>,
     /// Set while the kernel may have other permissions.
     refresh: Option<Refresh>,
+    /// A lower bound of the kernel's link count (see `link_counts`).
+    min_link_count: u32,
 }
 
 /// The recently used inodes.
@@ -49,13 +51,17 @@ struct InodeTable {
 }
 
 impl InodeTable {
-    fn get_or_insert(&mut self, inode: InodeNumber, permissions: Option<Permissions>) -> &mut TrackedInode {
+    fn get_or_insert(&mut self, inode: InodeNumber, attributes: Option<&Attributes>) -> &mut TrackedInode {
         if self.current.len() >= GENERATION_INODE_COUNT {
             std::mem::swap(&mut self.current, &mut self.previous);
             self.current.clear();
         }
         self.current.entry(inode).or_insert_with(|| {
-            self.previous.remove(&inode).unwrap_or(TrackedInode { permissions, refresh: None })
+            self.previous.remove(&inode).unwrap_or(TrackedInode {
+                permissions: attributes.and_then(get_permissions),
+                refresh: None,
+                min_link_count: attributes.map_or(0, |attributes| attributes.link_count),
+            })
         })
     }
 }
@@ -70,9 +76,10 @@ impl KernelPermissions {
     /// Records the attributes of a reply. Returns the pending refresh, if the kernel may have other permissions.
     pub fn record_reply(&self, attributes: &Attributes) -> Option<Refresh> {
         let (permissions, mut inodes) = (get_permissions(attributes), self.inodes.lock());
-        let tracked = inodes.get_or_insert(attributes.inode, permissions);
+        let tracked = inodes.get_or_insert(attributes.inode, Some(attributes));
+        tracked.min_link_count = tracked.min_link_count.min(attributes.link_count);
         if tracked.permissions != permissions {
-            *tracked = TrackedInode { permissions, refresh: Some(Refresh::default()) };
+            *tracked = TrackedInode { permissions, refresh: Some(Refresh::default()), ..*tracked };
         }
         tracked.refresh.clone()
     }
@@ -85,6 +92,15 @@ impl KernelPermissions {
     /// Records the reply to a `chmod` or `chown` on this node, which the kernel never discards.
     pub fn record_local_change(&self, attributes: &Attributes) {
         self.inodes.lock().get_or_insert(attributes.inode, None).permissions = get_permissions(attributes);
+        self.update_min_link_count(attributes.inode, |count| count.min(attributes.link_count));
+    }
+
+    /// Returns the new bound.
+    pub fn update_min_link_count(&self, inode: InodeNumber, update: impl FnOnce(u32) -> u32) -> u32 {
+        let mut inodes = self.inodes.lock();
+        let tracked = inodes.get_or_insert(inode, None);
+        tracked.min_link_count = update(tracked.min_link_count);
+        tracked.min_link_count
     }
 
     /// Call it before each write to `inode`. The wait is limited, because after it has applied new attributes the kernel

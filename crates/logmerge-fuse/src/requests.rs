@@ -35,7 +35,8 @@ impl Adapter {
             let remove = |file_system: logmerge_fs::FileSystem| async move {
                 file_system.remove_entry(to_inode(parent), name, is_directory).await
             };
-            Ok(context.retain_attributes(context.run_removal(remove).await?))
+            let attributes = context.retain_attributes(context.run_removal(remove).await?);
+            Ok(context.prepare_removal_reply(Some(attributes)).await)
         });
     }
 
@@ -79,7 +80,7 @@ impl Filesystem for Adapter {
             (self.0.metadata_cache.clone(), request.pid(), request.request_id());
         let send = move |reply, attributes| cache.send_entry(thread_id, request_id, reply, &attributes);
         self.respond(request, reply, send, |context| async move {
-            context.lookup_entry(to_inode(parent), &name).await
+            Ok(context.protect_link_count(context.lookup_entry(to_inode(parent), &name).await?, true).await)
         });
     }
 
@@ -119,7 +120,8 @@ impl Filesystem for Adapter {
             cache.send_attributes(thread_id, request_id, reply, &attributes)
         };
         self.respond(request, reply, send, |context| async move {
-            let attributes = context.get_attributes(to_inode(inode)).await?;
+            let attributes =
+                context.protect_link_count(context.get_attributes(to_inode(inode)).await?, true).await;
             let Some(handle) = handle else { return Ok((attributes, None)) };
             let size_handle =
                 context.synchronize_size(&context.get_file(handle)?, attributes.size_bytes).await?;
@@ -258,11 +260,11 @@ impl Filesystem for Adapter {
         self.respond(request, reply, send_empty, |context| async move {
             let ((parent, name), (new_parent, new_name)) = (&from, &to);
             let rename = |file_system: logmerge_fs::FileSystem| async move {
-                file_system.rename(*parent, name, *new_parent, new_name, mode).await
+                file_system.rename_entry(*parent, name, *new_parent, new_name, mode).await
             };
-            context.run_removal(rename).await?;
+            let replaced = context.run_removal(rename).await?;
             context.state.directory_locations.record_rename(from, to, mode == RenameMode::Exchange);
-            Ok(())
+            Ok(context.prepare_removal_reply(replaced).await)
         });
     }
 
@@ -272,6 +274,8 @@ impl Filesystem for Adapter {
             let link = context.file_system.link(to_inode(inode), to_inode(parent), name);
             let attributes = context.prepare_attribute_assignment(to_inode(inode), pin!(link)).await?;
             context.state.permissions.record_reply(&attributes);
+            // The kernel always applies this reply, and then discards older ones.
+            context.state.permissions.update_min_link_count(attributes.inode, |_| attributes.link_count);
             Ok(attributes)
         });
     }
@@ -305,7 +309,7 @@ impl Filesystem for Adapter {
             let options = context.build_file_options(to_inode(parent), mode, owner).await?;
             let created = context.create_file(to_inode(parent), &name, options, flags, clear_setid).await?;
             context.state.permissions.record_reply(&created.0);
-            Ok(created)
+            Ok((context.protect_link_count(created.0, false).await, created.1))
         });
     }
 

@@ -273,7 +273,8 @@ impl KernelMetadataCache {
         }
     }
 
-    fn invalidate_attributes(&self, key: &Key) {
+    /// The kernel then also discards the attributes in the replies to earlier LOOKUP and GETATTR requests.
+    pub fn invalidate_attributes(&self, key: &Key) {
         self.invalidation_counter.inc();
         // It fails only if the connection has ended.
         if let Err(error) = self.connection().notifier.inval_inode(INodeNo(parse_key(key).inode.0), -1, 0) {

@@ -5,6 +5,7 @@ mod conformance;
 mod contents;
 mod deletion;
 mod fences;
+mod hard_links;
 mod kernel_cache;
 mod lease_expiry;
 mod locks;
