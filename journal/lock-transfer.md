@@ -75,6 +75,8 @@ up two directories once.
 
 ## Not built
 
+The first candidate was built later ([first-lookup.md](first-lookup.md)), and so was a cheaper `readdir` ([listing-snapshots.md](listing-snapshots.md)).
+
 | Candidate | Why not |
 |---|---|
 | The commit record carries the release | Saves one round trip of 16.5 ms. If the stream breaks, the client cannot know whether to report the lock, so reports would need conditional entries |
