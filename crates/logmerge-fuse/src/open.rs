@@ -59,7 +59,7 @@ impl Context {
             state.sizes.raise_size(file.inode(), watched_bytes).await;
         }
         if let Some(announcement_count) = emptied_at {
-            self.prepare_size_assignment(file.inode(), announcement_count, watched_bytes, true).await;
+            self.prepare_empty_size(file.inode(), announcement_count, watched_bytes).await;
         } else if flags.acc_mode() != OpenAccMode::O_RDONLY && state.sizes.may_be_unbounded(file.inode()) {
             Box::pin(self.restore_size(&file)).await?;
         }

@@ -148,13 +148,13 @@ impl Context {
         &self,
         inode: InodeNumber,
         change: impl Future<Output = Result<Attributes>>,
+        is_truncation: bool,
     ) -> Result<Attributes> {
         let count_refreshes = || self.state.permissions.started_refresh_count.load(Ordering::SeqCst);
         let (refresh_count, announcement_count) =
             (count_refreshes(), self.state.sizes.count_announcements(inode));
         let mut attributes = change.await?;
-        attributes.size_bytes =
-            self.prepare_size_assignment(inode, announcement_count, attributes.size_bytes, false).await;
+        self.prepare_setattr_reply(&mut attributes, announcement_count, is_truncation).await;
         if count_refreshes() != refresh_count {
             // This caller has no thread id, so nothing is offered to the metadata cache.
             let result = Box::pin(self.state.file_system.get_attributes_for_walk(inode, false)).await;

@@ -81,11 +81,17 @@ impl ThreadStatistics {
 pub struct ProgressProbe {
     pub thread_id: u32,
     first_cpu_ticks: Option<u64>,
+    includes_page_waits: bool,
 }
 
 impl ProgressProbe {
     pub fn new(thread_id: u32) -> Self {
-        Self { thread_id, first_cpu_ticks: None }
+        Self { thread_id, first_cpu_ticks: None, includes_page_waits: false }
+    }
+
+    /// The thread must also have truncated its pages.
+    pub fn for_truncation(thread_id: u32) -> Self {
+        Self { includes_page_waits: true, ..Self::new(thread_id) }
     }
 
     /// Probes at each `interval` until the thread has progressed or `condition` is false.
@@ -114,7 +120,8 @@ impl ProgressProbe {
                 let stack = read_short_file(self.thread_id, "stack");
                 let function = read_short_file(self.thread_id, "wchan");
                 !stack.is_empty() && !stack.contains("fuse_")
-                    || PAGE_WAIT_FUNCTIONS.iter().any(|name| function.contains(name))
+                    || !self.includes_page_waits
+                        && PAGE_WAIT_FUNCTIONS.iter().any(|name| function.contains(name))
             }
             _ => true,
         }

@@ -151,8 +151,13 @@ impl Filesystem for Adapter {
                     None => context.file_system.set_attributes(to_inode(inode), changes).await,
                 }
             };
-            let attributes =
-                context.prepare_attribute_assignment(to_inode(inode), pin!(set_attributes)).await?;
+            let attributes = context
+                .prepare_attribute_assignment(
+                    to_inode(inode),
+                    pin!(set_attributes),
+                    changes.size_bytes.is_some(),
+                )
+                .await?;
             if changes.permissions.or(changes.uid).or(changes.gid).is_some() {
                 context.state.permissions.record_local_change(&attributes);
             } else {
@@ -272,7 +277,7 @@ impl Filesystem for Adapter {
         let name = name.to_owned();
         self.respond(request, reply, send_entry, |context| async move {
             let link = context.file_system.link(to_inode(inode), to_inode(parent), name);
-            let attributes = context.prepare_attribute_assignment(to_inode(inode), pin!(link)).await?;
+            let attributes = context.prepare_attribute_assignment(to_inode(inode), pin!(link), false).await?;
             context.state.permissions.record_reply(&attributes);
             // The kernel always applies this reply, and then discards older ones.
             context.state.permissions.update_min_link_count(attributes.inode, |_| attributes.link_count);

@@ -12,6 +12,7 @@
 //!
 //! See `journal/kernel-file-size.md`.
 
+mod assignment;
 mod refresh;
 mod table;
 
@@ -26,7 +27,6 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
 use self::table::SizeTable;
-use crate::dispatch::Context;
 use crate::notifications::{POLL_INTERVAL, raise_size, run_until_blocked};
 use crate::process::ProgressProbe;
 use crate::watchdog::{ExactSizeGuard, Watchdog};
@@ -191,7 +191,9 @@ impl KernelSizes {
 
     /// Called at the start of a READ that fills pages.
     pub fn record_request(&self, thread_id: u32, inode: InodeNumber) {
-        self.lock_table().record_request(thread_id, inode);
+        let mut table = self.lock_table();
+        table.record_request(thread_id, inode);
+        table.get_open_inode(inode).has_read_pages = true;
     }
 
     /// Starts the raise that another node's extension of the file waits for.
@@ -275,36 +277,6 @@ impl KernelSizes {
             if get_reply(&table).is_some() {
                 table.unapplied_replies.remove(&thread_id);
             }
-        }
-    }
-}
-
-impl Context {
-    /// Prepares a reply after which the kernel assigns a size whenever the caller next runs, even over a later raise: 0
-    /// if `is_emptied`, and otherwise the result. `size_bytes` was read after `announcement_count`.
-    pub async fn prepare_size_assignment(
-        &self,
-        inode: InodeNumber,
-        mut announcement_count: u64,
-        mut size_bytes: u64,
-        is_emptied: bool,
-    ) -> u64 {
-        let sizes = &self.state.sizes;
-        loop {
-            {
-                let mut table = sizes.lock_table();
-                let current_count = table.count_announcements(inode);
-                if std::mem::replace(&mut announcement_count, current_count) == current_count {
-                    table.get_bounds(inode).add_size(if is_emptied { 0 } else { size_bytes });
-                    sizes.add_unapplied_reply(&mut table, self.thread_id(), inode, sizes.lease / 8);
-                    if is_emptied && size_bytes > 0 {
-                        sizes.start_raise(&mut table, inode, size_bytes);
-                    }
-                    return size_bytes;
-                }
-            }
-            let attributes = Box::pin(self.file_system.get_attributes(inode)).await;
-            size_bytes = attributes.map_or(size_bytes, |attributes| attributes.size_bytes);
         }
     }
 }

@@ -18,7 +18,7 @@ use crate::notifications::POLL_INTERVAL;
 /// A refresh fails after this many attempts, if a quarter of the lease has passed too.
 const MIN_ATTEMPT_COUNT: u32 = 16;
 /// How long a write or a release waits for a refresh, and a raise for a reader of the last page: 50 ms by default.
-const SHORT_WAITS_PER_LEASE: u32 = 200;
+pub(super) const SHORT_WAITS_PER_LEASE: u32 = 200;
 
 /// Longer than the wait after which the kernel hands a lock to its first waiter.
 const LOCK_HANDOFF_DELAY: Duration = Duration::from_millis(20);
@@ -35,7 +35,7 @@ impl Drop for RefreshGuard<'_> {
 
 /// A thread that changes the size then zeros the last page past that size, whichever page it finds by then. So the file
 /// must not grow until the thread has finished.
-struct RefreshThreadGuard(SizeHandle);
+pub(super) struct RefreshThreadGuard(SizeHandle);
 
 impl Drop for RefreshThreadGuard {
     fn drop(&mut self) {
@@ -69,15 +69,18 @@ impl KernelSizes {
     }
 
     /// Called before a release.
-    pub async fn wait_for_refresh_threads(&self, inode: InodeNumber) {
+    pub async fn wait_for_refresh_threads(self: &Arc<Self>, inode: InodeNumber) {
+        let _handle = self.add_handle(&mut self.lock_table(), inode);
+        self.lock_table().get_open_inode(inode).waiting_release_count += 1;
         self.wait_for_refresh(inode).await;
         let is_finished = |table: &mut super::SizeTable| {
             table.open_inodes.get(&inode).is_none_or(|open| open.refresh_thread_count == 0)
         };
         let _ = timeout(self.lease / 4, self.wait_until(is_finished)).await;
+        self.lock_table().get_open_inode(inode).waiting_release_count -= 1;
     }
 
-    fn register_refresh_thread(self: &Arc<Self>, inode: InodeNumber) -> RefreshThreadGuard {
+    pub(super) fn register_refresh_thread(self: &Arc<Self>, inode: InodeNumber) -> RefreshThreadGuard {
         let mut table = self.lock_table();
         table.get_open_inode(inode).refresh_thread_count += 1;
         self.refresh_count.fetch_add(1, Ordering::Relaxed);

@@ -60,6 +60,9 @@ pub struct OpenInode {
     pub idle_start_time: Option<Instant>,
     pub is_refreshing: bool,
     pub refresh_thread_count: u32,
+    /// Releases that wait for those threads.
+    pub waiting_release_count: u32,
+    pub has_read_pages: bool,
 }
 
 /// The size of `inode` must not change until the caller has processed this reply.

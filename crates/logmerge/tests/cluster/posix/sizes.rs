@@ -143,6 +143,37 @@ fn readers_that_follow_a_growing_file_get_every_completed_append_and_no_padding(
 }
 
 #[test]
+fn concurrent_futimens_does_not_zero_appended_data() {
+    run_in_each_kernel_mode("", |_, [first, second, _]| {
+        let mut writer = File::create(first.join("file")).unwrap();
+        let readers = [(); 8].map(|()| File::open(second.join("file")).unwrap());
+        let completed_bytes = AtomicU64::new(0);
+        let sleep_micros =
+            |micros: usize| std::thread::sleep(std::time::Duration::from_micros(micros as u64));
+        let use_file = |index: usize, round: usize| {
+            let reader = &readers[index];
+            if index < 2 {
+                reader.set_modified(std::time::SystemTime::now()).unwrap();
+                return sleep_micros(300);
+            }
+            sleep_micros((round + index) * 7919 % 2000);
+            let offset = completed_bytes.load(Ordering::SeqCst).saturating_sub(1);
+            assert!(
+                !read_with_sendfile(reader, offset, MAX_READ_BYTES).unwrap().contains(&0),
+                "offset={offset}"
+            );
+        };
+        run_with_background(readers.len(), use_file, || {
+            for round in 0..get_round_count(500) {
+                let length = writer.write(&vec![1; [1, 100, 3000, 4096][round % 4]]).unwrap();
+                completed_bytes.fetch_add(length as u64, Ordering::SeqCst);
+                sleep_micros(round * 7919 % 4000);
+            }
+        });
+    });
+}
+
+#[test]
 fn idle_reader_stops_costing_messages_and_still_finds_the_true_end() {
     run_in_each_kernel_mode("", |cluster, [first, second, _]| {
         cluster.run_command("cluster down .");
