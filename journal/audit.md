@@ -1,7 +1,8 @@
 # Independent audit
 
 The auditor wrote none of the system. The recorder and checker were throwaway Python scripts that share no code with `logmerge faults`.
-Everything ran on real mounts of `cluster up`, on one overloaded 32-core host with Linux 7.3.
+Everything ran on real mounts of `cluster up`, on one overloaded 32-core host with Linux 7.3. The [second audit](#second-audit) gives the
+present state of these findings.
 
 ## Promises and checks
 
@@ -118,3 +119,80 @@ each refusal of credit with its figures, and `history/errors.rs` matches each er
 | A full backlog gives `ENOTCONN` | 1 | Not the history check: the thread stops, and its client closes later. So now no read of a file may follow either, which a unit test covers |
 
 The figures of a refusal are the leader's own, and a mount that crashes looks like one that was killed; only `faults run` tells those apart.
+
+## Second audit
+
+Another auditor, who also wrote none of the system, checked the changes since f3d0925 with a new throwaway recorder and checker. Twenty processes
+ran on five mounts, in private network and PID namespaces, at a load average of up to 150.
+
+### Promises and checks
+
+| Source | Promise | Check |
+|---|---|---|
+| P1, P2, P6 | Visible at once, and the last change wins. Lost only in a fence, and never after `fsync` or after another node saw it or a later change | Every read of 716 registers: replaced, new and rarely changed names, new directory trees, sizes, bytes, modes, xattrs and directory names |
+| P3, P4 | A merge applies once; no early free | The same; the order of commit, splice, retire and free events; `fsck --read-data` after a final kill of all nodes |
+| P5 | The hard limit and a full file system drop nothing | The backlog stops at 45 trees with a limit of 40 and five clients. Files acknowledged before `ENOSPC` survive a leader and store kill |
+| semantics | `sendfile`, `splice`, `copy_file_range`, `lseek(SEEK_END)` and mappings are current, also past the lease | Each reads files that stay open on every mount; seven targeted scripts |
+| semantics | `readdir`, `O_APPEND`, `O_EXCL`, `flock` and open file description locks | A listing is a read of 40 registers and 150 fixed names; each record once; one winner; one holder |
+| semantics | Permissions, directory times, `getcwd`, link counts, any name and time | Targeted scripts without load; 18,000 fixed names listed under seven writers; 6,713 unusual files compared after a merge |
+| guarantees | A fault costs only time; errors and fences have causes | 20 kinds of kill, pause, partition and old or empty disk. Health and progress must return after each |
+
+Not checked: loss of unsynced writes, corruption, clock jumps, one-way partitions, `recover`, the procedures of operations.md, mounts of a user other
+than root (three capabilities were dropped instead), more than nine clients, and the README's figures. Faults overlap only in pairs that start together.
+
+The checker detected each of 13 mutations of a history. It was corrected once: it had rejected a short `splice` of whole pages during the kill of
+its mount.
+
+| Commit | Configuration | Faults | Requests | Violations |
+|---|---|---|---|---|
+| 617848c | 3 s lease, partitions of mounts | 4 | 29,092 | 1 (F1) |
+| 617848c | Defaults | 20 | 230,446 | 1 (F1), 9 (zeros) |
+| 617848c | 3 s lease, 5 servers, relayed, tiny caches | 36 | 208,820 | 9 (F1), 7 (zeros) |
+| 8c2d21d | 4 s lease, `--legacy-kernel`, relayed | 21 | 167,263 | 2 (F1) |
+| 8c2d21d | 3 s lease, faults of mounts and the leader | 25 | 218,510 | 15 (F1) |
+| 8c2d21d | Four runs: limits, relayed, only modes, only sizes | 79 | 702,379 | 0 |
+| 117a527 | Three runs: defaults, relayed, faults of mounts | 88 | 798,118 | 0 |
+
+The zeros, in `sendfile`, `splice` and `copy_file_range` after a remote truncation and append, had already been found; they ended with 135f2ae.
+
+### Findings
+
+All concern the kernel's copy of an inode. No run lost a committed change or restored a deleted one.
+
+| | Finding | State |
+|---|---|---|
+| F1 | After a fence and a rejoin, `sendfile` and mappings stopped at the old size indefinitely if the file had ever had an `O_APPEND` descriptor | Fixed in b84a940 |
+| F2 | The same during the outage | Fixed in b84a940 |
+| F3 | After `fcntl(O_APPEND)`, a write past the lease left the file position near 2^63 | See F6 |
+| F4 | With `futimens` on the reading node and appends on another, 35 of 3,900 calls of `sendfile` and `splice` returned zeros | Open |
+| F5 | On one node, `link` of an existing file failed with `ENOENT` in 21 of 54,000 calls while other links were removed | Fixed in 7d5eb84: 0 of 52,000 |
+| F6 | The fix of F3 failed such appends with `EINTR`, also in a server outage. `echo`, `grep` and `tee -a` wrote 99, 19 and 18 of 100 lines | Open |
+| F7 | With truncations and appends of one file on two nodes, 4 to 9% of calls took over 1 s. No promise covers this | Open |
+| F8 | A mount that stopped during `lseek(SEEK_END)` kept that file's size past its fence: a false end of file in 10 of 72 attempts | Open |
+
+The fault runs found only F1. The others came from reading the code, or from scripts that aim two kinds of call at one file.
+
+| Finding of the first audit | Present state |
+|---|---|
+| A remote `chmod` needs `CAP_DAC_READ_SEARCH` | Fixed: 0 wrong of 1,093 checks without it. A refresh still gives up after a quarter of the lease, as it did in outages; no wrong answer followed |
+| `sendfile` with a stopped daemon | Fixed by the watchdog, within the limits in guarantees.md |
+| Old directory times with two slow writers | Fixed: 0 of 40 |
+| The loss of an exited thread | Fixed: `fsync` fails with `EIO` |
+| `lseek(SEEK_END)` after a remote `truncate` | Fixed: no wrong result in any run |
+| A wait of three leases for `ENOSPC` | Unchanged, and documented |
+| The 95% test with five cuts | Fixed: the original workload is back |
+
+### Changes to the tests
+
+| Commit | Change | Judgment |
+|---|---|---|
+| 26a5e05, 97490bb | Each error needs its own cause | Stricter |
+| bf3b29c | The event checker accepts the retirement of an earlier cut | Sound: the round must still be completely spliced |
+| 2ca4732 | The cut precedes the commit latency test | Sound: the limit is unchanged, and a refusal by a cut is by design. That test no longer bounds its cost |
+| 4d11817 | `mapping_shows_a_write_that_races_a_page_fault`, added in a63d869, reads `/proc/self/mem` instead of the mapping, in 3,000 rounds instead of 10,000 | **Weaker** than its first version, and changed after a failure. It cannot see a stale TLB entry, which guarantees.md lists as a race of the kernel |
+| 081c64a, 617848c | A benchmark excuses a missing uncommitted change | Sound: only for a lost host, and a test plants such faults on a live one |
+| cabd66d | The lock table test advances the time before it counts ranges | Sound: removal is now lazy, and the count must still be 0 |
+| a921c09 | The test of contended directory times follows the new rule; a mount test drops its `fsync` | Stricter |
+| | The `shared-directory` cost test allows 2.0 block reads per file instead of 0.2 | Looser, because its workload now lists the directory. It is no fault test |
+| c20f73d | The simulation draws `scan_grants` | More coverage, but each seed now runs differently |
+| | Listings in the model test; deadlines in the relay tests; `getcwd` without polling | Stricter |
