@@ -23,10 +23,3 @@ pub const FORMAT_VERSION: u8 = 1;
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("invalid encoding: {0}")]
 pub struct FormatError(pub String);
-
-/// Whether the comma-separated `LOGMERGE_EXPERIMENT` lists `name`. `journal/merge-trade-offs.md` has the results.
-pub fn is_experiment_enabled(name: &str) -> bool {
-    static NAMES: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("LOGMERGE_EXPERIMENT").unwrap_or_default());
-    NAMES.split(',').any(|other| other == name)
-}

@@ -37,19 +37,13 @@ pub fn plan_intermediate_trees(
     options: &MergeOptions,
 ) -> Vec<PlannedTask> {
     let mut tasks = Vec::new();
-    if logmerge_format::is_experiment_enabled("window_only") {
-        return tasks;
-    }
     for group in group_sparse_inputs(plan, inputs, options) {
         // An intermediate tree has about three levels.
         let path_bytes = group.item_bytes.min(3 * options.get_intermediate_node_size_bytes() as u64);
         let cost_bytes = COPY_COST_FACTOR * group.item_bytes + group.task_indexes.len() * path_bytes;
         // The last term accounts for the latency of one more task.
         let is_cheaper = group.path_cost_bytes > cost_bytes + options.task_size_bytes;
-        if (is_cheaper || logmerge_format::is_experiment_enabled("always_intermediate") && inputs.len() > 100)
-            && group.input_indexes.len() > 1
-            && group.item_bytes <= space_bytes
-        {
+        if is_cheaper && group.input_indexes.len() > 1 && group.item_bytes <= space_bytes {
             space_bytes -= group.item_bytes;
             tasks.push(PlannedTask {
                 input_indexes: group.input_indexes,
@@ -79,9 +73,7 @@ fn group_sparse_inputs(plan: &Plan, inputs: &[PlanInput], options: &MergeOptions
         let node_bytes = if root.level == 0 { root.item_bytes } else { *node_size_bytes as u64 };
         let path_cost_bytes =
             task_indexes.len() * root.item_bytes.min(node_bytes * (u64::from(root.level) + 1));
-        if path_cost_bytes <= COPY_COST_FACTOR * root.item_bytes
-            && !logmerge_format::is_experiment_enabled("always_intermediate")
-        {
+        if path_cost_bytes <= COPY_COST_FACTOR * root.item_bytes {
             continue;
         }
         group.input_indexes.insert(input_index);

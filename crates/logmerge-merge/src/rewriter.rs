@@ -23,12 +23,7 @@ use logmerge_format::{
 use crate::{MAX_CONCURRENT_READS, MergeOptions};
 
 /// A delta removes at most one part in this many of its leaf's item bytes, which bounds the space that is not freed.
-static REMOVED_BYTES_DIVISOR: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-    [2, 4]
-        .into_iter()
-        .find(|divisor| logmerge_format::is_experiment_enabled(&format!("divisor_{divisor}")))
-        .unwrap_or(8)
-});
+const REMOVED_BYTES_DIVISOR: usize = 8;
 
 /// The old leaf to which input is being applied.
 struct OpenLeaf {
@@ -57,7 +52,7 @@ impl OpenLeaf {
         let removed_bytes: usize =
             delta.iter_removed_indexes().map(|index| leaf.get_item(index).size_bytes()).sum();
         let is_small = delta.edits().len() <= max_edit_count
-            && removed_bytes <= leaf.item_bytes() / *REMOVED_BYTES_DIVISOR;
+            && removed_bytes <= leaf.item_bytes() / REMOVED_BYTES_DIVISOR;
         is_small.then(|| child.delta = delta)
     }
 

@@ -23,10 +23,6 @@ pub(super) fn compress_bytes(input: &[u8]) -> Cow<'_, [u8]> {
     if input.len() < MIN_INPUT_BYTES {
         return input.into();
     }
-    if crate::is_experiment_enabled("lz4") {
-        let frame = lz4_flex::block::compress(input);
-        return if frame.len() < input.len() { frame.into() } else { input.into() };
-    }
     let frame =
         COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(input)).expect("zstd accepts any input");
     if frame.len() < input.len() { frame.into() } else { input.into() }
@@ -36,13 +32,6 @@ pub(super) fn compress_bytes(input: &[u8]) -> Cow<'_, [u8]> {
 pub(super) fn decompress_bytes(stored: &[u8], length_bytes: usize) -> DecodeResult<Cow<'_, [u8]>> {
     if stored.len() == length_bytes {
         return Ok(stored.into());
-    }
-    if crate::is_experiment_enabled("lz4") {
-        let output = lz4_flex::block::decompress(stored, length_bytes).ok();
-        return output
-            .filter(|output| output.len() == length_bytes)
-            .map(Cow::from)
-            .ok_or("invalid lz4 block");
     }
     let mut output = Vec::with_capacity(length_bytes);
     match DECOMPRESSOR.with_borrow_mut(|decompressor| decompressor.decompress_to_buffer(stored, &mut output))

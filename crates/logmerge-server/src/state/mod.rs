@@ -101,24 +101,11 @@ impl StateMachine for ClusterState {
 
     fn apply(&mut self, log_index: u64, command: Command) -> Output {
         self.applied_index = log_index;
-        let (start, name) = (
-            std::time::Instant::now(),
-            match &command {
-                Command::Merge(MergeCommand::Splice(_)) => "splice",
-                Command::Merge(MergeCommand::RetireCuts { .. }) => "retire",
-                Command::MakeCut => "cut",
-                Command::SweepLogIndex => "sweep",
-                _ => "",
-            },
-        );
         let output = self.execute_command(command).unwrap_or_else(Output::Invalid);
         let segment_ids: Vec<u64> =
             self.ledger.take_freed_segments().into_iter().map(|segment_id| segment_id.0).collect();
         if !segment_ids.is_empty() {
             tracing::info!(target: EVENT_TARGET, event = "free", raft_index = log_index, ?segment_ids);
-        }
-        if !name.is_empty() && logmerge_format::is_experiment_enabled("apply_times") {
-            tracing::info!(name, microseconds = start.elapsed().as_micros() as u64, "apply time");
         }
         output
     }

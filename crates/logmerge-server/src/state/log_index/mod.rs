@@ -8,7 +8,6 @@
 //!    rewrites at most four rows for each one that it removes. The leader proposes one step per Raft round trip,
 //!    which large commits can outrun, so each of those also sweeps in proportion to its own rows.
 
-mod filters;
 mod key_ranges;
 mod table;
 #[cfg(test)]
@@ -63,8 +62,6 @@ impl TimeEntry {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LogIndex {
     tables: [Table; 4],
-    #[serde(skip)]
-    filters: OrdMap<TreeId, std::sync::Arc<filters::TreeFilter>>,
     /// The newest time item of each directory. When its tree retires, the main tree has that item, so the
     /// older items of unmerged trees are not needed.
     newest_times: OrdMap<InodeNumber, TimeEntry>,
@@ -115,10 +112,6 @@ impl LogIndex {
 
     /// Records a commit whose `summary` passed [`check_summary`]. Returns the number of rows added.
     pub fn insert_summary(&mut self, tree_id: TreeId, sequence: Sequence, summary: &CommitSummary) -> u64 {
-        if logmerge_format::is_experiment_enabled("filters") {
-            let filter = self.filters.entry(tree_id).or_insert_with(|| filters::TreeFilter::new().into());
-            std::sync::Arc::make_mut(filter).insert_summary(sequence, summary);
-        }
         let previous_row_count = self.row_count();
         let mut rows: [Vec<Row>; 4] = Default::default();
         let build_row =
@@ -157,9 +150,6 @@ impl LogIndex {
 
     /// Hides the trees up to `last_tree_id`. Those not retired before have `row_count` rows.
     pub fn retire_trees(&mut self, last_tree_id: TreeId, row_count: u64) {
-        while let Some(&(tree_id, _)) = self.filters.get_min().filter(|entry| entry.0 <= last_tree_id) {
-            self.filters.remove(&tree_id);
-        }
         self.last_retired_tree_id = last_tree_id;
         self.dead_row_count += row_count;
     }

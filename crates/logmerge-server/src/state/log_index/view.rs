@@ -189,15 +189,9 @@ impl LogIndex {
         }
         let mut builder =
             ViewBuilder { index: self, get_root, root_indexes: HashMap::default(), view: View::default() };
-        let [inode_spans, directory_spans] = [inode_spans, directory_spans].map(merge_overlapping_spans);
-        if logmerge_format::is_experiment_enabled("filters") {
-            let spans = [(INODES, inode_spans), (DIRECTORIES, directory_spans)];
-            builder.view = self.build_filter_view(spans, &single_names, &builder.get_root);
-        } else {
-            builder.add_inodes(&inode_spans);
-            builder.add_directories(&directory_spans);
-            builder.add_single_names(single_names);
-        }
+        builder.add_inodes(&merge_overlapping_spans(inode_spans));
+        builder.add_directories(&merge_overlapping_spans(directory_spans));
+        builder.add_single_names(single_names);
         builder.add_directory_times(&merge_overlapping_spans(time_spans));
         builder.view
     }
