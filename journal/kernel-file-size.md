@@ -75,9 +75,14 @@ refuses `ERESTARTSYS`.
 
 | For a file with readers and appenders | Outcome |
 |---|---|
-| Leave the size alone | The first version. Readers got a false end of file, and `fcntl` adds `O_APPEND` without a request |
-| Complete the append | The position became 2^63, and each append makes the size unbounded again |
-| **Fail it with `EINTR`, and restore the size** | Kept: no wrong answer. Python and Rust's `write_all` repeat the call. A program that does not gets an error |
+| Keep the size once a handle has had `O_APPEND` | The first version. `fcntl` adds `O_APPEND` without a request, the flag outlived the handle, and the size was not restored after the rejoin |
+| Raise it, and fail the append with `EINTR` | The second version. C stdio does not repeat the call: in a mere server outage, `echo`, `grep` and `tee -a` wrote 99, 19 and 18 of 100 lines |
+| Raise it, and complete the append | The position becomes 2^63, which any `tell` that calls `lseek(SEEK_CUR)` returns. Under a finite `RLIMIT_FSIZE` the kernel raises `SIGXFSZ` before it sends a request. Both need only a server outage |
+| **Keep the size while a writable handle is open** | Kept. Appends wait and complete. `sendfile` and mappings can get a false end of file, but only between a fence and the rejoin, and only if another node extends the file. The position after an append that began then omits that extension. Idle readers already follow this rule |
+
+The watchdog used to skip a file during an `lseek(SEEK_END)`, whose caller would return the unbounded size. A mount that stopped there kept the old size for the
+whole outage, in 10 of 72 attempts. Now the watchdog raises it regardless, and the mount repeats the synchronization if the watchdog has run meanwhile.
+A stop between that check and the reply remains.
 
 What it cannot do:
 

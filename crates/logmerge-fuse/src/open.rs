@@ -53,6 +53,10 @@ impl Context {
             mappable_handle = Some(state.page_cache.register_mappable_handle(file.inode()));
         }
         let size_handle = state.sizes.register_handle(file.inode(), flags)?;
+        if flags.acc_mode() != OpenAccMode::O_RDONLY {
+            // An invalidation in progress may have missed this handle.
+            state.watchdog.wait_until_idle().await;
+        }
         let mut watched_bytes = 0;
         if flags.acc_mode() != OpenAccMode::O_WRONLY {
             watched_bytes = file.watch_size().await?;
@@ -225,9 +229,6 @@ impl Context {
         sizes.wait_for_refresh(file.inode()).await;
         let clear_setid = write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
         let is_append = has_flag(flags, libc::O_APPEND);
-        if is_append && offset >= UNBOUNDED_BYTES {
-            Box::pin(self.reject_unbounded_append(&file)).await?;
-        }
         let true_offset = if self.state.files.inspect(handle, |open_file| open_file.uses_page_cache)? {
             // A page that was read again before this request arrived lacks the data, and may be written back.
             let _writeback_guard = (!is_append).then(|| file.override_writebacks(offset, data.clone()));

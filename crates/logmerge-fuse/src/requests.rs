@@ -116,16 +116,14 @@ impl Filesystem for Adapter {
     fn getattr(&self, request: &Request, inode: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
         let (cache, thread_id, request_id) =
             (self.0.metadata_cache.clone(), request.pid(), request.request_id());
-        let send = move |reply, (attributes, _size_handle)| {
-            cache.send_attributes(thread_id, request_id, reply, &attributes)
-        };
+        let send = move |reply, attributes| cache.send_attributes(thread_id, request_id, reply, &attributes);
         self.respond(request, reply, send, |context| async move {
             let attributes =
                 context.protect_link_count(context.get_attributes(to_inode(inode)).await?, true).await;
-            let Some(handle) = handle else { return Ok((attributes, None)) };
-            let size_handle =
+            if let Some(handle) = handle {
                 context.synchronize_size(&context.get_file(handle)?, attributes.size_bytes).await?;
-            Ok((attributes, Some(size_handle)))
+            }
+            Ok(attributes)
         });
     }
 
@@ -144,10 +142,6 @@ impl Filesystem for Adapter {
             let set_attributes = async {
                 match handle {
                     Some(handle) => context.get_file(handle)?.set_attributes(changes).await,
-                    // See `reject_unbounded_append`.
-                    None if context.state.own_threads.contains(context.thread_id()) => {
-                        context.file_system.get_attributes(to_inode(inode)).await
-                    }
                     None => context.file_system.set_attributes(to_inode(inode), changes).await,
                 }
             };

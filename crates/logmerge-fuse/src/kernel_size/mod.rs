@@ -8,7 +8,8 @@
 //! 2. It may be too large. Only an attribute reply lowers it, so a request whose result depends on it first waits for a
 //!    **refresh**, in which a thread of this process repeats `statx` until the size is right.
 //! 3. An idle reader raises the size to [`UNBOUNDED_BYTES`], after which writers do not wait for it. By 2, its next
-//!    access restores the size. The watchdog does the same when the lease ends.
+//!    access restores the size. The watchdog does the same when the lease ends. Neither applies to a file that is open for
+//!    writing: the kernel takes an append's file position, and checks `RLIMIT_FSIZE`, from its size without a request.
 //!
 //! See `journal/kernel-file-size.md`.
 
@@ -26,10 +27,10 @@ use logmerge_fs::{Attributes, Error, FileType, InodeNumber, Result, SizeRaise};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
-use self::table::SizeTable;
+use self::table::{OpenInode, SizeTable};
 use crate::notifications::{POLL_INTERVAL, raise_size, run_until_blocked};
 use crate::process::ProgressProbe;
-use crate::watchdog::{ExactSizeGuard, Watchdog};
+use crate::watchdog::Watchdog;
 
 /// Stands for any size. Its low 32 bits are 0, and `FIONREAD` returns only those.
 pub const UNBOUNDED_BYTES: u64 = (1 << 63) - (1 << 33);
@@ -55,7 +56,6 @@ pub struct SizeHandle {
     is_writable: bool,
     /// Set for a readable handle.
     reader_slot_index: Option<usize>,
-    exact_size_guard: Option<ExactSizeGuard>,
 }
 
 impl SizeHandle {
@@ -66,12 +66,13 @@ impl SizeHandle {
 
 impl Drop for SizeHandle {
     fn drop(&mut self) {
-        self.exact_size_guard = None;
         if let Some(slot_index) = self.reader_slot_index {
             self.sizes.watchdog.remove_reader(slot_index);
         }
         let mut table = self.sizes.lock_table();
-        table.get_open_inode(self.inode).writable_handle_count -= u32::from(self.is_writable);
+        let open_inode = table.get_open_inode(self.inode);
+        open_inode.writable_handle_count -= u32::from(self.is_writable);
+        self.sizes.publish_writers(open_inode);
         if let Some(slot_index) = table.remove_handle(self.inode) {
             self.sizes.watchdog.free_slot(slot_index);
         }
@@ -111,12 +112,12 @@ impl KernelSizes {
 
     fn add_handle(self: &Arc<Self>, table: &mut SizeTable, inode: InodeNumber) -> SizeHandle {
         table.add_handle(inode);
-        SizeHandle {
-            sizes: self.clone(),
-            inode,
-            is_writable: false,
-            reader_slot_index: None,
-            exact_size_guard: None,
+        SizeHandle { sizes: self.clone(), inode, is_writable: false, reader_slot_index: None }
+    }
+
+    fn publish_writers(&self, open_inode: &OpenInode) {
+        if let Some(slot_index) = open_inode.slot_index {
+            self.watchdog.set_has_writer(slot_index, open_inode.writable_handle_count > 0);
         }
     }
 
@@ -131,6 +132,7 @@ impl KernelSizes {
         let open_inode = table.get_open_inode(inode);
         open_inode.writable_handle_count += u32::from(handle.is_writable);
         open_inode.slot_index = slot_index;
+        self.publish_writers(open_inode);
         handle.reader_slot_index = slot_index.filter(|_| flags.acc_mode() != OpenAccMode::O_WRONLY);
         if let Some(slot_index) = handle.reader_slot_index {
             self.watchdog.add_reader(slot_index);

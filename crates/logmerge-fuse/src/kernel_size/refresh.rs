@@ -4,7 +4,7 @@ use std::io;
 use std::os::fd::BorrowedFd;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use logmerge_fs::{Attributes, Error, File, InodeNumber, ReadMode, Result};
 use rustix::fs::{AtFlags, StatxFlags};
@@ -19,9 +19,6 @@ use crate::notifications::POLL_INTERVAL;
 const MIN_ATTEMPT_COUNT: u32 = 16;
 /// How long a write or a release waits for a refresh, and a raise for a reader of the last page: 50 ms by default.
 pub(super) const SHORT_WAITS_PER_LEASE: u32 = 200;
-
-/// Longer than the wait after which the kernel hands a lock to its first waiter.
-const LOCK_HANDOFF_DELAY: Duration = Duration::from_millis(20);
 
 struct RefreshGuard<'a>(&'a KernelSizes, InodeNumber);
 
@@ -109,40 +106,19 @@ impl Context {
         }
     }
 
-    /// Gives the kernel a size that `file` has had since `size_bytes` was read. The watchdog leaves it unchanged until the
-    /// result is dropped.
-    pub async fn synchronize_size(&self, file: &File, size_bytes: u64) -> Result<SizeHandle> {
+    /// Gives the kernel a size that `file` has had since `size_bytes` was read. The watchdog leaves it unchanged for at
+    /// least 1/40 of the lease after the return.
+    pub async fn synchronize_size(&self, file: &File, size_bytes: u64) -> Result<()> {
         let (sizes, inode) = (&self.state.sizes, file.inode());
-        let handle = {
-            let mut table = sizes.lock_table();
-            let mut handle = sizes.add_handle(&mut table, inode);
-            handle.exact_size_guard =
-                table.get_open_inode(inode).slot_index.map(|index| sizes.watchdog.keep_exact_size(index));
-            handle
-        };
-        sizes.raise_size(inode, size_bytes).await;
-        self.lower_size(file, size_bytes).await?;
-        Ok(handle)
-    }
-
-    /// Fails an append that began while the size was unbounded with `EINTR`, and restores the size for its repetition.
-    /// After a success, the kernel would set the file position and the size from the unbounded offset.
-    pub async fn reject_unbounded_append(&self, file: &File) -> Result<()> {
-        if file.get_size().await? >= UNBOUNDED_BYTES {
-            return Ok(());
+        let _handle = sizes.add_handle(&mut sizes.lock_table(), inode);
+        loop {
+            let phase = sizes.watchdog.get_phase();
+            sizes.raise_size(inode, size_bytes).await;
+            self.lower_size(file, size_bytes).await?;
+            if sizes.watchdog.get_phase() == phase {
+                return Ok(());
+            }
         }
-        self.state.watchdog.wait_until_idle().await;
-        // A `chown` that changes nothing waits for the inode's kernel lock, so its reply sets the size between two appends.
-        let assign_size = |descriptor: BorrowedFd<'_>| {
-            Ok(rustix::fs::chownat(descriptor, "", None, None, AtFlags::EMPTY_PATH)?)
-        };
-        let assignment = self.state.with_kernel_inode(file.inode(), self.thread_id(), assign_size);
-        if let Ok(Err(error)) = timeout(LOCK_HANDOFF_DELAY, assignment).await {
-            // The mount is detached, so a repetition would have the same offset.
-            let message = format!("restore size failed: {error} (inode={})", file.inode());
-            return Err(Error::new(libc::EIO, message));
-        }
-        Err(Error::from_errno(libc::EINTR))
     }
 
     /// Called before the reply to a READ that fills pages and reaches the end of the file, which is at least `min_bytes`.

@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
-use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use memmap2::MmapRaw;
@@ -16,8 +16,8 @@ pub const SLOT_COUNT: usize = 1 << 22;
 pub struct Slot {
     /// 0 if the slot is free.
     pub inode: AtomicU64,
-    /// Replies in progress whose callers would return an unbounded size.
-    pub exact_size_count: AtomicU32,
+    /// Whether a handle is open for writing.
+    pub has_writer: AtomicBool,
     /// The handles that are open for reading.
     pub reader_count: AtomicU32,
 }

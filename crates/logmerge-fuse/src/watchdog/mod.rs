@@ -3,7 +3,8 @@
 //! Mappings and `splice` read cached pages and sizes without a request, and a stopped or dead mount process cannot
 //! invalidate them. So it publishes the end of its lease, and the inodes that are open for reading, in shared memory. When
 //! the lease ends or the mount process exits, the watchdog drops their pages and makes their sizes unbounded, so that every
-//! access needs a request. See `journal/kernel-file-size.md`.
+//! access needs a request. While the mount process exists, a file that is open for writing keeps its size, from which the
+//! kernel takes the offset of an append. See `journal/kernel-file-size.md`.
 
 mod memory;
 mod process;
@@ -40,14 +41,6 @@ pub struct Watchdog {
     memory_file: File,
     free_slots: Mutex<Vec<usize>>,
     device: OnceLock<File>,
-}
-
-pub struct ExactSizeGuard(Arc<Watchdog>, usize);
-
-impl Drop for ExactSizeGuard {
-    fn drop(&mut self) {
-        self.0.memory.slots[self.1].exact_size_count.fetch_sub(1, SeqCst);
-    }
 }
 
 /// Opens another device of the same connection. The kernel fails the requests that were read from a device when that
@@ -129,9 +122,8 @@ impl Watchdog {
     }
 
     /// Takes effect after the next [`Self::wait_until_idle`].
-    pub fn keep_exact_size(self: &Arc<Self>, index: usize) -> ExactSizeGuard {
-        self.memory.slots[index].exact_size_count.fetch_add(1, SeqCst);
-        ExactSizeGuard(self.clone(), index)
+    pub fn set_has_writer(&self, index: usize, has_writer: bool) {
+        self.memory.slots[index].has_writer.store(has_writer, SeqCst);
     }
 
     /// Changes whenever the watchdog may have made sizes unbounded.

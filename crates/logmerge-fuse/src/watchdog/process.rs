@@ -141,9 +141,10 @@ async fn invalidate_open_files(state: &'static SharedState, has_parent_exited: b
     let idle_period = state.get_lease() / IDLE_PERIODS_PER_LEASE;
     sleep(if has_parent_exited { idle_period / 10 } else { idle_period }).await;
     for slot in slots {
-        let needs_exact_size = !has_parent_exited && slot.exact_size_count.load(SeqCst) > 0;
-        if let Some(inode) =
-            get_inode(slot).filter(|_| slot.reader_count.load(SeqCst) > 0 && !needs_exact_size)
+        // `has_writer` is set before `reader_count` rises, so it is loaded second.
+        if let Some(inode) = get_inode(slot)
+            && slot.reader_count.load(SeqCst) > 0
+            && (has_parent_exited || !slot.has_writer.load(SeqCst))
         {
             raise_size(DEVICE, inode, UNBOUNDED_BYTES);
         }

@@ -1,7 +1,7 @@
 //! What the kernel serves from its own caches when the mount process is stopped or dead.
 
 use std::fs::{self, File};
-use std::io::{Seek, Write};
+use std::io::{Seek, SeekFrom, Write};
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
@@ -21,7 +21,9 @@ fn check_reads_after_signals(signals: &[Signal], expected: Option<u8>) {
     run_in_each_kernel_mode("--set lease=4s", |cluster, [first, second, _]| {
         fs::write(first.join("file"), vec![1; FILE_BYTES]).unwrap();
         let reader = &File::open(second.join("file")).unwrap();
-        let _appender = File::options().append(true).open(second.join("file")).unwrap();
+        let appender = File::options().append(true).open(second.join("file")).unwrap();
+        // A writable descriptor keeps the size bounded unless the mount process exits.
+        let _appender = expected.is_none().then_some(appender);
         let mapping = &Mapping::new_read_only(reader, FILE_BYTES + 1);
         assert_eq!(mapping.try_read_byte(LAST_OFFSET), Some(1));
         let process_id = cluster.get_process_id("mount-1");
@@ -98,7 +100,7 @@ fn stopped_reader_is_fenced_before_an_append_returns_and_later_sees_further_appe
 }
 
 #[test]
-fn append_that_begins_past_the_lease_ends_at_its_true_position() {
+fn append_that_begins_past_the_lease_completes_at_the_true_end() {
     run_in_each_kernel_mode("--set lease=4s", |cluster, [first, second, _]| {
         let mut file = super::open_read_write(second.join("file"));
         rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::APPEND).unwrap();
@@ -107,11 +109,92 @@ fn append_that_begins_past_the_lease_ends_at_its_true_position() {
         std::thread::sleep(Duration::from_millis(100));
         fs::write(first.join("file"), "ab").unwrap();
         std::thread::scope(|scope| {
-            scope.spawn(|| file.write_all(b"c").unwrap());
+            scope.spawn(|| assert_eq!(file.write(b"c").unwrap(), 1));
             std::thread::sleep(Duration::from_millis(100));
             cluster.send_signal("mount-1", Signal::CONT);
         });
-        assert_eq!(file.stream_position().unwrap(), 3);
+        // The kernel took this position from its size before it sent the request.
+        assert_eq!(file.stream_position().unwrap(), 1);
         assert_eq!(read_with_sendfile(&file, 0, 100).unwrap(), b"abc");
+        assert_eq!(file.write(b"d").unwrap(), 1);
+        assert_eq!(file.stream_position().unwrap(), 4);
+    });
+}
+
+/// `echo` does not repeat a failed `write`, and an offset past `RLIMIT_FSIZE` raises `SIGXFSZ`.
+#[test]
+fn append_during_a_server_outage_completes_under_a_file_size_limit() {
+    run_in_each_kernel_mode("--set lease=2s", |cluster, [first, second, _]| {
+        let mut log = File::options().append(true).create(true).open(first.join("log")).unwrap();
+        let _reader = File::open(first.join("log")).unwrap();
+        log.write_all(b"first\n").unwrap();
+        log.sync_all().unwrap();
+        let mut shell = std::process::Command::new("bash")
+            .args(["-c", "ulimit -f 1024; read line; echo $line"])
+            .stdin(std::process::Stdio::piped())
+            .stdout(log.try_clone().unwrap())
+            .spawn()
+            .unwrap();
+        let signal_servers =
+            |signal| (0..3).for_each(|index| cluster.send_signal(&format!("server-{index}"), signal));
+        signal_servers(Signal::STOP);
+        std::thread::sleep(Duration::from_secs(3));
+        shell.stdin.take().unwrap().write_all(b"second\n").unwrap();
+        std::thread::sleep(Duration::from_millis(500));
+        signal_servers(Signal::CONT);
+        let status = shell.wait().unwrap();
+        assert!(status.success(), "status={status}");
+        assert_eq!(log.stream_position().unwrap(), 13);
+        assert_eq!(fs::read(second.join("log")).unwrap(), b"first\nsecond\n");
+    });
+}
+
+#[test]
+fn writable_file_gets_its_size_without_a_request_after_its_mount_rejoins() {
+    run_in_each_kernel_mode("--set lease=2s", |cluster, [first, second, _]| {
+        let file = super::open_read_write(second.join("file"));
+        file.sync_all().unwrap();
+        cluster.send_signal("mount-1", Signal::STOP);
+        std::thread::sleep(Duration::from_millis(100));
+        fs::write(first.join("file"), "ab").unwrap();
+        cluster.send_signal("mount-1", Signal::CONT);
+        wait_until(|| read_with_sendfile(&file, 0, 100).unwrap() == b"ab");
+    });
+}
+
+/// After a remote truncation, each `lseek` waits while the mount lowers the kernel's size.
+#[test]
+fn mount_that_stops_during_lseek_serves_no_old_or_unbounded_size() {
+    const FILE_COUNT: usize = 16;
+    run_in_each_kernel_mode("--set lease=2s", |cluster, [first, second, _]| {
+        let names: [_; FILE_COUNT] = std::array::from_fn(|index| index.to_string());
+        let writers = names.each_ref().map(|name| File::create(first.join(name)).unwrap());
+        writers.iter().for_each(|writer| writer.set_len(100).unwrap());
+        let readers = names.each_ref().map(|name| File::open(second.join(name)).unwrap());
+        let seek_to_end = |index: usize, _| {
+            let size = (&readers[index]).seek(SeekFrom::End(0)).unwrap();
+            assert!(size < 1 << 20, "size={size}");
+            std::thread::sleep(Duration::from_micros(500));
+        };
+        let signal_during = |signal, delay, use_file: &(dyn Fn(usize) + Sync)| {
+            std::thread::scope(|scope| {
+                (0..FILE_COUNT).for_each(|index| drop(scope.spawn(move || use_file(index))));
+                std::thread::sleep(delay);
+                cluster.send_signal("mount-1", signal);
+            })
+        };
+        super::run_with_background(FILE_COUNT, seek_to_end, || {
+            for round in 1..=5 {
+                let offset = 8192 * round;
+                signal_during(Signal::STOP, Duration::from_millis(2 * round), &|index| {
+                    writers[index].set_len(50).unwrap()
+                });
+                writers.iter().for_each(|writer| writer.write_all_at(b"b", offset).unwrap());
+                signal_during(Signal::CONT, Duration::from_millis(100), &|index| {
+                    assert_eq!(read_with_sendfile(&readers[index], offset, 1).unwrap(), b"b", "round={round}")
+                });
+                std::thread::sleep(Duration::from_millis(500));
+            }
+        });
     });
 }
