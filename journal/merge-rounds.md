@@ -52,6 +52,18 @@ capacity takes it away, and a cut could be as large as the backlog. The round th
 The commit that causes such a cut is refused and rewritten, like any that races a cut. The cut starts no round: on the default 16 GiB
 stores the limit is about 320 MB, a few seconds of peak load, and earlier rounds would merge files that are about to be deleted.
 
+## Time on the apply path
+
+Commit 2b4a75f logs the duration of each command with `LOGMERGE_EXPERIMENT=apply_times`. In the six large runs of
+[merge-trade-offs.md](merge-trade-offs.md), one of them with `leaf_delta_edits=0 --share 0.004`, we expected the splice to be the longest.
+Its median was 0.2 ms. Retiring 3,000 trees in one command took 3.9 to 11.3 ms on the slowest server, about as long as a commit.
+
+A complete round now retires its cuts oldest first, in up to eight commands. The trees that remain are the newest, so a view still finds
+the newest version of a key or falls through to the main tree. In a `drain` at 4,000 files/s on a loaded host, the longest retirement
+command fell from 4.4 to 1.5 ms. One cut is never divided, so a cut of thousands of trees still takes 1 to 2 µs for each.
+
+Splices and sweeps were left alone. Their maxima, near 10 ms, were on saturated processors; we did not separate preemption from work.
+
 ## Sequences in the main tree
 
 Main tree items have sequence 0, except directory times; `rewriter.rs` has the argument. The saving was not measured.

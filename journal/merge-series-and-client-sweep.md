@@ -31,7 +31,7 @@ not run alternately, so a regression is not excluded.
 
 ## The repeat of `lookups`
 
-`docs/merge-performance.md` has the first run. The second, at 3,000 trees, with the backlog and then without:
+The first run had p50s of 1.38 / 0.93 ms for private present names and 1.24 / 0.98 for shared ones. The second, at 3,000 trees, with the backlog and then without:
 
 | Directory, name | Log trees read | p50, ms | p99, ms |
 |---|---|---|---|
@@ -39,6 +39,15 @@ not run alternately, so a regression is not excluded.
 | Private, absent | 0 / 0 | 0.25 / 0.71 | 0.50 / 1.93 |
 | Shared by all, present | 2 / 0 | 1.30 / 1.01 | 2.01 / 2.23 |
 | Shared by all, absent | 0 / 0 | 0.21 / 0.30 | 0.44 / 0.69 |
+
+## The series at bdfc668
+
+`lookups` and `size` in `docs/merge-performance.md` are now from this commit, with 30 and 868 s of virtual CPU wait. `workers` had 194 s
+and reached its 260 s limit before the last point, so the document keeps the earlier series. It drained `overlap` in 7.7, 1.9, 1.4 and
+1.2 s with 1, 4, 16 and 64 workers, and `backlog` in 11.8, 2.0 and 1.1 s with 1, 4 and 16. One worker took twice as long as before or
+more. The wait and the slower leaf encoding may both contribute; they were not separated.
+
+In the hour of `churn`, at 281d2da, the largest server's RSS rose from 115 to 300 MiB in 36 minutes and then stayed below 310 MiB.
 
 ## Earlier figures from a loaded host
 

@@ -1,6 +1,6 @@
 # The merge trade-offs on a running cluster
 
-Several choices had been compared only on synthetic data. Commit 4b7a30b has the losing sides that are not settings, behind
+Several choices had been compared only on synthetic data. Commit 2b4a75f has the losing sides that are not settings, behind
 `LOGMERGE_EXPERIMENT=lz4`, `filters`, `window_only`, `always_intermediate`, `divisor_2` or `divisor_4`. The next commit removes them.
 **No default changed.** Every figure is from one run through library clients, with three replicas, at optimization level 2 without LTO.
 No run had a wrong answer or an error.
@@ -92,3 +92,7 @@ Large set-up. `scan` merges nothing and never reads an intermediate tree: its lo
 | `churn` backlog of 3,000 trees: intermediate trees | 0 | 0 | 75 |
 | Merge read / written, GB | 3.2 / 1.7 | 3.2 / 1.7 | 5.5 / 4.4 |
 | Seconds to drain under load | 5.0 | 10.7, with CPU wait | 30.3 |
+| `bench overlap`, 3,000 trees on the loaded host: read / written per input byte | 64.1 / 1.1 | 2.8 / 2.6 | Not run |
+| Seconds to drain; worker RSS, MiB | 26.4; 38 | 4.2; 33 | |
+
+Each fixed choice loses badly on one workload, and the cost model chose the better side on all three.
