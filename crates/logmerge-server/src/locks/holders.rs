@@ -154,8 +154,11 @@ impl Holders {
     ) {
         let Some(locks) = self.by_client.get_mut(&client_id) else { return };
         locks.recent_grants.drain(..locks.recent_grants.partition_point(|grant| grant.0 <= grant_count));
-        let in_transit: RangeSet<Key> =
-            locks.recent_grants.iter().map(|grant| grant.1.to_std_range()).collect();
+        // Most grants in transit are for other groups. One bit for each group, modulo 64, filters those out.
+        let get_group_bit = |range: &KeyRange| locate_group_bit(range.start.group()).1;
+        let group_bits = ranges.iter().fold(0, |bits, (range, _)| bits | get_group_bit(range));
+        let grants = locks.recent_grants.iter().filter(|grant| group_bits & get_group_bit(&grant.1) != 0);
+        let in_transit: RangeSet<Key> = grants.map(|grant| grant.1.to_std_range()).collect();
         for (range, retained) in ranges {
             let restrict_mode = |_: &Key, held: Option<LockMode>| held?.restrict_to(*retained);
             if in_transit.is_empty() {

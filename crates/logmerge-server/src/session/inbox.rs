@@ -12,8 +12,9 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::soft_state::SoftState;
 
-/// Updates between two dispatches of their messages.
-const MAX_BATCH_UPDATES: usize = 32;
+/// Updates between two dispatches of their messages. A dispatch wakes each session thread, which costs as much as
+/// several updates.
+const MAX_BATCH_UPDATES: usize = 256;
 /// Repeating the panic in the caller's task stops the server.
 const HANDLER_PANIC: &str = "the task that owns the soft state has panicked";
 
