@@ -45,7 +45,8 @@ The first run had p50s of 1.38 / 0.93 ms for private present names and 1.24 / 0.
 `lookups` and `size` in `docs/merge-performance.md` are now from this commit, with 30 and 868 s of virtual CPU wait. `workers` had 194 s
 and reached its 260 s limit before the last point, so the document keeps the earlier series. It drained `overlap` in 7.7, 1.9, 1.4 and
 1.2 s with 1, 4, 16 and 64 workers, and `backlog` in 11.8, 2.0 and 1.1 s with 1, 4 and 16. One worker took twice as long as before or
-more. The wait and the slower leaf encoding may both contribute; they were not separated.
+more. The wait is the likely cause: in simultaneous runs of `backlog --trees 600 --clients 30`, one worker used 1.21 s of CPU
+at f3d0925 and 1.26 s at bdfc668.
 
 In the hour of `churn`, at 281d2da, the largest server's RSS rose from 115 to 300 MiB in 36 minutes and then stayed below 310 MiB.
 
