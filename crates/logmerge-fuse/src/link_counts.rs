@@ -24,6 +24,7 @@ use rustix::fs::{AtFlags, StatxFlags};
 
 use crate::dispatch::{Context, MountState};
 use crate::notifications::POLL_INTERVAL;
+use crate::own_mount::read_status;
 use crate::process::ProgressProbe;
 
 /// Also precedes the first probe, since a caller outside the mount's PID namespace cannot be probed.
@@ -67,13 +68,11 @@ impl Drop for RemovalGuard {
 
 /// Requests the attributes of `descriptor` until the kernel's link count is at least 2.
 fn raise_link_count(descriptor: BorrowedFd<'_>, deadline: Instant) -> io::Result<()> {
-    let read_status =
-        |sync_flag| rustix::fs::statx(descriptor, "", AtFlags::EMPTY_PATH | sync_flag, StatxFlags::NLINK);
-    while read_status(AtFlags::STATX_DONT_SYNC)?.stx_nlink < 2 {
+    while read_status(descriptor, AtFlags::STATX_DONT_SYNC, StatxFlags::NLINK)?.stx_nlink < 2 {
         if Instant::now() >= deadline {
             return Err(io::ErrorKind::TimedOut.into());
         }
-        read_status(AtFlags::STATX_FORCE_SYNC)?;
+        read_status(descriptor, AtFlags::STATX_FORCE_SYNC, StatxFlags::NLINK)?;
     }
     Ok(())
 }
@@ -90,14 +89,7 @@ impl Context {
         if state.permissions.update_min_link_count(inode, |count| count.saturating_sub(1)) > 0 {
             return Some(guard);
         }
-
-        let timeout = self.file_system.environment().settings.lease / 4;
-        let thread = state.with_kernel_inode(inode, thread_id, move |descriptor| {
-            raise_link_count(descriptor, start_time + timeout)
-        });
-        if let Err(error) =
-            Box::pin(tokio::time::timeout(timeout, thread)).await.unwrap_or_else(|error| Err(error.into()))
-        {
+        if let Err(error) = Box::pin(self.refresh_kernel_inode(inode, raise_link_count)).await {
             tracing::warn!(%inode, %error, "link count refresh failed");
         }
         Some(guard)

@@ -14,7 +14,7 @@ use logmerge_runtime::{HashMap, HashSet};
 use parking_lot::Mutex;
 use rustix::io::Errno;
 
-use crate::process::run_without_descriptors;
+use crate::own_mount::run_without_descriptors;
 
 /// At this count, the half that was looked up least recently is evicted (I12).
 const MAX_DIRECTORY_COUNT: usize = 1 << 17;

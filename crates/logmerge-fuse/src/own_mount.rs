@@ -15,23 +15,23 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use fuser::ReplyEntry;
 use logmerge_fs::{Attributes, Error, FileType, InodeNumber, MAX_NAME_BYTES, Result, Timestamp};
 use logmerge_runtime::HashMap;
 use parking_lot::RwLock;
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, Statx, StatxFlags};
 
 use crate::convert::to_fuse_attributes;
 use crate::dispatch::{Context, MountState};
-use crate::process::run_without_descriptors;
 use crate::replies::GENERATION;
 
 /// The root is the only inode of its group.
 pub const ALIAS_DIRECTORY: InodeNumber = InodeNumber(2);
 /// Too long to be the name of a file.
 const ALIAS_DIRECTORY_NAME: &[u8] = &[b'@'; MAX_NAME_BYTES + 1];
-const ALIAS_DIRECTORY_TTL: std::time::Duration = std::time::Duration::from_secs(u32::MAX as u64);
+const ALIAS_DIRECTORY_TTL: Duration = Duration::from_secs(u32::MAX as u64);
 
 /// The threads in [`MountState::with_kernel_inode`], each with the inode that its alias names.
 #[derive(Default)]
@@ -52,6 +52,26 @@ pub fn identify_file(directory: impl AsFd, path: impl AsRef<Path>) -> Option<((u
     let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
     let status = rustix::fs::statx(directory, path.as_ref(), flags, StatxFlags::INO).ok()?;
     Some(((status.stx_dev_major, status.stx_dev_minor), InodeNumber(status.stx_ino)))
+}
+
+/// `sync_flag` chooses between a request and the kernel's copy.
+pub fn read_status(descriptor: BorrowedFd<'_>, sync_flag: AtFlags, fields: StatxFlags) -> io::Result<Statx> {
+    Ok(rustix::fs::statx(descriptor, "", AtFlags::EMPTY_PATH | sync_flag, fields)?)
+}
+
+/// Runs `system_calls`, which access this process's own mount and use no inherited descriptor, on a new thread. The thread
+/// gives up its descriptors first: if the process were killed during a call, it would otherwise keep `/dev/fuse` open
+/// and wait for its own request forever. Must not be polled on a FUSE thread, whose scheduling policy would be inherited.
+/// `system_calls` must wake no task, since that writes to a descriptor.
+pub async fn run_without_descriptors<T: Send + 'static>(
+    system_calls: impl FnOnce() -> T + Send + 'static,
+) -> Option<T> {
+    let run_thread = move || {
+        // SAFETY: `CLOSE_RANGE_UNSHARE` closes the descriptors only for this thread, which uses none of them.
+        (unsafe { libc::syscall(libc::SYS_close_range, 3u32, u32::MAX, libc::CLOSE_RANGE_UNSHARE) } == 0)
+            .then(system_calls)
+    };
+    tokio::task::spawn_blocking(move || std::thread::spawn(run_thread).join()).await.ok()?.ok()?
 }
 
 pub fn send_alias_directory(reply: ReplyEntry) {
@@ -162,6 +182,19 @@ impl MountState {
 }
 
 impl Context {
+    /// Calls `refresh` with a descriptor of `inode` and a deadline, a quarter of the lease from now. Waits at most until then.
+    pub async fn refresh_kernel_inode(
+        &self,
+        inode: InodeNumber,
+        refresh: fn(BorrowedFd<'_>, Instant) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let deadline = Instant::now() + self.file_system.environment().settings.lease / 4;
+        let thread = self
+            .state
+            .with_kernel_inode(inode, self.thread_id(), move |descriptor| refresh(descriptor, deadline));
+        tokio::time::timeout_at(deadline.into(), thread).await?
+    }
+
     /// Answers a LOOKUP by one of the `OwnThreads`, so that no dentry moves or is unhashed. The name gets no TTL.
     pub async fn lookup_cached_entry(&self, parent: InodeNumber, name: &OsStr) -> Result<Attributes> {
         let (locations, is_alias) = (&self.state.directory_locations, parent == ALIAS_DIRECTORY);

@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 use rustix::fs::{AtFlags, StatxFlags};
 
 use crate::dispatch::Context;
+use crate::own_mount::read_status;
 
 /// Inodes in each of the table's two generations (I12). An inode in neither has no request that could overlap another.
 const GENERATION_INODE_COUNT: usize = 1 << 13;
@@ -114,9 +115,9 @@ impl KernelPermissions {
 }
 
 /// Requests the attributes of `descriptor` until the kernel's copy has the permissions of a reply.
-fn refresh_inode(descriptor: BorrowedFd<'_>, deadline: Instant) -> io::Result<()> {
+fn update_permissions(descriptor: BorrowedFd<'_>, deadline: Instant) -> io::Result<()> {
     let read_permissions = |sync_flag| {
-        rustix::fs::statx(descriptor, "", AtFlags::EMPTY_PATH | sync_flag, StatxFlags::BASIC_STATS)
+        read_status(descriptor, sync_flag, StatxFlags::BASIC_STATS)
             .map(|status| (status.stx_mode, status.stx_uid, status.stx_gid))
     };
     while read_permissions(AtFlags::STATX_FORCE_SYNC)? != read_permissions(AtFlags::STATX_DONT_SYNC)? {
@@ -176,14 +177,7 @@ impl Context {
             return;
         }
         self.wait_for_assignments(inode).await;
-        let timeout = self.file_system.environment().settings.lease / 4;
-        let deadline = Instant::now() + timeout;
-        let thread = self.state.with_kernel_inode(inode, self.thread_id(), move |descriptor| {
-            refresh_inode(descriptor, deadline)
-        });
-        if let Err(error) =
-            tokio::time::timeout(timeout, thread).await.unwrap_or_else(|error| Err(error.into()))
-        {
+        if let Err(error) = self.refresh_kernel_inode(inode, update_permissions).await {
             tracing::warn!(%inode, %error, "permission refresh failed");
         }
         *has_run = true;

@@ -95,7 +95,7 @@ impl ProgressProbe {
     }
 
     /// Probes at each `interval` until the thread has progressed or `condition` is false.
-    pub async fn wait_while(mut self, interval: std::time::Duration, condition: impl Fn() -> bool) {
+    pub async fn wait_while(mut self, interval: Duration, condition: impl Fn() -> bool) {
         while condition() {
             let probe = tokio::task::spawn_blocking(move || (!self.has_progressed()).then_some(self));
             let Ok(Some(probe)) = probe.await else { return };
@@ -202,21 +202,6 @@ impl ProcessIds {
         by_thread.insert(thread_id, (process_id, Instant::now()));
         process_id
     }
-}
-
-/// Runs `system_calls`, which access this process's own mount and use no inherited descriptor, on a new thread. The thread
-/// gives up its descriptors first: if the process were killed during a call, it would otherwise keep `/dev/fuse` open
-/// and wait for its own request forever. Must not be polled on a FUSE thread, whose scheduling policy would be inherited.
-/// `system_calls` must wake no task, since that writes to a descriptor.
-pub async fn run_without_descriptors<T: Send + 'static>(
-    system_calls: impl FnOnce() -> T + Send + 'static,
-) -> Option<T> {
-    let run_thread = move || {
-        // SAFETY: `CLOSE_RANGE_UNSHARE` closes the descriptors only for this thread, which uses none of them.
-        (unsafe { libc::syscall(libc::SYS_close_range, 3u32, u32::MAX, libc::CLOSE_RANGE_UNSHARE) } == 0)
-            .then(system_calls)
-    };
-    tokio::task::spawn_blocking(move || std::thread::spawn(run_thread).join()).await.ok()?.ok()?
 }
 
 #[cfg(test)]

@@ -12,7 +12,7 @@ use logmerge_runtime::HashSet;
 use parking_lot::{Condvar, Mutex};
 use tokio::task::JoinSet;
 
-use crate::process::run_without_descriptors;
+use crate::own_mount::run_without_descriptors;
 
 #[derive(Default)]
 struct Round {
