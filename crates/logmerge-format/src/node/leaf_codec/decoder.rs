@@ -150,7 +150,7 @@ impl Decoder<'_> {
         let previous_byte = previous_key.get(shared_bytes).copied();
         self.key_length = shared_bytes + suffix_bytes;
         let suffix = &mut self.key[shared_bytes..self.key_length];
-        if header & FORMAT_MASK == FORMAT_ENTRY && header & HEX_KEY != 0 {
+        if has_hex_key(header) {
             self.raw.read_hex_digits(suffix)?;
         } else {
             suffix.copy_from_slice(column.read_bytes(suffix_bytes)?);

@@ -101,14 +101,11 @@ impl Encoder {
         }
         self.columns[KEYS].write_length(shared_bytes);
         self.columns[KEYS].write_length(suffix.len());
-        if value_header & FORMAT_MASK == FORMAT_ENTRY
-            && suffix.len() >= MIN_HEX_DIGIT_COUNT
-            && is_lowercase_hex(suffix)
-        {
+        if has_hex_key(value_header) {
             self.raw.write_hex_digits(suffix);
-            return HEX_KEY;
+        } else {
+            self.columns[KEYS].extend_from_slice(suffix);
         }
-        self.columns[KEYS].extend_from_slice(suffix);
         0
     }
 

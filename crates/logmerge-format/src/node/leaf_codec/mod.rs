@@ -74,6 +74,10 @@ fn get_inode_index(key: &[u8]) -> Option<u16> {
     Some(u16::from_be_bytes(*key.get(ZONE_PREFIX_BYTES..)?.first_chunk()?))
 }
 
+fn has_hex_key(header: u8) -> bool {
+    header & FORMAT_MASK == FORMAT_ENTRY && header & HEX_KEY != 0
+}
+
 /// The kind of the key of an item with `header`, if that key can be stored as its inode number alone.
 fn get_implied_kind(header: u8) -> Option<KeyKind> {
     match header & FORMAT_MASK {
