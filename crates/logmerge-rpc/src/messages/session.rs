@@ -478,3 +478,10 @@ pub enum ServerMessage {
         is_watched: bool,
     },
 }
+
+impl ServerMessage {
+    /// Whether no request waits for this message, so that it may share the packet of a later one.
+    pub fn is_deferrable(&self) -> bool {
+        matches!(self, Self::Grant(grant) if grant.request_id == 0)
+    }
+}

@@ -2,7 +2,7 @@
 //!
 //! A writer is **active** from evidence of an uncommitted change until its commit, or for one window at most. A lock request
 //! for a change is such evidence. Writers that hold their locks send none, so a read without enough evidence waits for a
-//! **survey**, which probes a bounded number of holders. If that finds too few active writers, the read revokes all
+//! **writer query**, which probes a bounded number of holders. If that finds too few active writers, the read revokes all
 //! holders. Each of those revocations ends one earlier grant, so their amortized cost is constant.
 
 use std::collections::VecDeque;
@@ -18,11 +18,11 @@ const MIN_ACTIVE_WRITERS: usize = 2;
 /// Enough that the commits of a few of them leave `MIN_ACTIVE_WRITERS`.
 const MAX_ACTIVE_WRITERS: usize = 8;
 const MAX_ROUND_PROBES: usize = 32;
-/// The probes of each round of a survey.
+/// The probes of each round of a query.
 const ROUND_PROBE_COUNTS: [usize; 2] = [4, MAX_ROUND_PROBES];
 
 #[derive(Default)]
-struct Survey {
+struct WriterQuery {
     round_count: usize,
     /// A silent client delays a round only until then.
     round_deadline: Duration,
@@ -33,14 +33,14 @@ struct Survey {
 }
 
 #[derive(Default)]
-struct Activity {
+struct DirectoryActivity {
     /// With the end of each one's window, oldest first.
     writers: VecDeque<(ClientId, Duration)>,
     /// The clients that last requested a name, newest first. They are the most likely writers.
     requester_ids: VecDeque<ClientId>,
 }
 
-impl Activity {
+impl DirectoryActivity {
     fn has_concurrent_writers(&self, reader_id: ClientId, now: Duration) -> bool {
         self.writers.iter().filter(|(id, expiry)| *id != reader_id && now < *expiry).count()
             >= MIN_ACTIVE_WRITERS
@@ -52,11 +52,11 @@ impl Activity {
 pub(super) struct ActiveWriters {
     window: Duration,
     now: Duration,
-    directories: HashMap<InodeNumber, Activity>,
-    surveys: HashMap<InodeNumber, Survey>,
+    directories: HashMap<InodeNumber, DirectoryActivity>,
+    queries: HashMap<InodeNumber, WriterQuery>,
     /// To be sent.
     pub probes: Vec<(ClientId, InodeNumber)>,
-    /// Requests that no longer wait for a survey.
+    /// Requests that no longer wait for a query.
     pub resumed_readers: Vec<WaiterId>,
 }
 
@@ -84,12 +84,12 @@ impl ActiveWriters {
             activity.writers.pop_front();
         }
         activity.writers.push_back((client_id, self.now + self.window));
-        if let Some(survey) = self.surveys.get_mut(&directory) {
+        if let Some(query) = self.queries.get_mut(&directory) {
             let resumed =
-                survey.readers.extract_if(.., |(id, _)| activity.has_concurrent_writers(*id, self.now));
+                query.readers.extract_if(.., |(id, _)| activity.has_concurrent_writers(*id, self.now));
             self.resumed_readers.extend(resumed.map(|(_, waiter_id)| waiter_id));
-            if survey.readers.is_empty() {
-                self.surveys.remove(&directory);
+            if query.readers.is_empty() {
+                self.queries.remove(&directory);
             }
         }
     }
@@ -101,7 +101,7 @@ impl ActiveWriters {
     }
 
     /// Returns whether `reader` waits. `holder_ids` are the clients that it would otherwise revoke.
-    pub fn join_survey(
+    pub fn join_writer_query(
         &mut self,
         directory: InodeNumber,
         reader: (ClientId, WaiterId),
@@ -111,11 +111,13 @@ impl ActiveWriters {
         if holder_ids.len() < MIN_ACTIVE_WRITERS {
             return false;
         }
-        let survey =
-            self.surveys.entry(directory).or_insert_with(|| Survey { holder_ids, ..Survey::default() });
-        survey.readers.push(reader);
-        if survey.round_count == 0 {
-            self.advance_survey(directory);
+        let query = self
+            .queries
+            .entry(directory)
+            .or_insert_with(|| WriterQuery { holder_ids, ..WriterQuery::default() });
+        query.readers.push(reader);
+        if query.round_count == 0 {
+            self.advance_query(directory);
         }
         true
     }
@@ -124,40 +126,39 @@ impl ActiveWriters {
         if is_writing && self.directories.contains_key(&directory) {
             self.record_write(directory, client_id);
         }
-        if let Some(survey) = self.surveys.get_mut(&directory) {
-            survey.unanswered_ids.retain(|id| *id != client_id);
-            if survey.unanswered_ids.is_empty() {
-                self.advance_survey(directory);
+        if let Some(query) = self.queries.get_mut(&directory) {
+            query.unanswered_ids.retain(|id| *id != client_id);
+            if query.unanswered_ids.is_empty() {
+                self.advance_query(directory);
             }
         }
     }
 
-    /// Starts the next round, or ends the survey after the last.
-    fn advance_survey(&mut self, directory: InodeNumber) {
-        let Some(mut survey) = self.surveys.remove(&directory) else { return };
-        let Some(&probe_count) = ROUND_PROBE_COUNTS.get(survey.round_count) else {
-            return self.resumed_readers.extend(survey.readers.into_iter().map(|(_, waiter_id)| waiter_id));
+    /// Starts the next round, or ends the query after the last.
+    fn advance_query(&mut self, directory: InodeNumber) {
+        let Some(mut query) = self.queries.remove(&directory) else { return };
+        let Some(&probe_count) = ROUND_PROBE_COUNTS.get(query.round_count) else {
+            return self.resumed_readers.extend(query.readers.into_iter().map(|(_, waiter_id)| waiter_id));
         };
-        survey.round_count += 1;
-        survey.round_deadline = self.now + 2 * self.window;
-        survey.unanswered_ids.clear();
-        for id in
-            self.directories.entry(directory).or_default().requester_ids.iter().chain(&survey.holder_ids)
+        query.round_count += 1;
+        query.round_deadline = self.now + 2 * self.window;
+        query.unanswered_ids.clear();
+        for id in self.directories.entry(directory).or_default().requester_ids.iter().chain(&query.holder_ids)
         {
-            if survey.unanswered_ids.len() < probe_count && !survey.unanswered_ids.contains(id) {
-                survey.unanswered_ids.push(*id);
+            if query.unanswered_ids.len() < probe_count && !query.unanswered_ids.contains(id) {
+                query.unanswered_ids.push(*id);
                 self.probes.push((*id, directory));
             }
         }
-        self.surveys.insert(directory, survey);
+        self.queries.insert(directory, query);
     }
 
     pub fn advance_time(&mut self, now: Duration, is_contended: impl Fn(InodeNumber) -> bool) {
         self.now = now;
         self.directories.retain(|directory, _| is_contended(*directory));
-        let overdue = self.surveys.iter().filter(|(_, survey)| now >= survey.round_deadline);
+        let overdue = self.queries.iter().filter(|(_, query)| now >= query.round_deadline);
         for directory in Vec::from_iter(overdue.map(|(directory, _)| *directory)) {
-            self.advance_survey(directory);
+            self.advance_query(directory);
         }
     }
 }

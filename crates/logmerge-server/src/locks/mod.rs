@@ -16,5 +16,5 @@ mod tests;
 mod transfers;
 
 pub(crate) use advisory::{AdvisoryRequest, AdvisoryTable};
-pub(crate) use sizes::SizeTable;
+pub(crate) use sizes::SizeWatchTable;
 pub(crate) use table::{LockEvent, LockRequest, LockTable};

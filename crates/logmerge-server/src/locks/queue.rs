@@ -26,8 +26,8 @@ pub(super) struct Waiter {
     pub unlocked_times: Vec<InodeNumber>,
     /// The transfers of holders that released before the last, without their contents.
     pub offered_locks: Vec<Transfer>,
-    /// A request waits for at most one survey of a directory's writers.
-    pub has_joined_survey: bool,
+    /// A request waits for at most one query of a directory's writers.
+    pub has_joined_writer_query: bool,
     /// Revocations and older requests that must end before this request is evaluated again.
     pub blocker_count: usize,
     /// Younger requests that wait for this one.

@@ -23,14 +23,14 @@ impl Announcement {
 }
 
 #[derive(Default)]
-pub(crate) struct SizeTable {
+pub(crate) struct SizeWatchTable {
     pub watchers: OpenInodes,
     announcements: BTreeMap<u64, Announcement>,
     last_announcement_id: u64,
     messages: Vec<(ClientId, ServerMessage)>,
 }
 
-impl SizeTable {
+impl SizeWatchTable {
     pub fn announce_size(
         &mut self,
         writer_id: ClientId,
@@ -112,7 +112,7 @@ mod tests {
     #[test]
     fn announcement_is_resent_on_a_new_stream_and_waits_for_every_remaining_watcher() {
         let (inode, [writer_id, reconnecting_id, fenced_id]) = (InodeNumber(70_000), [1, 2, 3].map(ClientId));
-        let mut table = SizeTable::default();
+        let mut table = SizeWatchTable::default();
         for client_id in [writer_id, reconnecting_id, fenced_id] {
             table.replace_client(client_id, &[inode]);
         }

@@ -173,7 +173,7 @@ impl LockTable {
             locks,
             unlocked_times: Vec::new(),
             offered_locks: Vec::new(),
-            has_joined_survey: false,
+            has_joined_writer_query: false,
             blocker_count: 0,
             dependents: Vec::new(),
             is_stalled: false,
@@ -363,8 +363,8 @@ impl LockTable {
         if let Some(predecessor) = predecessor.and_then(|other_id| self.queue.get_mut(other_id)) {
             predecessor.dependents.push(id);
             waiter.blocker_count = 1;
-        } else if !waiter.has_joined_survey && self.join_survey(id, &waiter) {
-            (waiter.has_joined_survey, waiter.blocker_count) = (true, 1);
+        } else if !waiter.has_joined_writer_query && self.join_writer_query(id, &waiter) {
+            (waiter.has_joined_writer_query, waiter.blocker_count) = (true, 1);
         } else {
             waiter.blocker_count =
                 waiter.locks.iter().map(|lock| self.revoke_conflicts(id, waiter.client_id, lock)).sum();
@@ -379,7 +379,7 @@ impl LockTable {
     }
 
     /// Returns whether the request waits to learn who is writing a contended directory whose time it reads.
-    fn join_survey(&mut self, id: WaiterId, Waiter { client_id, locks, .. }: &Waiter) -> bool {
+    fn join_writer_query(&mut self, id: WaiterId, Waiter { client_id, locks, .. }: &Waiter) -> bool {
         locks.iter().filter(|lock| lock.mode == LockMode::Shared).any(|lock| {
             get_time_directory(lock).filter(|directory| self.contention.is_contended(*directory)).is_some_and(
                 |directory| {
@@ -387,7 +387,7 @@ impl LockTable {
                         .holders
                         .iter_overlapping(&lock.required)
                         .flat_map(|(_, holders)| holders.iter_conflicts(*client_id, lock.mode));
-                    self.active_writers.join_survey(directory, (*client_id, id), holder_ids)
+                    self.active_writers.join_writer_query(directory, (*client_id, id), holder_ids)
                 },
             )
         })

@@ -81,7 +81,7 @@ impl Node {
                     if let Ok(ServerMessage::Committed { .. }) = message {
                         commit_seconds.record_duration(commit_time.elapsed());
                     }
-                    if matches!(&message, Ok(ServerMessage::Grant(grant)) if grant.request_id == 0) {
+                    if message.as_ref().is_ok_and(ServerMessage::is_deferrable) {
                         client_sender.send_deferred(&message?)?;
                     } else {
                         is_idle = false;

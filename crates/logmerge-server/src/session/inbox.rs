@@ -43,9 +43,9 @@ impl Inbox {
                 .register_histogram("lock_queue_seconds", "Wait of the oldest lock message of each batch"),
         };
         let needs_own_thread = Arc::new(AtomicBool::new(false));
-        let is_moving = needs_own_thread.clone();
+        let should_move = needs_own_thread.clone();
         let task = tokio::spawn(async move {
-            handler.run_until(|| is_moving.load(Ordering::Relaxed)).await;
+            handler.run_until(|| should_move.load(Ordering::Relaxed)).await;
             let task = lock_thread.spawn(async move { handler.run_until(|| false).await });
             resume_panic(AbortOnDropHandle::new(task).await);
         });

@@ -15,7 +15,7 @@ use super::admission::{Admission, ClusterLoad, CreditRequest};
 use super::changed_inodes::ChangedInodes;
 use super::lease::SharedLease;
 use super::validation::MAX_REQUEST_COUNT;
-use crate::locks::{AdvisoryRequest, AdvisoryTable, LockEvent, LockRequest, LockTable, SizeTable};
+use crate::locks::{AdvisoryRequest, AdvisoryTable, LockEvent, LockRequest, LockTable, SizeWatchTable};
 
 /// Identifies one stream of one client.
 #[derive(Clone, Copy, Debug)]
@@ -75,7 +75,7 @@ pub(super) struct SoftState {
     last_unreported_count: usize,
     pub locks: LockTable,
     advisory: AdvisoryTable,
-    sizes: SizeTable,
+    sizes: SizeWatchTable,
     changed_inodes: ChangedInodes,
     pub admission: Admission,
     /// The latest clock reading of any release or report.
@@ -96,7 +96,7 @@ impl SoftState {
             unreported: registered,
             locks: LockTable::new(settings, now),
             advisory: AdvisoryTable::default(),
-            sizes: SizeTable::default(),
+            sizes: SizeWatchTable::default(),
             changed_inodes: ChangedInodes::new(settings.lease / 10, now),
             admission: Admission::new(settings.clone()),
             time: 0,

@@ -228,7 +228,7 @@ impl<'a> Stream<'a> {
         };
         let message = self.context.leadership.read_async(build_message).await;
         metrics.view_nanos.inc_by(start_time.elapsed().as_nanos() as u64);
-        if request_id == 0 {
+        if message.is_deferrable() {
             return Ok(self.sender.send_deferred(&message)?);
         }
         metrics.grant_count.inc();
