@@ -61,8 +61,10 @@ impl Client {
 
     /// Returns when the other clients' listeners have handled `changes`, or have timed out.
     pub async fn announce_changes(&self, changes: impl IntoIterator<Item = InodeChange>) {
-        let announce = |_, change| self.shared.state.lock().announce_change(change);
-        let last_request_id = changes.into_iter().fold(0, announce);
+        let mut last_request_id = 0;
+        for change in changes {
+            last_request_id = self.shared.state.lock().announce_change(change);
+        }
         let is_answered = |state: &mut State| {
             state
                 .changed_inodes
@@ -83,7 +85,7 @@ impl State {
         request_id
     }
 
-    pub fn finish_announcements(&mut self, last_request_id: RequestId) {
+    pub fn finish_change_announcements(&mut self, last_request_id: RequestId) {
         self.changed_inodes.announcements.retain(|(request_id, _)| *request_id > last_request_id);
         self.signals.state_changed.notify_waiters();
     }

@@ -215,6 +215,11 @@ impl Client {
         }
     }
 
+    /// The end of the lease, on the environment's monotonic clock.
+    pub fn get_lease_expiry(&self) -> std::time::Duration {
+        self.shared.state.lock().lease_expiry
+    }
+
     /// Whether another client has reported `inode` open. A client that holds the inode's lock reports nothing,
     /// so only [`Operation::is_open_elsewhere`] can prove that the inode is closed.
     pub async fn check_open_elsewhere(&self, inode: InodeNumber) -> Result<bool, ClientError> {

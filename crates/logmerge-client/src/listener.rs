@@ -47,7 +47,7 @@ pub trait ClientListener: Send + Sync {
 
 pub(crate) enum Invalidation {
     Pages(Vec<InodeNumber>),
-    Size(crate::sizes::PendingRaise),
+    Size(crate::sizes::PendingSizeRaise),
 }
 
 impl Shared {
@@ -58,7 +58,7 @@ impl Shared {
     async fn run_invalidation(&self, invalidation: Invalidation) {
         let inodes = match invalidation {
             Invalidation::Pages(inodes) => inodes,
-            Invalidation::Size(raise) => return self.finish_raise(raise).await,
+            Invalidation::Size(raise) => return self.finish_size_raise(raise).await,
         };
         if let Some(listener) = self.get_listener() {
             listener.invalidate_inodes(inodes.clone()).await;

@@ -41,11 +41,6 @@ impl Client {
         self.shared.state.lock().has_cached_pages(inode)
     }
 
-    /// The end of the lease, on the environment's monotonic clock.
-    pub fn get_lease_expiry(&self) -> std::time::Duration {
-        self.shared.state.lock().lease_expiry
-    }
-
     pub fn remove_page_writer(&self, inode: InodeNumber) {
         self.shared.state.lock().open_inodes.add_page_writers(inode, -1);
     }

@@ -222,7 +222,8 @@ async fn run_stream(shared: &Shared, connection: LeaderConnection) -> StreamEnd 
                 unanswered_renewal_count += 1;
                 if is_open {
                     let mut state = shared.state.lock();
-                    state.credit.decay_request_sizes(); state.return_committed_credit();
+                    state.credit.decay_request_sizes();
+                    state.return_committed_credit();
                     state.release_idle_locks();
                     state.extend_revocations();
                     state.log_overdue_revocation();

@@ -30,14 +30,14 @@ pub(crate) struct RemoteWatch {
     grant_tick: u64,
 }
 
-pub(crate) struct Announcement {
+pub(crate) struct SizeAnnouncement {
     inode: InodeNumber,
     size_bytes: u64,
     reply: oneshot::Sender<()>,
 }
 
 /// A `RaiseSize` that the listener has started.
-pub(crate) struct PendingRaise {
+pub(crate) struct PendingSizeRaise {
     announcement_id: u64,
     inode: InodeNumber,
     received_tick: u64,
@@ -64,7 +64,7 @@ impl Operation<'_> {
             return None;
         }
         let (reply, receiver) = oneshot::channel();
-        self.announcement = Some(Announcement { inode, size_bytes, reply });
+        self.size_announcement = Some(SizeAnnouncement { inode, size_bytes, reply });
         Some(receiver)
     }
 }
@@ -111,21 +111,21 @@ impl State {
         }
     }
 
-    pub fn send_announcement(&mut self, announcement: Announcement) {
-        let Announcement { inode, size_bytes, .. } = announcement;
+    pub fn send_size_announcement(&mut self, announcement: SizeAnnouncement) {
+        let SizeAnnouncement { inode, size_bytes, .. } = announcement;
         self.metrics.size_announcements.inc();
-        self.send_request(PendingRequest::Announcement(announcement), |request_id| {
+        self.send_request(PendingRequest::SizeAnnouncement(announcement), |request_id| {
             ClientMessage::AnnounceSize { request_id, inode, size_bytes }
         });
     }
 
-    pub fn finish_announcement(
+    pub fn finish_size_announcement(
         &mut self,
         request_id: RequestId,
-        announcement: Announcement,
+        announcement: SizeAnnouncement,
         is_watched: bool,
     ) {
-        let Announcement { inode, size_bytes, reply } = announcement;
+        let SizeAnnouncement { inode, size_bytes, reply } = announcement;
         // A request id is a tick. An answer says nothing about the watchers of a later grant.
         match self.watched_elsewhere.get_mut(&inode).filter(|watch| watch.grant_tick < request_id) {
             Some(watch) if is_watched => watch.announced_bytes = watch.announced_bytes.max(Some(size_bytes)),
@@ -135,7 +135,7 @@ impl State {
         reply.send(()).ok();
     }
 
-    pub fn start_raise(&mut self, announcement_id: u64, inode: InodeNumber, announced_bytes: u64) {
+    pub fn start_size_raise(&mut self, announcement_id: u64, inode: InodeNumber, announced_bytes: u64) {
         let Some(listener) = self.listener.as_ref().and_then(std::sync::Weak::upgrade) else {
             return self.send(&ClientMessage::SizeRaised { announcement_id });
         };
@@ -145,15 +145,15 @@ impl State {
             self.locks.get_mode(&key).and_then(|_| self.items.get(&Changes::new(), &key, self.tick)?);
         let value = value.and_then(|value| InodeValue::decode(&value.bytes).ok());
         let raise = listener.raise_size(inode, value.map_or(announced_bytes, |value| value.size_bytes));
-        let pending = PendingRaise { announcement_id, inode, received_tick: self.advance_tick(), raise };
+        let pending = PendingSizeRaise { announcement_id, inode, received_tick: self.advance_tick(), raise };
         self.signals.invalidations.send(crate::listener::Invalidation::Size(pending)).ok();
     }
 }
 
 impl Shared {
-    pub async fn finish_raise(
+    pub async fn finish_size_raise(
         &self,
-        PendingRaise { announcement_id, inode, received_tick, raise }: PendingRaise,
+        PendingSizeRaise { announcement_id, inode, received_tick, raise }: PendingSizeRaise,
     ) {
         let is_unbounded = raise.await;
         let mut state = self.state.lock();

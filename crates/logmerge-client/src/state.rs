@@ -35,7 +35,7 @@ pub(crate) struct Signals {
     pub sweep_requested: Notify,
     pub confirmation_requested: Notify,
     pub inodes_changed: Notify,
-    /// Holds at most one entry for each revocation, lease expiry and fence.
+    /// Holds at most one entry for each revocation, announced size, lease expiry and fence.
     pub invalidations: mpsc::UnboundedSender<Invalidation>,
 }
 

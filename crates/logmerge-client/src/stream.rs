@@ -24,7 +24,7 @@ pub(crate) enum PendingRequest {
     Locks(Option<(OperationId, oneshot::Sender<()>)>),
     View(oneshot::Sender<Box<logmerge_rpc::messages::View>>),
     OpenElsewhere(oneshot::Sender<bool>),
-    Announcement(crate::sizes::Announcement),
+    SizeAnnouncement(crate::sizes::SizeAnnouncement),
     Advisory(AdvisoryAction, AdvisoryLock, oneshot::Sender<Option<AdvisoryLock>>),
     Segments,
     InodeGroup,
@@ -190,15 +190,18 @@ impl State {
                     .for_each(|stream| stream.confirmations.push((confirmation_id, inode, false)));
                 self.signals.confirmation_requested.notify_one();
             }
-            ServerMessage::InodesChanged(directories) => self.receive_changed_inodes(directories),
-            ServerMessage::ChangesAnnounced { last_request_id } => self.finish_announcements(last_request_id),
+            ServerMessage::InodesChanged(inodes) => self.receive_changed_inodes(inodes),
+            ServerMessage::ChangesAnnounced { last_request_id } => {
+                self.finish_change_announcements(last_request_id)
+            }
             ServerMessage::ProbeWriter(directory) => self.answer_writer_probe(directory),
             ServerMessage::RaiseSize { announcement_id, inode, size_bytes } => {
-                self.start_raise(announcement_id, inode, size_bytes);
+                self.start_size_raise(announcement_id, inode, size_bytes);
             }
             ServerMessage::SizeAnnounced { request_id, is_watched } => {
-                if let Some(PendingRequest::Announcement(announcement)) = self.remove_request(request_id) {
-                    self.finish_announcement(request_id, announcement, is_watched);
+                if let Some(PendingRequest::SizeAnnouncement(announcement)) = self.remove_request(request_id)
+                {
+                    self.finish_size_announcement(request_id, announcement, is_watched);
                 }
             }
             ServerMessage::DirectoryWalked(directory) => self.commit_for_walker(directory),

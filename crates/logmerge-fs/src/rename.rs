@@ -105,19 +105,15 @@ impl FileSystem {
             }
             let moved_directories =
                 [Some(source), target.filter(|_| mode == RenameMode::Exchange)].map(|entry| {
-                    Some(
-                        entry
-                            .filter(|entry| entry.is_directory() && operation.may_be_shared(entry.inode))?
-                            .inode,
-                    )
+                    let entry =
+                        entry.filter(|entry| entry.is_directory() && operation.may_be_shared(entry.inode))?;
+                    Some(InodeChange { inode: entry.inode, is_regular_file: false })
                 });
             Ok(Removal::Done((replaced, moved_directories)))
         };
         let (replaced, moved) = self.finish_removal(self.run_change(&[parent, new_parent], rename).await?)?;
         if moved != [None; 2] {
-            let changes =
-                moved.into_iter().flatten().map(|inode| InodeChange { inode, is_regular_file: false });
-            Box::pin(self.shared.client.announce_changes(Vec::from_iter(changes))).await;
+            Box::pin(self.shared.client.announce_changes(moved.into_iter().flatten())).await;
         }
         let Some((attributes, cleanup)) = replaced else { return Ok(None) };
         self.finish_cleanup(cleanup).await;

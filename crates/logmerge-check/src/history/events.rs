@@ -306,11 +306,10 @@ pub(super) fn check_events<'a>(
         } else if let Some(name) = replay.client_names.get(&refusal.client_id) {
             let events = replay.client_events.entry(name).or_default();
             if refusal.is_retryable {
-                &mut events.backlog_refusal_times
+                events.backlog_refusal_times.push(time);
             } else {
-                &mut events.space_refusal_times
+                events.space_refusal_times.push(time);
             }
-            .push(time);
         }
     }
     replay.client_events.values_mut().for_each(|events| events.fence_times.sort_unstable());

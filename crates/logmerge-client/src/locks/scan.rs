@@ -9,10 +9,9 @@ use logmerge_rpc::messages::{Grant, LockMode, Revocation};
 use logmerge_runtime::HashSet;
 
 use super::join_ranges;
+use super::policy::REGION_INODE_COUNT;
 use crate::state::State;
 
-/// A group is released in aligned parts of this many inodes, except for the parts that are in use.
-const PART_INODE_COUNT: u16 = 1024;
 const MAX_SCANNED_GROUPS: usize = 1 << 16;
 
 #[derive(Default)]
@@ -45,7 +44,7 @@ impl State {
         Some(KeyRange::for_group(required.start.group()))
     }
 
-    /// Ends the scan if `revocation` is for a writer, and releases the idle shared locks of its group.
+    /// Ends the scan if `revocation` is for a writer, and releases the idle shared locks of its group, region by region.
     pub(super) fn release_scanned_group(&mut self, Revocation { required, retained, .. }: &Revocation) {
         if *retained == Some(LockMode::Shared) {
             return;
@@ -56,12 +55,11 @@ impl State {
             return;
         }
         let mut shared_ranges = Vec::new();
-        for first_index in (0..=u16::MAX).step_by(PART_INODE_COUNT.into()) {
-            let [first, last] =
-                [0, PART_INODE_COUNT - 1].map(|offset| InodeNumber::new(group, first_index + offset));
-            let part = KeyRange::for_inodes(first, last);
+        for first_index in (0..=u16::MAX).step_by(REGION_INODE_COUNT as usize) {
+            let region =
+                KeyRange::for_aligned_inodes(InodeNumber::new(group, first_index), REGION_INODE_COUNT);
             // A range within one inode was requested for its own sake.
-            shared_ranges.extend(self.locks.iter_held(&part).filter_map(|(range, mode)| {
+            shared_ranges.extend(self.locks.iter_held(&region).filter_map(|(range, mode)| {
                 let (first, last) = range.get_locked_inodes()?;
                 (mode == LockMode::Shared && first < last).then_some(range)
             }));

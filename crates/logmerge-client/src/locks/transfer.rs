@@ -22,7 +22,7 @@ const MAX_OFFERED_CHILDREN: usize = 256;
 /// `EntryValue::file_type` of a directory.
 pub(super) const DIRECTORY_FILE_TYPE: u8 = 4;
 /// Consecutive revocations of single names, by one client in one directory, at which further such names are offered.
-const NAME_STREAK_THRESHOLD: u32 = 8;
+const CONSECUTIVE_NAME_THRESHOLD: u32 = 8;
 const MAX_OFFERED_NAMES: usize = 64;
 /// Files that are offered exclusively for each that is offered shared, while all are changed after their lookup.
 const UPGRADE_SCORE_STEP: u32 = 16;
@@ -48,7 +48,7 @@ pub(crate) struct TransferHistory {
     /// For this period and the previous one: the new directories whose files were offered to each client with their names.
     offered_directories: [HashSet<(InodeNumber, ClientId)>; 2],
     /// The directory and the requester of the last revoked single name, and how often in succession they were these.
-    name_streak: ((InodeNumber, ClientId), u32),
+    consecutive_revocations: ((InodeNumber, ClientId), u32),
     /// For idle files and for recently used ones. A score rises if over half of the lookups are followed by a
     /// change of the name, as they are when the kernel runs `unlink`.
     upgrade_scores: [u32; 2],
@@ -60,8 +60,9 @@ impl TransferHistory {
         self.offered_directories[1] = std::mem::take(&mut self.offered_directories[0]);
     }
 
-    fn extend_name_streak(&mut self, directory: InodeNumber, requester: ClientId) -> u32 {
-        let (last, count) = &mut self.name_streak;
+    /// Returns the number of consecutive revocations by `requester` in `directory`.
+    fn record_single_name_revocation(&mut self, directory: InodeNumber, requester: ClientId) -> u32 {
+        let (last, count) = &mut self.consecutive_revocations;
         let is_same = std::mem::replace(last, (directory, requester)) == (directory, requester);
         *count = if is_same { count.saturating_add(1) } else { 1 };
         *count
@@ -168,7 +169,8 @@ impl State {
             offers.insert(0, (names.clone(), mode));
         }
         if adjacent_mode.is_none()
-            && self.transfer_history.extend_name_streak(directory, requester) >= NAME_STREAK_THRESHOLD
+            && self.transfer_history.record_single_name_revocation(directory, requester)
+                >= CONSECUTIVE_NAME_THRESHOLD
         {
             offers.extend(self.find_single_name_offers(&names, mode));
         }
