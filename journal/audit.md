@@ -1,6 +1,6 @@
 # Independent audit
 
-The auditor wrote none of the system. The recorder and checker were throwaway Python scripts that share no code with `logmerge faults`.
+The auditor, a model, wrote none of the system. The recorder and checker were throwaway Python scripts that share no code with `logmerge faults`.
 Everything ran on real mounts of `cluster up`, on one overloaded 32-core host with Linux 7.3. The [second audit](#second-audit) gives the
 present state of these findings.
 
@@ -38,7 +38,7 @@ of a clean history, and the first bug below in a real one.
 | 4bbb544 | 10 s lease, full file system | 1 | 104,357 | 0 |
 
 The recorder aborted the first final run: its 90 s progress timeout included the 145 s full file system fault, although writes had resumed.
-That fault's interval was entered by hand, and the final reads followed a clean restart instead of a kill. The checker reported the four
+That fault's interval was added to the record afterward, and the final reads followed a clean restart instead of a kill. The checker reported the four
 unmounts as unexplained fences. The last row repeats the fault with the timeout corrected. The slowest request of those runs took 36.7 s.
 
 The checker was corrected twice, after the records showed a report to be false. It had rejected `ENOTCONN` in a process's first call
@@ -122,7 +122,7 @@ The figures of a refusal are the leader's own, and a mount that crashes looks li
 
 ## Second audit
 
-Another auditor, who also wrote none of the system, checked the changes since f3d0925 with a new throwaway recorder and checker. Twenty processes
+Another model, which also wrote none of the system, checked the changes since f3d0925 with a new throwaway recorder and checker. Twenty processes
 ran on five mounts, in private network and PID namespaces, at a load average of up to 150.
 
 ### Promises and checks

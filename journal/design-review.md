@@ -38,3 +38,29 @@ The search found no unused public item, and no dependency against the order of t
 - **`bench backlog` and `store_benchmark`** still register the counters that they read, since they keep the handles.
 - **The layout differs from the design's 12 crates.** Runtime, Raft, admin, testkit, model, fuzz and simulation became crates, and the
   fault harness is in the binary, because it starts that binary's processes.
+
+## Second review
+
+A model read the change from f3d0925 to 8629738, about 13,400 added lines: all of its source and journal, but of its test files only the names,
+comments and removed lines. It had written part of that change. It found no wrong answer. A search for repeated runs of six or more lines gave ten pairs:
+nine match only in shape, and one is a trait signature. The repetitions below were too short for it.
+
+| Finding | Change |
+|---|---|
+| The refreshes of permissions and of link counts each had their own `statx` call, deadline and timeout | `read_status` and `refresh_kernel_inode` |
+| The leaf encoder tested each entry's name for hexadecimal digits twice | The key's encoder reads the header bit. The gain was not measured |
+| The relay repeated the leader's test for a grant that may be deferred | `ServerMessage::is_deferrable` |
+| Scan locks had their own region size and alignment | `REGION_INODE_COUNT` and `for_aligned_inodes` |
+| `finish_announcement` and `finish_announcements` belonged to different protocols; two crates had a `SizeTable`; "survey" and "streak" | Renamed |
+| `process.rs` also started threads that call the mount, and the client's `pages.rs` returned the lease | Moved |
+| Nine kernel mechanisms shared one section of architecture.md; the README omitted the kernel's exceptions to P6; two counters lacked `_total` | Corrected |
+
+Left as it is:
+
+- **The leaf encoding and the session messages changed under version 1**, so an older node or data directory is not refused by its version.
+- **Two tables with two generations**, in `permission_refresh` and `kernel_size`. The first also holds link counts. One table would save a mutex for each
+  attribute reply, but would change the order of locks in code whose races take thousands of rounds to show.
+- **Work added to frequent requests.** A read-only OPEN runs three client operations instead of one. Each LOOKUP copies its name under a mutex. A thread's
+  first change in a transaction can read `/proc` under the mutex of the loss tracker. None was measured by itself.
+- **Two senders of page invalidations.** The watchdog has no `fuser` session, and `fuser` cannot send the unreadable byte that raises a size.
+- **The leader infers an offer's kind from its number of transfers.** A field in the release would be clearer. A wrong inference costs only a round trip.

@@ -69,7 +69,7 @@ They now form an append-only log, which moves to a temporary file at 1 MiB.
 That file was first in `TMPDIR`, which pipelines often point at the shared file system. A FUSE thread writes it, and would wait for its own mount.
 Another thread would not help: without `O_TMPFILE`, creating the file needs a directory lock that the listing may hold. A `memfd` would be unbounded memory.
 The file is now always in `/var/tmp`, and a mount point that contains that path is refused. An fstab mount runs in a systemd scope, which has no file system sandbox.
-By hand, 12,000 names of 250 bytes were each listed once with `/var/tmp` read-only, and limited to 64 and 1,500 KiB.
+In a one-off run, 12,000 names of 250 bytes were each listed once with `/var/tmp` read-only, and limited to 64 and 1,500 KiB.
 
 The test's remounts found another bug: `logmerge umount` returned before the mount's process had exited, so `cluster up` did not restart it and timed out.
 
@@ -83,7 +83,7 @@ a thread's first change in each transaction, from a 250 ms cache.
 `copy_file_range` and `sendfile` have the same shape: both returned 0 on an old descriptor after a remote append, from the cached size. That
 was [fixed later](kernel-file-size.md).
 
-## Runs by hand
+## One-off runs
 
 - The original pjdfstest runs 8,798 cases on a file system that it does not know, and 8,827 with `fs=EXT4` in `tests/conf`. In both runs and
   both modes only the four link counts of `rename/24.t` failed.
@@ -101,7 +101,7 @@ The tests are in `crates/logmerge/tests/cluster/posix/`. Each runs on three moun
 
 | Hazard | Tests | Smaller than proposed |
 |---|---|---|
-| 36 Starvation | `deletion::listing_and_writers_progress_during_a_large_delete`, `names::repeated_renames_of_a_directory_do_not_starve_another_node` | Not timed. By hand, `ls -l` took 0.36 to 0.51 s, and 0.47 to 0.85 s in legacy mode |
+| 36 Starvation | `deletion::listing_and_writers_progress_during_a_large_delete`, `names::repeated_renames_of_a_directory_do_not_starve_another_node` | Not timed. In a one-off run, `ls -l` took 0.36 to 0.51 s, and 0.47 to 0.85 s in legacy mode |
 | 38 Unreachable files | `races::rmdir_and_a_new_name_in_the_directory_have_one_winner` | |
 | 39 Stale checks, cycles | The other three in `races`, `names::directory_moved_by_another_node_can_be_moved_again` | |
 | 40 Open file, orphan | `deletion::unlinked_open_file_survives_a_failover_and_is_freed_when_its_node_dies` | |
