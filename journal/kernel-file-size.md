@@ -50,7 +50,7 @@ Opening, reading and closing a small file sends no notification (`strace`).
 | With `futimens` on the reading node, 18 of 8,000 rounds stopped short | The client replaced an announced size by its cached one, which after an early release was its own uncommitted item | The cached size counts only under the lock |
 | The same test took over 6 minutes | A refresh waited for a SETATTR caller, which waited for the page of the READ that needed the refresh | `wchan` shows that a thread waits for a page, without privileges |
 | A reader that resumed after an idle period got zeros in 329 of 34,319 calls | Inferred: the thread that lowers the size waits in `truncate_pagecache` for the locked page. That page is dropped and read again after the next append, and the thread zeros the new one past the old size | A release waits for those threads, and the mount changes an open file's size before any other thread's attribute reply can. Then 0 of 67,720 |
-| With `futimens` on the reading node, 35 of 3,900 reads of a growing file had zeros | The same truncation, by a SETATTR caller whose reply came before the raise | That reply waits for the raise. If it lowers the size, the release waits for its caller. Open: with `futimens` in a loop during remote truncations, reads became several times slower. The cause was not found |
+| With `futimens` on the reading node, 35 of 3,900 reads of a growing file had zeros | The same truncation, by a SETATTR caller whose reply came before the raise | That reply waits for the raise. If it lowers the size, the release waits for its caller. |
 | The mapping test failed in the default mode too | See "Races in the kernel" | Further opens keep the pages, and a change of size no longer drops them |
 
 On mounts of an unprivileged user, with 16 files at once and in each kernel mode, these gave no wrong answer:
@@ -60,6 +60,20 @@ On mounts of an unprivileged user, with 16 files at once and in each kernel mode
 - 100,000 appends, followed by `sendfile` or `read` (over a million calls).
 
 The runs with `fstat` and with appends were repeated after the change for zeros, and 32,000 rounds of the one with `futimens`.
+
+## Wait cycles
+
+With truncations and appends of one file on two nodes, 4 to 9% of calls took over 1 s. Wrong guess: the timeout of `wait_for_unapplied_replies`. There were three
+cycles, each ended by a timeout of an eighth or a quarter of the lease.
+
+| A release waited for | Which waited for | Change |
+|---|---|---|
+| A refresh thread's guard | The exclusive lock, queued behind that release. Found in the source; its removal alone gained nothing | The guard is taken together with the lock |
+| An unsent LOOKUP reply with a TTL | Its refresh, which needed the exclusive lock | Such a reply gets no TTL |
+| A SETATTR caller, since a sleep within FUSE counted as its truncation | A page or inode lock in its next call, on another mount of the host | A sleep that outlasts an invalidation of the file is not its truncation |
+
+Then none of 1,580 calls took over 1 s. Open: about 1% of rounds still wait 0.5 s for the exclusive lock, when both nodes request it. The wait matches the
+leader's `stall_timeout`, and its cause was not found.
 
 ## The watchdog
 

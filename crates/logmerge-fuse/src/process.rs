@@ -42,6 +42,16 @@ pub fn is_checking_permission(thread_id: u32) -> bool {
     false
 }
 
+/// If the thread is in an uninterruptible sleep, other than to unmap a file's pages, returns a number that differs for each sleep.
+pub fn identify_sleep(thread_id: u32) -> Option<u64> {
+    let count_sleeps = || ThreadStatus::read(thread_id).parse_field("voluntary_ctxt_switches", 10).next();
+    count_sleeps().filter(|count| {
+        ThreadStatistics::read(thread_id).get_field(3) == Some("D")
+            && !read_short_file(thread_id, "wchan").contains("unmap_mapping")
+            && count_sleeps() == Some(*count)
+    })
+}
+
 /// The fields of `/proc/TID/stat` after the name.
 pub struct ThreadStatistics(String);
 

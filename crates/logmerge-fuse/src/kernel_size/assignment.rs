@@ -3,12 +3,33 @@
 use std::time::Instant;
 
 use logmerge_fs::{Attributes, File, InodeNumber, Result};
+use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use super::refresh::{RefreshThreadGuard, SHORT_WAITS_PER_LEASE};
-use crate::dispatch::Context;
+use crate::dispatch::{Context, MountState};
 use crate::notifications::POLL_INTERVAL;
-use crate::process::ProgressProbe;
+use crate::process::{ProgressProbe, identify_sleep};
+
+impl MountState {
+    /// Returns when a release of `inode` is waiting and the thread sleeps in a later system call, which may depend on that
+    /// release. An invalidation locks every page of `inode`, so a truncation's wait for a page cannot outlast it.
+    async fn detect_unrelated_sleep(&self, thread_id: u32, inode: InodeNumber) {
+        let read_sleep_id = async || spawn_blocking(move || identify_sleep(thread_id)).await.ok().flatten();
+        loop {
+            sleep(POLL_INTERVAL).await;
+            if self.sizes.has_waiting_release(inode)
+                && let Some(sleep_id) = read_sleep_id().await
+            {
+                self.page_cache.run_pass(inode, 0, 0).await;
+                sleep(POLL_INTERVAL).await;
+                if read_sleep_id().await == Some(sleep_id) {
+                    return;
+                }
+            }
+        }
+    }
+}
 
 impl Context {
     /// Makes later raises wait until the caller has assigned `assigned_bytes`, and restores `size_bytes` if that is larger.
@@ -90,15 +111,18 @@ impl Context {
         }
         let Some(guard) = guard else { return };
         let (sizes, deadline) = (sizes.clone(), Instant::now() + sizes.lease / 8);
+        let state = self.state.clone();
         tokio::spawn(async move {
             let is_unsent =
                 || sizes.lock_table().unapplied_replies.get(&thread_id).is_some_and(|reply| !reply.is_sent);
             while is_unsent() {
                 sleep(POLL_INTERVAL).await;
             }
-            ProgressProbe::for_truncation(thread_id)
-                .wait_while(POLL_INTERVAL, || Instant::now() < deadline)
-                .await;
+            let probe = ProgressProbe::for_truncation(thread_id);
+            tokio::select! {
+                () = probe.wait_while(POLL_INTERVAL, || Instant::now() < deadline) => {}
+                () = state.detect_unrelated_sleep(thread_id, inode) => {}
+            }
             drop(guard);
         });
     }
@@ -108,14 +132,10 @@ impl Context {
         let (sizes, inode) = (&self.state.sizes, file.inode());
         // Like a fill, this lets a release that has started finish. That may wait for a refresh, which waits for this reply.
         let deadline = Instant::now() + sizes.lease / SHORT_WAITS_PER_LEASE;
-        while Instant::now() < deadline
-            && sizes.lock_table().open_inodes.get(&inode).is_some_and(|open| open.waiting_release_count > 0)
-        {
+        while Instant::now() < deadline && sizes.has_waiting_release(inode) {
             sleep(POLL_INTERVAL).await;
         }
         let mode = self.state.page_cache.prepare_read(inode, 0..0).await;
-        let guard = sizes.register_refresh_thread(inode);
-        file.read_slices(0, 0, mode).await?;
-        Ok(guard)
+        sizes.retain_lock(file, mode).await
     }
 }

@@ -1,7 +1,9 @@
 //! Makes the kernel's size exact before a reply whose result depends on it.
 
+use std::future::poll_fn;
 use std::io;
 use std::os::fd::BorrowedFd;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Instant;
@@ -77,7 +79,26 @@ impl KernelSizes {
         self.lock_table().get_open_inode(inode).waiting_release_count -= 1;
     }
 
-    pub(super) fn register_refresh_thread(self: &Arc<Self>, inode: InodeNumber) -> RefreshThreadGuard {
+    pub(super) fn has_waiting_release(&self, inode: InodeNumber) -> bool {
+        self.lock_table().open_inodes.get(&inode).is_some_and(|open| open.waiting_release_count > 0)
+    }
+
+    /// Locks `file`, and makes the next release wait until the result is dropped.
+    pub(super) async fn retain_lock(
+        self: &Arc<Self>,
+        file: &File,
+        mode: ReadMode,
+    ) -> Result<RefreshThreadGuard> {
+        let mut read = pin!(file.read_slices(0, 0, mode));
+        // No guard exists between polls, because the grant may depend on a release by this node.
+        poll_fn(|context| {
+            let guard = self.register_refresh_thread(file.inode());
+            read.as_mut().poll(context).map_ok(|_| guard)
+        })
+        .await
+    }
+
+    fn register_refresh_thread(self: &Arc<Self>, inode: InodeNumber) -> RefreshThreadGuard {
         let mut table = self.lock_table();
         table.get_open_inode(inode).refresh_thread_count += 1;
         self.refresh_count.fetch_add(1, Ordering::Relaxed);
@@ -114,6 +135,10 @@ impl Context {
         loop {
             let phase = sizes.watchdog.get_phase();
             sizes.raise_size(inode, size_bytes).await;
+            if sizes.get_max_bytes(inode) > size_bytes {
+                // A reply with a TTL would block the revocation behind which the refresh's lock request is queued.
+                self.state.metadata_cache.confirm_reply(self.thread_id());
+            }
             self.lower_size(file, size_bytes).await?;
             if sizes.watchdog.get_phase() == phase {
                 return Ok(());
@@ -182,12 +207,9 @@ impl Context {
         let (mut threads, mut delay) = (JoinSet::new(), POLL_INTERVAL);
         loop {
             let (state, file, thread_id) = (self.state.clone(), file.clone(), self.thread_id());
-            let guard = state.sizes.register_refresh_thread(file.inode());
             // The inner task outlives `threads`.
             let task = tokio::spawn(async move {
-                let _guard = guard;
-                // The next release now invalidates pages, and so waits for the guard.
-                file.read_slices(0, 0, ReadMode::CachedPages).await?;
+                let _guard = state.sizes.retain_lock(&file, ReadMode::CachedPages).await?;
                 state.with_kernel_inode(file.inode(), thread_id, update_kernel_size).await
             });
             threads.spawn(task);

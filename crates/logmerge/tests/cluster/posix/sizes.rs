@@ -101,6 +101,33 @@ fn concurrent_futimens_does_not_hide_a_remote_size_change() {
     check_remote_size_changes(1, |file| file.set_modified(std::time::UNIX_EPOCH).unwrap());
 }
 
+/// The timeouts that end a wait cycle between a release and a size change are at least 1/8 of the lease.
+#[test]
+fn truncations_and_appends_on_two_nodes_wait_for_no_timeout() {
+    run_in_each_kernel_mode("--set lease=40s", |_, [first, second, _]| {
+        let paths = [first, first, first, first, second, second].map(|mount| mount.join("file"));
+        let files = paths.clone().map(open_read_write);
+        for round in 0..get_round_count(500) / 4 {
+            let start_time = std::time::Instant::now();
+            super::run_threads(files.len(), |index| {
+                let value = (round * files.len() + index) * 7919;
+                std::thread::sleep(std::time::Duration::from_micros(value as u64 % 4000));
+                match (index, round % 2) {
+                    (0, _) | (5, 0) => files[index].set_len(value as u64 % 9000).unwrap(),
+                    (1, 0) | (3, 1) => drop(fs::metadata(&paths[index]).unwrap()),
+                    (2 | 3, _) => drop(read_with_sendfile(&files[index], 0, MAX_READ_BYTES).unwrap()),
+                    _ => {
+                        let mut appender = File::options().append(true).open(&paths[index]).unwrap();
+                        appender.write_all(&vec![1; 1 + value % 3000]).unwrap()
+                    }
+                }
+            });
+            let elapsed = start_time.elapsed();
+            assert!(elapsed.as_secs() < 5, "round={round}, elapsed={elapsed:?}");
+        }
+    });
+}
+
 #[test]
 fn write_only_descriptor_seeks_to_the_true_end_during_concurrent_fstat() {
     run_in_each_kernel_mode("", |_, [first, second, _]| {
