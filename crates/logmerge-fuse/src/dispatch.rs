@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::task::Waker;
 
-use fuser::{Errno, Request, RequestId};
+use fuser::{Errno, FileHandle, Request, RequestId};
 use logmerge_fs::{Caller, Directory, Error, FileSystem, Result};
 use logmerge_runtime::{Counter, HashMap, HashSet, poll_woken_futures, spawn_when_woken};
 use parking_lot::Mutex;
@@ -75,6 +75,8 @@ pub struct MountState {
     pub has_direct_io_mmap: AtomicBool,
     pub is_closing: AtomicBool,
     pub files: HandleTable<OpenFile>,
+    /// The handle from each thread's last OPEN, while it is in `files`.
+    pub last_opened_handles: Mutex<HashMap<u32, FileHandle>>,
     pub directories: HandleTable<Arc<Directory>>,
     pub page_cache: Arc<KernelPageCache>,
     pub sizes: Arc<KernelSizes>,
@@ -125,6 +127,7 @@ impl MountState {
             has_direct_io_mmap: AtomicBool::new(false),
             is_closing: AtomicBool::new(false),
             files: HandleTable::new(),
+            last_opened_handles: Mutex::default(),
             directories: HandleTable::new(),
             page_cache: Arc::new(KernelPageCache::new(file_system.environment())),
             sizes: Arc::new(KernelSizes::new(watchdog.clone(), lease)),

@@ -14,8 +14,8 @@ const MAX_BACKGROUND_REQUESTS: u16 = 4096;
 
 impl MountState {
     pub fn negotiate_features(&self, config: &mut KernelConfig) -> io::Result<()> {
-        let mut features = InitFlags::FUSE_ATOMIC_O_TRUNC
-            | InitFlags::FUSE_FLOCK_LOCKS
+        // `FUSE_ATOMIC_O_TRUNC` is off: after OPEN, the kernel can still refuse the truncation, as with `ETXTBSY`.
+        let mut features = InitFlags::FUSE_FLOCK_LOCKS
             | InitFlags::FUSE_DO_READDIRPLUS
             | InitFlags::FUSE_READDIRPLUS_AUTO
             | InitFlags::FUSE_PARALLEL_DIROPS

@@ -1,5 +1,6 @@
 //! Open files: the choice between direct I/O and the page cache, and the requests that take a file handle.
 
+use std::collections::hash_map::Entry;
 use std::ffi::OsStr;
 use std::sync::atomic::Ordering;
 
@@ -19,6 +20,7 @@ pub struct OpenFile {
     uses_page_cache: bool,
     _mappable_handle: Option<MappableHandle>,
     size_handle: SizeHandle,
+    opener_thread_id: u32,
 }
 
 pub type OpenReply = (FileHandle, FopenFlags);
@@ -32,14 +34,8 @@ impl Context {
         self.state.files.inspect(handle, |open_file| open_file.file.with_caller(self.file_system.caller()))
     }
 
-    /// `emptied_at` is set if the kernel makes the size 0 after the reply. It is the count of announcements before the
-    /// file was created or truncated.
-    pub async fn register_file(
-        &self,
-        file: File,
-        flags: OpenFlags,
-        emptied_at: Option<u64>,
-    ) -> Result<OpenReply> {
+    /// `resets_size` is set if the kernel may make the size 0 after the reply.
+    pub async fn register_file(&self, file: File, flags: OpenFlags, resets_size: bool) -> Result<OpenReply> {
         let state = &self.state;
         // The page cache would place an append at the size that the kernel last saw. A write-only file
         // cannot be mapped, so it needs no pages.
@@ -62,15 +58,15 @@ impl Context {
             watched_bytes = file.watch_size().await?;
             state.sizes.raise_size(file.inode(), watched_bytes).await;
         }
-        if let Some(announcement_count) = emptied_at {
-            self.prepare_empty_size(file.inode(), announcement_count, watched_bytes).await;
+        if resets_size {
+            self.prepare_empty_size(file.inode(), 0, watched_bytes).await;
         } else if flags.acc_mode() != OpenAccMode::O_RDONLY && state.sizes.may_be_unbounded(file.inode()) {
             Box::pin(self.restore_size(&file)).await?;
         }
         let mut reply_flags = FopenFlags::empty();
         reply_flags.set(FopenFlags::FOPEN_DIRECT_IO, !uses_page_cache);
         // Two threads that drop a page at once can leave it in a TLB after one of them has returned.
-        if file.has_cached_pages() {
+        if file.has_cached_pages() && !has_flag(flags, libc::O_TRUNC) {
             reply_flags.insert(FopenFlags::FOPEN_KEEP_CACHE);
             state.page_cache.record_fill(file.inode(), fence_count);
         }
@@ -84,6 +80,7 @@ impl Context {
                 uses_page_cache,
                 _mappable_handle: mappable_handle,
                 size_handle,
+                opener_thread_id: self.thread_id(),
             }),
             reply_flags,
         ))
@@ -120,18 +117,21 @@ impl Context {
         }
     }
 
-    pub async fn open_file(
-        &self,
-        inode: InodeNumber,
-        flags: OpenFlags,
-        clear_setid: bool,
-    ) -> Result<OpenReply> {
+    pub async fn open_file(&self, inode: InodeNumber, flags: OpenFlags) -> Result<OpenReply> {
         let file = self.file_system.open(inode).await?;
         // A `chown` since the lookup has not notified this node.
         self.refresh_permissions(&self.file_system.get_attributes(inode).await?, true).await;
-        let emptied_at = has_flag(flags, libc::O_TRUNC).then(|| self.state.sizes.count_announcements(inode));
-        truncate_on_open(&file, flags, clear_setid).await?;
-        self.register_file(file, flags, emptied_at).await
+        let reply = self.register_file(file, flags, false).await?;
+        self.state.last_opened_handles.lock().insert(self.thread_id(), reply.0);
+        Ok(reply)
+    }
+
+    /// The kernel completes `O_TRUNC` with a SETATTR that has no handle. Returns the handle that must fail if a fence
+    /// discards that truncation: the one that the caller opened last, if it is of `inode`.
+    pub fn take_truncating_file(&self, inode: InodeNumber) -> Option<File> {
+        let handle = self.state.last_opened_handles.lock().remove(&self.thread_id())?;
+        let file = self.get_file(handle).ok()?;
+        (file.inode() == inode && file.check_usable().is_ok()).then_some(file)
     }
 
     /// The kernel sends CREATE after a lookup that found nothing, and checks no permission on the result. If the
@@ -158,7 +158,7 @@ impl Context {
                 self.file_system.create(parent, name, options).await.map_err(convert_conflict)?;
             // The size of a new file matters only if it is readable.
             let is_readable = flags.acc_mode() != OpenAccMode::O_WRONLY;
-            return Ok((attributes, self.register_file(file, flags, is_readable.then_some(0)).await?));
+            return Ok((attributes, self.register_file(file, flags, is_readable).await?));
         }
         // If the name is now a symlink or a special file, only the kernel can open it, so `ESTALE` must reach it.
         self.state.retries.finish_retry(self.thread_id());
@@ -177,11 +177,17 @@ impl Context {
             }
             attributes = truncate_on_open(&file, flags, clear_setid).await?.unwrap_or(attributes);
         }
-        Ok((attributes, self.register_file(file, flags, Some(0)).await?))
+        Ok((attributes, self.register_file(file, flags, true).await?))
     }
 
     pub async fn close_file(&self, handle: FileHandle) -> Result<()> {
         let open_file = self.state.files.remove(handle).ok_or(Error::from_errno(libc::EBADF))?;
+        if let Entry::Occupied(entry) =
+            self.state.last_opened_handles.lock().entry(open_file.opener_thread_id)
+            && *entry.get() == handle
+        {
+            entry.remove();
+        }
         open_file.file.unlock_all().await
     }
 

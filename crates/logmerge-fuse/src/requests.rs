@@ -139,9 +139,14 @@ impl Filesystem for Adapter {
         let changes = to_attribute_changes(changes, clear_setid);
         self.respond(request, reply, send_attributes, |context| async move {
             context.check_owner(to_inode(inode), &changes).await?;
+            let file = match handle {
+                Some(handle) => Some(context.get_file(handle)?),
+                None if changes.size_bytes == Some(0) => context.take_truncating_file(to_inode(inode)),
+                None => None,
+            };
             let set_attributes = async {
-                match handle {
-                    Some(handle) => context.get_file(handle)?.set_attributes(changes).await,
+                match &file {
+                    Some(file) => file.set_attributes(changes).await,
                     None => context.file_system.set_attributes(to_inode(inode), changes).await,
                 }
             };
@@ -279,9 +284,16 @@ impl Filesystem for Adapter {
         });
     }
 
-    fn open(&self, request: &Request, inode: INodeNo, flags: OpenFlags, clear_setid: bool, reply: ReplyOpen) {
+    fn open(
+        &self,
+        request: &Request,
+        inode: INodeNo,
+        flags: OpenFlags,
+        _clear_setid: bool,
+        reply: ReplyOpen,
+    ) {
         self.respond(request, reply, send_opened, |context| async move {
-            context.open_file(to_inode(inode), flags, clear_setid).await
+            context.open_file(to_inode(inode), flags).await
         });
     }
 
@@ -328,7 +340,7 @@ impl Filesystem for Adapter {
             let options = context.build_file_options(to_inode(parent), mode, owner).await?;
             let (file, attributes) = context.file_system.create_unnamed(to_inode(parent), options).await?;
             context.state.permissions.record_reply(&attributes);
-            Ok((attributes, context.register_file(file, flags, None).await?))
+            Ok((attributes, context.register_file(file, flags, false).await?))
         });
     }
 

@@ -23,3 +23,17 @@ fn fsync_reports_a_change_that_an_exited_thread_lost() {
         unrelated.sync_all().unwrap();
     });
 }
+
+#[test]
+fn descriptor_fails_after_the_truncation_of_its_open_is_lost() {
+    run_in_each_kernel_mode("--set lease=3s --set commit_interval=1h", |cluster, [fenced, other, _]| {
+        cluster.run_script("echo old > mnt/0/file; sync mnt/0");
+        let truncated = File::create(fenced.join("file")).unwrap();
+        cluster.send_signal("mount-0", Signal::STOP);
+        let contents = fs::read(other.join("file"));
+        cluster.send_signal("mount-0", Signal::CONT);
+        assert_eq!(contents.unwrap(), b"old\n");
+        assert_eq!(fs::read(fenced.join("file")).unwrap(), b"old\n");
+        assert_eq!(rustix::io::write(&truncated, b"x"), Err(rustix::io::Errno::IO));
+    });
+}

@@ -1,5 +1,10 @@
 //! Unmodified programs whose steps run on different nodes.
 
+use std::process::Command;
+
+use rustix::fs::{Mode, OFlags};
+use rustix::io::Errno;
+
 use super::run_in_each_kernel_mode;
 
 const SOURCE_DIRECTORY: &str = env!("CARGO_MANIFEST_DIR");
@@ -79,4 +84,17 @@ fn sqlite_with_a_rollback_journal_serializes_writers_on_two_nodes() {
 #[test]
 fn sqlite_with_a_write_ahead_log_serializes_writers_on_one_node() {
     check_sqlite_writers("wal", "mnt/1 mnt/1");
+}
+
+#[test]
+fn refused_truncation_leaves_a_running_program_intact() {
+    run_in_each_kernel_mode("", |cluster, [mount, ..]| {
+        cluster.run_script("cp /bin/sleep mnt/0/sleep");
+        let mut program = Command::new(mount.join("sleep")).arg("600").spawn().unwrap();
+        let result = rustix::fs::open(mount.join("sleep"), OFlags::RDONLY | OFlags::TRUNC, Mode::empty());
+        program.kill().unwrap();
+        program.wait().unwrap();
+        assert_eq!(result.err(), Some(Errno::TXTBSY));
+        cluster.run_script("cmp /bin/sleep mnt/1/sleep");
+    });
 }
