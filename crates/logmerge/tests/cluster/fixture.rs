@@ -127,8 +127,32 @@ impl Cluster {
         Pid::from_raw(text.trim().parse().unwrap()).unwrap()
     }
 
+    /// Waits until SIGSTOP has taken effect: every thread runs on until one has been scheduled to handle that signal.
     pub fn send_signal(&self, node: &str, signal: Signal) {
-        kill_process(self.get_process_id(node), signal).unwrap();
+        let process_id = self.get_process_id(node);
+        kill_process(process_id, signal).unwrap();
+        if signal == Signal::STOP {
+            let status_path = format!("/proc/{process_id}/status");
+            wait_until(|| std::fs::read_to_string(&status_path).unwrap().contains("State:\tT"));
+        }
+    }
+
+    /// Runs `logmerge umount` and waits for the mount's process to exit, whatever parallel tests have inherited.
+    #[track_caller]
+    pub fn stop_mount(&self, index: usize) {
+        // Another test's child has copies of this process's descriptors until its `execve` returns.
+        wait_until(|| {
+            let output = self.create_command(&format!("umount mnt/{index}/")).output().unwrap();
+            let message = String::from_utf8_lossy(&output.stderr);
+            assert!(output.status.success() || message.contains("busy"), "{message}");
+            if message.contains("another mount namespace") {
+                // Removing a mount point detaches its mounts in every namespace.
+                self.run_script(&format!(
+                    "rmdir mnt/{index}; mkdir mnt/{index}; flock mount-{index}/pid true"
+                ));
+            }
+            output.status.success()
+        });
     }
 
     pub fn list_nodes(&self) -> Vec<String> {

@@ -6,6 +6,7 @@ use std::process::{Command, Stdio};
 use rustix::process::Signal;
 
 use crate::fixture::{Cluster, wait_until};
+use crate::posix::run_as_root;
 
 /// Nothing commits unless the test causes it.
 const NO_TIMER_COMMITS: &str = "--set commit_interval=1h";
@@ -73,7 +74,7 @@ fn umount_refuses_a_busy_mount_and_returns_after_the_commit() {
     cluster.assert_command_fails("umount mnt/0", "busy");
     drop(open_file);
     cluster.run_script("echo uncommitted > mnt/0/file");
-    cluster.run_command("umount mnt/0/");
+    cluster.stop_mount(0);
     assert_eq!(cluster.get_status_number("clients"), 1);
     assert_eq!(cluster.run_script("ls -A mnt/0; cat mnt/1/file"), "uncommitted\n");
 
@@ -81,6 +82,22 @@ fn umount_refuses_a_busy_mount_and_returns_after_the_commit() {
     wait_until(|| cluster.get_path("mnt/1/file").metadata().is_err());
     cluster.run_command("umount mnt/1");
     assert_eq!(cluster.run_script("ls -A mnt/1"), "");
+}
+
+#[test]
+fn umount_returns_while_a_bind_mount_remains() {
+    run_as_root(|| {
+        let cluster = Cluster::start(NO_TIMER_COMMITS);
+        let contents = cluster.run_script(&format!(
+            r#"mkdir bound; mount --bind mnt/0 bound; trap "umount bound" EXIT
+            echo before > mnt/0/file
+            timeout 60 "{}" umount mnt/0
+            echo after >> bound/file
+            ls -A mnt/0; cat mnt/1/file"#,
+            env!("CARGO_BIN_EXE_logmerge")
+        ));
+        assert_eq!(contents, "before\nafter\n");
+    });
 }
 
 #[test]

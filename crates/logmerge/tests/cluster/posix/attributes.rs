@@ -19,7 +19,7 @@ const CLOCK_SKEW_VARIABLES: [(&str, &str); 3] = [
 #[test]
 fn derived_file_is_newer_than_its_input_despite_clock_skew() {
     run_in_each_kernel_mode("", |cluster, mounts| {
-        cluster.run_command("umount mnt/0");
+        cluster.stop_mount(0);
         cluster.restart_nodes(&CLOCK_SKEW_VARIABLES);
         cluster.run_script("touch mnt/2/touched; echo input > mnt/0/input; cp mnt/1/input mnt/1/copied");
         cluster.run_script("test -e mnt/2/copied; touch mnt/2/touched");

@@ -51,7 +51,7 @@ fn run_threads<T: Send>(thread_count: usize, function: impl Fn(usize) -> T + Syn
 }
 
 /// Runs `test` as root. For another user, that repeats the current test through `sudo`.
-fn run_as_root(test: impl FnOnce()) {
+pub fn run_as_root(test: impl FnOnce()) {
     if rustix::process::geteuid().is_root() {
         return test();
     }

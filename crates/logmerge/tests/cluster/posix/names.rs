@@ -104,7 +104,7 @@ fn large_listing_is_independent_of_the_tmpdir_of_its_mount() {
     run_in_each_kernel_mode("--mount-option --fuse-threads=1", |cluster, [creator, lister, _]| {
         (0..6000).for_each(|number| drop(File::create(creator.join(format!("{number:0250}"))).unwrap()));
         for temporary_directory in [cluster.get_path("missing"), lister.clone()] {
-            cluster.run_command("umount mnt/1");
+            cluster.stop_mount(1);
             cluster.restart_nodes(&[("TMPDIR", temporary_directory.to_str().unwrap())]);
             let mut directory = rustix::fs::Dir::new(File::open(lister).unwrap()).unwrap();
             let entries: Vec<_> = directory.by_ref().map(Result::unwrap).collect();

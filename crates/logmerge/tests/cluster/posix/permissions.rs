@@ -94,7 +94,7 @@ fn owner_check_follows_a_remote_chown() {
 
 /// Restarts `mnt/1` without the capabilities that let a process bypass permissions.
 pub fn remount_without_dac_capabilities(cluster: &Cluster) {
-    cluster.run_command("umount mnt/1");
+    cluster.stop_mount(1);
     run_threads(1, |_| {
         for capability in [CapabilitySet::DAC_READ_SEARCH, CapabilitySet::DAC_OVERRIDE] {
             rustix::thread::remove_capability_from_bounding_set(capability).unwrap();
