@@ -114,4 +114,4 @@ What it cannot do:
 - **Padding.** A cached read takes a reference to the last page and then reads `i_size`. If the page is dropped and the size raised in between, it returns zeros. A raise
   waits for the thread that last read that page, but a thread that found it cached is unknown. Not observed.
 - **`O_TRUNC`** sets the size to 0 a second time, under the inode's lock and without a request. A raise is lost if it comes while the caller waits for that lock, until
-  the next announcement or attribute reply. Not observed.
+  the next announcement or attribute reply. Not observed, and gone with `FUSE_ATOMIC_O_TRUNC` ([intermittent failures](intermittent-failures.md)).

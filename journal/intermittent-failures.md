@@ -1,0 +1,37 @@
+# Intermittent failures of the cluster tests
+
+Three tests had each failed once under load. Two copies of the test binary (12 and 41 threads) ran beside a simulation sweep and two
+`faults run`, at a load average near 120 on 32 cores. Five passes showed four causes, three of them in the product.
+
+## A refused open truncated the file
+
+pjdfstest's `open::etxtbsy` opened a running program successfully. With `FUSE_ATOMIC_O_TRUNC` the mount truncates during OPEN, but for
+`O_RDONLY | O_TRUNC` the kernel asks for write access only afterwards. By hand: `ETXTBSY`, a size of 0, and SIGBUS for the program. So
+the test destroyed its file in every run, and noticed only if the program died before the kernel's check.
+
+| Option | Result |
+|---|---|
+| Refuse in OPEN while a handle opened for execution exists | Not built. RELEASE is asynchronous, so a program that has exited could still count |
+| Probe with a second open for writing | Not built. It repeats one of the kernel's late checks; a security module's is another |
+| Leave the feature off | Chosen. `O_TRUNC` of an existing file costs one more request, a SETATTR. Creating a file costs the same |
+
+That SETATTR has no handle, and a descriptor must fail if a fence discards its truncation, or it would write over the old contents. So
+a truncation to 0 by path is attributed to the handle that its thread opened last, if that is of the same inode. A later `truncate(path, 0)`
+looks the same, so losing it fails that descriptor too.
+
+## `logmerge umount` waited for a process that had no reason to exit
+
+The first guess was a descriptor inherited by another test's child. The stacks showed `umount` in `flock` and the mount's process idle.
+A new mount namespace, here that of `faults run`, copies every mount, and the connection lasts until the last copy is gone. A bind mount
+does the same. `umount` now waits only if inotify has reported `IN_UNMOUNT`, which the kernel sends when it shuts the file system down.
+Tests that restart a mount remove the mount point in that case, which detaches the copies.
+
+## `logmerge umount` of a mount that had just been killed
+
+A request that is queued when the watchdog exits fails with `ECONNABORTED`. Only `ENOTCONN` was taken for a dead process.
+
+## SIGSTOP is asynchronous
+
+Two fence tests found a change that should have been lost. The suspect was the commit that a path walk starts early, but in neither test
+does another mount walk a path before the pause. `kill` returns before any thread has stopped: under this load, the process ran on for
+11 ms at p99 and 20 ms at most (500 signals). That is enough to answer a revocation with a commit. The fixture now waits for state `T`.
