@@ -42,7 +42,8 @@ The search found no unused public item, and no dependency against the order of t
 ## Second review
 
 A model read the change from f3d0925 to 8629738, about 13,400 added lines: all of its source and journal, but of its test files only the names,
-comments and removed lines. It had written part of that change. It found no wrong answer. A search for repeated runs of six or more lines gave ten pairs:
+comments and removed lines. It had written part of that change. It found no wrong answer, though tests
+found three in the same code: `O_TRUNC` of a running program, `lseek` past the lease, and zeros in legacy mode. A search for repeated runs of six or more lines gave ten pairs:
 nine match only in shape, and one is a trait signature. The repetitions below were too short for it.
 
 | Finding | Change |
@@ -57,7 +58,8 @@ nine match only in shape, and one is a trait signature. The repetitions below we
 
 Left as it is:
 
-- **The leaf encoding and the session messages changed under version 1**, so an older node or data directory is not refused by its version.
+- **The leaf encoding changed under format version 1.** On a small cluster made by f3d0925, with no Raft snapshot, the new servers started and the mount
+  exited with `corrupt block`. The protocol version had the same defect, and is now 2.
 - **Two tables with two generations**, in `permission_refresh` and `kernel_size`. The first also holds link counts. One table would save a mutex for each
   attribute reply, but would change the order of locks in code whose races take thousands of rounds to show.
 - **Work added to frequent requests.** A read-only OPEN runs three client operations instead of one. Each LOOKUP copies its name under a mutex. A thread's
