@@ -52,6 +52,7 @@ Opening, reading and closing a small file sends no notification (`strace`).
 | A reader that resumed after an idle period got zeros in 329 of 34,319 calls | Inferred: the thread that lowers the size waits in `truncate_pagecache` for the locked page. That page is dropped and read again after the next append, and the thread zeros the new one past the old size | A release waits for those threads, and the mount changes an open file's size before any other thread's attribute reply can. Then 0 of 67,720 |
 | With `futimens` on the reading node, 35 of 3,900 reads of a growing file had zeros | The same truncation, by a SETATTR caller whose reply came before the raise | That reply waits for the raise. If it lowers the size, the release waits for its caller. |
 | The mapping test failed in the default mode too | See "Races in the kernel" | Further opens keep the pages, and a change of size no longer drops them |
+| Legacy mode: after a `pwrite` past the end raced a remote append, `sendfile` returned zeros in 8 of 12,056 checks | Inferred: the write zeros the cached page from a size that it read before the append | Such a write drops the pages from the smallest size since the previous write. Then 0 of 10,994 |
 
 On mounts of an unprivileged user, with 16 files at once and in each kernel mode, these gave no wrong answer:
 
@@ -74,6 +75,9 @@ cycles, each ended by a timeout of an eighth or a quarter of the lease.
 
 Then none of 1,580 calls took over 1 s. Open: about 1% of rounds still wait 0.5 s for the exclusive lock, when both nodes request it. The wait matches the
 leader's `stall_timeout`, and its cause was not found.
+
+Also open, in legacy mode: with `pwrite` past the end during remote truncations, about half of the 15 s runs have a stall of over 2 s, and the mount logs "the kernel
+keeps an outdated size". Inferred: the write sets `FUSE_I_SIZE_UNSTABLE` and waits for a page whose READ waits for a refresh. No call failed.
 
 ## The watchdog
 

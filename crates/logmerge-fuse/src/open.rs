@@ -248,6 +248,7 @@ impl Context {
             };
             let true_offset =
                 Box::pin(page_cache.write_through(file.inode(), offset..offset + length, write)).await?;
+            sizes.drop_zeroed_pages(file.inode(), offset).await;
             if true_offset != offset {
                 // The pages have the data at the wrong offset, and one of them may be locked until the reply.
                 tokio::spawn(page_cache.clone().invalidate_inode(file.inode()));

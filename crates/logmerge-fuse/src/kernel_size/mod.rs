@@ -28,7 +28,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
 use self::table::{OpenInode, SizeTable};
-use crate::notifications::{POLL_INTERVAL, raise_size, run_until_blocked};
+use crate::notifications::{POLL_INTERVAL, drop_pages, raise_size, run_until_blocked};
 use crate::process::ProgressProbe;
 use crate::watchdog::Watchdog;
 
@@ -188,7 +188,26 @@ impl KernelSizes {
         table.unapplied_replies.remove(&thread_id);
         let open_inode = table.get_open_inode(inode);
         open_inode.bounds.raise_size(end_offset);
+        open_inode.bounds.recent_min_bytes = open_inode.bounds.min_bytes;
         open_inode.slot_index.is_some()
+    }
+
+    /// Called for a WRITE through the page cache. The kernel has zeroed its pages from a size that it read earlier up to
+    /// `offset`, where another node may have appended meanwhile.
+    pub async fn drop_zeroed_pages(&self, inode: InodeNumber, offset: u64) {
+        let start_offset = match self.lock_table().get_open_inode(inode) {
+            open if open.has_read_pages && open.announcement_count > 0 => open.bounds.recent_min_bytes,
+            _ => return,
+        };
+        if start_offset < offset {
+            // Leaves the FUSE thread, whose scheduling policy a new thread would inherit.
+            tokio::task::yield_now().await;
+            let (watchdog, length) = (self.watchdog.clone(), offset - start_offset);
+            Box::pin(run_until_blocked(move || {
+                drop_pages(watchdog.device().as_fd(), inode, start_offset, length)
+            }))
+            .await;
+        }
     }
 
     /// Called at the start of a READ that fills pages.

@@ -18,11 +18,13 @@ pub struct SizeBounds {
     pub max_bytes: u64,
     /// The largest size that was added since the last refresh started.
     pub recent_max_bytes: u64,
+    /// The smallest size since the last write or allocation.
+    pub recent_min_bytes: u64,
 }
 
 impl Default for SizeBounds {
     fn default() -> Self {
-        Self { min_bytes: u64::MAX, max_bytes: 0, recent_max_bytes: 0 }
+        Self { min_bytes: u64::MAX, max_bytes: 0, recent_max_bytes: 0, recent_min_bytes: u64::MAX }
     }
 }
 
@@ -30,6 +32,7 @@ impl SizeBounds {
     /// The kernel may set this size.
     pub fn add_size(&mut self, size_bytes: u64) {
         self.min_bytes = self.min_bytes.min(size_bytes);
+        self.recent_min_bytes = self.recent_min_bytes.min(size_bytes);
         self.max_bytes = self.max_bytes.max(size_bytes);
         self.recent_max_bytes = self.recent_max_bytes.max(size_bytes);
     }

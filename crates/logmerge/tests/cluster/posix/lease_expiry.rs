@@ -127,14 +127,14 @@ fn append_during_a_server_outage_completes_under_a_file_size_limit() {
     run_in_each_kernel_mode("--set lease=2s", |cluster, [first, second, _]| {
         let mut log = File::options().append(true).create(true).open(first.join("log")).unwrap();
         let _reader = File::open(first.join("log")).unwrap();
-        log.write_all(b"first\n").unwrap();
-        log.sync_all().unwrap();
+        // The first `echo` also calls `fstat`, which would wait for the end of the outage.
         let mut shell = std::process::Command::new("bash")
-            .args(["-c", "ulimit -f 1024; read line; echo $line"])
+            .args(["-c", "ulimit -f 1024; echo first; read line; echo $line"])
             .stdin(std::process::Stdio::piped())
             .stdout(log.try_clone().unwrap())
             .spawn()
             .unwrap();
+        wait_until(|| fs::read(second.join("log")).unwrap() == b"first\n");
         let signal_servers =
             |signal| (0..3).for_each(|index| cluster.send_signal(&format!("server-{index}"), signal));
         signal_servers(Signal::STOP);

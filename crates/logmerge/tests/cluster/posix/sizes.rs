@@ -129,6 +129,34 @@ fn truncations_and_appends_on_two_nodes_wait_for_no_timeout() {
 }
 
 #[test]
+fn write_past_the_end_leaves_no_cached_zeros_over_a_remote_append() {
+    run_in_each_kernel_mode("", |_, [first, second, _]| {
+        super::run_threads(8, |file_index| {
+            let name = file_index.to_string();
+            let local = open_read_write(first.join(&name));
+            let remote = File::options().read(true).append(true).open(second.join(&name)).unwrap();
+            let mut size = 0;
+            for round in 0..get_round_count(500) {
+                super::run_threads(5, |index| {
+                    let delay_micros = (round * 7919 * (index + 1) + file_index * 613) % 4000;
+                    std::thread::sleep(std::time::Duration::from_micros(delay_micros as u64));
+                    match index {
+                        0 => local.write_all_at(&[2], size + 1000).unwrap(),
+                        1 | 2 => (&remote).write_all(&[1; 100]).unwrap(),
+                        _ => {
+                            drop(read_with_sendfile(&local, size.saturating_sub(1), MAX_READ_BYTES).unwrap())
+                        }
+                    }
+                });
+                let contents = read_with_sendfile(&local, size, MAX_READ_BYTES).unwrap();
+                assert!(contents == read_with_pread(&remote, size, MAX_READ_BYTES), "round={round}");
+                size += contents.len() as u64;
+            }
+        });
+    });
+}
+
+#[test]
 fn write_only_descriptor_seeks_to_the_true_end_during_concurrent_fstat() {
     run_in_each_kernel_mode("", |_, [first, second, _]| {
         let [remote, local] = [first, second].map(|mount| File::create(mount.join("file")).unwrap());
