@@ -100,7 +100,9 @@ refuses `ERESTARTSYS`.
 
 The watchdog used to skip a file during an `lseek(SEEK_END)`, whose caller would return the unbounded size. A mount that stopped there kept the old size for the
 whole outage, in 10 of 72 attempts. Now the watchdog raises it regardless, and the mount repeats the synchronization if the watchdog has run meanwhile.
-A stop between that check and the reply remains.
+With that check alone, `lseek` returned the unbounded size after 2 of about 75 stops. So the reply's `error` field is now written from the shared memory, where the
+watchdog makes it invalid. The kernel refuses an outdated reply, and the mount repeats it. This costs a second write for each GETATTR with a handle, since `fuser` must reply too.
+In 120 stops there was no wrong size. The kernel refused 1 reply in 90 of them, and 60 in the 30 that had a delay of 3 ms before the write.
 
 What it cannot do:
 

@@ -116,12 +116,18 @@ impl Filesystem for Adapter {
     fn getattr(&self, request: &Request, inode: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
         let (cache, thread_id, request_id) =
             (self.0.metadata_cache.clone(), request.pid(), request.request_id());
-        let send = move |reply, attributes| cache.send_attributes(thread_id, request_id, reply, &attributes);
+        let send = move |reply, attributes| match handle {
+            // `fuser` requires a reply, and would log that the kernel refuses it as a duplicate.
+            Some(_) => tracing::dispatcher::with_default(&tracing::Dispatch::none(), || {
+                send_attributes(reply, attributes)
+            }),
+            None => cache.send_attributes(thread_id, request_id, reply, &attributes),
+        };
         self.respond(request, reply, send, |context| async move {
             let attributes =
                 context.protect_link_count(context.get_attributes(to_inode(inode)).await?, true).await;
             if let Some(handle) = handle {
-                context.synchronize_size(&context.get_file(handle)?, attributes.size_bytes).await?;
+                context.send_exact_size(request_id, &context.get_file(handle)?, &attributes).await?;
             }
             Ok(attributes)
         });

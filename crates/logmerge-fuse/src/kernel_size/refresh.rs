@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Instant;
 
+use fuser::RequestId;
 use logmerge_fs::{Attributes, Error, File, InodeNumber, ReadMode, Result};
 use rustix::fs::{AtFlags, StatxFlags};
 use tokio::task::JoinSet;
@@ -127,9 +128,26 @@ impl Context {
         }
     }
 
-    /// Gives the kernel a size that `file` has had since `size_bytes` was read. The watchdog leaves it unchanged for at
-    /// least 1/40 of the lease after the return.
-    pub async fn synchronize_size(&self, file: &File, size_bytes: u64) -> Result<()> {
+    /// Answers a GETATTR whose caller then uses the kernel's size. The watchdog leaves that size unchanged for at least 1/40
+    /// of the lease after the reply, wherever this process is stopped.
+    pub async fn send_exact_size(
+        &self,
+        request_id: RequestId,
+        file: &File,
+        attributes: &Attributes,
+    ) -> Result<()> {
+        let state = &self.state;
+        loop {
+            let error =
+                state.watchdog.get_reply_error(self.synchronize_size(file, attributes.size_bytes).await?);
+            if state.metadata_cache.try_send_attributes(self.thread_id(), request_id, attributes, error) {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Gives the kernel a size that `file` has had since `size_bytes` was read. Returns the watchdog's phase at that time.
+    pub async fn synchronize_size(&self, file: &File, size_bytes: u64) -> Result<u64> {
         let (sizes, inode) = (&self.state.sizes, file.inode());
         let _handle = sizes.add_handle(&mut sizes.lock_table(), inode);
         loop {
@@ -141,7 +159,7 @@ impl Context {
             }
             self.lower_size(file, size_bytes).await?;
             if sizes.watchdog.get_phase() == phase {
-                return Ok(());
+                return Ok(phase);
             }
         }
     }

@@ -5,11 +5,11 @@
 //! and the kernel then refuses the thread's own reply as a duplicate.
 
 use std::cell::RefCell;
-use std::os::fd::BorrowedFd;
+use std::os::fd::{AsRawFd, BorrowedFd};
 use std::sync::Once;
-use std::sync::atomic::{AtomicPtr, Ordering};
+use std::sync::atomic::{AtomicPtr, AtomicU32, Ordering};
 use std::time::Duration;
-use std::{mem, ptr};
+use std::{io, mem, ptr};
 
 use fuser::RequestId;
 use logmerge_fs::Attributes;
@@ -21,10 +21,38 @@ use crate::open::OpenReply;
 
 const CREATE_REPLY_BYTES: usize = 160;
 
-/// An encoded reply whose TTLs are 0. `fuser` cannot send one from a signal handler.
-pub struct UncachedReply(SmallVec<[u8; CREATE_REPLY_BYTES.next_power_of_two()]>);
+/// A reply that is sent without `fuser`, which a signal handler cannot call. Its TTLs are 0 unless one is given.
+pub struct EncodedReply<'a> {
+    bytes: SmallVec<[u8; CREATE_REPLY_BYTES.next_power_of_two()]>,
+    /// The header's `error` field, which the kernel reads during the write.
+    error: &'a AtomicU32,
+}
 
-impl UncachedReply {
+static NO_ERROR: AtomicU32 = AtomicU32::new(0);
+
+impl<'a> EncodedReply<'a> {
+    pub fn with_error(self, error: &'a AtomicU32) -> Self {
+        Self { error, ..self }
+    }
+
+    /// Async-signal-safe, and leaves `errno` alone.
+    pub fn write_to(&self, device: BorrowedFd<'_>) -> io::Result<()> {
+        let (length, rest) = self.bytes.split_at(size_of::<u32>());
+        let (error, rest) = rest.split_at(size_of::<u32>());
+        let parts = [
+            libc::iovec { iov_base: length.as_ptr() as _, iov_len: length.len() },
+            libc::iovec { iov_base: self.error.as_ptr().cast(), iov_len: error.len() },
+            libc::iovec { iov_base: rest.as_ptr() as _, iov_len: rest.len() },
+        ];
+        // SAFETY: the kernel only reads `parts`, which are valid, and `errno` belongs to this thread.
+        unsafe {
+            let saved_errno = *libc::__errno_location();
+            let is_written = libc::writev(device.as_raw_fd(), parts.as_ptr(), parts.len() as _) >= 0;
+            let errno = libc::__errno_location().replace(saved_errno);
+            if is_written { Ok(()) } else { Err(io::Error::from_raw_os_error(errno)) }
+        }
+    }
+
     /// `fuse_entry_out`
     pub fn for_lookup(request_id: RequestId, attributes: &Attributes) -> Self {
         Self::encode(request_id, &[attributes.inode.0, 0, 0, 0, 0], attributes, &[])
@@ -37,8 +65,10 @@ impl UncachedReply {
     }
 
     /// `fuse_attr_out`
-    pub fn for_getattr(request_id: RequestId, attributes: &Attributes) -> Self {
-        Self::encode(request_id, &[0, 0], attributes, &[])
+    pub fn for_getattr(request_id: RequestId, attributes: &Attributes, ttl: Duration) -> Self {
+        // 32 bits, followed by padding.
+        let nanoseconds = u64::from(ttl.subsec_nanos().to_le()).to_le();
+        Self::encode(request_id, &[ttl.as_secs(), nanoseconds], attributes, &[])
     }
 
     /// Encodes `fuse_out_header`, `prefix`, `fuse_attr` and `suffix`.
@@ -59,11 +89,11 @@ impl UncachedReply {
         suffix.iter().for_each(|field| bytes.extend_from_slice(field));
         let length = (bytes.len() as u32).to_ne_bytes();
         bytes[..length.len()].copy_from_slice(&length);
-        Self(bytes)
+        Self { bytes, error: &NO_ERROR }
     }
 }
 
-type Fallback<'a> = (BorrowedFd<'a>, &'a [u8]);
+type Fallback<'a> = (BorrowedFd<'a>, &'a EncodedReply<'a>);
 
 thread_local! {
     /// Null, or a `Fallback` on this thread's stack. It has no destructor, so a signal handler may access it.
@@ -74,9 +104,9 @@ thread_local! {
 extern "C" fn send_fallback(_signal: libc::c_int) {
     let fallback = FALLBACK.with(|pointer| pointer.swap(ptr::null_mut(), Ordering::SeqCst));
     // SAFETY: `send_before_deadline`, which this handler has interrupted, clears the pointer before it returns.
-    if let Some((device, bytes)) = unsafe { fallback.cast::<Fallback<'_>>().as_ref() } {
-        // A plain system call that leaves `errno` alone. It fails if the thread's own reply came first.
-        let _ = rustix::io::write(device, bytes);
+    if let Some((device, reply)) = unsafe { fallback.cast::<Fallback<'_>>().as_ref() } {
+        // It fails if the thread's own reply came first.
+        let _ = reply.write_to(*device);
     }
 }
 
@@ -146,10 +176,10 @@ impl Drop for FallbackGuard {
 pub fn send_before_deadline(
     deadline: Duration,
     device: BorrowedFd<'_>,
-    fallback: &UncachedReply,
+    fallback: &EncodedReply<'_>,
     send: impl FnOnce(bool),
 ) {
-    let mut fallback: Fallback<'_> = (device, &fallback.0);
+    let mut fallback: Fallback<'_> = (device, fallback);
     let is_set =
         TIMER.with_borrow_mut(|timer| timer.as_mut().is_some_and(|timer| timer.set_deadline(deadline)));
     let _guard = FallbackGuard;
@@ -168,7 +198,8 @@ mod tests {
     #[test]
     fn sender_that_is_delayed_past_the_deadline_is_preceded_by_the_fallback() {
         let (mut reader, writer) = std::io::pipe().unwrap();
-        let fallback = UncachedReply(SmallVec::from_slice(b"fallback "));
+        let error = AtomicU32::new(u32::from_ne_bytes(*b"back"));
+        let fallback = EncodedReply { bytes: SmallVec::from_slice(b"fall\0\0\0\0 "), error: &error };
         let now = Duration::try_from(clock_gettime(ClockId::Boottime)).unwrap();
         send_before_deadline(now, std::io::pipe().unwrap().1.as_fd(), &fallback, |is_timely| {
             assert!(!is_timely)

@@ -17,6 +17,7 @@ mod table;
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
+use std::sync::atomic::AtomicU32;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -30,7 +31,7 @@ use tokio::sync::{Notify, Semaphore, mpsc};
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
-use self::deadline::{UncachedReply, send_before_deadline};
+use self::deadline::{EncodedReply, send_before_deadline};
 use self::table::{CacheTable, CachedItem, UnconfirmedReply};
 use crate::convert::to_fuse_attributes;
 use crate::open::OpenReply;
@@ -154,7 +155,7 @@ impl KernelMetadataCache {
         reply: ReplyEntry,
         attributes: &Attributes,
     ) {
-        let fallback = || UncachedReply::for_lookup(request_id, attributes);
+        let fallback = || EncodedReply::for_lookup(request_id, attributes);
         self.send_with_ttls(thread_id, fallback, |attribute_ttl, entry_ttl| {
             reply.entry_with_ttls(&attribute_ttl, &entry_ttl, &to_fuse_attributes(attributes), GENERATION)
         });
@@ -167,8 +168,30 @@ impl KernelMetadataCache {
         reply: ReplyAttr,
         attributes: &Attributes,
     ) {
-        let fallback = || UncachedReply::for_getattr(request_id, attributes);
+        let fallback = || EncodedReply::for_getattr(request_id, attributes, Duration::ZERO);
         self.send_with_ttls(thread_id, fallback, |ttl, _| reply.attr(&ttl, &to_fuse_attributes(attributes)));
+    }
+
+    /// Answers a GETATTR, with `error` as that field of the header. Returns `false` if the kernel refuses its value.
+    pub fn try_send_attributes(
+        &self,
+        thread_id: u32,
+        request_id: RequestId,
+        attributes: &Attributes,
+        error: &AtomicU32,
+    ) -> bool {
+        let encode_reply = |ttl| EncodedReply::for_getattr(request_id, attributes, ttl).with_error(error);
+        let mut result = Ok(());
+        self.send_with_ttls(
+            thread_id,
+            || encode_reply(Duration::ZERO),
+            |ttl, _| result = encode_reply(ttl).write_to(self.connection().device.as_fd()),
+        );
+        let is_refused = result.is_err_and(|error| error.raw_os_error() == Some(libc::EINVAL));
+        if is_refused {
+            self.confirm_reply(thread_id);
+        }
+        !is_refused
     }
 
     pub fn send_created(
@@ -179,7 +202,7 @@ impl KernelMetadataCache {
         attributes: &Attributes,
         (handle, flags): OpenReply,
     ) {
-        let fallback = || UncachedReply::for_create(request_id, attributes, (handle, flags));
+        let fallback = || EncodedReply::for_create(request_id, attributes, (handle, flags));
         self.send_with_ttls(thread_id, fallback, |attribute_ttl, entry_ttl| {
             reply.created_with_ttls(
                 &attribute_ttl,
@@ -193,10 +216,10 @@ impl KernelMetadataCache {
     }
 
     /// Calls `send` with the TTLs of the attributes and of the name.
-    fn send_with_ttls(
+    fn send_with_ttls<'a>(
         &self,
         thread_id: u32,
-        create_fallback: impl FnOnce() -> UncachedReply,
+        create_fallback: impl FnOnce() -> EncodedReply<'a>,
         send: impl FnOnce(Duration, Duration),
     ) {
         let read_offer = |reply: &UnconfirmedReply| {

@@ -11,6 +11,7 @@ use rustix::fs::{MemfdFlags, memfd_create};
 
 /// The files that can be open for reading at once (I12). Only used slots occupy memory.
 pub const SLOT_COUNT: usize = 1 << 22;
+const REPLY_ERROR_COUNT: usize = 256;
 
 #[repr(C)]
 pub struct Slot {
@@ -29,12 +30,26 @@ pub struct SharedState {
     pub expiry_nanos: AtomicU64,
     /// Rises before and after each invalidation, so it is odd during one.
     pub phase: AtomicU64,
+    reply_errors: [AtomicU32; REPLY_ERROR_COUNT],
     /// No later slot has ever been used.
     pub used_slot_count: AtomicUsize,
     pub slots: [Slot; SLOT_COUNT],
 }
 
 impl SharedState {
+    /// The `error` field for a reply that was prepared in `phase`. It is 0 until the next invalidation starts, and then
+    /// positive, so that the kernel refuses the reply with `EINVAL` and keeps the request.
+    pub fn get_reply_error(&self, phase: u64) -> &AtomicU32 {
+        &self.reply_errors[phase.div_ceil(2) as usize % REPLY_ERROR_COUNT]
+    }
+
+    pub fn start_invalidation(&self) {
+        let phase = self.phase.load(Ordering::SeqCst) | 1;
+        self.get_reply_error(phase).store(0, Ordering::SeqCst);
+        self.phase.store(phase, Ordering::SeqCst);
+        self.get_reply_error(phase - 1).store(1, Ordering::SeqCst);
+    }
+
     pub fn get_lease(&self) -> Duration {
         Duration::from_nanos(self.lease_nanos.load(Ordering::SeqCst))
     }

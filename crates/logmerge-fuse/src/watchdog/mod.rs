@@ -14,6 +14,7 @@ use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::os::unix::process::CommandExt;
 use std::process::Command;
+use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::{Release, SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -129,6 +130,11 @@ impl Watchdog {
     /// Changes whenever the watchdog may have made sizes unbounded.
     pub fn get_phase(&self) -> u64 {
         self.memory.phase.load(SeqCst)
+    }
+
+    /// See [`memory::SharedState::get_reply_error`].
+    pub fn get_reply_error(&self, phase: u64) -> &AtomicU32 {
+        self.memory.get_reply_error(phase)
     }
 
     /// Waits for at most one lease, since the watchdog may have been stopped or killed during an invalidation.

@@ -72,7 +72,7 @@ pub fn run_watchdog() -> io::Result<()> {
         exit_sender.send(Event::ParentExited)
     });
     while let Ok(Event::LeaseExpired) = events.recv() {
-        state.phase.fetch_or(1, SeqCst);
+        state.start_invalidation();
         runtime.block_on(invalidate_open_files(state, false));
         state.phase.fetch_add(1, SeqCst);
     }
