@@ -1,7 +1,7 @@
-# Commit d887a0c against v0.1.0
+# Comparisons with v0.1.0
 
 Tag `v0.1.0` (c41a9ff32223) and commit d887a0c7cab2 ran alternately, the tag first, three times each, with no warm-up run and default settings.
-No run was discarded. Later commits were not timed here.
+No run was discarded.
 
 The virtual machine ran nothing else: 32 AMD EPYC cores (family 25, model 1), 125 GiB, Linux 6.18.44, and one virtual disk with ext4. Its host had
 other tenants. Three servers, three stores, two workers, 24 mounts and the load generator shared the machine.
@@ -99,3 +99,21 @@ Totals of each run, in execution order, measured from outside the virtual machin
 | d887a0c | 2 | 135.8 | 2,604 | 7.9 |
 | v0.1.0 | 3 | 134.5 | 2,116 | 11.1 |
 | d887a0c | 3 | 133.7 | 2,554 | 5.1 |
+
+## Commit d3304b2 against v0.1.0
+
+Three alternating runs on the same kind of machine, each workload on a new cluster, with `--time-scale 0.05 --warmup 9s --duration 10s --keep`.
+No run had a wrong answer, an error or a throttled commit. An asterisk marks a run that had not reached steady state.
+
+| Files/s | v0.1.0 | d3304b2 | Ratio of medians |
+|---|---|---|---|
+| `churn`, 24 mounts | 2,400, 2,129, 2,483 | 6,641, 6,431, 6,546 | 2.7x |
+| `private`, 24 mounts | 6,300\*, 5,923\*, 5,484 | 22,804\*, 24,705, 30,741 | 4.2x |
+| `churn`, 600 library clients | 5,218, 4,535, 5,118 | 31,765, 33,578, 36,840 | 6.6x |
+| `private`, 600 library clients | 120,939, 166,995, 225,731 | 299,874\*, 280,543\*, 280,984\* | 1.7x |
+
+The p99 of the first lookup fell from 17.4 to 10.0 ms on 24 mounts, and from 692 to 85 ms on 600 clients.
+
+Peak `churn` on one host has probably regressed since d887a0c, which ran 3.4 and 8.8 times as fast as v0.1.0. Its medians are 13% and 19% lower now, while
+those of v0.1.0 are 8 to 9% higher. The two series differ in their time scale, and the two commits have not run alternately, so neither the regression
+nor a cause is established.

@@ -51,6 +51,48 @@ does not send. At equal cost per request the limit is thus 46%. Caching a create
 An idle mount has an RSS of 23 to 24 MiB. The highest peak in these runs was 262 MiB. After 340,000 files per mount, `private`, `scan` and a
 500 MiB write, which fills the caches, it was 356 MiB.
 
+## Second series: commit d3304b2
+
+The method is in [performance.md](../docs/performance.md#one-host). Each round ran v0.1.0, MooseFS and d3304b2, in that order. No run was discarded. The host
+disturbed the third run of d3304b2: its virtual CPUs waited 130 s in total, against 6 and 19 s. The single runs at other client counts and on 50 million
+items belong to that run. MooseFS ran all workloads but `scan` on one cluster per round. Its `scan` tree was built once through mounts, and it was restarted
+before each scan.
+
+| Rounds 1, 2, 3 | logmerge | MooseFS or in-memory | Ratios |
+|---|---|---|---|
+| `private` | 22,804, 24,705, 30,741 | 1,563, 1,662, 1,695 | 14.6, 14.9, 18.1 |
+| `private`, pinned, against in-memory | 72,553, 75,369, 67,901 | 190,682, 210,122, 179,453 | 38.0%, 35.9%, 37.8% |
+| `churn` | 6,641, 6,431, 6,546 | 1,296, 1,259, 1,469 | 5.1, 5.1, 4.5 |
+| `shared-directory` | 3,747, 3,707, 3,521 | 1,233, 1,187, 1,356 | 3.0, 3.1, 2.6 |
+| `pipeline` | 3,631, 3,839, 3,500 | 1,027, 887, 1,160, with 9, 13 and 9 wrong answers | 3.5, 4.3, 3.0 |
+| `fsync` | 4,837, 4,878, 4,472 | 1,113, 1,098, 1,199 | 4.3, 4.4, 3.7 |
+| `scan` | 18,170, 17,658, 16,616 | 9,955, 8,733, 8,570 | 1.83, 2.02, 1.94 |
+| Write, MB/s | 533, 530, 478 | 391, 340, 345 | 1.4, 1.6, 1.4 |
+| Read, MB/s | 1,091, 1,064, 1,009 | 833, 749, 859 | 1.3, 1.4, 1.2 |
+| First lookup p99 at half of peak `churn`, ms | 7.44, 6.82, 7.70 | | |
+
+- `scan` is at its target of 2x only by the ratio of the medians; two of the three rounds are below it. [cold-reads.md](cold-reads.md) has the changes.
+- The write's gain over the first series is not a speed-up of the code. See [store-layout.md](store-layout.md#streaming).
+- CephFS ran `private` at 2,433 files/s, against 530 in the first series, and so became the best peer. That run, and our first, had not reached
+  equal rates of creates and deletes. Our slowest run is 9.4 times as fast.
+
+### Pinned `private` misses 40%
+
+With `--time-scale 0.02` and 4 s, three runs had reached 39, 41 and 42%. At 0.05 more files outlive a commit, which is written on the caller's core.
+In a profile of one pinned pair on Linux 7.3, 64% of the daemon's time is in its `read` and `writev` calls, with their context switches. The client's
+operations take 21%, in which no function exceeds 3%, and the runtime thread, which commits, 5%.
+
+| Attempt | Gain |
+|---|---|
+| Caching the name of a new file (kept) | 8% |
+| Fewer placement checks (kept; applies only if the daemon is not pinned) | 8% |
+| Huge pages for the heap | -2 to 3% in six pairs, for 14 to 22 MiB |
+| `SCHED_BATCH`, so that RELEASE and FORGET do not preempt the caller | -5 to 1% in six pairs |
+| Fat link-time optimization with one codegen unit | 42, 46 and 42% instead of 39, 41 and 42%, while the machine's speed drifted by 20%. The build takes five times as long |
+
+The five waits beyond the in-memory file system's six are FLUSH, two GETATTR of the parent that only older kernels send, and the LOOKUP of the directory and
+of the file at the delete. A TTL of seconds would remove those lookups in these runs, but not at the real lifetimes of 5 to 180 s.
+
 ## mdtest
 
 One run of `mdtest -F -n 1000` at 4bbb544, with 24 ranks on 24 mounts of the 32-core development host (Linux 7.3). It lasts under a second per phase and
