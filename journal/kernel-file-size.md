@@ -62,6 +62,20 @@ On mounts of an unprivileged user, with 16 files at once and in each kernel mode
 
 The runs with `fstat` and with appends were repeated after the change for zeros, and 32,000 rounds of the one with `futimens`.
 
+## Padding during a local append
+
+A direct append invalidates the old last page only after remote readers have raised their sizes. Meanwhile a local GETATTR, LOOKUP or OPEN raised `i_size` over
+that page, and `sendfile` returned its padding in 35 of 8,232 calls.
+
+| Option | Outcome |
+|---|---|
+| Invalidate before waiting for remote readers | Rejected: it only shortens the race |
+| Make the reply wait for the write | Rejected from the source: the write waits for a locked page, whose READ may wait for a refresh, which needs a GETATTR reply |
+| **The request that has the new size drops the page first** | Kept. It cannot drop a locked page, so a short READ registers its reply, which the drop waits for, and then reads again if a running write has changed its padding |
+
+Then 0 of 96,861 calls had zeros, and in legacy mode 0 of 151,552 calls of `read` and `sendfile`. Open: this workload had a call of over 2 s before the change, and has
+some in 5 of those 24 runs of 12 s. The cause was not investigated.
+
 ## Wait cycles
 
 With truncations and appends of one file on two nodes, 4 to 9% of calls took over 1 s. Wrong guess: the timeout of `wait_for_unapplied_replies`. There were three

@@ -3,6 +3,7 @@
 //! A write that bypasses cached pages invalidates them before it returns. A modified one is written back first, and
 //! may have been read before the write. So until the write returns, its bytes replace those of each writeback.
 
+use std::ops::Range;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 
@@ -12,7 +13,7 @@ use logmerge_format::InodeNumber;
 use parking_lot::Mutex;
 
 use crate::inode::Inode;
-use crate::{File, Result};
+use crate::{File, FileSystem, Result};
 
 pub(crate) struct BypassingWrite {
     pub inode: InodeNumber,
@@ -46,6 +47,17 @@ impl BypassingWrites {
             }
         }
         pages
+    }
+}
+
+impl FileSystem {
+    /// The byte ranges of `inode` that running writes have changed and whose cached pages they have yet to invalidate.
+    pub fn list_bypassed_ranges(&self, inode: InodeNumber) -> Vec<Range<u64>> {
+        let writes = self.shared.bypassing_writes.0.lock();
+        let running_writes = writes.iter().filter_map(Weak::upgrade).filter(|write| write.inode == inode);
+        running_writes
+            .map(|write| write.offset..write.offset.saturating_add(write.data.len() as u64))
+            .collect()
     }
 }
 

@@ -56,7 +56,7 @@ impl Context {
         let mut watched_bytes = 0;
         if flags.acc_mode() != OpenAccMode::O_WRONLY {
             watched_bytes = file.watch_size().await?;
-            state.sizes.raise_size(file.inode(), watched_bytes).await;
+            self.raise_size(file.inode(), watched_bytes).await;
         }
         if resets_size {
             self.prepare_empty_size(file.inode(), 0, watched_bytes).await;
@@ -176,6 +176,7 @@ impl Context {
                 return Err(Error::from_errno(libc::EACCES));
             }
             attributes = truncate_on_open(&file, flags, clear_setid).await?.unwrap_or(attributes);
+            self.drop_outdated_padding(file.inode(), attributes.size_bytes).await;
         }
         Ok((attributes, self.register_file(file, flags, true).await?))
     }
@@ -207,12 +208,7 @@ impl Context {
         }
         self.state.sizes.record_request(self.thread_id(), file.inode());
         let mode = self.state.page_cache.prepare_read(file.inode(), offset..offset + length as u64).await;
-        let slices = file.read_slices(offset, length, mode).await?;
-        let read_bytes = slices.iter().map(Bytes::len).sum::<usize>();
-        if read_bytes < length {
-            self.prepare_last_page(&file, if read_bytes == 0 { 0 } else { offset + read_bytes as u64 })
-                .await?;
-        }
+        let slices = self.read_pages(&file, offset, length, mode).await?;
         self.state.page_cache.record_fill(file.inode(), self.file_system.fence_count());
         Ok(slices)
     }
@@ -260,7 +256,7 @@ impl Context {
             file.write_bytes(data, mode, clear_setid).await?
         };
         if sizes.record_extension(self.thread_id(), file.inode(), offset + length) && true_offset > offset {
-            sizes.raise_size(file.inode(), true_offset + length).await;
+            self.raise_size(file.inode(), true_offset + length).await;
         }
         // The kernel sends no FSYNC for a direct write. `O_SYNC` includes the bit of `O_DSYNC`.
         if has_flag(flags, libc::O_DSYNC) {

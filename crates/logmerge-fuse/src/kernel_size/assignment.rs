@@ -101,7 +101,7 @@ impl Context {
         loop {
             if !is_truncation && may_race_reads() {
                 let _handle = sizes.add_handle(&mut sizes.lock_table(), inode);
-                sizes.raise_size(inode, attributes.size_bytes).await;
+                self.raise_size(inode, attributes.size_bytes).await;
             }
             let size_bytes = attributes.size_bytes;
             if self.try_record_assignment(inode, &mut announcement_count, size_bytes, size_bytes) {

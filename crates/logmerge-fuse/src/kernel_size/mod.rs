@@ -14,6 +14,7 @@
 //! See `journal/kernel-file-size.md`.
 
 mod assignment;
+mod padding;
 mod refresh;
 mod table;
 
@@ -240,7 +241,7 @@ impl KernelSizes {
     }
 
     /// Makes the kernel's size at least `size_bytes`.
-    pub async fn raise_size(self: &Arc<Self>, inode: InodeNumber, size_bytes: u64) {
+    async fn raise_size(self: &Arc<Self>, inode: InodeNumber, size_bytes: u64) {
         let raise = {
             let mut table = self.lock_table();
             let open_inode = table.get_open_inode(inode);

@@ -119,9 +119,12 @@ impl Context {
     /// Called before a LOOKUP or GETATTR reply. If that would change the size of a file that is open for reading, this
     /// process changes it first, since it cannot wait for another thread (see [`RefreshThreadGuard`]).
     pub async fn prepare_attribute_reply(&self, attributes: &Attributes) {
-        if self.state.sizes.record_reply(self.thread_id(), attributes)
-            && !self.state.own_threads.contains(self.thread_id())
-            && let Some(file) = self.find_usable_file(attributes.inode)
+        if !self.state.sizes.record_reply(self.thread_id(), attributes) {
+            return;
+        }
+        if self.state.own_threads.contains(self.thread_id()) {
+            self.drop_outdated_padding(attributes.inode, attributes.size_bytes).await;
+        } else if let Some(file) = self.find_usable_file(attributes.inode)
             && let Err(error) = Box::pin(self.synchronize_size(&file, attributes.size_bytes)).await
         {
             tracing::debug!(%error, "size synchronization failed");
@@ -152,7 +155,7 @@ impl Context {
         let _handle = sizes.add_handle(&mut sizes.lock_table(), inode);
         loop {
             let phase = sizes.watchdog.get_phase();
-            sizes.raise_size(inode, size_bytes).await;
+            self.raise_size(inode, size_bytes).await;
             if sizes.get_max_bytes(inode) > size_bytes {
                 // A reply with a TTL would block the revocation behind which the refresh's lock request is queued.
                 self.state.metadata_cache.confirm_reply(self.thread_id());

@@ -228,6 +228,36 @@ fn concurrent_futimens_does_not_zero_appended_data() {
     });
 }
 
+/// Each append waits for the remote reader, while local attribute replies already have the new size.
+#[test]
+fn size_replies_during_a_local_append_expose_no_padding() {
+    run_in_each_kernel_mode("", |_, [first, second, _]| {
+        let path = first.join("file");
+        let mut writer = File::options().create(true).append(true).open(&path).unwrap();
+        let _remote_reader = open_read_write(second.join("file"));
+        let readers = [(); 4].map(|()| File::open(&path).unwrap());
+        let completed_bytes = AtomicU64::new(0);
+        let read_tail = |index: usize, round: usize| {
+            std::thread::sleep(std::time::Duration::from_micros((round + index) as u64 * 7919 % 1000));
+            match index {
+                0 => drop(File::open(&path).unwrap()),
+                1 | 2 => drop(readers[index].metadata().unwrap()),
+                _ => {}
+            }
+            let offset = completed_bytes.load(Ordering::SeqCst).saturating_sub(1);
+            let contents = read_with_sendfile(&readers[index], offset, MAX_READ_BYTES).unwrap();
+            assert!(!contents.contains(&0), "index={index}, offset={offset}");
+        };
+        run_with_background(readers.len(), read_tail, || {
+            for round in 0..2 * get_round_count(500) as u64 {
+                writer.write_all(&[1; 700]).unwrap();
+                completed_bytes.fetch_add(700, Ordering::SeqCst);
+                std::thread::sleep(std::time::Duration::from_micros(round * 7919 % 2000));
+            }
+        });
+    });
+}
+
 #[test]
 fn idle_reader_stops_costing_messages_and_still_finds_the_true_end() {
     run_in_each_kernel_mode("", |cluster, [first, second, _]| {
