@@ -141,7 +141,7 @@ Not checked: loss of unsynced writes, corruption, clock jumps, one-way partition
 than root (three capabilities were dropped instead), more than nine clients, and the README's figures. Faults overlap only in pairs that start together.
 
 The checker detected each of 13 mutations of a history. It was corrected once: it had rejected a short `splice` of whole pages during the kill of
-its mount.
+its mount. Once F2 was documented, it counted those reads apart; it still reports all 15 of F1 in the old history.
 
 | Commit | Configuration | Faults | Requests | Violations |
 |---|---|---|---|---|
@@ -152,8 +152,17 @@ its mount.
 | 8c2d21d | 3 s lease, faults of mounts and the leader | 25 | 218,510 | 15 (F1) |
 | 8c2d21d | Four runs: limits, relayed, only modes, only sizes | 79 | 702,379 | 0 |
 | 117a527 | Three runs: defaults, relayed, faults of mounts | 88 | 798,118 | 0 |
+| 7d5eb84, 8629738 | `--legacy-kernel` with one FUSE thread; faults of mounts | 49 | 357,224 | 0 |
+| 7d09f0e | Two runs: relayed, `--legacy-kernel` | 69 | 575,794 | 2 (F10) |
+| 7b890cb | Defaults | 25 | 323,823 | 0 |
+| 7b890cb | 3 s lease, 5 servers, relayed, tiny caches | 47 | 307,572 | 0 |
+| 7b890cb | 4 s lease, `--legacy-kernel`, relayed | 41 | 304,671 | 0 |
+| 7b890cb | Hard backlog limit and full file system | 11 | 331,520 | 0 |
+| 7b890cb | Only sizes | 57 | 421,194 | 0 |
+| 7b890cb | Faults of mounts and the leader | 48 | 396,591 | 32 (F11), and 1 documented (F2) |
 
-The zeros, in `sendfile`, `splice` and `copy_file_range` after a remote truncation and append, had already been found; they ended with 135f2ae.
+The zeros, in `sendfile`, `splice` and `copy_file_range` after a remote append, had already been found; they ended with 135f2ae.
+At 7b890cb the targeted scripts passed too, except for F2 and F11. The slowest request took 21.2 s, in the run with the limits.
 
 ### Findings
 
@@ -162,15 +171,18 @@ All concern the kernel's copy of an inode. No run lost a committed change or res
 | | Finding | State |
 |---|---|---|
 | F1 | After a fence and a rejoin, `sendfile` and mappings stopped at the old size indefinitely if the file had ever had an `O_APPEND` descriptor | Fixed in b84a940 |
-| F2 | The same during the outage | Fixed in b84a940 |
-| F3 | After `fcntl(O_APPEND)`, a write past the lease left the file position near 2^63 | See F6 |
-| F4 | With `futimens` on the reading node and appends on another, 35 of 3,900 calls of `sendfile` and `splice` returned zeros | Open |
+| F2 | The same during the outage | **Open** for a file that is open for writing, and documented. The fix in b84a940 caused F6 |
+| F3 | After `fcntl(O_APPEND)`, a write past the lease left the file position near 2^63 | Fixed in 8629738 |
+| F4 | With `futimens` on the reading node and appends on another, 35 of 3,900 calls of `sendfile` and `splice` returned zeros | Fixed in 21bc675 |
 | F5 | On one node, `link` of an existing file failed with `ENOENT` in 21 of 54,000 calls while other links were removed | Fixed in 7d5eb84: 0 of 52,000 |
-| F6 | The fix of F3 failed such appends with `EINTR`, also in a server outage. `echo`, `grep` and `tee -a` wrote 99, 19 and 18 of 100 lines | Open |
-| F7 | With truncations and appends of one file on two nodes, 4 to 9% of calls took over 1 s. No promise covers this | Open |
-| F8 | A mount that stopped during `lseek(SEEK_END)` kept that file's size past its fence: a false end of file in 10 of 72 attempts | Open |
+| F6 | The fix of F3 failed such appends with `EINTR`, also in a server outage. `echo`, `grep` and `tee -a` wrote 99, 19 and 18 of 100 lines | Fixed in 8629738 |
+| F7 | With truncations and appends of one file on two nodes, 4 to 9% of calls took over 1 s. No promise covers this | Mostly fixed in 8934edc. Rare stalls of over 2 s remain |
+| F8 | A mount that stopped during `lseek(SEEK_END)` kept that file's size past its fence: a false end of file in 10 of 72 attempts | Fixed in 8629738 and 3d4ab72 |
+| F9 | In legacy mode, a write past the end that raced a remote append left zeros for `sendfile`: 4 of 4,055 rounds | Fixed in 7d09f0e |
+| F10 | A local append to a file that another node had open gave zeros in 23 of 5,000 calls of `sendfile`, and in legacy mode of `read` too | Fixed in 7b890cb |
+| F11 | After a descriptor of a mapped file has lost a write in a fence, writebacks with its handle fail, and the kernel may choose that handle for any page. So later stores are discarded, also those through another descriptor's mapping. `fsync` reports that, and a read-only descriptor gets one `EIO` | **Open** |
 
-The fault runs found only F1. The others came from reading the code, or from scripts that aim two kinds of call at one file.
+The fault runs found F1, F10 and F11. The others came from reading the code, or from scripts that aim two kinds of call at one file.
 
 | Finding of the first audit | Present state |
 |---|---|
@@ -194,5 +206,7 @@ The fault runs found only F1. The others came from reading the code, or from scr
 | cabd66d | The lock table test advances the time before it counts ranges | Sound: removal is now lazy, and the count must still be 0 |
 | a921c09 | The test of contended directory times follows the new rule; a mount test drops its `fsync` | Stricter |
 | | The `shared-directory` cost test allows 2.0 block reads per file instead of 0.2 | Looser, because its workload now lists the directory. It is no fault test |
+| 8629738 | The stopped-mount test closes its appender; an append past the lease ends at position 1 instead of 3 | **Weaker** than in b84a940, which added both checks. They now match F2 and the documented position |
+| 90f564c | Tests wait for `SIGSTOP` to take effect, and repeat a busy `umount` | Sound: no assertion changed. A mount that made itself briefly busy would now pass; 628 unmounts before that commit showed none |
 | c20f73d | The simulation draws `scan_grants` | More coverage, but each seed now runs differently |
 | | Listings in the model test; deadlines in the relay tests; `getcwd` without polling | Stricter |
