@@ -1,0 +1,76 @@
+# The second series on 600 machines
+
+600 one-core clients, 7 eight-core servers and 48 two-core stores, as in [separate-machines.md](separate-machines.md), with release builds
+and default settings. All long `churn` runs are listed, and the other workloads are in `docs/performance.md`. They ran on one cluster whose main tree grew from 50 to over 245 million items.
+
+## Draining
+
+At 7d5eb84, 64 workers merged 3,600 trees (3.7 million files, 7.4% of 50 million items) in 6.9 s while 40,544 files/s arrived. All 600 mounts
+then unmounted within 0.6 s, with no election. Two rehearsals on one machine (600 library clients, 16 workers) had merged 261,000 and 558,000 files/s.
+
+## `churn`
+
+| Run | Commit | Warm-up, s | Offered | Files/s | Backlog growth | First lookup p50 / p99, ms | Remarks |
+|---|---|---|---|---|---|---|---|
+| 1 | 7d5eb84 | 180 | 41,000 | 39,986 | **1.31** | 175 / 487 | The lock thread was profiled, and pinned to a core from second 312 |
+| 2 | 7d5eb84 | 200 | 40,500 | 40,323 | **1.11** | 125 / 294 | |
+| 3 | 515b1f2 | 200 | 40,500 | 40,495 | **Just over 1.10** | 149 / 300 | **Failed its checks**; see below |
+| 4 | 515b1f2 | 330 | 40,500 | 41,051 | **1.16** | 173 / 327 | Includes catching up on the warm-up |
+
+No commit was throttled or stayed unmerged for over 14 s in runs 1 to 3, but each failed the flat-backlog limit of 1.10. The lock thread
+saturates at about second 170, when deletes reach their full rate, and recovers slowly as clients finish their first walks into each other's
+2,400 directories. While it is saturated, more files are already committed when they are revoked, so there are fewer commits (1,750 against 2,500 a
+second) and fewer log bytes (455 against 570 MB). The "growth" is that recovery. Run 4 therefore had a longer warm-up, but was still saturated at its end and failed the limit too.
+
+In run 3, one client machine lost its network links to many stores and peers for about 80 s of the warm-up, and was fenced three times. Its benchmark
+process lived on, so the benchmark counted 2,474 wrong answers and 13 `EIO`. The ten wrong answers that the report lists are all missing files of that
+machine, no other client was fenced, and the count fits the changes that P6 lets those fences lose. The rest were not checked one by one.
+
+## The lock thread
+
+At saturation it handles 50,000 to 58,000 messages a second. In 1,992 samples, searching the holder maps took about 27%, waking the session threads 13%
+and passing messages to them 4%. 515b1f2 dispatches after up to 256 updates instead of 32, and a release ignores grants in transit for other groups.
+The expected gain was 17%. **None showed**: a saturated sample gave 50,600 messages a second, against 49,700 and 54,300 before. Below saturation the first
+lookup's median fell from 63 to 106 ms to 47 to 61, in one run each on machines whose speed varies.
+
+One client's requests in 34 s of run 3, in which it created about 2,300 files:
+
+| Lock | Requests | Revocations received |
+|---|---|---|
+| A file's name in a task directory | 380 | 407 |
+| A task directory's name: a walk; `rmdir` | 370; 102 | 111; 181 |
+| A name in a shared directory | 287 | 46 |
+| An inode that did not come with its name | 228 | 146 |
+| A first walk into a thread's directory | 154 | 0 |
+
+The inode requests and the revocations by `rmdir` look avoidable, and are a quarter of the total. Partitioned lock tables remain the way to a multiple.
+
+## Faults
+
+One run of 225 s at 40,500 files/s (515b1f2). Twenty mounts also ran `bench fsync`, whose longest `fsync` is the commit stall.
+
+| Second | Fault | Longest `fsync` | Longest operation |
+|---|---|---|---|
+| 35 | A store loses power | 0.09 s | As without a fault |
+| 45 | A client, which is also a worker, loses power | 0.13 s | 11.1 s, for three operations; the rate did not fall |
+| 65 | A relaying follower loses power | 0.75 s | 1.7 s |
+| 77 | The leader loses power | 2.5 s | 5.0 s |
+| 174 | With 3,594 trees waiting: 12 clients as each starts a merge task, the leader after 15 of 979 tasks are spliced, and a store | 4.0 s | 14.1 s |
+
+Each failover took one election. In the last, lock recovery waited 11 s for the dead clients, and the backlog was merged 14 s after merging resumed. The
+benchmark had no wrong answer or error, and 15 uncommitted changes of dead clients. The history of 30 other processes (59,810 operations) had no violation
+at a skew bound of 10 ms; the measured offsets spanned 8 ms. The servers logged at info level, so the checks of commit events did not run.
+
+## Mistakes
+
+- The rehearsal's test for "is the leader" matched the metric's help text, and killed all three servers.
+- Run 2 was meant to test 515b1f2, but the new binary had not reached the machines. A checksum showed that.
+
+## Checks after this series
+
+| Check | Commit | Result |
+|---|---|---|
+| 10,000 simulation seeds | 3d4ab72 | Two fail. Seed 7929 has a stuck operation. In seed 5507 a read returns `EIO` with no fence, while the disks of stores 0, 1 and 3 fail; not diagnosed further |
+| `faults run`, seeds 700 to 707 | 7b890cb | Seed 706 hangs after a drain, a pause and a one-way partition |
+| `fsx`, 50 runs of 20,000 operations | 7b890cb | Pass |
+| The original pjdfstest | 7b890cb | 8,794 of the 8,798 cases that it ran pass; the rest are directory link counts |
