@@ -35,3 +35,13 @@ A request that is queued when the watchdog exits fails with `ECONNABORTED`. Only
 Two fence tests found a change that should have been lost. The suspect was the commit that a path walk starts early, but in neither test
 does another mount walk a path before the pause. `kill` returns before any thread has stopped: under this load, the process ran on for
 11 ms at p99 and 20 ms at most (500 signals). That is enough to answer a revocation with a commit. The fixture now waits for state `T`.
+
+## Requests that never returned (`faults run --seed 706 --fault-count 65 --rate 100`, 7b890cb)
+
+The cluster was healthy; one mount had panicked after a fence. `read_updated_size` starts tasks until one finishes, and the others outlive
+the request. One was polled after the file's last handle had been released, and `register_refresh_thread` looked up the open inode before
+adding its own handle. It now adds the handle first.
+
+The panic became a hang because `abort` starts a core dump, which waits for every thread before any descriptor is closed. One thread was
+in an uninterruptible LOOKUP on the process's own mount. The panic hook now clears the dumpable flag. Other signals that dump core
+(SIGSEGV, SIGQUIT, an abort without a panic) can still deadlock in this way. Neither change has a regression test.

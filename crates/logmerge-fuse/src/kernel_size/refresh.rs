@@ -101,9 +101,11 @@ impl KernelSizes {
 
     fn register_refresh_thread(self: &Arc<Self>, inode: InodeNumber) -> RefreshThreadGuard {
         let mut table = self.lock_table();
+        // A task of `read_updated_size` may outlive its request and every other handle of `inode`.
+        let handle = self.add_handle(&mut table, inode);
         table.get_open_inode(inode).refresh_thread_count += 1;
         self.refresh_count.fetch_add(1, Ordering::Relaxed);
-        RefreshThreadGuard(self.add_handle(&mut table, inode))
+        RefreshThreadGuard(handle)
     }
 
     fn get_max_bytes(&self, inode: InodeNumber) -> u64 {
