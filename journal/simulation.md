@@ -74,3 +74,10 @@ Seeds 0 to 9,999 at 4bbb544 gave one failure. A store was silent for 3 s and mis
 cluster was `healthy` at once, and `fsck` found the missing replicas. "Caught up" compared only epochs, and a pause raises none. An operator who waits
 for `healthy` before stopping the next store would have been misled, so the product was changed and not the test: a store that returns must also
 reconcile up to the ledger version of its return. With that, at 5aca2c2, all 10,000 seeds pass.
+
+## Seed 7929: a restored lock that the client no longer held
+
+A client released an exclusive lock early, retaining it shared, and then released the shared lock too. Its stream ended before the commit. The leader
+restored the exclusive lock from the report, and the client repeated only the early release, so the leader counted it as a shared holder. A grant omits
+the locks that the leader knows to be held, so the client repeated its request for as long as no writer revoked the range. After repeating its early
+releases, a client now also releases the parts of those locks that it no longer holds.

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use logmerge_format::KeyRange;
 use logmerge_rpc::messages::{LockMode, Release, ReleasedLocks};
+use rangemap::RangeSet;
 
 use super::release::{Restriction, is_permitted};
 use crate::state::State;
@@ -73,6 +74,20 @@ impl State {
             self.send_release(Release {
                 ranges: restrictions.clone(),
                 awaited_transaction: released.transaction_number,
+                ..Release::default()
+            });
+            // The leader keeps the retained mode of a restored lock, which a later release may have given up.
+            let ReleasedLocks { locks, transaction_number } = &self.early_releases.released;
+            let mut ranges = Vec::new();
+            for (range, _) in locks {
+                let held = RangeSet::from_iter(self.locks.iter_held(range).map(|lock| lock.0.to_std_range()));
+                ranges.extend(
+                    held.gaps(&range.to_std_range()).map(|gap| (KeyRange::new(gap.start, gap.end), None)),
+                );
+            }
+            self.send_release(Release {
+                ranges,
+                awaited_transaction: *transaction_number,
                 ..Release::default()
             });
         }
