@@ -210,3 +210,6 @@ The fault runs found F1, F10 and F11. The others came from reading the code, or 
 | 90f564c | Tests wait for `SIGSTOP` to take effect, and repeat a busy `umount` | Sound: no assertion changed. A mount that made itself briefly busy would now pass; 628 unmounts before that commit showed none |
 | c20f73d | The simulation draws `scan_grants` | More coverage, but each seed now runs differently |
 | | Listings in the model test; deadlines in the relay tests; `getcwd` without polling | Stricter |
+
+After this audit, the discarded writebacks were fixed: a writeback of current pages no longer checks its handle, which the kernel picks among all mapped
+ones. The audit's reproduction passes with that change. The audit itself has not been repeated on it.

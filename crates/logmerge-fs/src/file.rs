@@ -266,7 +266,11 @@ impl File {
             }
             Ok((offset, bypassing_write))
         };
-        let (offset, bypassing_write) = self.modify_inode(write).await?;
+        // The kernel sends a writeback with any mapped handle, so a failed one can carry the pages of a usable one.
+        let is_other_writer = matches!(mode, WriteMode::Writeback { .. }) && self.check_usable().is_err();
+        let status = (!is_other_writer).then_some(&*self.description.status);
+        let (offset, bypassing_write) =
+            self.to_file_system().modify_inode(self.inode(), status, write).await?;
         if let Some(kernel) = bypassing_write.as_ref().and_then(|_| shared.get_kernel()) {
             kernel.invalidate_range(self.inode(), offset..offset + data.len() as u64).await;
         }

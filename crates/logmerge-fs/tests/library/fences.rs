@@ -126,3 +126,20 @@ async fn orphan_of_crashed_client_is_swept() {
     cluster.wait_for_status(|status| status.main_tree.items == 2).await;
     assert_empty(&cluster, &[]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn failed_handle_writes_back_only_pages_that_were_read_after_the_fence() {
+    let (cluster, [client, other]) = start_cluster().await;
+    client.write("file", "old").await.unwrap();
+    let failed = client.open_path("file").await.unwrap();
+    client.commit().await.unwrap();
+    failed.write_at(0, b"lost").await.unwrap();
+    fence_first_client(&cluster, &client, &other).await;
+
+    let write_back = |data: &'static str, fence_count| {
+        failed.write_bytes(data.into(), WriteMode::Writeback { offset: 0, fence_count }, false)
+    };
+    write_back("new", 1).await.unwrap();
+    assert_eq!(get_errno(write_back("bad", 0).await), libc::EIO);
+    assert_eq!(other.read("file").await.unwrap(), b"new");
+}
