@@ -81,3 +81,13 @@ A client released an exclusive lock early, retaining it shared, and then release
 restored the exclusive lock from the report, and the client repeated only the early release, so the leader counted it as a shared holder. A grant omits
 the locks that the leader knows to be held, so the client repeated its request for as long as no writer revoked the range. After repeating its early
 releases, a client now also releases the parts of those locks that it no longer holds.
+
+The first two versions of `restored_lock_that_was_released_later_is_granted_again` passed without the fix. The second requested the lock while the
+leader had an unanswered revocation of the range, and such a range is always granted again.
+
+## Seed 5507: a disk error counted as corruption
+
+At 3d4ab72 the disks of all three replicas of one block failed at once. A store answered `Corrupt` for a disk error as for a checksum mismatch, and a
+client does not retry a block that is corrupt everywhere, so the read returned `EIO`. The same answer made the stores report the block as lost, which
+fails `merge wait`. A store now answers `Unreadable`, and readers and peers treat that like a store that is down. The cost: a reader of a block
+whose sectors are permanently unreadable on every replica waits until those disks are replaced.

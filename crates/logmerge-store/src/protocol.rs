@@ -60,7 +60,10 @@ pub enum StoreResponse {
 pub enum ReadResult {
     Found(Block),
     Absent,
+    /// The stored bytes fail verification.
     Corrupt,
+    /// The disk returned an error. The block may be intact, and a later read may succeed.
+    Unreadable,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]

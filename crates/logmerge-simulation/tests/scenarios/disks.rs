@@ -78,6 +78,24 @@ fn read_waits_while_only_a_store_that_missed_the_write_is_up() {
 }
 
 #[test]
+fn read_waits_and_no_block_counts_as_lost_while_every_disk_fails() {
+    run_scenario(create_options(), async |Simulation { cluster, .. }| {
+        let (writer, reader) = (connect_client(cluster).await, connect_client(cluster).await);
+        commit_files(&writer, 0..1, 5000).await;
+        sleep(LEASE).await;
+        STORES.iter().for_each(|store| cluster.get_disk(*store).inject_errors(0, u64::MAX));
+        let repair_disks = async {
+            sleep(LEASE * 5).await;
+            for store in cluster.get_status().await.stores {
+                assert!(store.missing_blocks > 0 && store.lost_blocks == 0, "{store:?}");
+            }
+            STORES.iter().for_each(|store| cluster.get_disk(*store).inject_errors(0, 0));
+        };
+        tokio::join!(assert_files_intact(&reader, 0..1, 5000), repair_disks);
+    });
+}
+
+#[test]
 fn repeated_commit_attempts_do_not_fill_the_only_writable_store() {
     let options = ClusterOptions { store_capacity: ByteSize::mib(64), ..create_options() };
     run_scenario(options, async |Simulation { cluster, .. }| {

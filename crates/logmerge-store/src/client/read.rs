@@ -26,7 +26,7 @@ const REPLICA_STRIPE_BLOCKS: u32 = 16;
 enum ReplicaFailure {
     Absent { map_epoch: u64 },
     Corrupt,
-    Unreachable(String),
+    Unavailable(String),
 }
 
 /// The answers of the replicas, none of which returned the block.
@@ -46,13 +46,13 @@ impl ReadFailures {
                 self.highest_map_epoch = self.highest_map_epoch.max(map_epoch);
             }
             ReplicaFailure::Corrupt => self.corrupt_count += 1,
-            ReplicaFailure::Unreachable(error) => self.errors.push(error),
+            ReplicaFailure::Unavailable(error) => self.errors.push(error),
         }
     }
 
     fn into_error(self, block: BlockRef) -> BlockError {
         let Self { absent_count, corrupt_count, errors, .. } = self;
-        // A replica that has not answered may hold the only copy.
+        // A replica that has not answered, or whose disk is failing, may hold the only copy.
         if errors.is_empty() && absent_count > 0 {
             BlockError::NotFound(block.id)
         } else if errors.is_empty() && corrupt_count > 0 {
@@ -71,20 +71,20 @@ impl ReadFailures {
 
 async fn read_from_replica(replica: &StoreConnection, block: BlockRef) -> Result<Bytes, ReplicaFailure> {
     let error = match replica.call(&StoreRequest::Read(vec![block.id])).await {
-        Ok(StoreResponse::Blocks { map_epoch, mut results }) => {
-            return match results.pop() {
-                Some(ReadResult::Found(found)) if BlockRef::new(block.id, &found.contents) == block => {
-                    Ok(found.contents)
-                }
-                Some(ReadResult::Absent) => Err(ReplicaFailure::Absent { map_epoch }),
-                _ => Err(ReplicaFailure::Corrupt),
-            };
-        }
+        Ok(StoreResponse::Blocks { map_epoch, mut results }) => match results.pop() {
+            Some(ReadResult::Found(found)) if BlockRef::new(block.id, &found.contents) == block => {
+                return Ok(found.contents);
+            }
+            Some(ReadResult::Found(_) | ReadResult::Corrupt) => return Err(ReplicaFailure::Corrupt),
+            Some(ReadResult::Absent) => return Err(ReplicaFailure::Absent { map_epoch }),
+            Some(ReadResult::Unreadable) => "disk error".to_owned(),
+            None => "empty response".to_owned(),
+        },
         Ok(_) => "unexpected response".to_owned(),
         Err(error) => error.to_string(),
     };
     replica.mark_slow();
-    Err(ReplicaFailure::Unreachable(format!("store {}: {error}", replica.store_id)))
+    Err(ReplicaFailure::Unavailable(format!("store {}: {error}", replica.store_id)))
 }
 
 impl BlockClient {

@@ -83,7 +83,7 @@ impl Fetcher {
         *time
     }
 
-    /// Adds to `absent_indexes` the blocks that no peer has, if every peer answers.
+    /// Adds to `absent_indexes` the blocks that no peer has, if every peer answers without a disk error.
     async fn fetch_blocks(
         &self,
         segment_id: SegmentId,
@@ -94,14 +94,15 @@ impl Fetcher {
         let placement = state.block_client.get_cached_placement().expect("the map is read before the ledger");
         let mut peers = placement.order_replicas(segment_id, state.store_id.0.into());
         peers.retain(|peer| peer.store_id != state.store_id);
-        let mut has_silent_peer = false;
+        let mut has_unavailable_peer = false;
         for peer in peers {
             let Ok(StoreResponse::Blocks { results, .. }) = peer.call(&StoreRequest::Read(ids.clone())).await
             else {
                 peer.mark_slow();
-                has_silent_peer = true;
+                has_unavailable_peer = true;
                 continue;
             };
+            has_unavailable_peer |= results.contains(&ReadResult::Unreadable);
             let blocks: Vec<Block> = std::iter::zip(results, &ids)
                 .filter_map(|(result, &id)| match result {
                     ReadResult::Found(block) if block.id == id && block.is_valid() => Some(block),
@@ -118,7 +119,7 @@ impl Fetcher {
                 return Ok(());
             }
         }
-        absent_indexes.extend(ids.iter().filter(|_| !has_silent_peer).map(|id| id.block_index));
+        absent_indexes.extend(ids.iter().filter(|_| !has_unavailable_peer).map(|id| id.block_index));
         Err(RequestError::Unavailable(format!(
             "no peer returned the blocks (segment_id={segment_id}, block_count={})",
             ids.len()

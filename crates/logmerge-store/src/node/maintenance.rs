@@ -56,7 +56,7 @@ pub(super) async fn run_scrubber(state: Arc<NodeState>) {
 fn scrub_blocks(storage: &BlockStorage, ids: &[BlockId]) -> usize {
     let scrub_block = |&id| match storage.read_block(id) {
         ReadResult::Found(block) => block.contents.len().max(MIN_SCRUB_COST_BYTES),
-        ReadResult::Absent | ReadResult::Corrupt => MIN_SCRUB_COST_BYTES,
+        ReadResult::Absent | ReadResult::Corrupt | ReadResult::Unreadable => MIN_SCRUB_COST_BYTES,
     };
     ids.iter().map(scrub_block).sum()
 }

@@ -174,7 +174,7 @@ impl BlockStorage {
                 return ReadResult::Found(block);
             }
             if self.mark_corrupt(&mut self.index.lock(), id, entry.location, result.as_ref().err()) {
-                return ReadResult::Corrupt;
+                return if result.is_ok() { ReadResult::Corrupt } else { ReadResult::Unreadable };
             }
         }
     }
