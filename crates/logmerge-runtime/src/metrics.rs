@@ -59,6 +59,15 @@ impl Metrics {
         Some(self.metrics_by_name.lock().get(name)?.downcast_ref::<Counter>()?.get())
     }
 
+    /// Returns the name and value of every counter.
+    pub fn list_counters(&self) -> Vec<(&'static str, u64)> {
+        let metrics = self.metrics_by_name.lock();
+        metrics
+            .iter()
+            .filter_map(|(name, metric)| Some((*name, metric.downcast_ref::<Counter>()?.get())))
+            .collect()
+    }
+
     /// Returns every metric in the OpenMetrics text format.
     pub fn encode_text(&self) -> String {
         let mut text = String::new();

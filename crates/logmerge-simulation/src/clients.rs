@@ -14,7 +14,6 @@ use logmerge_check::workload::{LibraryBackend, Recorder, WorkloadOptions, Worklo
 use logmerge_fs::{FileSystem, Options};
 use logmerge_merge::Worker;
 use logmerge_rpc::{Role, Transport};
-use logmerge_runtime::Metrics;
 use rand::prelude::*;
 use tokio::time::{sleep, timeout};
 
@@ -109,8 +108,6 @@ pub(crate) struct Clients<'a> {
     client_count: usize,
     thread_count: u32,
     last_process_id: Cell<ProcessId>,
-    /// Of every process that was started.
-    metrics: RefCell<Vec<Arc<Metrics>>>,
     /// The end of each running process, by host.
     exits: RefCell<BTreeMap<String, BoxFuture<'static, ()>>>,
 }
@@ -141,7 +138,6 @@ impl<'a> Clients<'a> {
             client_count: history_client_count as usize + 1,
             thread_count,
             last_process_id: Cell::new(0),
-            metrics: RefCell::default(),
             exits: RefCell::default(),
         };
         (0..clients.client_count).for_each(|index| clients.start_client(index));
@@ -163,10 +159,6 @@ impl<'a> Clients<'a> {
         self.client_count
     }
 
-    pub fn sum_counter(&self, name: &str) -> u64 {
-        self.metrics.borrow().iter().filter_map(|metrics| metrics.read_counter(name)).sum()
-    }
-
     pub fn kill_client(&self, index: usize) {
         self.simulation.scheduler.kill_process(&Self::format_host(index));
     }
@@ -177,7 +169,6 @@ impl<'a> Clients<'a> {
             (Self::format_host(index), self.last_process_id.get(), self.workload.clone());
         let (transport, name) =
             (self.simulation.cluster.create_transport(&host, Role::Client), format!("{host}/{process_id}"));
-        self.metrics.borrow_mut().push(transport.environment().metrics.clone());
         if index == 0 {
             let random = Random::seed_from_u64(workload.options.seed ^ process_id);
             self.start_process(host, run_models(transport, name, random, workload.is_stopped));

@@ -122,9 +122,6 @@ pub fn run_seed(seed: u64) -> SeedReport {
         silent_hosts.iter().for_each(|host| scheduler.set_paused(host, true));
         // Clients that were fenced rejoin, and find out what they lost.
         sleep(LEASE / 3).await;
-        for name in ["client_early_releases", "client_snapshot_scans"] {
-            counts.insert(name.to_owned(), clients.sum_counter(name));
-        }
         clients.stop_and_read_all().await;
         if !silent_hosts.is_empty() {
             let cut_number = cluster.finalize_trees().await;
@@ -155,6 +152,7 @@ pub fn run_seed(seed: u64) -> SeedReport {
             ("task_polls", scheduler.get_poll_count()),
         ];
         counts.extend(totals.map(|(name, count)| (name.to_owned(), count)));
+        counts.extend(cluster.sum_counters().into_iter().map(|(name, sum)| (format!("metrics.{name}"), sum)));
         for kind in ["expired", "failed", "intermediate", "stale_epoch", "superseded"] {
             counts.insert(format!("attempts.{kind}"), history.count_events_containing(kind));
         }

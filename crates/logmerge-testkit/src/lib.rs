@@ -17,7 +17,7 @@ use logmerge_merge::Worker;
 use logmerge_rpc::messages::{ClusterStatus, ServerRequest, ServerResponse, StoreMembership};
 use logmerge_rpc::{ClusterCredentials, Credentials, Role, RpcError, ServerClient, Transport};
 use logmerge_runtime::simulated::{SimulatedDisk, SimulatedNetwork};
-use logmerge_runtime::{ByteSize, ClusterConfig, ClusterId, Settings, StoreConfig};
+use logmerge_runtime::{ByteSize, ClusterConfig, ClusterId, Metrics, Settings, StoreConfig};
 use logmerge_server::{ClusterState, Server, ServerFailure};
 use logmerge_store::{StoreNode, StoreOptions};
 use parking_lot::Mutex;
@@ -109,11 +109,14 @@ struct TransportFactory {
     /// By role.
     credentials: [Credentials; Role::ALL.len()],
     network: SimulatedNetwork,
+    /// Of every process that was started.
+    metrics: Mutex<Vec<Arc<Metrics>>>,
 }
 
 impl TransportFactory {
     fn create_transport(&self, host: &str, role: Role) -> Transport {
         let environment = self.network.create_environment(host, self.config.settings.clone());
+        self.metrics.lock().push(environment.metrics.clone());
         Transport::new(environment, self.config.clone(), self.credentials[role as usize].clone())
     }
 }
@@ -177,6 +180,7 @@ impl TestCluster {
             }),
             config: Arc::new(config),
             network,
+            metrics: Mutex::default(),
         };
         let disks = (0..).map(|index| SimulatedDisk::new(options.seed.rotate_left(16) ^ index));
         let cluster = Self {
@@ -232,6 +236,15 @@ impl TestCluster {
             &format!("client-{}", self.client_count.fetch_add(1, Ordering::Relaxed)),
             Role::Client,
         )
+    }
+
+    /// Returns each counter's sum over all processes, those that have ended included.
+    pub fn sum_counters(&self) -> BTreeMap<&'static str, u64> {
+        let mut sums = BTreeMap::new();
+        for (name, value) in self.factory.metrics.lock().iter().flat_map(|metrics| metrics.list_counters()) {
+            *sums.entry(name).or_default() += value;
+        }
+        sums
     }
 
     /// Applies to each store from its next start.
