@@ -75,6 +75,9 @@ pub struct Settings {
     pub direct_session_limit: usize,
     /// Whether the followers pass sessions on to the leader in batches, which saves the leader packets and CPU.
     pub relay_sessions: bool,
+    /// The leader's threads for relayed sessions, rounded up to a multiple of the number of followers. Each serves one
+    /// connection from a follower.
+    pub session_threads: usize,
     /// Least time between two packets in one direction between a relay and the leader.
     #[serde(with = "humantime_serde")]
     pub relay_packet_interval: Duration,
@@ -121,6 +124,7 @@ impl Default for Settings {
             raft_log_size: ByteSize::mib(64),
             direct_session_limit: 128,
             relay_sessions: true,
+            session_threads: 6,
             relay_packet_interval: Duration::from_millis(1),
             raft_entry_interval: Duration::from_millis(3),
         }
@@ -161,6 +165,7 @@ impl Settings {
             backlog_soft_bytes: kib(0)..=self.backlog_hard_bytes,
             log_index_limit: kib(64)..=gib(1024),
             raft_log_size: kib(1)..=gib(16),
+            session_threads: 1..=64,
             relay_packet_interval: millis(0)..=millis(20),
             raft_entry_interval: millis(0)..=millis(20),
         }

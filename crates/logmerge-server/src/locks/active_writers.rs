@@ -6,12 +6,13 @@
 //! holders. Each of those revocations ends one earlier grant, so their amortized cost is constant.
 
 use std::collections::VecDeque;
+use std::sync::Weak;
 use std::time::Duration;
 
 use logmerge_format::{ClientId, InodeNumber};
 use logmerge_runtime::HashMap;
 
-use super::queue::WaiterId;
+use super::queue::Waiter;
 
 /// The reader does not count, since it sees its own changes.
 const MIN_ACTIVE_WRITERS: usize = 2;
@@ -29,7 +30,7 @@ struct WriterQuery {
     unanswered_ids: Vec<ClientId>,
     /// The candidates of the next round, besides the recent requesters.
     holder_ids: Vec<ClientId>,
-    readers: Vec<(ClientId, WaiterId)>,
+    readers: Vec<(ClientId, Weak<Waiter>)>,
 }
 
 #[derive(Default)]
@@ -57,7 +58,7 @@ pub(super) struct ActiveWriters {
     /// To be sent.
     pub probes: Vec<(ClientId, InodeNumber)>,
     /// Requests that no longer wait for a query.
-    pub resumed_readers: Vec<WaiterId>,
+    pub resumed_readers: Vec<Weak<Waiter>>,
 }
 
 impl ActiveWriters {
@@ -87,7 +88,7 @@ impl ActiveWriters {
         if let Some(query) = self.queries.get_mut(&directory) {
             let resumed =
                 query.readers.extract_if(.., |(id, _)| activity.has_concurrent_writers(*id, self.now));
-            self.resumed_readers.extend(resumed.map(|(_, waiter_id)| waiter_id));
+            self.resumed_readers.extend(resumed.map(|(_, waiter)| waiter));
             if query.readers.is_empty() {
                 self.queries.remove(&directory);
             }
@@ -104,7 +105,7 @@ impl ActiveWriters {
     pub fn join_writer_query(
         &mut self,
         directory: InodeNumber,
-        reader: (ClientId, WaiterId),
+        reader: (ClientId, Weak<Waiter>),
         holder_ids: impl Iterator<Item = ClientId>,
     ) -> bool {
         let holder_ids: Vec<_> = holder_ids.take(MAX_ROUND_PROBES).collect();
@@ -138,7 +139,7 @@ impl ActiveWriters {
     fn advance_query(&mut self, directory: InodeNumber) {
         let Some(mut query) = self.queries.remove(&directory) else { return };
         let Some(&probe_count) = ROUND_PROBE_COUNTS.get(query.round_count) else {
-            return self.resumed_readers.extend(query.readers.into_iter().map(|(_, waiter_id)| waiter_id));
+            return self.resumed_readers.extend(query.readers.into_iter().map(|(_, waiter)| waiter));
         };
         query.round_count += 1;
         query.round_deadline = self.now + 2 * self.window;

@@ -6,14 +6,15 @@
 use std::time::Duration;
 
 use logmerge_format::{ClientId, InodeNumber};
-use logmerge_rpc::messages::{ContendedDirectory, MAX_CONTENDED_DIRECTORIES};
+use logmerge_rpc::messages::ContendedDirectory;
 use logmerge_runtime::HashMap;
 
 /// Changes of writer, each within the window of the previous one, that make a directory contended.
 pub(super) const CONTENDED_WRITER_CHANGES: u64 = 16;
 /// Changes of writer at which a directory is locked name by name.
 const SHARED_WRITER_CHANGES: u64 = 3;
-const MAX_TRACKED_DIRECTORIES: usize = 1 << 18;
+/// In each partition.
+const MAX_TRACKED_DIRECTORIES: usize = 1 << 14;
 
 struct WriterHistory {
     last_writer: ClientId,
@@ -69,18 +70,14 @@ impl Contention {
         }
     }
 
-    pub fn list_most_contended(&self) -> Vec<ContendedDirectory> {
-        let mut directories: Vec<_> = (self.directories.iter())
-            .filter(|(_, history)| history.change_count > 1)
-            .map(|(&inode, history)| ContendedDirectory {
+    pub fn iter_contended(&self) -> impl Iterator<Item = ContendedDirectory> {
+        (self.directories.iter()).filter(|(_, history)| history.change_count > 1).map(|(&inode, history)| {
+            ContendedDirectory {
                 inode,
                 writer_changes: history.change_count,
                 last_writer: history.last_writer,
-            })
-            .collect();
-        directories.sort_unstable_by_key(|directory| std::cmp::Reverse(directory.writer_changes));
-        directories.truncate(MAX_CONTENDED_DIRECTORIES);
-        directories
+            }
+        })
     }
 
     pub fn remove_directory(&mut self, directory: InodeNumber) {

@@ -5,7 +5,7 @@
 //! Removing a client only retires its slot, since finding its locks takes a scan of the table. A sweep, in bounded steps,
 //! then removes the stale bits of all retired slots together, and frees those slots.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use logmerge_format::{ClientId, InodeGroup, Key, KeyRange};
@@ -16,31 +16,16 @@ use smallvec::SmallVec;
 
 use super::holder_set::{HolderSet, LiveHolders, Slot, Slots};
 
-/// One step of the sweep takes about half a millisecond.
-const SWEEP_STEP_BOUNDARIES: usize = 4096;
-/// 8 KiB for each client. Groups share a bit only after 2^32 inodes.
-const GROUP_FILTER_WORDS: usize = 1024;
+/// One step of one partition's sweep takes about 60 µs.
+const SWEEP_STEP_BOUNDARIES: usize = 512;
 
 /// Each set applies from its key up to the next key. Adjacent sets differ, the first is not empty, and the last is.
 type Boundaries = BTreeMap<Key, HolderSet>;
 
-struct ClientLocks {
-    slot: Slot,
-    /// The ranges of the grants that no release has counted yet, each with its 1-based position on the stream.
-    recent_grants: VecDeque<(u64, KeyRange)>,
-    /// One bit for each group in which the client has held a lock.
-    group_filter: Box<[u64; GROUP_FILTER_WORDS]>,
-}
-
-/// The word index and mask of `group` in a group filter.
-fn locate_group_bit(group: InodeGroup) -> (usize, u64) {
-    ((group.0 / 64) as usize % GROUP_FILTER_WORDS, 1 << (group.0 % 64))
-}
-
 #[derive(Default)]
 pub(super) struct Holders {
     by_group: HashMap<InodeGroup, Boundaries>,
-    by_client: HashMap<ClientId, ClientLocks>,
+    by_client: HashMap<ClientId, Slot>,
     slots: Slots,
     /// For the next sweep.
     retired_slots: Vec<Slot>,
@@ -81,17 +66,8 @@ impl Holders {
     }
 
     pub fn is_held(&self, client_id: ClientId, range: &KeyRange, mode: LockMode) -> bool {
-        let Some(&ClientLocks { slot, .. }) = self.by_client.get(&client_id) else { return false };
+        let Some(&slot) = self.by_client.get(&client_id) else { return false };
         self.is_covered(range, |holders| holders.get_mode(slot).is_some_and(|held| held.includes(mode)))
-    }
-
-    /// Includes every client that has held a lock in `group` since its last report.
-    pub fn iter_group_users(&self, group: InodeGroup) -> impl Iterator<Item = ClientId> {
-        let (word_index, mask) = locate_group_bit(group);
-        self.by_client
-            .iter()
-            .filter(move |(_, locks)| locks.group_filter[word_index] & mask != 0)
-            .map(|(id, _)| *id)
     }
 
     /// Whether all of `range` has been locked shared since it got `tag`.
@@ -112,23 +88,14 @@ impl Holders {
         });
     }
 
-    /// Adds `mode` to what the client holds on `range`, and returns the resulting modes. `grant_number` is `None`
-    /// for a reported lock.
+    /// Adds `mode` to what the client holds on `range`, and returns the resulting modes.
     pub fn add_lock(
         &mut self,
         client_id: ClientId,
         range: &KeyRange,
         mode: LockMode,
-        grant_number: Option<u64>,
     ) -> SmallVec<[(KeyRange, LockMode); 1]> {
-        let locks = self.by_client.entry(client_id).or_insert_with(|| ClientLocks {
-            slot: self.slots.allocate_slot(client_id),
-            recent_grants: VecDeque::new(),
-            group_filter: Box::new([0; _]),
-        });
-        let (word_index, mask) = locate_group_bit(range.start.group());
-        locks.group_filter[word_index] |= mask;
-        locks.recent_grants.extend(grant_number.map(|grant_number| (grant_number, range.clone())));
+        self.by_client.entry(client_id).or_insert_with(|| self.slots.allocate_slot(client_id));
         let mut granted = SmallVec::<[(KeyRange, LockMode); 1]>::new();
         self.update_modes(client_id, range, |start, held| {
             let mode = held.map_or(mode, |held| held.union(mode));
@@ -145,20 +112,16 @@ impl Holders {
         granted
     }
 
-    /// Restricts the client's locks, except for those of grants after its first `grant_count`.
+    /// Restricts the client's locks, except on the keys of grants that are `in_transit`.
     pub fn restrict_locks(
         &mut self,
         client_id: ClientId,
         ranges: &[(KeyRange, Option<LockMode>)],
-        grant_count: u64,
+        in_transit: &RangeSet<Key>,
     ) {
-        let Some(locks) = self.by_client.get_mut(&client_id) else { return };
-        locks.recent_grants.drain(..locks.recent_grants.partition_point(|grant| grant.0 <= grant_count));
-        // Most grants in transit are for other groups. One bit for each group, modulo 64, filters those out.
-        let get_group_bit = |range: &KeyRange| locate_group_bit(range.start.group()).1;
-        let group_bits = ranges.iter().fold(0, |bits, (range, _)| bits | get_group_bit(range));
-        let grants = locks.recent_grants.iter().filter(|grant| group_bits & get_group_bit(&grant.1) != 0);
-        let in_transit: RangeSet<Key> = grants.map(|grant| grant.1.to_std_range()).collect();
+        if !self.by_client.contains_key(&client_id) {
+            return;
+        }
         for (range, retained) in ranges {
             let restrict_mode = |_: &Key, held: Option<LockMode>| held?.restrict_to(*retained);
             if in_transit.is_empty() {
@@ -172,9 +135,9 @@ impl Holders {
     }
 
     pub fn remove_client(&mut self, client_id: ClientId) {
-        if let Some(locks) = self.by_client.remove(&client_id) {
-            self.slots.retire_slot(locks.slot);
-            self.retired_slots.push(locks.slot);
+        if let Some(slot) = self.by_client.remove(&client_id) {
+            self.slots.retire_slot(slot);
+            self.retired_slots.push(slot);
         }
     }
 
@@ -213,7 +176,7 @@ impl Holders {
         range: &KeyRange,
         mut update: impl FnMut(&Key, Option<LockMode>) -> Option<LockMode>,
     ) {
-        let slot = self.by_client[&client_id].slot;
+        let slot = self.by_client[&client_id];
         self.update_sets(range, |start, holders, slots| {
             let held = holders.get_mode(slot);
             let mode = update(start, held);
@@ -271,14 +234,14 @@ mod tests {
         let mut holders = Holders::default();
         let get_range = |index: usize| KeyRange::for_attributes(InodeNumber(index as u64 * 3));
         for index in 0..RANGE_COUNT {
-            holders.add_lock(ClientId(index as u64 % 600), &get_range(index), LockMode::Exclusive, None);
+            holders.add_lock(ClientId(index as u64 % 600), &get_range(index), LockMode::Exclusive);
         }
         let initial_count = holders.count_ranges();
         (0..600).for_each(|id| holders.remove_client(ClientId(id)));
         assert_eq!(holders.count_ranges(), initial_count, "a removal visits no range");
 
         // A client that reconnects holds only what it reports, and stale entries block nobody.
-        holders.add_lock(ClientId(0), &get_range(600), LockMode::Shared, None);
+        holders.add_lock(ClientId(0), &get_range(600), LockMode::Shared);
         assert!(!holders.is_held(ClientId(0), &get_range(0), LockMode::Shared));
         assert!(!holders.is_held(ClientId(0), &get_range(600), LockMode::Exclusive));
         for (index, expected) in [(0, false), (2, false), (600, true)] {
@@ -291,11 +254,8 @@ mod tests {
             assert!(previous_count - holders.count_ranges() <= SWEEP_STEP_BOUNDARIES + 1);
         }
         assert_eq!(holders.count_ranges(), 1);
-        holders.add_lock(ClientId(600), &get_range(1), LockMode::Shared, None);
-        assert!(
-            holders.by_client[&ClientId(600)].slot < holders.by_client[&ClientId(0)].slot,
-            "slots are reused"
-        );
+        holders.add_lock(ClientId(600), &get_range(1), LockMode::Shared);
+        assert!(holders.by_client[&ClientId(600)] < holders.by_client[&ClientId(0)], "slots are reused");
         assert!(holders.is_held(ClientId(0), &get_range(600), LockMode::Shared));
     }
 
@@ -311,10 +271,10 @@ mod tests {
                 (random.random_range(1..9), random.random_range(0..2), random.random());
             let (last, client_id) = (random.random_range(first..9), ClientId(client_index as u64));
             if is_held {
-                let granted = holders.add_lock(client_id, &get_range(first, last), LockMode::Shared, None);
+                let granted = holders.add_lock(client_id, &get_range(first, last), LockMode::Shared);
                 assert_eq!(granted[..], [(get_range(first, last), LockMode::Shared)]);
             } else {
-                holders.restrict_locks(client_id, &[(get_range(first, last), None)], 0);
+                holders.restrict_locks(client_id, &[(get_range(first, last), None)], &RangeSet::new());
             }
             expected[first..=last].iter_mut().for_each(|row| row[client_index] = is_held);
             for (index, row) in expected.iter().enumerate() {

@@ -3,18 +3,24 @@
 mod active_writers;
 mod advisory;
 mod contention;
+mod evaluation;
+mod grant;
 mod holder_set;
 mod holders;
 mod open_inodes;
+mod partition;
 mod policy;
 mod queue;
 mod reports;
 mod sizes;
+mod stream;
 mod table;
 #[cfg(test)]
 mod tests;
 mod transfers;
 
 pub(crate) use advisory::{AdvisoryRequest, AdvisoryTable};
+pub(crate) use partition::PARTITION_COUNT;
 pub(crate) use sizes::SizeWatchTable;
-pub(crate) use table::{LockEvent, LockRequest, LockTable};
+pub(crate) use stream::LockStream;
+pub(crate) use table::{LockRequest, LockStatus, LockTable};

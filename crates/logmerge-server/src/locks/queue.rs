@@ -1,26 +1,46 @@
 //! Lock requests that wait, indexed by the modes and ranges that they require.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, Weak};
 
 use logmerge_format::{ClientId, InodeGroup, InodeNumber, Key, KeyFields, KeyKind, KeyRange};
 use logmerge_rpc::messages::{LockMode, LockSpec, RequestId, Ticket, Transfer};
-use logmerge_runtime::HashMap;
+use parking_lot::Mutex;
+use smallvec::SmallVec;
+
+use super::partition::PartitionSet;
+use super::stream::LockStream;
 
 /// Orders requests: a lower id is served first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct WaiterId {
     pub ticket: Ticket,
     /// Unique within the table.
     pub arrival_number: u64,
 }
 
-impl WaiterId {
-    const MIN: Self = Self { ticket: 0, arrival_number: 0 };
-    const MAX: Self = Self { ticket: u64::MAX, arrival_number: u64::MAX };
+/// A request. Between its evaluations, the queues of its partitions own it.
+pub(super) struct Waiter {
+    pub id: WaiterId,
+    pub stream: Arc<LockStream>,
+    pub partitions: PartitionSet,
+    /// Revocations and older requests that must end before this request is evaluated again. A blocker ends only while
+    /// one of `partitions` is locked, so never during an evaluation.
+    pub blocker_count: AtomicUsize,
+    /// The request waits for an unresponsive holder, so younger requests may pass it. Changes only while all of
+    /// `partitions` are locked.
+    pub is_stalled: AtomicBool,
+    /// Younger requests that wait for this one.
+    pub dependents: Mutex<Dependents>,
+    /// Locked only after all of `partitions`.
+    pub request: Mutex<PendingRequest>,
 }
 
-pub(super) struct Waiter {
-    pub client_id: ClientId,
+pub(super) type Dependents = SmallVec<[Weak<Waiter>; 2]>;
+
+#[derive(Default)]
+pub(super) struct PendingRequest {
     pub request_id: RequestId,
     pub locks: Vec<LockSpec>,
     pub unlocked_times: Vec<InodeNumber>,
@@ -28,12 +48,6 @@ pub(super) struct Waiter {
     pub offered_locks: Vec<Transfer>,
     /// A request waits for at most one query of a directory's writers.
     pub has_joined_writer_query: bool,
-    /// Revocations and older requests that must end before this request is evaluated again.
-    pub blocker_count: usize,
-    /// Younger requests that wait for this one.
-    pub dependents: Vec<WaiterId>,
-    /// The request waits for an unresponsive holder, so younger requests may pass it.
-    pub is_stalled: bool,
 }
 
 /// A request and an index into its locks.
@@ -43,13 +57,13 @@ type LockId = (WaiterId, usize);
 #[derive(Default)]
 struct RangeIndex {
     /// By start key. Clients never split such a range, so it overlaps only ranges that contain its start.
-    indivisible: BTreeSet<(Key, LockId)>,
-    divisible: BTreeSet<(InodeGroup, LockId)>,
+    indivisible: BTreeMap<(Key, LockId), (KeyRange, Arc<Waiter>)>,
+    divisible: BTreeMap<(InodeGroup, LockId), (KeyRange, Arc<Waiter>)>,
 }
 
+/// The required ranges that are in one partition.
 #[derive(Default)]
 pub(super) struct WaitQueue {
-    waiters: HashMap<WaiterId, Waiter>,
     /// Indexed by `LockMode as usize`, so that a search visits no compatible request.
     indexes: [RangeIndex; 3],
 }
@@ -64,35 +78,35 @@ fn is_indivisible(range: &KeyRange) -> bool {
 }
 
 impl WaitQueue {
-    pub fn insert(&mut self, id: WaiterId, waiter: Waiter) {
-        for (lock_index, LockSpec { required, mode, .. }) in waiter.locks.iter().enumerate() {
-            let index = &mut self.indexes[*mode as usize];
-            if is_indivisible(required) {
-                index.indivisible.insert((required.start.clone(), (id, lock_index)));
-            } else {
-                index.divisible.insert((required.start.group(), (id, lock_index)));
-            }
+    pub fn insert_lock(&mut self, waiter: &Arc<Waiter>, lock_index: usize, lock: &LockSpec) {
+        let (index, required) = (&mut self.indexes[lock.mode as usize], &lock.required);
+        let (lock_id, entry) = ((waiter.id, lock_index), (required.clone(), waiter.clone()));
+        if is_indivisible(required) {
+            index.indivisible.insert((required.start.clone(), lock_id), entry);
+        } else {
+            index.divisible.insert((required.start.group(), lock_id), entry);
         }
-        self.waiters.insert(id, waiter);
     }
 
-    pub fn remove(&mut self, id: WaiterId) -> Option<Waiter> {
-        let waiter = self.waiters.remove(&id)?;
-        for (lock_index, LockSpec { required, mode, .. }) in waiter.locks.iter().enumerate() {
-            let index = &mut self.indexes[*mode as usize];
-            if !index.indivisible.remove(&(required.start.clone(), (id, lock_index))) {
-                index.divisible.remove(&(required.start.group(), (id, lock_index)));
-            }
+    pub fn remove_lock(&mut self, lock_id: LockId, LockSpec { required, mode, .. }: &LockSpec) {
+        let index = &mut self.indexes[*mode as usize];
+        if index.indivisible.remove(&(required.start.clone(), lock_id)).is_none() {
+            index.divisible.remove(&(required.start.group(), lock_id));
         }
-        Some(waiter)
     }
 
-    pub fn get_mut(&mut self, id: WaiterId) -> Option<&mut Waiter> {
-        self.waiters.get_mut(&id)
-    }
-
-    pub fn len(&self) -> usize {
-        self.waiters.len()
+    /// Removes the client's requests, and appends their dependents to `dependents`.
+    pub fn remove_client(&mut self, client_id: ClientId, dependents: &mut Dependents) {
+        let mut is_retained = |waiter: &Waiter| {
+            if waiter.stream.client_id == client_id {
+                dependents.append(&mut waiter.dependents.lock());
+            }
+            waiter.stream.client_id != client_id
+        };
+        for index in &mut self.indexes {
+            index.indivisible.retain(|_, entry| is_retained(&entry.1));
+            index.divisible.retain(|_, entry| is_retained(&entry.1));
+        }
     }
 
     /// The required ranges of other clients' requests that conflict with `mode` on `range`.
@@ -101,21 +115,22 @@ impl WaitQueue {
         client_id: ClientId,
         range: &'a KeyRange,
         mode: LockMode,
-    ) -> impl Iterator<Item = (WaiterId, &'a KeyRange)> {
+    ) -> impl Iterator<Item = (&'a Arc<Waiter>, &'a KeyRange)> {
         let modes = [LockMode::Shared, LockMode::ConcurrentWrite, LockMode::Exclusive].into_iter();
         let indexes =
             modes.filter(move |other| !other.is_compatible(mode)).map(|other| &self.indexes[other as usize]);
-        let (group, first, last) = (range.start.group(), (WaiterId::MIN, 0), (WaiterId::MAX, usize::MAX));
-        let lock_ids = indexes.flat_map(move |index| {
+        let get_bound = |number| (WaiterId { ticket: number, arrival_number: number }, number as usize);
+        let (group, first, last) = (range.start.group(), get_bound(0), get_bound(u64::MAX));
+        let entries = indexes.flat_map(move |index| {
             let following = index.indivisible.range((range.start.clone(), first)..);
-            let indivisible = following.take_while(|entry| entry.0 < range.end).map(|entry| entry.1);
+            let indivisible = following.take_while(|entry| entry.0.0 < range.end).map(|entry| entry.1);
             indivisible.chain(index.divisible.range((group, first)..=(group, last)).map(|entry| entry.1))
         });
-        lock_ids.filter_map(move |(id, lock_index)| {
-            let waiter = &self.waiters[&id];
-            let required = &waiter.locks[lock_index].required;
-            (waiter.client_id != client_id && !waiter.is_stalled && required.overlaps(range))
-                .then_some((id, required))
+        entries.filter_map(move |(required, waiter)| {
+            (required.overlaps(range)
+                && waiter.stream.client_id != client_id
+                && !waiter.is_stalled.load(Ordering::Relaxed))
+            .then_some((waiter, required))
         })
     }
 }

@@ -1,32 +1,39 @@
-//! The key-range lock table.
+//! The key-range lock table, which any number of threads use at once. See `journal/lock-partitions.md`.
 //!
 //! A request lists all locks of one operation and is granted whole. It waits only for revocations and for older
 //! conflicting requests. A holder answers a revocation without acquiring any lock, so the waits form no cycle
 //! and the oldest request is always granted. A request is evaluated again only when all its blockers have ended,
 //! which keeps a revocation from n holders linear in n.
+//!
+//! 1. All state about a key is in the partition of its inode group.
+//! 2. The messages of one stream are handled one at a time.
+//! 3. A client's stream is closed before its locks are replaced, which locks every partition. Whatever acts for a stream
+//!    checks that it is open after locking a partition, so nothing of an old stream follows the report of a new one.
+//! 4. No partition is locked under one of the table's other mutexes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use logmerge_format::{ClientId, InodeNumber, KeyFields, KeyKind, KeyRange};
 use logmerge_rpc::messages::{
-    ClientReport, Grant, InodeChange, LockMode, LockSpec, Release, RequestId, Revocation, Ticket, Transfer,
-    WRITER_WINDOWS_PER_LEASE,
+    ClientReport, ContendedDirectory, LockMode, LockSpec, MAX_CONTENDED_DIRECTORIES, Release, RequestId,
+    ServerMessage, Ticket, Transfer,
 };
-use logmerge_runtime::{HashMap, Settings};
-use smallvec::SmallVec;
+use logmerge_runtime::{HashMap, Metrics, Settings};
+use parking_lot::RwLock;
 
-use super::active_writers::ActiveWriters;
-use super::contention::Contention;
-use super::holders::Holders;
+use super::evaluation::{Evaluation, UnblockedRequests};
+use super::grant::GrantBuilder;
 use super::open_inodes::OpenInodes;
-use super::policy::GrantPolicy;
-use super::queue::{WaitQueue, Waiter, WaiterId};
-use super::reports::PendingReports;
+use super::partition::{
+    LockedPartitions, PARTITION_COUNT, Partition, PartitionSet, Partitions, PendingRevocation,
+    get_partition_index, get_revocation_keys,
+};
+use super::queue::{Dependents, PendingRequest, Waiter, WaiterId};
+use super::stream::LockStream;
 use super::transfers::{DirectoryWriter, Offer, TransferCache};
-
-/// The holders of a range that has more than this many offer no transfers.
-const MAX_TRANSFERRING_HOLDERS: usize = 4;
 
 pub(crate) struct LockRequest {
     pub request_id: RequestId,
@@ -34,484 +41,325 @@ pub(crate) struct LockRequest {
     pub locks: Vec<LockSpec>,
 }
 
-/// A message for a client. The events of one client must reach it in order.
-#[derive(Debug)]
-pub(crate) enum LockEvent {
-    /// The sender fills in the view, the sequence and the time.
-    Grant(Box<Grant>),
-    Revoke(Revocation),
-    ProbeWriter(InodeNumber),
-    DirectoryWalked(InodeNumber),
-}
-
-struct PendingRevocation {
-    required: KeyRange,
-    retained: Option<LockMode>,
-    requester: ClientId,
-    sent_at: Duration,
-    dependents: Vec<WaiterId>,
-}
-
-/// The state of one client's stream.
+/// The result of [`LockTable::advance_time`].
 #[derive(Default)]
-struct Stream {
-    grant_count: u64,
-    waiters: BTreeSet<WaiterId>,
-    /// By revocation id, so oldest first.
-    revocations: BTreeMap<u64, PendingRevocation>,
+pub(crate) struct LockStatus {
+    pub range_count: usize,
+    pub waiter_count: usize,
+    /// The time at which each client's oldest unanswered revocation was first sent.
+    pub revocation_times: HashMap<ClientId, Duration>,
+    /// The clients that have reported a conflicting lock since the last call, each with such a range.
+    pub report_conflicts: BTreeMap<ClientId, KeyRange>,
 }
 
 pub(crate) struct LockTable {
-    holders: Holders,
-    pending_reports: PendingReports,
-    queue: WaitQueue,
-    contention: Contention,
-    active_writers: ActiveWriters,
-    transfers: TransferCache,
-    pub open_inodes: OpenInodes,
-    streams: HashMap<ClientId, Stream>,
-    /// Requests whose blockers have all ended.
-    unblocked: BTreeSet<WaiterId>,
-    events: Vec<(ClientId, LockEvent)>,
-    /// The last ticket, arrival number or revocation id.
-    last_number: u64,
+    pub(super) partitions: Partitions,
+    pub(super) transfers: TransferCache,
+    pub(super) open_inodes: RwLock<OpenInodes>,
+    /// Changes only while every partition is locked.
+    streams: RwLock<HashMap<ClientId, Arc<LockStream>>>,
+    /// The latest clock reading of any release or report.
+    pub(super) hybrid_time: AtomicU64,
+    last_arrival_number: AtomicU64,
+    time_nanos: AtomicU64,
     /// Age of a revocation at which the requests that wait for it stop delaying other requests.
     stall_timeout: Duration,
     commit_interval: Duration,
-    now: Duration,
 }
 
-/// The directory whose time item is the required range of `lock`.
-fn get_time_directory(lock: &LockSpec) -> Option<InodeNumber> {
-    let fields = lock.required.start.parse_fields().filter(|fields| fields.kind == KeyKind::DirectoryTime)?;
-    KeyRange::for_kind(fields.inode, fields.kind).contains_range(&lock.required).then_some(fields.inode)
+type ReleasedRange = (KeyRange, Option<LockMode>);
+
+fn is_same_group(left: &ReleasedRange, right: &ReleasedRange) -> bool {
+    left.0.start.group() == right.0.start.group()
 }
 
-fn is_last_lock_sufficient(grant: &Grant, required: &KeyRange, mode: LockMode) -> bool {
-    grant.locks.last().is_some_and(|lock| lock.1.includes(mode) && lock.0.contains_range(required))
+/// `ranges` are in one group.
+fn restrict_locks(partitions: &mut LockedPartitions, stream: &LockStream, ranges: &[ReleasedRange]) {
+    let group = ranges[0].0.start.group();
+    let in_transit = stream.get_keys_in_transit(group);
+    partitions.get_for_group(group).holders.restrict_locks(stream.client_id, ranges, &in_transit);
 }
 
 impl LockTable {
-    pub fn new(settings: &Settings, now: Duration) -> Self {
+    pub fn new(settings: &Settings, metrics: &Metrics, now: Duration) -> Self {
         Self {
-            holders: Holders::default(),
-            pending_reports: PendingReports::default(),
-            queue: WaitQueue::default(),
-            contention: Contention::new(settings.commit_interval),
-            active_writers: ActiveWriters::new(settings.lease / WRITER_WINDOWS_PER_LEASE, now),
+            partitions: Partitions::new(settings, metrics, now),
             transfers: TransferCache::new(),
-            open_inodes: OpenInodes::default(),
-            streams: HashMap::default(),
-            unblocked: BTreeSet::new(),
-            events: Vec::new(),
-            last_number: 0,
-            commit_interval: settings.commit_interval,
+            open_inodes: RwLock::default(),
+            streams: RwLock::default(),
+            hybrid_time: AtomicU64::new(0),
+            last_arrival_number: AtomicU64::new(0),
+            time_nanos: AtomicU64::new(now.as_nanos() as u64),
             stall_timeout: settings.lease / 20,
-            now,
+            commit_interval: settings.commit_interval,
         }
     }
 
-    pub fn drain_events(&mut self) -> impl Iterator<Item = (ClientId, LockEvent)> {
-        let probes = self.active_writers.probes.drain(..);
-        let writers = self.transfers.walked_writers.drain(..).filter(|writer| self.now < writer.expiry);
-        self.events
-            .drain(..)
-            .chain(writers.map(|writer| (writer.client_id, LockEvent::DirectoryWalked(writer.directory))))
-            .chain(probes.map(|(client_id, directory)| (client_id, LockEvent::ProbeWriter(directory))))
+    pub(super) fn get_time(&self) -> Duration {
+        Duration::from_nanos(self.time_nanos.load(Ordering::Relaxed))
     }
 
-    pub fn count_ranges(&self) -> usize {
-        self.holders.count_ranges()
-    }
-
-    pub fn list_contended_directories(&self) -> Vec<logmerge_rpc::messages::ContendedDirectory> {
-        self.contention.list_most_contended()
-    }
-
-    /// The other clients that have a regular file open, or that may have locked another inode on their current streams.
-    pub fn list_possible_users(&self, changer_id: ClientId, change: InodeChange) -> Vec<ClientId> {
-        let InodeChange { inode, is_regular_file } = change;
-        match is_regular_file {
-            true => self.open_inodes.iter_other_opens(changer_id, inode..=inode).map(|open| open.1).collect(),
-            false => self.holders.iter_group_users(inode.group()).filter(|id| *id != changer_id).collect(),
+    /// The caller has locked a partition, so the client's stream is not being replaced.
+    pub(super) fn send_message(&self, client_id: ClientId, message: ServerMessage) {
+        if let Some(stream) = self.streams.read().get(&client_id) {
+            stream.send_message(message);
         }
     }
 
-    pub fn count_waiters(&self) -> usize {
-        self.queue.len()
+    pub fn list_contended_directories(&self) -> Vec<ContendedDirectory> {
+        let mut directories = Vec::new();
+        for partition in self.partitions.lock_each() {
+            directories.extend(partition.contention.iter_contended());
+        }
+        directories.sort_unstable_by_key(|directory| std::cmp::Reverse(directory.writer_changes));
+        directories.truncate(MAX_CONTENDED_DIRECTORIES);
+        directories
     }
 
-    pub fn count_client_waiters(&self, client_id: ClientId) -> usize {
-        self.streams.get(&client_id).map_or(0, |stream| stream.waiters.len())
+    /// The clients other than `client_id` that have reported `inode` open.
+    pub fn list_other_openers(&self, client_id: ClientId, inode: InodeNumber) -> Vec<ClientId> {
+        self.open_inodes.read().iter_other_opens(client_id, inode..=inode).map(|open| open.1).collect()
     }
 
-    /// The time at which the client's oldest unanswered revocation was first sent.
-    pub fn get_oldest_revocation_time(&self, client_id: ClientId) -> Option<Duration> {
-        Some(self.streams.get(&client_id)?.revocations.first_key_value()?.1.sent_at)
+    pub fn close_inodes(&self, stream: &LockStream, inodes: &[InodeNumber]) {
+        let mut open_inodes = self.open_inodes.write();
+        if !stream.is_closed() {
+            open_inodes.remove_inodes(stream.client_id, inodes);
+        }
     }
 
-    /// Gives the client its full time again for each revocation.
-    pub fn restart_revocation_deadlines(&mut self, client_id: ClientId, now: Duration) {
-        for pending in
-            self.streams.get_mut(&client_id).into_iter().flat_map(|stream| stream.revocations.values_mut())
-        {
-            pending.sent_at = now;
+    /// Gives the holders that `is_selected` accepts their full time again for each revocation.
+    pub fn restart_revocation_deadlines(&self, now: Duration, is_selected: impl Fn(ClientId) -> bool) {
+        for mut partition in self.partitions.lock_each() {
+            let selected = partition.revocations.iter_mut().filter(|(key, _)| is_selected(key.0));
+            selected.for_each(|(_, pending)| pending.sent_at = now);
         }
     }
 
     pub fn request_locks(
-        &mut self,
-        client_id: ClientId,
+        &self,
+        stream: &Arc<LockStream>,
         LockRequest { request_id, ticket, locks }: LockRequest,
     ) {
-        locks.iter().for_each(|lock| self.record_directory_request(client_id, lock));
-        self.last_number += 1;
-        let id = WaiterId { ticket: ticket.unwrap_or(self.last_number), arrival_number: self.last_number };
-        let waiter = Waiter {
-            client_id,
-            request_id,
-            locks,
-            unlocked_times: Vec::new(),
-            offered_locks: Vec::new(),
-            has_joined_writer_query: false,
-            blocker_count: 0,
-            dependents: Vec::new(),
-            is_stalled: false,
-        };
-        self.evaluate_request(id, waiter);
-        self.evaluate_unblocked();
+        let partitions = PartitionSet::default().with_ranges(locks.iter().map(|lock| &lock.required));
+        let mut evaluation = Evaluation::start(self, partitions);
+        if stream.is_closed() {
+            return;
+        }
+        for lock in &locks {
+            let partition = evaluation.partitions.get_for_range(&lock.required);
+            self.record_directory_request(partition, stream.client_id, lock);
+            evaluation.unblocked.flush_writer_queries(self, partition);
+        }
+        let arrival_number = self.last_arrival_number.fetch_add(1, Ordering::Relaxed) + 1;
+        let waiter = Arc::new(Waiter {
+            id: WaiterId { ticket: ticket.unwrap_or(arrival_number), arrival_number },
+            stream: stream.clone(),
+            partitions,
+            blocker_count: 0.into(),
+            is_stalled: false.into(),
+            dependents: Default::default(),
+            request: Default::default(),
+        });
+        evaluation
+            .evaluate_request(&waiter, PendingRequest { request_id, locks, ..PendingRequest::default() });
+        evaluation.evaluate_unblocked();
     }
 
-    fn record_directory_request(&mut self, client_id: ClientId, lock: &LockSpec) {
+    fn record_directory_request(&self, partition: &mut Partition, client_id: ClientId, lock: &LockSpec) {
         let Some(KeyFields { inode, kind, .. }) = lock.required.start.parse_fields() else { return };
+        let Partition { contention, active_writers, .. } = partition;
         match (kind, lock.mode) {
             // A writer that already holds the directory's time requests only the name.
             (KeyKind::DirectoryTime, LockMode::ConcurrentWrite)
             | (KeyKind::DirectoryEntry, LockMode::Exclusive) => {
-                self.contention.record_write_request(inode, client_id, self.now);
-                if self.contention.is_contended(inode) {
-                    self.active_writers.record_write(inode, client_id);
+                contention.record_write_request(inode, client_id, self.get_time());
+                if contention.is_contended(inode) {
+                    active_writers.record_write(inode, client_id);
                 }
             }
-            (KeyKind::DirectoryEntry, _) if self.contention.is_contended(inode) => {
-                self.active_writers.record_name_request(inode, client_id)
+            (KeyKind::DirectoryEntry, _) if contention.is_contended(inode) => {
+                active_writers.record_name_request(inode, client_id)
             }
             _ => {}
         }
     }
 
-    pub fn record_probe_answer(&mut self, client_id: ClientId, directory: InodeNumber, is_writing: bool) {
-        self.active_writers.record_answer(directory, client_id, is_writing);
-        self.evaluate_unblocked();
+    pub fn record_probe_answer(&self, stream: &LockStream, directory: InodeNumber, is_writing: bool) {
+        let mut evaluation = Evaluation::start(self, PartitionSet::for_group(directory.group()));
+        if !stream.is_closed() {
+            let partition = evaluation.partitions.get_for_group(directory.group());
+            partition.active_writers.record_answer(directory, stream.client_id, is_writing);
+            evaluation.unblocked.flush_writer_queries(self, partition);
+            evaluation.evaluate_unblocked();
+        }
+    }
+
+    pub fn record_directory_commit(&self, client_id: ClientId, directory: InodeNumber) {
+        let mut partitions = self.partitions.lock_set(PartitionSet::for_group(directory.group()));
+        let partition = partitions.get_for_group(directory.group());
+        partition.contention.record_commit(directory, client_id, self.get_time());
+        partition.active_writers.record_commit(directory, client_id);
     }
 
     /// Grants exclusively those of `ranges` that no other client holds or waits for.
-    pub fn reclaim_locks(&mut self, client_id: ClientId, ranges: Vec<KeyRange>) {
-        self.streams.entry(client_id).or_default().grant_count += 1;
+    pub fn reclaim_locks(&self, stream: &LockStream, ranges: Vec<KeyRange>) {
+        let mut partitions = self.partitions.lock_set(PartitionSet::default().with_ranges(&ranges));
         let to_transfer = |range| Transfer { range, mode: LockMode::Exclusive, contents: Vec::new() };
-        self.finish_grant(client_id, Box::default(), ranges.into_iter().map(to_transfer).collect());
+        if !stream.is_closed() {
+            GrantBuilder::new(self, &mut partitions, stream)
+                .send_with_transfers(ranges.into_iter().map(to_transfer));
+        }
     }
 
-    pub fn release_locks(&mut self, client_id: ClientId, release: Release) {
-        let Release { revocation_id, grant_count, ranges, transfers, open_inodes, walked_directory, .. } =
-            release;
-        self.open_inodes.add_inodes(client_id, &open_inodes);
-        self.holders.restrict_locks(client_id, &ranges, grant_count);
-        self.pending_reports.record_release(client_id, ranges);
-        let stream = self.streams.entry(client_id).or_default();
-        let Some((revocation_id, revocation)) =
-            revocation_id.and_then(|id| stream.revocations.remove_entry(&id))
-        else {
+    pub fn release_locks(&self, stream: &LockStream, release: Release) {
+        // These precede the change of any partition, so the next holder's grant includes them.
+        self.hybrid_time.fetch_max(release.time, Ordering::Relaxed);
+        if !release.open_inodes.is_empty() {
+            let mut open_inodes = self.open_inodes.write();
+            if !stream.is_closed() {
+                open_inodes.add_inodes(stream.client_id, &release.open_inodes);
+            }
+        }
+        stream.confirm_grants(release.grant_count);
+        if let Some(revocation_id) = release.revocation_id {
+            return self.answer_revocation(stream, revocation_id, release);
+        }
+        for ranges in release.ranges.chunk_by(is_same_group) {
+            let mut partitions = self.partitions.lock_set(PartitionSet::for_group(ranges[0].0.start.group()));
+            if !stream.is_closed() {
+                restrict_locks(&mut partitions, stream, ranges);
+            }
+        }
+    }
+
+    fn answer_revocation(&self, stream: &LockStream, revocation_id: u64, release: Release) {
+        let (client_id, Release { ranges, transfers, walked_directory, .. }) = (stream.client_id, release);
+        let set = PartitionSet::for_revocation(revocation_id)
+            .with_ranges(ranges.iter().map(|(range, _)| range))
+            .with_ranges(transfers.iter().map(|transfer| &transfer.range));
+        let mut evaluation = Evaluation::start(self, set);
+        if stream.is_closed() {
             return;
-        };
-        let PendingRevocation { required, requester, dependents, .. } = revocation;
-        let expiry = self.now + self.commit_interval;
+        }
+        let partitions = &mut evaluation.partitions;
+        ranges.chunk_by(is_same_group).for_each(|ranges| restrict_locks(partitions, stream, ranges));
+        let revocations = &mut partitions.get_for_revocation(revocation_id).revocations;
+        let Some(revocation) = revocations.remove(&(client_id, revocation_id)) else { return };
+        let PendingRevocation { required, requester, dependents, .. } = *revocation;
+        let expiry = self.get_time() + self.commit_interval;
         let writer = walked_directory.map(|directory| DirectoryWriter { client_id, directory, expiry });
         let offer = Offer { required, requester, transfers, writer };
-        self.transfers.share_offer(&offer, revocation_id, &mut self.holders);
-        self.transfers.current_offer = Some(offer);
-        let requester_id = dependents[0];
-        self.remove_blocker(dependents);
-        self.evaluate_unblocked();
-        if let Some(offer) = self.transfers.current_offer.take()
-            && let Some(waiter) = self.queue.get_mut(requester_id)
-        {
-            offer.keep_exclusive_locks(&mut waiter.offered_locks);
+        self.transfers.share_offer(&offer, revocation_id, partitions);
+        let requester = dependents[0].upgrade();
+        evaluation.unblocked.remove_blocker(dependents);
+        if let Some(requester) = requester {
+            evaluation.pass_offer(offer, &requester);
         }
+        evaluation.evaluate_unblocked();
     }
 
-    /// Replaces all state of the client by `report`. Fails, changing nothing, with a reported range on which
-    /// another client holds a conflicting lock.
-    pub fn replace_client(&mut self, client_id: ClientId, report: &ClientReport) -> Result<(), KeyRange> {
-        if let Some((range, _)) =
-            report.locks.iter().find(|(range, mode)| self.holders.has_conflict(client_id, range, *mode))
-        {
-            return Err(range.clone());
-        }
-        let oldest_revocation_time = self.get_oldest_revocation_time(client_id);
-        self.clear_client(client_id);
-        for (range, mode) in &report.locks {
-            self.holders.add_lock(client_id, range, *mode, None);
-        }
-        self.open_inodes.add_inodes(client_id, &report.open_inodes);
-        self.evaluate_unblocked();
+    /// Makes `stream` its client's only stream, and replaces all state of that client by `report`. Each partition adds
+    /// its share of the reported locks before it is next used.
+    pub fn replace_client(&self, stream: &Arc<LockStream>, report: ClientReport) {
+        let client_id = stream.client_id;
+        stream.record_groups(report.locks.iter().map(|(range, _)| range.start.group()));
         // Reconnecting does not extend the deadline of a revocation.
-        let resent = self.streams.entry(client_id).or_default().revocations.values_mut().next();
-        if let (Some(revocation), Some(sent_at)) = (resent, oldest_revocation_time) {
-            revocation.sent_at = sent_at;
+        let Some(sent_at) = self.reset_client(client_id, Some(stream.clone()), report) else { return };
+        for mut partition in self.partitions.lock_each() {
+            if let Some((_, resent)) = partition.revocations.range_mut(get_revocation_keys(client_id)).next()
+            {
+                return resent.sent_at = sent_at;
+            }
         }
-        Ok(())
     }
 
-    /// Like `replace_client`, during lock recovery. `apply_reports` must be called before the first request.
-    pub fn queue_report(&mut self, client_id: ClientId, report: &mut ClientReport) {
-        self.clear_client(client_id);
-        self.pending_reports.add_report(client_id, std::mem::take(&mut report.locks));
-        self.open_inodes.add_inodes(client_id, &report.open_inodes);
+    pub fn remove_client(&self, client_id: ClientId) {
+        self.reset_client(client_id, None, ClientReport::default());
     }
 
-    /// Returns the clients that reported a conflicting lock, each with such a range.
-    pub fn apply_reports(&mut self) -> BTreeMap<ClientId, KeyRange> {
-        self.pending_reports.apply_reports(&mut self.holders)
+    /// Returns the time at which the oldest unanswered revocation of the previous stream was sent.
+    fn reset_client(
+        &self,
+        client_id: ClientId,
+        stream: Option<Arc<LockStream>>,
+        report: ClientReport,
+    ) -> Option<Duration> {
+        self.hybrid_time.fetch_max(report.time, Ordering::Relaxed);
+        let mut partition_locks = vec![Vec::new(); PARTITION_COUNT];
+        for lock in report.locks {
+            partition_locks[get_partition_index(lock.0.start.group())].push(lock);
+        }
+
+        let mut partitions = Vec::from_iter(self.partitions.lock_each());
+        let previous_stream = match stream {
+            Some(stream) => self.streams.write().insert(client_id, stream),
+            None => self.streams.write().remove(&client_id),
+        };
+        previous_stream.inspect(|stream| stream.close());
+        let mut open_inodes = self.open_inodes.write();
+        open_inodes.remove_client(client_id);
+        open_inodes.add_inodes(client_id, &report.open_inodes);
+        drop(open_inodes);
+        let (mut dependents, mut revocation_times) = (Dependents::new(), Vec::new());
+        for (partition, locks) in partitions.iter_mut().zip(partition_locks) {
+            partition.holders.remove_client(client_id);
+            partition.pending_reports.locks.insert(client_id, locks);
+            partition.queue.remove_client(client_id, &mut dependents);
+            for (_, revocation) in
+                partition.revocations.extract_if(get_revocation_keys(client_id), |_, _| true)
+            {
+                revocation_times.push(revocation.sent_at);
+                dependents.extend(revocation.dependents);
+            }
+        }
+        let mut unblocked = UnblockedRequests::default();
+        unblocked.remove_blocker(dependents);
+        drop(partitions);
+
+        let mut evaluation = Evaluation::start(self, PartitionSet::default());
+        evaluation.unblocked = unblocked;
+        evaluation.evaluate_unblocked();
+        revocation_times.into_iter().min()
     }
 
-    pub fn remove_client(&mut self, client_id: ClientId) {
-        self.clear_client(client_id);
-        self.evaluate_unblocked();
-    }
-
-    pub fn record_directory_commit(&mut self, client_id: ClientId, directory: InodeNumber) {
-        self.contention.record_commit(directory, client_id, self.now);
-        self.active_writers.record_commit(directory, client_id);
+    /// Adds the reported locks of one partition now, so that no request waits for that.
+    pub fn apply_reports(&self, partition_index: usize) {
+        self.partitions.lock_set(PartitionSet::for_index(partition_index));
     }
 
     /// Advances the table's clock. A request that waits for a silent holder also lists locks that the holder does
     /// not have; it is marked stalled so that those stay available.
-    pub fn advance_time(&mut self, now: Duration) {
-        self.now = now;
-        self.contention.remove_expired(now);
-        self.active_writers.advance_time(now, |directory| self.contention.is_contended(directory));
-        self.holders.sweep_stale_entries();
-        let mut dependents = Vec::new();
-        for stream in self.streams.values() {
-            let overdue =
-                stream.revocations.values().take_while(|pending| now >= pending.sent_at + self.stall_timeout);
-            for id in overdue.flat_map(|pending| &pending.dependents) {
-                if let Some(waiter) = self.queue.get_mut(*id) {
-                    waiter.is_stalled = true;
-                    dependents.append(&mut waiter.dependents);
+    pub fn advance_time(&self, now: Duration) -> LockStatus {
+        self.time_nanos.store(now.as_nanos() as u64, Ordering::Relaxed);
+        let mut status = LockStatus::default();
+        for index in 0..PARTITION_COUNT {
+            let mut evaluation = Evaluation::start(self, PartitionSet::for_index(index));
+            let partition = evaluation.partitions.get_for_index(index);
+            partition.contention.remove_expired(now);
+            partition
+                .active_writers
+                .advance_time(now, |directory| partition.contention.is_contended(directory));
+            evaluation.unblocked.flush_writer_queries(self, partition);
+            partition.holders.sweep_stale_entries();
+            status.range_count += partition.holders.count_ranges();
+            status.report_conflicts.append(&mut partition.pending_reports.conflicts);
+            let mut overdue = Vec::new();
+            for (&(holder_id, _), pending) in &partition.revocations {
+                let oldest_time = status.revocation_times.entry(holder_id).or_insert(pending.sent_at);
+                *oldest_time = pending.sent_at.min(*oldest_time);
+                if now >= pending.sent_at + self.stall_timeout {
+                    overdue.extend(pending.dependents.iter().filter_map(|waiter| waiter.upgrade()));
                 }
             }
-        }
-        self.remove_blocker(dependents);
-        self.evaluate_unblocked();
-    }
-
-    fn clear_client(&mut self, client_id: ClientId) {
-        self.holders.remove_client(client_id);
-        self.pending_reports.remove_client(client_id);
-        self.open_inodes.remove_client(client_id);
-        let stream = self.streams.remove(&client_id).unwrap_or_default();
-        for id in stream.waiters {
-            let waiter = self.queue.remove(id).expect("a stream lists only queued requests");
-            self.remove_blocker(waiter.dependents);
-        }
-        for revocation in stream.revocations.into_values() {
-            self.remove_blocker(revocation.dependents);
-        }
-    }
-
-    fn remove_blocker(&mut self, dependents: Vec<WaiterId>) {
-        for id in dependents {
-            if let Some(waiter) = self.queue.get_mut(id) {
-                waiter.blocker_count -= 1;
-                if waiter.blocker_count == 0 {
-                    self.unblocked.insert(id);
-                }
+            for waiter in overdue.iter().filter(|waiter| !waiter.is_stalled.load(Ordering::Relaxed)) {
+                evaluation.partitions.replace_set(waiter.partitions);
+                waiter.is_stalled.store(true, Ordering::Relaxed);
+                evaluation.unblocked.remove_blocker(std::mem::take(&mut *waiter.dependents.lock()));
             }
+            evaluation.evaluate_unblocked();
         }
-    }
-
-    fn evaluate_unblocked(&mut self) {
-        let resumed_readers = std::mem::take(&mut self.active_writers.resumed_readers);
-        self.remove_blocker(resumed_readers);
-        while let Some(id) = self.unblocked.pop_first() {
-            if let Some(waiter) = self.queue.remove(id) {
-                self.evaluate_request(id, waiter);
-            }
-        }
-    }
-
-    /// Grants the request, or queues it behind its blockers.
-    fn evaluate_request(&mut self, id: WaiterId, mut waiter: Waiter) {
-        waiter.is_stalled = false;
-        waiter.locks.retain(|lock| {
-            let unlocked_time = get_time_directory(lock).filter(|directory| {
-                lock.mode == LockMode::Shared
-                    && self.contention.is_contended(*directory)
-                    && self.active_writers.has_concurrent_writers(*directory, waiter.client_id)
-            });
-            waiter.unlocked_times.extend(unlocked_time);
-            unlocked_time.is_none()
-        });
-
-        let conflicts = waiter
-            .locks
-            .iter()
-            .flat_map(|lock| self.queue.iter_conflicts(waiter.client_id, &lock.required, lock.mode));
-        let predecessor = conflicts.map(|(other_id, _)| other_id).filter(|other_id| *other_id < id).max();
-        if let Some(predecessor) = predecessor.and_then(|other_id| self.queue.get_mut(other_id)) {
-            predecessor.dependents.push(id);
-            waiter.blocker_count = 1;
-        } else if !waiter.has_joined_writer_query && self.join_writer_query(id, &waiter) {
-            (waiter.has_joined_writer_query, waiter.blocker_count) = (true, 1);
-        } else {
-            waiter.blocker_count =
-                waiter.locks.iter().map(|lock| self.revoke_conflicts(id, waiter.client_id, lock)).sum();
-        }
-
-        if waiter.blocker_count == 0 {
-            self.grant_request(id, waiter);
-        } else {
-            self.streams.entry(waiter.client_id).or_default().waiters.insert(id);
-            self.queue.insert(id, waiter);
-        }
-    }
-
-    /// Returns whether the request waits to learn who is writing a contended directory whose time it reads.
-    fn join_writer_query(&mut self, id: WaiterId, Waiter { client_id, locks, .. }: &Waiter) -> bool {
-        locks.iter().filter(|lock| lock.mode == LockMode::Shared).any(|lock| {
-            get_time_directory(lock).filter(|directory| self.contention.is_contended(*directory)).is_some_and(
-                |directory| {
-                    let holder_ids = self
-                        .holders
-                        .iter_overlapping(&lock.required)
-                        .flat_map(|(_, holders)| holders.iter_conflicts(*client_id, lock.mode));
-                    self.active_writers.join_writer_query(directory, (*client_id, id), holder_ids)
-                },
-            )
-        })
-    }
-
-    /// Makes request `id` depend on a revocation from each conflicting holder, and returns their number.
-    fn revoke_conflicts(&mut self, id: WaiterId, client_id: ClientId, lock: &LockSpec) -> usize {
-        let mut holder_ids: SmallVec<[ClientId; 4]> = self
-            .holders
-            .iter_overlapping(&lock.required)
-            .flat_map(|(_, holders)| holders.iter_conflicts(client_id, lock.mode))
-            .collect();
-        holder_ids.sort_unstable();
-        holder_ids.dedup();
-        let retained = (lock.mode != LockMode::Exclusive).then_some(lock.mode);
-        let requester = (holder_ids.len() <= MAX_TRANSFERRING_HOLDERS).then_some(client_id);
-        for &holder_id in &holder_ids {
-            let revocations = &mut self.streams.entry(holder_id).or_default().revocations;
-            let sufficient = revocations.values_mut().find(|pending| {
-                pending.required.contains_range(&lock.required)
-                    && pending.retained.is_none_or(|mode| Some(mode) == retained)
-            });
-            if let Some(pending) = sufficient {
-                pending.dependents.push(id);
-                continue;
-            }
-            self.last_number += 1;
-            let revocation_id = self.last_number;
-            let LockSpec { required, desired, .. } = lock.clone();
-            let pending = PendingRevocation {
-                required: required.clone(),
-                retained,
-                requester: client_id,
-                sent_at: self.now,
-                dependents: vec![id],
-            };
-            revocations.insert(revocation_id, pending);
-            self.events.push((
-                holder_id,
-                LockEvent::Revoke(Revocation { revocation_id, required, desired, retained, requester }),
-            ));
-        }
-        holder_ids.len()
-    }
-
-    fn get_policy(&self, client_id: ClientId) -> GrantPolicy<'_> {
-        GrantPolicy { client_id, holders: &self.holders, queue: &self.queue, contention: &self.contention }
-    }
-
-    fn grant_request(&mut self, id: WaiterId, waiter: Waiter) {
-        let Waiter {
-            client_id, request_id, mut locks, unlocked_times, mut offered_locks, dependents, ..
-        } = waiter;
-        let stream = self.streams.entry(client_id).or_default();
-        stream.waiters.remove(&id);
-        stream.grant_count += 1;
-        let grant_number = Some(stream.grant_count);
-        locks.retain(|lock| {
-            // The release that answers a revocation may be in transit, so such a range is granted again.
-            stream.revocations.values().any(|pending| pending.required.overlaps(&lock.required))
-                || !self.holders.is_held(client_id, &lock.required, lock.mode)
-        });
-        let (mut transfers, mut is_loan) = (Vec::new(), false);
-        for lock in &locks {
-            is_loan |=
-                self.transfers.take_transfers(client_id, &lock.required, &self.holders, &mut transfers);
-        }
-        let mut grant =
-            Box::new(Grant { request_id, ticket: id.ticket, unlocked_times, is_loan, ..Grant::default() });
-        for lock in &locks {
-            if let Some(directory) = get_time_directory(lock).filter(|_| lock.mode == LockMode::Exclusive) {
-                // Readers must see the time that `utimensat` sets, without waiting for its commit.
-                self.contention.remove_directory(directory);
-            }
-            // A reader needs no view of a name whose contents come with it.
-            let is_complete = |Transfer { range, mode, contents }: &Transfer| {
-                (*mode, lock.mode) == (LockMode::Shared, LockMode::Shared)
-                    && range.start.kind() == Some(KeyKind::DirectoryEntry)
-                    && *range == lock.required
-                    && contents.first().is_some_and(|contents| contents.keys == *range)
-            };
-            if let Some(index) = transfers.iter().position(is_complete) {
-                self.add_transfer(client_id, &mut grant, transfers.remove(index));
-            } else if !is_last_lock_sufficient(&grant, &lock.required, lock.mode) {
-                let (range, mode) = self.get_policy(client_id).choose_lock(lock);
-                grant.locks.extend(self.holders.add_lock(client_id, &range, mode, grant_number));
-            }
-        }
-        transfers.append(&mut offered_locks);
-        self.finish_grant(client_id, grant, transfers);
-        self.remove_blocker(dependents);
-    }
-
-    /// `grant` is the client's latest.
-    fn add_transfer(&mut self, client_id: ClientId, grant: &mut Grant, mut transfer: Transfer) {
-        let grant_number = Some(self.streams[&client_id].grant_count);
-        match self.holders.add_lock(client_id, &transfer.range, transfer.mode, grant_number)[..] {
-            [(_, mode)] => transfer.mode = mode,
-            ref parts => grant.locks.extend_from_slice(parts),
-        }
-        grant.transfers.push(transfer);
-    }
-
-    /// Adds those of `transfers` that are available to `grant`, and sends it.
-    fn finish_grant(&mut self, client_id: ClientId, mut grant: Box<Grant>, transfers: Vec<Transfer>) {
-        assert!(self.pending_reports.is_empty(), "a lock is granted before all reports are applied");
-        for transfer in transfers {
-            if is_last_lock_sufficient(&grant, &transfer.range, transfer.mode) {
-                grant.transfers.push(transfer);
-            } else if self.get_policy(client_id).accepts_transfer(&transfer) {
-                self.add_transfer(client_id, &mut grant, transfer);
-            }
-        }
-        let transferred = grant.transfers.iter().map(|transfer| (&transfer.range, transfer.mode));
-        for (range, mode) in grant.locks.iter().map(|(range, mode)| (range, *mode)).chain(transferred) {
-            if mode == LockMode::Exclusive
-                && let Some((first, last)) = range.get_locked_inodes()
-            {
-                grant
-                    .open_elsewhere
-                    .extend(self.open_inodes.iter_other_opens(client_id, first..=last).map(|open| open.0));
-            }
-        }
-        grant.open_elsewhere.dedup();
-        self.events.push((client_id, LockEvent::Grant(grant)));
+        status.waiter_count = self.streams.read().values().map(|stream| stream.count_waiters()).sum();
+        status
     }
 }

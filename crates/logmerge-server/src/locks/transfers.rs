@@ -3,20 +3,24 @@
 //! A transfer's contents were committed and current when its client released them, and an item changes only under
 //! a writable lock. So they are still current in two cases:
 //!
-//! 1. While that release is being handled, if the range can be granted. Nothing is released meanwhile.
-//! 2. Later, if the range has been locked shared ever since. [`Holders::has_tag`] tells.
+//! 1. While the partitions of that release stay locked, if the range can be granted. Nothing is released meanwhile.
+//! 2. Later, if the range has been locked shared ever since. `Holders::has_tag` tells.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use foldhash::fast::FixedState;
 use logmerge_format::{ClientId, InodeNumber, KeyKind, KeyRange};
 use logmerge_rpc::messages::{ItemRange, LockMode, Transfer};
-use quick_cache::Weighter;
-use quick_cache::unsync::{Cache, DefaultLifecycle};
+use quick_cache::sync::{Cache, DefaultLifecycle};
+use quick_cache::{OptionsBuilder, Weighter};
 
-use super::holders::Holders;
+use super::partition::LockedPartitions;
 
 const CACHE_BYTES: u64 = 32 << 20;
+/// Fixed, since the default depends on the machine and a simulation must not.
+const CACHE_SHARD_COUNT: usize = 64;
 const MAX_KEPT_LOCKS: usize = 512;
 
 /// A client that is told of the first later readers of its offer, so that it commits while they walk on.
@@ -52,7 +56,7 @@ impl Offer {
 
 struct SharedOffer {
     tag: u64,
-    grant_count: u64,
+    grant_count: AtomicU64,
     size_bytes: usize,
     writer: Option<DirectoryWriter>,
     transfers: Vec<Transfer>,
@@ -61,18 +65,19 @@ struct SharedOffer {
 #[derive(Clone)]
 struct OfferWeighter;
 
-impl Weighter<KeyRange, SharedOffer> for OfferWeighter {
-    fn weight(&self, _: &KeyRange, offer: &SharedOffer) -> u64 {
+impl Weighter<KeyRange, Arc<SharedOffer>> for OfferWeighter {
+    fn weight(&self, _: &KeyRange, offer: &Arc<SharedOffer>) -> u64 {
         (size_of::<(KeyRange, SharedOffer)>() + offer.size_bytes) as u64
     }
 }
 
+/// One of the first grants of a shared offer.
+pub(super) struct Loan {
+    pub writer: Option<DirectoryWriter>,
+}
+
 pub(super) struct TransferCache {
-    /// Set only while its release is being handled.
-    pub current_offer: Option<Offer>,
-    /// The writers to send `DirectoryWalked`.
-    pub walked_writers: Vec<DirectoryWriter>,
-    shared_offers: Cache<KeyRange, SharedOffer, OfferWeighter, FixedState>,
+    shared_offers: Cache<KeyRange, Arc<SharedOffer>, OfferWeighter, FixedState>,
 }
 
 impl TransferCache {
@@ -80,13 +85,20 @@ impl TransferCache {
     const MAX_LOAN_COUNT: u64 = 8;
 
     pub fn new() -> Self {
-        let shared_offers =
-            Cache::with(CACHE_BYTES, OfferWeighter, FixedState::default(), DefaultLifecycle::default());
-        Self { current_offer: None, walked_writers: Vec::new(), shared_offers }
+        let options = OptionsBuilder::new().weight_capacity(CACHE_BYTES).shards(CACHE_SHARD_COUNT).build();
+        let options = options.expect("the capacity is set");
+        Self {
+            shared_offers: Cache::with_options(
+                options,
+                OfferWeighter,
+                FixedState::default(),
+                DefaultLifecycle::default(),
+            ),
+        }
     }
 
     /// Keeps the shared transfers of `offer` for later readers. `tag` is unique and not 0.
-    pub fn share_offer(&mut self, offer: &Offer, tag: u64, holders: &mut Holders) {
+    pub fn share_offer(&self, offer: &Offer, tag: u64, partitions: &mut LockedPartitions) {
         // One file seldom has a second reader, unlike the directories on its path.
         let has_data = |contents: &ItemRange| {
             contents.items.first().is_some_and(|item| item.0.kind() == Some(KeyKind::Data))
@@ -100,7 +112,9 @@ impl TransferCache {
             .iter()
             .filter(|transfer| transfer.mode == LockMode::Shared && !transfer.contents.is_empty());
         let transfers = Vec::from_iter(shared.cloned());
-        transfers.iter().for_each(|transfer| holders.tag_shared_range(&transfer.range, tag));
+        for Transfer { range, .. } in &transfers {
+            partitions.get_for_range(range).holders.tag_shared_range(range, tag);
+        }
         if has_files && offer.writer.is_some() {
             // A new directory and its newest files. The next walker needs at most one of those.
             let mut writer = offer.writer;
@@ -121,7 +135,7 @@ impl TransferCache {
     }
 
     fn insert_offer(
-        &mut self,
+        &self,
         required: KeyRange,
         tag: u64,
         writer: Option<DirectoryWriter>,
@@ -129,32 +143,25 @@ impl TransferCache {
     ) {
         let contents = transfers.iter().flat_map(|transfer| &transfer.contents);
         let size_bytes = size_of_val(&transfers[..]) + contents.map(ItemRange::size_bytes).sum::<usize>();
-        self.shared_offers
-            .insert(required, SharedOffer { tag, grant_count: 0, size_bytes, writer, transfers });
+        let offer = SharedOffer { tag, grant_count: AtomicU64::new(0), size_bytes, writer, transfers };
+        self.shared_offers.insert(required, Arc::new(offer));
     }
 
-    /// Appends the current transfers that go with a lock on `required`, and returns whether they are a loan.
-    pub fn take_transfers(
-        &mut self,
-        client_id: ClientId,
+    /// Appends the current transfers that are kept for a lock on `required`, and adds their partitions to `partitions`.
+    pub fn copy_transfers(
+        &self,
         required: &KeyRange,
-        holders: &Holders,
+        partitions: &mut LockedPartitions,
         output: &mut Vec<Transfer>,
-    ) -> bool {
-        if let Some(mut offer) =
-            self.current_offer.take_if(|offer| offer.requester == client_id && offer.required == *required)
-        {
-            std::mem::swap(output, &mut offer.transfers);
-            output.append(&mut offer.transfers);
-            return true;
-        }
-        let Some(mut offer) = self.shared_offers.get_mut(required) else { return false };
-        output.extend(
-            offer.transfers.iter().filter(|transfer| holders.has_tag(&transfer.range, offer.tag)).cloned(),
-        );
-        offer.grant_count += 1;
-        let is_loan = offer.grant_count <= Self::MAX_LOAN_COUNT;
-        self.walked_writers.extend(offer.writer.filter(|_| is_loan));
-        is_loan
+    ) -> Option<Loan> {
+        let offer = self.shared_offers.get(required)?;
+        let current = offer.transfers.iter().filter(|Transfer { range, .. }| {
+            partitions
+                .try_add_range(range)
+                .is_some_and(|partition| partition.holders.has_tag(range, offer.tag))
+        });
+        output.extend(current.cloned());
+        let is_loan = offer.grant_count.fetch_add(1, Ordering::Relaxed) < Self::MAX_LOAN_COUNT;
+        is_loan.then_some(Loan { writer: offer.writer })
     }
 }

@@ -61,7 +61,6 @@ impl Leader {
                 transport.environment().clone(),
                 leadership.clone(),
                 merge_request.clone(),
-                node.lock_thread.handle().clone(),
             ),
             merge_scheduler: MergeScheduler::start(
                 transport.clone(),

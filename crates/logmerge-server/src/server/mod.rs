@@ -21,8 +21,8 @@ use tokio::sync::Notify;
 use tokio::task::{JoinError, JoinSet};
 
 use self::leader::Leader;
-use self::relay::RelayConnection;
-use self::threads::SessionThreads;
+use self::relay::RelayThread;
+use self::threads::ThreadPool;
 use crate::ClusterState;
 
 /// Of one connection.
@@ -57,11 +57,10 @@ struct Node {
     replica: Replica<ClusterState>,
     leader: RwLock<Option<Arc<Leader>>>,
     leader_started: Notify,
-    lock_thread: TaskThread,
-    session_threads: SessionThreads,
-    /// Runs the follower's side of relayed sessions.
-    relay_thread: TaskThread,
-    relay_connection: tokio::sync::Mutex<Option<RelayConnection>>,
+    /// Run the leader's side of relayed sessions, and the lock table for their messages.
+    session_threads: ThreadPool<TaskThread>,
+    /// Run the follower's side of relayed sessions, each with its own connection to the leader.
+    relay_threads: ThreadPool<RelayThread>,
 }
 
 fn get_server_address(config: &ClusterConfig, server_index: u32) -> Result<&String, ServerFailure> {
@@ -101,16 +100,19 @@ impl Server {
             let listener = transport.listen(&address).await.map_err(ServerFailure::Listen)?;
             let replica = Replica::start(transport.clone(), disk.clone(), server_index).await?;
             let executor = transport.environment().executor;
+            let follower_count = transport.config().servers.len().max(2) - 1;
+            let relay_thread_count =
+                transport.environment().settings.session_threads.div_ceil(follower_count);
             let node = Arc::new(Node {
-                lock_thread: executor.start_thread("locks").map_err(ServerFailure::StartThread)?,
-                session_threads: SessionThreads::start(executor).map_err(ServerFailure::StartThread)?,
-                relay_thread: executor.start_thread("relay").map_err(ServerFailure::StartThread)?,
+                session_threads: ThreadPool::start(executor, "sessions", follower_count * relay_thread_count)
+                    .map_err(ServerFailure::StartThread)?,
+                relay_threads: ThreadPool::start(executor, "relay", relay_thread_count)
+                    .map_err(ServerFailure::StartThread)?,
                 leader_started: Notify::new(),
                 transport,
                 server_index,
                 replica,
                 leader: RwLock::default(),
-                relay_connection: Default::default(),
             });
             let mut tasks = JoinSet::new();
             tasks.spawn(node.clone().accept_connections(listener));
@@ -224,12 +226,13 @@ impl Node {
                 self.serve_session(StreamSender::Direct(sender), StreamReceiver::Direct(receiver)).await;
             }
             Service::RelayedSession => {
-                let node = self.clone();
+                let relay = self.relay_threads.acquire_thread();
+                let (node, session_relay) = (self.clone(), relay.clone());
                 let serve = async move |incoming| {
-                    let Err(error) = node.relay_session(incoming).await;
+                    let Err(error) = node.relay_session(incoming, &session_relay).await;
                     tracing::debug!(%error, "relayed session ended");
                 };
-                incoming.serve_on_thread(&self.relay_thread, serve).await;
+                incoming.serve_on_thread(&relay.thread, serve).await;
             }
             Service::Relay => {
                 let thread = self.session_threads.acquire_thread();

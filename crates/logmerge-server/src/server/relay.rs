@@ -7,24 +7,36 @@ use std::sync::Arc;
 
 use logmerge_rpc::messages::{ClientMessage, ServerMessage};
 use logmerge_rpc::{Incoming, MultiplexedConnection, Multiplexer, RpcError, Service, resume_panic};
-use logmerge_runtime::Environment;
+use logmerge_runtime::{Environment, TaskThread};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Node;
 
-pub(super) struct RelayConnection {
+struct RelayConnection {
     leader_index: u32,
     multiplexer: Arc<Multiplexer<ClientMessage, ServerMessage>>,
     _task: AbortOnDropHandle<()>,
 }
 
+pub(super) struct RelayThread {
+    connection: tokio::sync::Mutex<Option<RelayConnection>>,
+    pub thread: TaskThread,
+}
+
+impl From<TaskThread> for RelayThread {
+    fn from(thread: TaskThread) -> Self {
+        Self { connection: Default::default(), thread }
+    }
+}
+
 impl Node {
     async fn connect_to_leader(
         self: &Arc<Self>,
+        relay: &RelayThread,
     ) -> Result<Arc<Multiplexer<ClientMessage, ServerMessage>>, RpcError> {
-        let mut current = self.relay_connection.lock().await;
+        let mut current = relay.connection.lock().await;
         let leader_index = self
             .replica
             .get_leader_hint()
@@ -60,12 +72,14 @@ impl Node {
     pub(super) async fn relay_session(
         self: &Arc<Self>,
         incoming: Incoming,
+        relay: &RelayThread,
     ) -> Result<std::convert::Infallible, RpcError> {
         let (client_sender, mut client_receiver) = incoming.into_channel::<ServerMessage, ClientMessage>();
         let timeout = self.transport.environment().settings.lease / 2;
-        let multiplexer = tokio::time::timeout(timeout, self.connect_to_leader()).await.map_err(|_| {
-            RpcError::TimedOut(format!("connect to the leader timed out (timeout={timeout:?})"))
-        })??;
+        let multiplexer =
+            tokio::time::timeout(timeout, self.connect_to_leader(relay)).await.map_err(|_| {
+                RpcError::TimedOut(format!("connect to the leader timed out (timeout={timeout:?})"))
+            })??;
         let (leader_sender, mut leader_receiver) = multiplexer.open_stream()?;
         let Environment { settings, metrics, .. } = self.transport.environment();
         let commit_seconds = metrics

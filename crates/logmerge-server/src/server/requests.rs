@@ -152,7 +152,7 @@ impl Leader {
                 ServerResponse::Clients(self.list_clients(&self.read_confirmed_state().await?))
             }
             ServerRequest::ListContendedDirectories => {
-                ServerResponse::ContendedDirectories(self.sessions.list_contended_directories().await)
+                ServerResponse::ContendedDirectories(self.sessions.list_contended_directories())
             }
             ServerRequest::EvictClient(client_id) => {
                 if !self.leadership.read(|state| state.was_registered(client_id)) {

@@ -1,12 +1,15 @@
 //! The leader's session metrics. The histograms show where the time of a lock's transfer goes.
 
-use logmerge_runtime::{Counter, DurationHistogram, Metrics};
+use logmerge_runtime::{Counter, DurationHistogram, Gauge, Metrics};
 use tokio::time::Instant;
 
 pub(super) struct SessionMetrics {
     pub message_count: Counter,
     pub grant_count: Counter,
     pub revocation_count: Counter,
+    pub range_count: Gauge,
+    pub waiter_count: Gauge,
+    pub busy_nanos: Counter,
     pub view_nanos: Counter,
     pub grant_seconds: DurationHistogram,
     pub revocation_seconds: DurationHistogram,
@@ -19,6 +22,12 @@ impl SessionMetrics {
             message_count: metrics.register_metric("session_messages", "Messages received from clients"),
             grant_count: metrics.register_metric("lock_grants", "Lock requests granted"),
             revocation_count: metrics.register_metric("lock_revocations", "Lock revocations sent"),
+            range_count: metrics.register_metric("lock_ranges", "Key ranges that clients hold"),
+            waiter_count: metrics.register_metric("lock_waiters", "Lock requests that are waiting"),
+            busy_nanos: metrics.register_metric(
+                "lock_busy_nanoseconds",
+                "Time that all threads together spent on lock messages",
+            ),
             view_nanos: metrics.register_metric(
                 "lock_view_nanoseconds",
                 "Time that all grants together waited for their views",

@@ -3,16 +3,16 @@
 mod admission;
 mod changed_inodes;
 mod held_releases;
-mod inbox;
 mod lease;
 mod metrics;
+mod recovery;
 mod soft_state;
 mod stream;
 mod validation;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -21,19 +21,19 @@ use logmerge_format::ClientId;
 use logmerge_raft::{Leadership, NotLeader};
 use logmerge_rpc::messages::{ClientMessage, ContendedDirectory, CreditKind, ServerMessage};
 use logmerge_rpc::{StreamReceiver, StreamSender};
-use logmerge_runtime::{Environment, Gauge, HashMap};
+use logmerge_runtime::{Environment, HashMap};
 use parking_lot::Mutex;
-use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::admission::ClusterLoad;
 pub(crate) use self::admission::{compute_cut_limit, compute_merge_reserve};
-use self::inbox::Inbox;
 use self::lease::{Lease, SharedLease};
 use self::metrics::SessionMetrics;
+use self::recovery::{RecoveryPhase, apply_reports};
 use self::soft_state::SoftState;
+use crate::locks::{LockStatus, LockTable};
 use crate::state::{ClusterState, Command, Output};
 
 const TIMER_TICKS_PER_LEASE: u32 = 100;
@@ -41,14 +41,19 @@ const TIMER_TICKS_PER_LEASE: u32 = 100;
 struct Context {
     environment: Environment,
     leadership: Leadership<ClusterState>,
-    inbox: Inbox,
-    /// Of the registered clients. Streams renew them without waiting for the inbox.
+    state: Mutex<SoftState>,
+    locks: Arc<LockTable>,
+    /// Cleared after the deferred messages are applied. Until then, lock messages go through `state`.
+    is_recovering: AtomicBool,
+    /// Notified when lock recovery has all reports.
+    reports_complete: Notify,
+    /// Of the registered clients. Streams renew them without waiting for `state`.
     leases: Mutex<HashMap<ClientId, SharedLease>>,
     /// Each stream holds a clone.
     stream_counter: Arc<()>,
     /// [`ClusterLoad::stored_bytes`].
     stored_bytes: AtomicU64,
-    /// Copied from admission at each tick, so that store reports do not wait for the inbox.
+    /// Copied from admission at each tick, so that store reports do not wait for `state`.
     space_request_time: Mutex<Option<Instant>>,
     /// Copied from admission at each tick.
     throttled_count: AtomicU64,
@@ -56,6 +61,21 @@ struct Context {
 }
 
 impl Context {
+    /// Sends the messages that `update` produces before another update starts.
+    fn update_state<T>(&self, update: impl FnOnce(&mut SoftState) -> T) -> T {
+        let mut state = self.state.lock();
+        let output = update(&mut state);
+        state.dispatch_messages();
+        if state.recovery.as_ref().is_some_and(|recovery| recovery.unreported.is_empty()) {
+            self.reports_complete.notify_one();
+        }
+        output
+    }
+
+    fn is_recovering(&self) -> bool {
+        self.is_recovering.load(Ordering::Acquire)
+    }
+
     fn get_time(&self) -> Duration {
         self.environment.clock.get_monotonic_time()
     }
@@ -85,7 +105,7 @@ impl Context {
     fn add_client(&self, client_id: ClientId) {
         let lease = Arc::new(Mutex::new(Lease::new(self.environment.settings.lease, self.get_time())));
         self.leases.lock().insert(client_id, lease.clone());
-        self.inbox.queue_update(move |state| state.add_client(client_id, lease));
+        self.update_state(|state| state.add_client(client_id, lease));
     }
 
     /// The client's locks are freed only after the fence applies, since its last commit may precede the fence.
@@ -95,14 +115,44 @@ impl Context {
             unreachable!("FenceClient returned {output:?}")
         };
         self.leases.lock().remove(&client_id);
-        self.inbox.queue_update(move |state| state.remove_client(client_id, last_applied_transaction));
+        self.update_state(|state| state.remove_client(client_id, last_applied_transaction));
         Ok(())
     }
 
+    /// Returns the clients whose fence is due.
+    async fn run_tick(&self, merge_request: &Notify) -> Vec<ClientId> {
+        let phase = self.state.lock().recovery.as_mut().map(|recovery| recovery.advance_phase());
+        if let Some(RecoveryPhase::Waiting | RecoveryPhase::Complete) = phase {
+            apply_reports(&self.locks).await;
+        }
+        let load = self.leadership.read(self.create_load_reader());
+        let tree_id = self.leadership.read(ClusterState::last_finalized_tree_id);
+        let now = self.get_time();
+        self.state.lock().start_tick(now);
+        let status = match phase {
+            Some(RecoveryPhase::Collecting) => LockStatus::default(),
+            _ => self.locks.advance_time(now),
+        };
+        self.metrics.range_count.set(status.range_count as i64);
+        self.metrics.waiter_count.set(status.waiter_count as i64);
+        self.update_state(|state| {
+            let due_ids = state.finish_tick(&status, &load, tree_id);
+            if phase == Some(RecoveryPhase::Complete) {
+                state.finish_recovery();
+                self.is_recovering.store(false, Ordering::Release);
+                let client_count = self.leases.lock().len();
+                tracing::info!(client_count, range_count = status.range_count, "lock recovery finished");
+            }
+            self.throttled_count.store(state.admission.throttled_count, Ordering::Relaxed);
+            *self.space_request_time.lock() = state.admission.space_request_time;
+            if std::mem::take(&mut state.admission.is_merge_requested) {
+                merge_request.notify_one();
+            }
+            due_ids
+        })
+    }
+
     async fn run_timers(self: Arc<Self>, merge_request: Arc<Notify>) {
-        let metrics = &self.environment.metrics;
-        let range_count: Gauge = metrics.register_metric("lock_ranges", "Key ranges that clients hold");
-        let waiter_count: Gauge = metrics.register_metric("lock_waiters", "Lock requests that are waiting");
         let mut interval = tokio::time::interval(self.environment.settings.lease / TIMER_TICKS_PER_LEASE);
         interval.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         let mut fences = FuturesUnordered::new();
@@ -111,32 +161,15 @@ impl Context {
                 biased;
                 Some(_) = fences.next() => continue,
                 _ = interval.tick() => {}
+                () = self.reports_complete.notified() => {}
             }
             // With relayed sessions, unpaced Raft entries would be 40% of the leader's packets.
             if self.needs_relays() {
                 self.leadership.set_batch_interval(self.environment.settings.raft_entry_interval);
-                self.inbox.move_to_lock_thread();
             } else {
                 self.leadership.set_batch_interval(Duration::ZERO);
             }
-            let (load, tree_id) = (
-                self.leadership.read(self.create_load_reader()),
-                self.leadership.read(ClusterState::last_finalized_tree_id),
-            );
-            let (context, merge_request) = (self.clone(), merge_request.clone());
-            let (range_count, waiter_count) = (range_count.clone(), waiter_count.clone());
-            let advance_time = move |state: &mut SoftState| {
-                let due = state.advance_time(context.get_time(), &load, tree_id);
-                range_count.set(state.locks.count_ranges() as i64);
-                waiter_count.set(state.locks.count_waiters() as i64);
-                context.throttled_count.store(state.admission.throttled_count, Ordering::Relaxed);
-                *context.space_request_time.lock() = state.admission.space_request_time;
-                if std::mem::take(&mut state.admission.is_merge_requested) {
-                    merge_request.notify_one();
-                }
-                due
-            };
-            for client_id in self.inbox.run_update(advance_time).await {
+            for client_id in self.run_tick(&merge_request).await {
                 tracing::warn!(client_id = client_id.0, "fencing a client whose lease expired");
                 fences.push(self.fence_client(client_id));
             }
@@ -155,14 +188,17 @@ impl SessionService {
         environment: Environment,
         leadership: Leadership<ClusterState>,
         merge_request: Arc<Notify>,
-        lock_thread: Handle,
     ) -> Self {
         let registered: BTreeSet<_> =
             leadership.read(|state| state.get_clients().map(|(client_id, _)| client_id).collect());
-        let state =
-            SoftState::new(&environment.settings, registered.clone(), environment.clock.get_monotonic_time());
+        let now = environment.clock.get_monotonic_time();
+        let locks = Arc::new(LockTable::new(&environment.settings, &environment.metrics, now));
+        let state = SoftState::new(&environment.settings, locks.clone(), registered.clone(), now);
         let context = Arc::new(Context {
-            inbox: Inbox::start(state, &environment.metrics, lock_thread),
+            is_recovering: AtomicBool::new(state.recovery.is_some()),
+            reports_complete: Notify::new(),
+            state: Mutex::new(state),
+            locks,
             leases: Mutex::default(),
             stream_counter: Arc::default(),
             stored_bytes: AtomicU64::new(0),
@@ -203,8 +239,8 @@ impl SessionService {
         Some(self.context.get_lease(client_id)?.lock().get_age(self.context.get_time()))
     }
 
-    pub async fn list_contended_directories(&self) -> Vec<ContendedDirectory> {
-        self.context.inbox.run_update(|state| state.locks.list_contended_directories()).await
+    pub fn list_contended_directories(&self) -> Vec<ContendedDirectory> {
+        self.context.locks.list_contended_directories()
     }
 
     pub fn get_throttled_count(&self) -> u64 {

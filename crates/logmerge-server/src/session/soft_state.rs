@@ -1,21 +1,25 @@
-//! All that a leader knows of its clients beyond the replicated state: leases, locks and credit.
+//! What a leader knows of its clients beyond the replicated state and the lock table: streams, leases, credit and more.
 //!
-//! One task owns this state. It queues the messages for a client, which fixes their order; the client's stream task
-//! adds views and encodes them.
+//! One mutex guards this state, and is locked before any partition of the lock table. Lock messages need it only during
+//! lock recovery. Queueing the messages for a client fixes their order; its stream task adds views and encodes them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
-use logmerge_format::{ClientId, HybridTime, KeyRange, TreeId};
-use logmerge_rpc::messages::{ClientMessage, ClientReport, ServerMessage};
+use logmerge_format::{ClientId, KeyRange, TreeId};
+use logmerge_rpc::messages::{ClientMessage, ClientReport, InodeChange, LockMode, Release, ServerMessage};
 use logmerge_runtime::Settings;
 use tokio::sync::mpsc;
 
 use super::admission::{Admission, ClusterLoad, CreditRequest};
 use super::changed_inodes::ChangedInodes;
 use super::lease::SharedLease;
+use super::recovery::Recovery;
 use super::validation::MAX_REQUEST_COUNT;
-use crate::locks::{AdvisoryRequest, AdvisoryTable, LockEvent, LockRequest, LockTable, SizeWatchTable};
+use crate::locks::{
+    AdvisoryRequest, AdvisoryTable, LockRequest, LockStatus, LockStream, LockTable, SizeWatchTable,
+};
 
 /// Identifies one stream of one client.
 #[derive(Clone, Copy, Debug)]
@@ -45,11 +49,18 @@ struct ClientState {
     stream_number: Option<u64>,
     /// Bounded by the client's unanswered requests and by the requests that wait for its locks.
     outgoing: Option<mpsc::UnboundedSender<ServerMessage>>,
+    lock_stream: Option<Arc<LockStream>>,
     /// Requests that wait for lock recovery.
     deferred: Vec<ClientMessage>,
+    /// Of the releases during lock recovery, which therefore wait for no partition.
+    released_ranges: Vec<(KeyRange, Option<LockMode>)>,
 }
 
 impl ClientState {
+    fn get_lock_stream(&self) -> &Arc<LockStream> {
+        self.lock_stream.as_ref().expect("a client that has sent a message has a stream")
+    }
+
     fn is_connected(&self) -> bool {
         self.outgoing.as_ref().is_some_and(|outgoing| !outgoing.is_closed())
     }
@@ -62,24 +73,42 @@ impl ClientState {
     }
 }
 
-fn format_conflict(range: &KeyRange) -> String {
-    format!("reported lock conflicts with another client's (range={range:?})")
+pub(super) fn check_request_count(unanswered_count: usize) -> Result<(), StreamError> {
+    if unanswered_count >= MAX_REQUEST_COUNT {
+        return Err(StreamError::Protocol(format!(
+            "too many unanswered requests (limit={MAX_REQUEST_COUNT})"
+        )));
+    }
+    Ok(())
+}
+
+/// Returns `message` unless the lock table alone handles it. Lock recovery has finished.
+pub(super) fn apply_lock_message(
+    table: &LockTable,
+    stream: &Arc<LockStream>,
+    message: ClientMessage,
+) -> Option<ClientMessage> {
+    match message {
+        ClientMessage::RequestLocks { request_id, ticket, locks } => {
+            table.request_locks(stream, LockRequest { request_id, ticket, locks })
+        }
+        ClientMessage::ReclaimLocks(ranges) => table.reclaim_locks(stream, ranges),
+        ClientMessage::Release(release) => table.release_locks(stream, release),
+        message => return Some(message),
+    }
+    None
 }
 
 pub(super) struct SoftState {
     lease_duration: Duration,
     clients: BTreeMap<ClientId, ClientState>,
-    /// Clients of earlier leaders that may hold locks unknown to this one.
-    unreported: BTreeSet<ClientId>,
-    /// The length of `unreported` at the last tick.
-    last_unreported_count: usize,
-    pub locks: LockTable,
+    /// `None` once it has finished.
+    pub recovery: Option<Recovery>,
+    locks: Arc<LockTable>,
     advisory: AdvisoryTable,
-    sizes: SizeWatchTable,
+    pub sizes: SizeWatchTable,
     changed_inodes: ChangedInodes,
     pub admission: Admission,
-    /// The latest clock reading of any release or report.
-    time: HybridTime,
     announced_tree_id: TreeId,
     advanced_at: Duration,
     /// The client that was last asked to sweep orphans, and when.
@@ -88,18 +117,21 @@ pub(super) struct SoftState {
 
 impl SoftState {
     /// The caller adds each client of `registered`.
-    pub fn new(settings: &Settings, registered: BTreeSet<ClientId>, now: Duration) -> Self {
+    pub fn new(
+        settings: &Settings,
+        locks: Arc<LockTable>,
+        registered: BTreeSet<ClientId>,
+        now: Duration,
+    ) -> Self {
         Self {
             lease_duration: settings.lease,
             clients: BTreeMap::new(),
-            last_unreported_count: registered.len(),
-            unreported: registered,
-            locks: LockTable::new(settings, now),
+            recovery: (!registered.is_empty()).then(|| Recovery::new(registered)),
+            locks,
             advisory: AdvisoryTable::default(),
             sizes: SizeWatchTable::default(),
             changed_inodes: ChangedInodes::new(settings.lease / 10, now),
             admission: Admission::new(settings.clone()),
-            time: 0,
             announced_tree_id: TreeId::default(),
             advanced_at: now,
             last_sweep: (ClientId::default(), now),
@@ -109,7 +141,14 @@ impl SoftState {
     pub fn add_client(&mut self, client_id: ClientId, lease: SharedLease) {
         self.clients.insert(
             client_id,
-            ClientState { lease, stream_number: None, outgoing: None, deferred: Vec::new() },
+            ClientState {
+                lease,
+                stream_number: None,
+                outgoing: None,
+                lock_stream: None,
+                deferred: Vec::new(),
+                released_ranges: Vec::new(),
+            },
         );
     }
 
@@ -141,54 +180,56 @@ impl SoftState {
         StreamId { client_id, stream_number }: StreamId,
         mut report: ClientReport,
         outgoing: mpsc::UnboundedSender<ServerMessage>,
-    ) -> Result<(), StreamError> {
-        // The messages of earlier updates belong to the previous stream.
-        self.dispatch_messages();
+        get_last_applied_transaction: impl FnOnce() -> u64,
+    ) -> Result<Arc<LockStream>, StreamError> {
         let client = self.clients.get_mut(&client_id).ok_or(StreamError::Fenced)?;
         if client.stream_number >= Some(stream_number) {
             return Err(StreamError::Superseded);
         }
         client.stream_number = Some(stream_number);
-        if !self.unreported.is_empty() {
-            self.locks.queue_report(client_id, &mut report);
-        } else if let Err(range) = self.locks.replace_client(client_id, &report) {
-            return Err(StreamError::Protocol(format_conflict(&range)));
+        let lock_stream = Arc::new(LockStream::new(client_id, &outgoing));
+        client.lock_stream.replace(lock_stream.clone()).inspect(|previous| previous.close());
+        // Checked only now, since until it was closed the previous stream could pass these locks on.
+        if !report.released.locks.is_empty()
+            && get_last_applied_transaction() < report.released.transaction_number
+        {
+            report.locks.append(&mut report.released.locks);
         }
         client.outgoing = Some(outgoing);
         client.deferred.clear();
+        client.released_ranges.clear();
 
-        self.time = self.time.max(report.time);
         self.changed_inodes.replace_client(client_id);
         self.admission.replace_client(client_id, report.credit);
         self.advisory.replace_client(client_id, &report.advisory_locks);
         self.sizes.replace_client(client_id, &report.watched_inodes);
+        self.locks.replace_client(&lock_stream, report);
         self.mark_reported(client_id);
-        Ok(())
-    }
-
-    fn apply_reports(&mut self) {
-        for (client_id, range) in self.locks.apply_reports() {
-            let stream_number = self.clients[&client_id].stream_number.expect("a report has a stream");
-            self.evict_stream_client(StreamId { client_id, stream_number }, &format_conflict(&range));
-        }
+        Ok(lock_stream)
     }
 
     fn mark_reported(&mut self, client_id: ClientId) {
-        if self.unreported.remove(&client_id) && self.unreported.is_empty() {
-            self.apply_reports();
-            tracing::info!(
-                client_count = self.clients.len(),
-                range_count = self.locks.count_ranges(),
-                "lock recovery finished"
-            );
-            let deferred: Vec<_> = self
-                .clients
-                .iter_mut()
-                .map(|(id, client)| (*id, std::mem::take(&mut client.deferred)))
-                .collect();
-            for (client_id, messages) in deferred {
-                messages.into_iter().for_each(|message| self.apply_lock_request(client_id, message));
+        if let Some(recovery) = &mut self.recovery {
+            recovery.unreported.remove(&client_id);
+        }
+    }
+
+    /// Applies the deferred messages. Every client has reported or has been fenced.
+    pub fn finish_recovery(&mut self) {
+        self.recovery = None;
+        let mut deferred = Vec::new();
+        for (client_id, client) in &mut self.clients {
+            if !client.released_ranges.is_empty() {
+                let ranges = std::mem::take(&mut client.released_ranges);
+                self.locks.release_locks(client.get_lock_stream(), Release { ranges, ..Release::default() });
             }
+            deferred.extend(client.deferred.drain(..).map(|message| (*client_id, message)));
+        }
+        // A `RaiseSize` precedes every later grant.
+        deferred.sort_by_key(|(_, message)| !matches!(message, ClientMessage::AnnounceSize { .. }));
+        for (client_id, message) in deferred {
+            self.apply_request(client_id, message);
+            self.dispatch_messages();
         }
     }
 
@@ -205,22 +246,44 @@ impl SoftState {
 
     /// Evicts the client for a protocol violation, unless `stream` is old and its messages were only delayed.
     pub fn evict_stream_client(&mut self, stream: StreamId, reason: &str) {
-        tracing::error!(
-            client_id = stream.client_id.0,
-            reason,
-            "evicting a client that violated the protocol"
-        );
-        if let Ok(client) = self.get_client(stream) {
+        if self.get_client(stream).is_ok() {
+            self.evict_client(stream.client_id, reason);
+        } else {
+            tracing::error!(
+                client_id = stream.client_id.0,
+                reason,
+                "a stream that is not current violated the protocol"
+            );
+        }
+    }
+
+    fn evict_client(&mut self, client_id: ClientId, reason: &str) {
+        tracing::error!(client_id = client_id.0, reason, "evicting a client that violated the protocol");
+        if let Some(client) = self.clients.get_mut(&client_id) {
             client.outgoing = None;
             client.lease.lock().stop_renewals();
         }
     }
 
+    /// The other connected clients that have a regular file open, or that may have locked another inode on their current
+    /// streams.
+    fn list_possible_users(&self, changer_id: ClientId, change: InodeChange) -> Vec<ClientId> {
+        if change.is_regular_file {
+            let mut opener_ids = self.locks.list_other_openers(changer_id, change.inode);
+            opener_ids.retain(|id| self.clients.get(id).is_some_and(ClientState::is_connected));
+            return opener_ids;
+        }
+        let others = self.clients.iter().filter(|(id, client)| **id != changer_id && client.is_connected());
+        let users =
+            others.filter(|(_, client)| client.get_lock_stream().has_used_group(change.inode.group()));
+        users.map(|(id, _)| *id).collect()
+    }
+
     /// Handles a message that needs neither the clock nor the replicated state.
     pub fn handle_message(&mut self, stream: StreamId, message: ClientMessage) -> Result<(), StreamError> {
         let client_id = stream.client_id;
-        let (is_recovering, waiter_count) =
-            (!self.unreported.is_empty(), self.locks.count_client_waiters(client_id));
+        let lock_stream = self.get_client(stream)?.get_lock_stream().clone();
+        let (is_recovering, waiter_count) = (self.recovery.is_some(), lock_stream.count_waiters());
         let waiter_count = match message {
             ClientMessage::Advisory { .. } => waiter_count + self.advisory.count_client_requests(client_id),
             ClientMessage::AnnounceSize { .. } => waiter_count + self.sizes.count_client_requests(client_id),
@@ -228,11 +291,12 @@ impl SoftState {
         };
         let client = self.get_client(stream)?;
         match message {
-            ClientMessage::Release(release) => {
-                self.time = self.time.max(release.time);
-                self.locks.release_locks(client_id, release);
+            ClientMessage::Release(mut release) if is_recovering => {
+                client.released_ranges.append(&mut release.ranges);
+                self.locks.release_locks(&lock_stream, release);
             }
-            ClientMessage::CloseInodes(inodes) => self.locks.open_inodes.remove_inodes(client_id, &inodes),
+            ClientMessage::Release(release) => self.locks.release_locks(&lock_stream, release),
+            ClientMessage::CloseInodes(inodes) => self.locks.close_inodes(&lock_stream, &inodes),
             ClientMessage::AdvisoryLocksConfirmed { confirmation_id } => {
                 self.advisory.confirm_locks(confirmation_id)
             }
@@ -242,52 +306,41 @@ impl SoftState {
                 self.sizes.confirm_raise(client_id, announcement_id)
             }
             ClientMessage::ExtendRevocations => {
-                self.locks.restart_revocation_deadlines(client_id, self.advanced_at)
+                self.locks.restart_revocation_deadlines(self.advanced_at, |holder_id| holder_id == client_id)
             }
             ClientMessage::AnnounceChange { request_id, change } => {
-                let recipient_ids = self
-                    .locks
-                    .list_possible_users(client_id, change)
-                    .into_iter()
-                    .filter(|id| self.clients.get(id).is_some_and(ClientState::is_connected));
+                let recipient_ids = self.list_possible_users(client_id, change).into_iter();
                 self.changed_inodes.announce_change(client_id, request_id, change.inode, recipient_ids)
             }
             ClientMessage::ChangesHandled => self.changed_inodes.record_answer(client_id),
             ClientMessage::WriterProbed { directory, is_writing } => {
-                self.locks.record_probe_answer(client_id, directory, is_writing)
+                self.locks.record_probe_answer(&lock_stream, directory, is_writing)
             }
             ClientMessage::ReturnCredit(credit) => self.admission.return_credit(client_id, credit),
             ClientMessage::Open { .. } => {
                 return Err(StreamError::Protocol("second Open on one stream".into()));
             }
-            _ if client.deferred.len() + waiter_count >= MAX_REQUEST_COUNT => {
-                return Err(StreamError::Protocol(format!(
-                    "too many unanswered requests (limit={MAX_REQUEST_COUNT})"
-                )));
+            message => {
+                check_request_count(client.deferred.len() + waiter_count)?;
+                match is_recovering {
+                    true => client.deferred.push(message),
+                    false => self.apply_request(client_id, message),
+                }
             }
-            message if is_recovering => client.deferred.push(message),
-            message => self.apply_lock_request(client_id, message),
         }
         Ok(())
     }
 
     /// Handles a request whose answer depends on what the other clients hold.
-    fn apply_lock_request(&mut self, client_id: ClientId, message: ClientMessage) {
+    fn apply_request(&mut self, client_id: ClientId, message: ClientMessage) {
+        let lock_stream = self.clients[&client_id].get_lock_stream();
+        let Some(message) = apply_lock_message(&self.locks, lock_stream, message) else { return };
         let holder_id = match message {
-            ClientMessage::RequestLocks { request_id, ticket, locks } => {
-                return self.locks.request_locks(client_id, LockRequest { request_id, ticket, locks });
-            }
-            ClientMessage::ReclaimLocks(ranges) => return self.locks.reclaim_locks(client_id, ranges),
             ClientMessage::AnnounceSize { request_id, inode, size_bytes } => {
                 return self.sizes.announce_size(client_id, request_id, inode, size_bytes);
             }
             ClientMessage::CheckOpenElsewhere { request_id, inode } => {
-                let holder_id = self
-                    .locks
-                    .open_inodes
-                    .iter_other_opens(client_id, inode..=inode)
-                    .next()
-                    .map(|open| open.1);
+                let holder_id = self.locks.list_other_openers(client_id, inode).first().copied();
                 self.clients[&client_id]
                     .send_message(ServerMessage::OpenElsewhere { request_id, is_open: holder_id.is_some() });
                 holder_id
@@ -302,25 +355,28 @@ impl SoftState {
         }
     }
 
+    /// Starts a tick. If the last is long ago, this leader could not receive messages, so all deadlines start anew.
+    pub fn start_tick(&mut self, now: Duration) {
+        if now > std::mem::replace(&mut self.advanced_at, now) + self.lease_duration / 2 {
+            self.clients.values().for_each(|client| client.lease.lock().extend_after_pause(now));
+            self.locks.restart_revocation_deadlines(now, |_| true);
+        }
+    }
+
     /// Runs the timers, and returns the clients whose fence the caller must propose.
-    pub fn advance_time(
+    pub fn finish_tick(
         &mut self,
-        now: Duration,
+        lock_status: &LockStatus,
         load: &ClusterLoad,
         last_finalized_tree_id: TreeId,
     ) -> Vec<ClientId> {
-        if now > std::mem::replace(&mut self.advanced_at, now) + self.lease_duration / 2 {
-            for (client_id, client) in &mut self.clients {
-                client.lease.lock().extend_after_pause(now);
-                self.locks.restart_revocation_deadlines(*client_id, now);
-            }
+        let now = self.advanced_at;
+        for (client_id, range) in &lock_status.report_conflicts {
+            self.evict_client(
+                *client_id,
+                &format!("reported lock conflicts with another client's (range={range:?})"),
+            );
         }
-        // Uses the time in which recovery waits for a silent client.
-        if std::mem::replace(&mut self.last_unreported_count, self.unreported.len()) == self.unreported.len()
-        {
-            self.apply_reports();
-        }
-        self.locks.advance_time(now);
         self.admission.advance_time(load, now);
         for client_id in self
             .admission
@@ -332,16 +388,18 @@ impl SoftState {
         }
         self.announce_cut(last_finalized_tree_id);
         self.changed_inodes.advance_time(now);
-        if now >= self.last_sweep.1 + self.lease_duration / 4 && self.unreported.is_empty() {
+        if now >= self.last_sweep.1 + self.lease_duration / 4 && self.recovery.is_none() {
             self.request_orphan_sweep(now);
         }
 
         let mut due = Vec::new();
         for (&client_id, client) in &mut self.clients {
             let (mut lease, revocation_time) =
-                (client.lease.lock(), self.locks.get_oldest_revocation_time(client_id));
+                (client.lease.lock(), lock_status.revocation_times.get(&client_id).copied());
             lease.check_revocation_deadline(now, revocation_time);
-            if lease.is_fence_due(now, self.unreported.contains(&client_id) || revocation_time.is_some()) {
+            let is_unreported =
+                self.recovery.as_ref().is_some_and(|recovery| recovery.unreported.contains(&client_id));
+            if lease.is_fence_due(now, is_unreported || revocation_time.is_some()) {
                 lease.mark_fence_proposed();
                 due.push(client_id);
             }
@@ -371,22 +429,8 @@ impl SoftState {
 
     /// Moves the messages that the tables have produced to their clients' streams.
     pub fn dispatch_messages(&mut self) {
-        let time = self.time;
-        let size_messages = self.sizes.take_messages().into_iter();
-        let lock_messages = self.locks.drain_events().map(|(client_id, event)| match event {
-            LockEvent::Grant(mut grant) => {
-                grant.time = time;
-                grant.watched_elsewhere = self.sizes.filter_watched(client_id, &grant.open_elsewhere);
-                (client_id, ServerMessage::Grant(grant))
-            }
-            LockEvent::ProbeWriter(directory) => (client_id, ServerMessage::ProbeWriter(directory)),
-            LockEvent::DirectoryWalked(directory) => (client_id, ServerMessage::DirectoryWalked(directory)),
-            LockEvent::Revoke(revocation) => (client_id, ServerMessage::Revoke(revocation)),
-        });
-        let notifications = self.advisory.take_messages();
-        for (client_id, message) in size_messages
-            .chain(lock_messages)
-            .chain(notifications)
+        for (client_id, message) in (self.sizes.take_messages().into_iter())
+            .chain(self.advisory.take_messages())
             .chain(self.admission.messages.drain(..))
             .chain(self.changed_inodes.messages.drain(..))
         {
@@ -400,24 +444,58 @@ impl SoftState {
 #[cfg(test)]
 mod tests {
     use logmerge_format::InodeNumber;
+    use logmerge_rpc::messages::LockSpec;
+    use logmerge_runtime::Metrics;
 
     use super::*;
     use crate::session::lease::Lease;
 
+    /// Has the clients 1 to 3.
+    fn create_state(is_recovering: bool) -> SoftState {
+        let (settings, client_ids) = (Settings::default(), [1, 2, 3].map(ClientId));
+        let locks = Arc::new(LockTable::new(&settings, &Metrics::default(), Duration::ZERO));
+        let registered = client_ids.into_iter().filter(|_| is_recovering).collect();
+        let mut state = SoftState::new(&settings, locks, registered, Duration::ZERO);
+        for client_id in client_ids {
+            state.add_client(client_id, SharedLease::new(Lease::new(settings.lease, Duration::ZERO).into()));
+        }
+        state
+    }
+
     #[test]
     fn grant_for_a_replaced_stream_does_not_reach_the_new_one() {
-        let (settings, client_id) = (Settings::default(), ClientId(1));
-        let mut state = SoftState::new(&settings, BTreeSet::new(), Duration::ZERO);
-        state.add_client(client_id, SharedLease::new(Lease::new(settings.lease, Duration::ZERO).into()));
+        let (mut state, client_id) = (create_state(false), ClientId(1));
         let receivers = [1, 2].map(|stream_number| {
             let (stream, (sender, receiver)) =
                 (StreamId { client_id, stream_number }, mpsc::unbounded_channel());
-            state.open_stream(stream, ClientReport::default(), sender).unwrap();
+            state.open_stream(stream, ClientReport::default(), sender, || 0).unwrap();
             let ranges = vec![KeyRange::for_attributes(InodeNumber::ROOT)];
             state.handle_message(stream, ClientMessage::ReclaimLocks(ranges)).unwrap();
             receiver
         });
         state.dispatch_messages();
         assert_eq!(receivers.map(|receiver| receiver.len()), [1, 1]);
+    }
+
+    #[test]
+    fn release_during_recovery_precedes_the_deferred_requests() {
+        let (mut state, range) = (create_state(true), KeyRange::for_attributes(InodeNumber::ROOT));
+        let get_stream = |client| StreamId { client_id: ClientId(client), stream_number: 1 };
+        let receivers = [1, 2, 3].map(|client| {
+            let report =
+                ClientReport { locks: vec![(range.clone(), LockMode::Shared)], ..Default::default() };
+            let (sender, receiver) = mpsc::unbounded_channel();
+            state.open_stream(get_stream(client), report, sender, || 0).unwrap();
+            receiver
+        });
+        let locks =
+            vec![LockSpec { required: range.clone(), desired: range.clone(), mode: LockMode::Exclusive }];
+        let request = ClientMessage::RequestLocks { request_id: 1, ticket: None, locks };
+        state.handle_message(get_stream(1), request).unwrap();
+        let release = Release { ranges: vec![(range, None)], ..Release::default() };
+        state.handle_message(get_stream(2), ClientMessage::Release(release)).unwrap();
+        assert_eq!(receivers.each_ref().map(|receiver| receiver.len()), [0, 0, 0]);
+        state.finish_recovery();
+        assert_eq!(receivers.map(|receiver| receiver.len()), [0, 0, 1]);
     }
 }

@@ -8,7 +8,7 @@ use futures::{FutureExt, StreamExt};
 use logmerge_format::{ClientId, KeyKind, KeyRange};
 use logmerge_rpc::messages::{ClientMessage, CommitOutcome, Grant, LockMode, Release, ServerMessage};
 use logmerge_rpc::{StreamReceiver, StreamSender};
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::mpsc;
 use tokio::time::Instant;
 
 use super::Context;
@@ -16,14 +16,13 @@ use super::admission::CreditRequest;
 use super::held_releases::HeldReleases;
 use super::lease::SharedLease;
 use super::metrics::LatencySampler;
-use super::soft_state::{SoftState, StreamError, StreamId};
+use super::soft_state::{StreamError, StreamId, apply_lock_message, check_request_count};
 use super::validation::validate_message;
+use crate::locks::LockStream;
 use crate::state::{ClusterState, Command, Output};
 
 /// The stream is not read while this many of its messages wait for Raft.
 const MAX_PENDING_REPLIES: usize = 256;
-/// The stream is not read while this many of its messages wait for the soft state.
-const MAX_QUEUED_UPDATES: usize = 1024;
 
 pub(super) async fn serve_stream(
     context: &Context,
@@ -38,7 +37,7 @@ pub(super) async fn serve_stream(
         has_requested_relay: false,
         held_releases: HeldReleases::default(),
         replies: FuturesUnordered::new(),
-        update_permits: Arc::new(Semaphore::new(MAX_QUEUED_UPDATES)),
+        lock_stream: None,
         grant_sampler: LatencySampler::default(),
         revocation_sampler: LatencySampler::default(),
     };
@@ -60,8 +59,7 @@ pub(super) async fn serve_stream(
             ServerMessage::Fenced { last_applied_transaction }
         }
         StreamError::Protocol(reason) => {
-            let id = stream.id;
-            return context.inbox.queue_update(move |state| state.evict_stream_client(id, &reason));
+            return context.update_state(|state| state.evict_stream_client(stream.id, &reason));
         }
         StreamError::Superseded | StreamError::NotRenewable | StreamError::Connection(_) => return,
     };
@@ -96,25 +94,27 @@ struct Stream<'a> {
     held_releases: HeldReleases,
     /// Replies that wait for Raft.
     replies: FuturesUnordered<BoxFuture<'a, Result<ServerMessage, StreamError>>>,
-    update_permits: Arc<Semaphore>,
+    /// `None` until the session is open.
+    lock_stream: Option<Arc<LockStream>>,
     grant_sampler: LatencySampler,
     revocation_sampler: LatencySampler,
 }
 
 impl<'a> Stream<'a> {
-    /// Queues `update` behind the stream's earlier ones.
-    async fn queue_update(
-        &mut self,
-        update: impl FnOnce(&mut SoftState) -> Result<(), StreamError> + Send + 'static,
-    ) {
-        let (id, permit) = (self.id, self.update_permits.clone().acquire_owned().await);
-        self.context.inbox.queue_update(move |state| {
-            // After any other error the soft state has already dropped the stream's sender.
-            if let Err(StreamError::Protocol(reason)) = update(state) {
-                state.evict_stream_client(id, &reason);
+    /// Applies a message to the lock table or the soft state.
+    fn apply_message(&self, mut message: ClientMessage) -> Result<(), StreamError> {
+        let context = self.context;
+        if let Some(lock_stream) = self.lock_stream.as_ref().filter(|_| !context.is_recovering()) {
+            if matches!(message, ClientMessage::RequestLocks { .. }) {
+                check_request_count(lock_stream.count_waiters())?;
             }
-            drop(permit);
-        });
+            let start_time = Instant::now();
+            let unhandled = apply_lock_message(&context.locks, lock_stream, message);
+            context.metrics.busy_nanos.inc_by(start_time.elapsed().as_nanos() as u64);
+            let Some(unhandled) = unhandled else { return Ok(()) };
+            message = unhandled;
+        }
+        context.update_state(|state| state.handle_message(self.id, message))
     }
 
     async fn open_session(
@@ -129,7 +129,7 @@ impl<'a> Stream<'a> {
         })?;
         let message = receiver.receive().await?;
         validate_message(&message).map_err(StreamError::Protocol)?;
-        let ClientMessage::Open { client_id, stream_number, name, mut report } = message else {
+        let ClientMessage::Open { client_id, stream_number, name, report } = message else {
             return Err(StreamError::Protocol("the first message is not Open".into()));
         };
         let client_id = match client_id {
@@ -152,20 +152,11 @@ impl<'a> Stream<'a> {
             lease.stream_number = Some(stream_number);
             lease.try_renew(context.get_time())
         };
-        // After a failover the reports of all clients take seconds. Commits and renewals do not wait for them.
         let (id, (sender, outgoing)) = (self.id, mpsc::unbounded_channel());
-        let leadership = context.leadership.clone();
-        let open_stream = move |state: &mut SoftState| {
-            // Checked in the update, since until then the previous stream may pass these locks on.
-            if !report.released.locks.is_empty()
-                && leadership.read(|state| state.get_last_applied_transaction(client_id))
-                    < report.released.transaction_number
-            {
-                report.locks.append(&mut report.released.locks);
-            }
-            state.open_stream(id, report, sender)
-        };
-        self.queue_update(open_stream).await;
+        let get_last_applied =
+            || context.leadership.read(|state| state.get_last_applied_transaction(client_id));
+        self.lock_stream =
+            Some(context.update_state(|state| state.open_stream(id, report, sender, get_last_applied))?);
         if !is_renewed {
             return Err(StreamError::NotRenewable);
         }
@@ -189,7 +180,7 @@ impl<'a> Stream<'a> {
                     if is_refused {
                         self.announce_cut().await;
                     }
-                    self.apply_held_releases().await;
+                    self.apply_held_releases().await?;
                 }
                 message = outgoing.recv() => self.send_message(message.ok_or(StreamError::Superseded)?).await?,
                 message = receiver.receive(), if self.replies.len() < MAX_PENDING_REPLIES => {
@@ -202,11 +193,7 @@ impl<'a> Stream<'a> {
     /// Called at the first refused commit. Waiting for the timer would refuse the commits of a whole tick.
     async fn announce_cut(&mut self) {
         let tree_id = self.context.leadership.read_async(ClusterState::last_finalized_tree_id).await;
-        self.queue_update(move |state| {
-            state.announce_cut(tree_id);
-            Ok(())
-        })
-        .await;
+        self.context.update_state(|state| state.announce_cut(tree_id));
     }
 
     /// Sends a message of the soft state.
@@ -222,6 +209,10 @@ impl<'a> Stream<'a> {
 
     async fn send_grant(&mut self, mut grant: Box<Grant>) -> Result<(), StreamError> {
         let (metrics, request_id, start_time) = (&self.context.metrics, grant.request_id, Instant::now());
+        if !grant.open_elsewhere.is_empty() {
+            let sizes = &self.context.state.lock().sizes;
+            grant.watched_elsewhere = sizes.filter_watched(self.id.client_id, &grant.open_elsewhere);
+        }
         let build_message = |state: &ClusterState| {
             complete_grant(&mut grant, state);
             ServerMessage::Grant(grant)
@@ -236,7 +227,7 @@ impl<'a> Stream<'a> {
         Ok(self.sender.send(&message)?)
     }
 
-    async fn apply_held_releases(&mut self) {
+    async fn apply_held_releases(&mut self) -> Result<(), StreamError> {
         let (context, id) = (self.context, self.id);
         if !self.held_releases.is_empty() {
             let last_applied = context
@@ -244,9 +235,10 @@ impl<'a> Stream<'a> {
                 .read_async(move |state| state.get_last_applied_transaction(id.client_id))
                 .await;
             while let Some(message) = self.held_releases.pop_message(last_applied) {
-                self.queue_update(move |state| state.handle_message(id, message)).await;
+                self.apply_message(message)?;
             }
         }
+        Ok(())
     }
 
     /// Proposes `command`. `build_reply` returns the outputs that it does not expect.
@@ -298,16 +290,13 @@ impl<'a> Stream<'a> {
                 }
             }
             ClientMessage::Commit(record) => {
-                let times = record.summary.directory_times.iter();
-                let directories =
-                    Vec::from_iter(times.filter_map(|item| Some(item.key.parse_fields()?.inode)));
-                let record_directories = move |state: &mut SoftState| {
-                    directories
-                        .into_iter()
-                        .for_each(|directory| state.locks.record_directory_commit(client_id, directory));
-                    Ok(())
-                };
-                self.queue_update(record_directories).await;
+                if !context.is_recovering() {
+                    for fields in
+                        record.summary.directory_times.iter().filter_map(|item| item.key.parse_fields())
+                    {
+                        context.locks.record_directory_commit(client_id, fields.inode);
+                    }
+                }
                 // A newer stream may have sent this record and the next, after which this one would be invalid.
                 if is_superseded() {
                     return Ok(());
@@ -349,11 +338,11 @@ impl<'a> Stream<'a> {
                     received_at: context.get_time(),
                 };
                 let load = context.leadership.read_async(context.create_load_reader()).await;
-                self.queue_update(move |state| state.request_credit(id, request, &load)).await;
+                context.update_state(|state| state.request_credit(id, request, &load))?;
             }
             message if self.held_releases.must_hold(&message) => {
                 self.held_releases.hold_message(message).map_err(StreamError::Protocol)?;
-                self.apply_held_releases().await;
+                self.apply_held_releases().await?;
             }
             message => {
                 // A directory time may be read without a lock, which is linearizable only on a current leader.
@@ -365,7 +354,7 @@ impl<'a> Stream<'a> {
                 {
                     context.leadership.check_leader_lease().await?;
                 }
-                self.queue_update(move |state| state.handle_message(id, message)).await;
+                self.apply_message(message)?;
             }
         }
         Ok(())

@@ -1,24 +1,64 @@
-use std::collections::VecDeque;
+mod model;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use logmerge_format::{ClientId, InodeNumber, Key, KeyKind, KeyRange};
 use logmerge_rpc::messages::LockMode::{ConcurrentWrite, Exclusive, Shared};
 use logmerge_rpc::messages::{
     AdvisoryAction, AdvisoryLock, ClientReport, Grant, ItemRange, LockMode, LockSpec, Release, Revocation,
-    Transfer,
+    ServerMessage, Transfer,
 };
-use logmerge_runtime::Settings;
-use rand::rngs::StdRng;
-use rand::{RngExt, SeedableRng};
+use logmerge_runtime::{Metrics, Settings};
+use tokio::sync::mpsc;
 
 use super::contention::CONTENDED_WRITER_CHANGES;
-use super::{AdvisoryTable, LockEvent, LockRequest, LockTable};
+use super::{AdvisoryTable, LockRequest, LockStream, LockTable};
 
 const DIRECTORY: InodeNumber = InodeNumber(1 << 16);
 const FILE: InodeNumber = InodeNumber(2 << 16);
 
-fn create_table() -> LockTable {
-    LockTable::new(&Settings::default(), Duration::ZERO)
+struct TestStream {
+    lock_stream: Arc<LockStream>,
+    receiver: mpsc::UnboundedReceiver<ServerMessage>,
+    _sender: mpsc::UnboundedSender<ServerMessage>,
+}
+
+impl TestStream {
+    fn new(client_id: ClientId) -> Self {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        Self { lock_stream: Arc::new(LockStream::new(client_id, &sender)), receiver, _sender: sender }
+    }
+}
+
+struct TestTable {
+    locks: LockTable,
+    streams: BTreeMap<u64, TestStream>,
+}
+
+impl TestTable {
+    fn replace_client(&mut self, client: u64, report: ClientReport) {
+        let stream = TestStream::new(ClientId(client));
+        self.locks.replace_client(&stream.lock_stream, report);
+        self.streams.insert(client, stream);
+    }
+
+    fn get_stream(&self, client: u64) -> &Arc<LockStream> {
+        &self.streams[&client].lock_stream
+    }
+
+    fn release_locks(&self, ClientId(client): ClientId, release: Release) {
+        self.locks.release_locks(self.get_stream(client), release);
+    }
+}
+
+/// The clients 0 to 99 are connected.
+fn create_table() -> TestTable {
+    let locks = LockTable::new(&Settings::default(), &Metrics::default(), Duration::ZERO);
+    let mut table = TestTable { locks, streams: BTreeMap::new() };
+    (0..100).for_each(|client| table.replace_client(client, ClientReport::default()));
+    table
 }
 
 fn specify_exact(range: KeyRange, mode: LockMode) -> LockSpec {
@@ -51,21 +91,23 @@ impl Events {
     }
 }
 
-fn take_events(table: &mut LockTable) -> Events {
+fn take_events(table: &mut TestTable) -> Events {
     let mut events = Events::default();
-    for (ClientId(client), event) in table.drain_events() {
-        match event {
-            LockEvent::Grant(grant) => events.grants.push((client, grant)),
-            LockEvent::ProbeWriter(_) => events.probed_clients.push(client),
-            LockEvent::DirectoryWalked(_) => {}
-            LockEvent::Revoke(revocation) => events.revocations.push((client, revocation)),
+    for (&client, stream) in &mut table.streams {
+        while let Ok(message) = stream.receiver.try_recv() {
+            match message {
+                ServerMessage::Grant(grant) => events.grants.push((client, grant)),
+                ServerMessage::ProbeWriter(_) => events.probed_clients.push(client),
+                ServerMessage::Revoke(revocation) => events.revocations.push((client, revocation)),
+                _ => {}
+            }
         }
     }
     events
 }
 
-fn request_locks(table: &mut LockTable, client: u64, ticket: Option<u64>, locks: Vec<LockSpec>) -> Events {
-    table.request_locks(ClientId(client), LockRequest { request_id: 0, ticket, locks });
+fn request_locks(table: &mut TestTable, client: u64, ticket: Option<u64>, locks: Vec<LockSpec>) -> Events {
+    table.locks.request_locks(table.get_stream(client), LockRequest { request_id: 0, ticket, locks });
     take_events(table)
 }
 
@@ -78,7 +120,7 @@ fn create_release(
     Release { revocation_id, grant_count, ranges: vec![(range, retained)], ..Release::default() }
 }
 
-fn answer_revocations(table: &mut LockTable, events: Events) -> Events {
+fn answer_revocations(table: &mut TestTable, events: Events) -> Events {
     for (client, Revocation { revocation_id, required, retained, .. }) in events.revocations {
         table.release_locks(
             ClientId(client),
@@ -127,7 +169,7 @@ fn request_for_a_silent_holder_stops_delaying_other_keys() {
     request_locks(&mut table, 1, None, vec![specify_file(Exclusive)]);
     request_locks(&mut table, 2, None, vec![specify_name("a", Exclusive), specify_file(Exclusive)]);
     assert!(request_locks(&mut table, 3, None, vec![specify_name("a", Shared)]).grants.is_empty());
-    table.advance_time(Duration::from_secs(1));
+    table.locks.advance_time(Duration::from_secs(1));
     assert_eq!(take_events(&mut table).get_granted_clients(), [3]);
 }
 
@@ -143,13 +185,14 @@ fn contended_directory_time_is_read_unlocked_until_its_writers_stop() {
     assert_eq!(contended.grants[0].1.unlocked_times, [DIRECTORY]);
     assert!(contended.revocations.is_empty());
 
-    table.advance_time(Duration::from_millis(100));
+    table.locks.advance_time(Duration::from_millis(100));
     let first_round = request_locks(&mut table, 99, None, vec![specify_time(Shared)]);
     assert_eq!((first_round.probed_clients.len(), first_round.revocations.len()), (4, 0));
     // Nobody answers the first round. In the second, only one client is writing.
-    table.advance_time(Duration::from_millis(300));
+    table.locks.advance_time(Duration::from_millis(300));
     let second_round = take_events(&mut table).probed_clients.into_iter();
-    second_round.for_each(|client| table.record_probe_answer(ClientId(client), DIRECTORY, client == 0));
+    second_round
+        .for_each(|client| table.locks.record_probe_answer(table.get_stream(client), DIRECTORY, client == 0));
     assert_eq!(take_events(&mut table).revocations.len() as u64, writer_count);
 }
 
@@ -176,21 +219,19 @@ fn reconnecting_keeps_the_revocation_deadline_and_the_open_inodes() {
     let mut table = create_table();
     request_locks(&mut table, 1, None, vec![specify_file(Shared)]);
     request_locks(&mut table, 2, None, vec![specify_file(Exclusive)]);
-    table.advance_time(Duration::from_secs(5));
+    table.locks.advance_time(Duration::from_secs(5));
     let locks = vec![(KeyRange::for_attributes(FILE), Shared)];
-    table
-        .replace_client(
-            ClientId(1),
-            &ClientReport { locks, open_inodes: vec![FILE], ..ClientReport::default() },
-        )
-        .unwrap();
-    assert_eq!(table.get_oldest_revocation_time(ClientId(1)), Some(Duration::ZERO));
+    table.replace_client(1, ClientReport { locks, open_inodes: vec![FILE], ..ClientReport::default() });
+    assert_eq!(
+        table.locks.advance_time(Duration::from_secs(5)).revocation_times[&ClientId(1)],
+        Duration::ZERO
+    );
     let resent = take_events(&mut table);
     assert_eq!(answer_revocations(&mut table, resent).grants[0].1.open_elsewhere, [FILE]);
 }
 
 /// Client 1 answers client 2's lookup of a name, and offers the file with it.
-fn transfer_file(table: &mut LockTable, retained_file_mode: LockMode) -> Events {
+fn transfer_file(table: &mut TestTable, retained_file_mode: LockMode) -> Events {
     request_locks(table, 1, None, vec![specify_name("a", Exclusive), specify_file(Exclusive)]);
     let (_, revocation) =
         request_locks(table, 2, None, vec![specify_name("a", Shared)]).revocations.remove(0);
@@ -214,7 +255,7 @@ fn transfer_reaches_later_readers_only_until_a_writable_grant() {
     let writer = request_locks(&mut table, 4, None, vec![specify_file(Exclusive)]);
     assert_eq!(writer.revocations.len(), 3);
     answer_revocations(&mut table, writer);
-    table.remove_client(ClientId(4));
+    table.locks.remove_client(ClientId(4));
     assert_eq!(request_locks(&mut table, 5, None, vec![specify_name("a", Shared)]).grants[0].1.transfers, []);
 }
 
@@ -222,7 +263,7 @@ fn transfer_reaches_later_readers_only_until_a_writable_grant() {
 fn transfer_of_a_range_that_stays_writable_is_dropped() {
     let mut table = create_table();
     assert_eq!(transfer_file(&mut table, Exclusive).grants[0].1.transfers, []);
-    table.remove_client(ClientId(1));
+    table.locks.remove_client(ClientId(1));
     assert_eq!(request_locks(&mut table, 3, None, vec![specify_name("a", Shared)]).grants[0].1.transfers, []);
 }
 
@@ -231,7 +272,7 @@ fn reclaim_grants_only_free_ranges_and_revokes_nothing() {
     let mut table = create_table();
     request_locks(&mut table, 1, None, vec![specify_file(Shared)]);
     let name = specify_name("a", Shared).required;
-    table.reclaim_locks(ClientId(2), vec![KeyRange::for_attributes(FILE), name.clone()]);
+    table.locks.reclaim_locks(table.get_stream(2), vec![KeyRange::for_attributes(FILE), name.clone()]);
     let events = take_events(&mut table);
     assert_eq!(
         events.grants[0].1.transfers,
@@ -266,142 +307,20 @@ fn advisory_conflict_is_notified_when_the_holder_is_removed() {
     assert_eq!(table.apply_action(ClientId(2), AdvisoryAction::Lock, lock), None);
 }
 
-const MODEL_INODE_COUNT: usize = 8;
-
-enum ModelMessage {
-    Request(LockRequest),
-    Release(Release),
-}
-
-/// A client whose messages are delayed arbitrarily in both directions.
-#[derive(Default)]
-struct ModelClient {
-    modes: [Option<LockMode>; MODEL_INODE_COUNT],
-    grant_count: u64,
-    unanswered_count: usize,
-    sent: VecDeque<ModelMessage>,
-    received: VecDeque<LockEvent>,
-}
-
-fn get_model_range(first: usize, last: usize) -> KeyRange {
-    KeyRange::for_inodes(InodeNumber(FILE.0 + first as u64), InodeNumber(FILE.0 + last as u64))
-}
-
-fn generate_lock(random: &mut StdRng) -> LockSpec {
-    let mut bounds: [usize; 4] = std::array::from_fn(|_| random.random_range(0..MODEL_INODE_COUNT));
-    bounds.sort();
-    let mode = [Shared, ConcurrentWrite, Exclusive][random.random_range(0..3)];
-    LockSpec {
-        required: get_model_range(bounds[1], bounds[2]),
-        desired: get_model_range(bounds[0], bounds[3]),
-        mode,
-    }
-}
-
-impl ModelClient {
-    fn update_modes(&mut self, range: &KeyRange, update: impl Fn(Option<LockMode>) -> Option<LockMode>) {
-        for index in (0..MODEL_INODE_COUNT).filter(|index| range.overlaps(&get_model_range(*index, *index))) {
-            self.modes[index] = update(self.modes[index]);
-        }
-    }
-
-    fn release_range(&mut self, revocation_id: Option<u64>, range: KeyRange, retained: Option<LockMode>) {
-        self.update_modes(&range, |mode| mode?.restrict_to(retained));
-        self.sent.push_back(ModelMessage::Release(create_release(
-            revocation_id,
-            self.grant_count,
-            range,
-            retained,
-        )));
-    }
-
-    fn receive_event(&mut self) {
-        match self.received.pop_front() {
-            Some(LockEvent::Grant(grant)) => {
-                self.grant_count += 1;
-                self.unanswered_count -= 1;
-                for (range, mode) in &grant.locks {
-                    self.update_modes(range, |held| Some(held.map_or(*mode, |held| held.union(*mode))));
-                }
-            }
-            Some(LockEvent::Revoke(revocation)) => {
-                self.release_range(Some(revocation.revocation_id), revocation.desired, revocation.retained);
-            }
-            Some(LockEvent::ProbeWriter(_) | LockEvent::DirectoryWalked(_)) | None => {}
-        }
-    }
-
-    fn reconnect(&mut self) -> ClientReport {
-        *self = Self { modes: self.modes, ..Self::default() };
-        let locks = self
-            .modes
-            .iter()
-            .enumerate()
-            .filter_map(|(index, mode)| Some((get_model_range(index, index), (*mode)?)));
-        ClientReport { locks: locks.collect(), ..ClientReport::default() }
-    }
-}
-
-#[test]
-fn delayed_messages_never_give_conflicting_locks_and_every_request_is_granted() {
-    for seed in 0..200 {
-        let (mut random, mut table) = (StdRng::seed_from_u64(seed), create_table());
-        let mut clients: [ModelClient; 4] = Default::default();
-        for step in 0..4_000 {
-            let index = random.random_range(0..clients.len());
-            let (client_id, client, is_draining) =
-                (ClientId(index as u64), &mut clients[index], step >= 1_500);
-            match random.random_range(0..100) {
-                0..40 => client.receive_event(),
-                40..80 => match client.sent.pop_front() {
-                    Some(ModelMessage::Request(request)) => table.request_locks(client_id, request),
-                    Some(ModelMessage::Release(release)) => table.release_locks(client_id, release),
-                    None => {}
-                },
-                _ if is_draining => {}
-                80..92 if client.unanswered_count < 3 => {
-                    let locks = (0..random.random_range(1..3)).map(|_| generate_lock(&mut random)).collect();
-                    let ticket = random.random_bool(0.3).then(|| random.random_range(0..=step));
-                    client.unanswered_count += 1;
-                    client.sent.push_back(ModelMessage::Request(LockRequest {
-                        request_id: step,
-                        ticket,
-                        locks,
-                    }));
-                }
-                92..97 => client.release_range(None, generate_lock(&mut random).required, None),
-                97 => table.replace_client(client_id, &client.reconnect()).unwrap(),
-                _ => table.advance_time(Duration::from_millis(step * 20)),
-            }
-            for (client_id, event) in table.drain_events() {
-                clients[client_id.0 as usize].received.push_back(event);
-            }
-            for inode_index in 0..MODEL_INODE_COUNT {
-                let modes: Vec<_> = clients.iter().filter_map(|client| client.modes[inode_index]).collect();
-                assert!(
-                    modes.windows(2).all(|pair| pair[0].is_compatible(pair[1])),
-                    "seed={seed}, modes={modes:?}"
-                );
-            }
-        }
-        assert!(clients.iter().all(|client| client.unanswered_count == 0), "seed={seed}");
-        (0..clients.len()).for_each(|index| table.remove_client(ClientId(index as u64)));
-        table.advance_time(Duration::from_secs(1 << 20));
-        assert_eq!((table.count_ranges(), table.count_waiters()), (0, 0), "seed={seed}");
-    }
-}
-
 #[test]
 fn queued_reports_take_effect_with_their_releases_and_without_their_conflicts() {
     let mut table = create_table();
     let get_range = |name| specify_name(name, Exclusive).required;
     for (client, name) in [(1, "replaced"), (1, "held"), (2, "released"), (3, "held"), (4, "removed")] {
-        let mut report = ClientReport { locks: vec![(get_range(name), Exclusive)], ..Default::default() };
-        table.queue_report(ClientId(client), &mut report);
+        let report = ClientReport { locks: vec![(get_range(name), Exclusive)], ..Default::default() };
+        table.replace_client(client, report);
     }
     table.release_locks(ClientId(2), create_release(None, 0, get_range("released"), None));
-    table.remove_client(ClientId(4));
-    assert_eq!(table.apply_reports(), [(ClientId(3), get_range("held"))].into());
+    table.locks.remove_client(ClientId(4));
+    assert_eq!(
+        table.locks.advance_time(Duration::ZERO).report_conflicts,
+        [(ClientId(3), get_range("held"))].into()
+    );
     for name in ["replaced", "released", "removed", "held"] {
         let events = request_locks(&mut table, 5, None, vec![specify_name(name, Exclusive)]);
         let holders = Vec::from_iter(events.revocations.iter().map(|(client, _)| *client));

@@ -1,0 +1,211 @@
+//! Evaluates the requests that one message adds or unblocks, on the thread that received the message.
+//!
+//! A request is evaluated while all its partitions are locked. Its grant or revocations are queued on their streams before
+//! those are unlocked, so a client receives the messages about one key in the order in which they took effect.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak};
+
+use logmerge_format::{ClientId, InodeNumber, KeyKind, KeyRange};
+use logmerge_rpc::messages::{LockMode, LockSpec, Revocation, ServerMessage};
+use smallvec::{SmallVec, smallvec};
+
+use super::grant::GrantBuilder;
+use super::partition::{LockedPartitions, Partition, PartitionSet, PendingRevocation, get_revocation_keys};
+use super::queue::{PendingRequest, Waiter, WaiterId};
+use super::table::LockTable;
+use super::transfers::Offer;
+
+/// The holders of a range that has more than this many offer no transfers.
+const MAX_TRANSFERRING_HOLDERS: usize = 4;
+
+/// The directory whose time item is the required range of `lock`.
+pub(super) fn get_time_directory(lock: &LockSpec) -> Option<InodeNumber> {
+    let fields = lock.required.start.parse_fields().filter(|fields| fields.kind == KeyKind::DirectoryTime)?;
+    KeyRange::for_kind(fields.inode, fields.kind).contains_range(&lock.required).then_some(fields.inode)
+}
+
+/// Requests whose last blocker this thread has ended, so that no other thread evaluates them. They stay queued until
+/// then, so no younger request passes them.
+#[derive(Default)]
+pub(super) struct UnblockedRequests(BTreeMap<WaiterId, Arc<Waiter>>);
+
+impl UnblockedRequests {
+    /// The caller has locked the partition in which the blocker delayed each of `dependents`.
+    pub fn remove_blocker(&mut self, dependents: impl IntoIterator<Item = Weak<Waiter>>) {
+        for waiter in dependents.into_iter().filter_map(|waiter| waiter.upgrade()) {
+            if waiter.blocker_count.fetch_sub(1, Ordering::AcqRel) == 1 {
+                self.0.insert(waiter.id, waiter);
+            }
+        }
+    }
+
+    /// Must follow each change of `partition.active_writers` that can advance a query.
+    pub fn flush_writer_queries(&mut self, table: &LockTable, partition: &mut Partition) {
+        for (client_id, directory) in partition.active_writers.probes.drain(..) {
+            table.send_message(client_id, ServerMessage::ProbeWriter(directory));
+        }
+        self.remove_blocker(partition.active_writers.resumed_readers.drain(..));
+    }
+}
+
+/// Ends with [`Self::evaluate_unblocked`].
+#[must_use]
+pub(super) struct Evaluation<'a> {
+    table: &'a LockTable,
+    pub partitions: LockedPartitions<'a>,
+    pub unblocked: UnblockedRequests,
+    /// Set only while the partitions of its release stay locked.
+    current_offer: Option<Offer>,
+}
+
+impl<'a> Evaluation<'a> {
+    pub fn start(table: &'a LockTable, set: PartitionSet) -> Self {
+        let partitions = table.partitions.lock_set(set);
+        Self { table, partitions, unblocked: UnblockedRequests::default(), current_offer: None }
+    }
+
+    pub fn evaluate_unblocked(mut self) {
+        while let Some((_, waiter)) = self.unblocked.0.pop_first() {
+            self.partitions.replace_set(waiter.partitions);
+            self.evaluate_again(&waiter);
+        }
+    }
+
+    /// Evaluates the unblocked requests up to `requester` without unlocking a partition, so that `offer` stays current.
+    pub fn pass_offer(&mut self, offer: Offer, requester: &Waiter) {
+        if !self.partitions.try_add_set(requester.partitions) {
+            return;
+        }
+        self.current_offer = Some(offer);
+        while let Some(entry) = self.unblocked.0.first_entry()
+            && *entry.key() <= requester.id
+            && self.partitions.try_add_set(entry.get().partitions)
+        {
+            let waiter = entry.remove();
+            self.evaluate_again(&waiter);
+        }
+        if let Some(offer) = self.current_offer.take() {
+            offer.keep_exclusive_locks(&mut requester.request.lock().offered_locks);
+        }
+    }
+
+    fn evaluate_again(&mut self, waiter: &Arc<Waiter>) {
+        // The requests of a closed stream are removed with the client's locks.
+        if waiter.stream.is_closed() {
+            return;
+        }
+        let request = std::mem::take(&mut *waiter.request.lock());
+        for (lock_index, lock) in request.locks.iter().enumerate() {
+            self.partitions.get_for_range(&lock.required).queue.remove_lock((waiter.id, lock_index), lock);
+        }
+        waiter.stream.waiter_count.fetch_sub(1, Ordering::Relaxed);
+        waiter.is_stalled.store(false, Ordering::Relaxed);
+        self.evaluate_request(waiter, request);
+    }
+
+    /// Grants a request that is in no queue, or queues it behind its blockers.
+    pub fn evaluate_request(&mut self, waiter: &Arc<Waiter>, mut request: PendingRequest) {
+        let client_id = waiter.stream.client_id;
+        request.locks.retain(|lock| {
+            let unlocked_time = get_time_directory(lock).filter(|directory| {
+                let partition = self.partitions.get_for_range(&lock.required);
+                lock.mode == LockMode::Shared
+                    && partition.contention.is_contended(*directory)
+                    && partition.active_writers.has_concurrent_writers(*directory, client_id)
+            });
+            request.unlocked_times.extend(unlocked_time);
+            unlocked_time.is_none()
+        });
+
+        let predecessors = request.locks.iter().filter_map(|lock| self.find_predecessor(waiter, lock));
+        let blocker_count = if let Some(predecessor) = predecessors.max_by_key(|other| other.id) {
+            predecessor.dependents.lock().push(Arc::downgrade(waiter));
+            1
+        } else if !request.has_joined_writer_query
+            && request.locks.iter().any(|lock| self.join_writer_query(waiter, lock))
+        {
+            request.has_joined_writer_query = true;
+            1
+        } else {
+            request.locks.iter().map(|lock| self.revoke_conflicts(waiter, lock)).sum()
+        };
+
+        if blocker_count == 0 {
+            GrantBuilder::new(self.table, &mut self.partitions, &waiter.stream).grant_request(
+                waiter.id.ticket,
+                request,
+                &mut self.current_offer,
+            );
+            return self.unblocked.remove_blocker(std::mem::take(&mut *waiter.dependents.lock()));
+        }
+        for (lock_index, lock) in request.locks.iter().enumerate() {
+            self.partitions.get_for_range(&lock.required).queue.insert_lock(waiter, lock_index, lock);
+        }
+        waiter.stream.waiter_count.fetch_add(1, Ordering::Relaxed);
+        waiter.blocker_count.store(blocker_count, Ordering::Release);
+        for lock in request.locks.iter().filter(|_| request.has_joined_writer_query) {
+            self.unblocked.flush_writer_queries(self.table, self.partitions.get_for_range(&lock.required));
+        }
+        *waiter.request.lock() = request;
+    }
+
+    /// The youngest of the older requests that conflict with `lock`.
+    fn find_predecessor(&mut self, waiter: &Waiter, lock: &LockSpec) -> Option<Arc<Waiter>> {
+        let queue = &self.partitions.get_for_range(&lock.required).queue;
+        let conflicts = queue.iter_conflicts(waiter.stream.client_id, &lock.required, lock.mode);
+        let older = conflicts.map(|(other, _)| other).filter(|other| other.id < waiter.id);
+        older.max_by_key(|other| other.id).cloned()
+    }
+
+    /// Returns whether the request waits to learn who is writing a contended directory whose time it reads.
+    fn join_writer_query(&mut self, waiter: &Arc<Waiter>, lock: &LockSpec) -> bool {
+        let client_id = waiter.stream.client_id;
+        get_time_directory(lock).filter(|_| lock.mode == LockMode::Shared).is_some_and(|directory| {
+            let partition = self.partitions.get_for_range(&lock.required);
+            partition.contention.is_contended(directory) && {
+                let holder_ids = (partition.holders.iter_overlapping(&lock.required))
+                    .flat_map(|(_, holders)| holders.iter_conflicts(client_id, lock.mode));
+                let reader = (client_id, Arc::downgrade(waiter));
+                partition.active_writers.join_writer_query(directory, reader, holder_ids)
+            }
+        })
+    }
+
+    /// Makes `waiter` depend on a revocation from each conflicting holder, and returns their number.
+    fn revoke_conflicts(&mut self, waiter: &Arc<Waiter>, lock: &LockSpec) -> usize {
+        let (client_id, partition) = (waiter.stream.client_id, self.partitions.get_for_range(&lock.required));
+        let mut holder_ids: SmallVec<[ClientId; 4]> = (partition.holders.iter_overlapping(&lock.required))
+            .flat_map(|(_, holders)| holders.iter_conflicts(client_id, lock.mode))
+            .collect();
+        holder_ids.sort_unstable();
+        holder_ids.dedup();
+        let retained = (lock.mode != LockMode::Exclusive).then_some(lock.mode);
+        let requester = (holder_ids.len() <= MAX_TRANSFERRING_HOLDERS).then_some(client_id);
+        for &holder_id in &holder_ids {
+            let sufficient =
+                partition.revocations.range_mut(get_revocation_keys(holder_id)).find(|(_, pending)| {
+                    pending.required.contains_range(&lock.required)
+                        && pending.retained.is_none_or(|mode| Some(mode) == retained)
+                });
+            if let Some((_, pending)) = sufficient {
+                pending.dependents.push(Arc::downgrade(waiter));
+                continue;
+            }
+            let revocation_id = partition.allocate_revocation_id();
+            let LockSpec { required, desired, .. } = lock.clone();
+            let pending = PendingRevocation {
+                required: required.clone(),
+                retained,
+                requester: client_id,
+                sent_at: self.table.get_time(),
+                dependents: smallvec![Arc::downgrade(waiter)],
+            };
+            partition.revocations.insert((holder_id, revocation_id), Box::new(pending));
+            let revocation = Revocation { revocation_id, required, desired, retained, requester };
+            self.table.send_message(holder_id, ServerMessage::Revoke(revocation));
+        }
+        holder_ids.len()
+    }
+}

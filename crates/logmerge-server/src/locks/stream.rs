@@ -1,0 +1,115 @@
+//! The lock state of one client's stream that belongs to no partition.
+
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+
+use logmerge_format::{ClientId, InodeGroup, Key, KeyRange};
+use logmerge_rpc::messages::{Grant, ServerMessage};
+use parking_lot::Mutex;
+use rangemap::RangeSet;
+use tokio::sync::mpsc::{UnboundedSender, WeakUnboundedSender};
+
+/// 8 KiB for each client. Groups share a bit only after 2^32 inodes.
+const GROUP_FILTER_WORDS: usize = 1024;
+
+/// The word index and mask of `group` in a group filter.
+fn locate_group_bit(group: InodeGroup) -> (usize, u64) {
+    ((group.0 / 64) as usize % GROUP_FILTER_WORDS, 1 << (group.0 % 64))
+}
+
+struct GrantHistory {
+    grant_count: u64,
+    /// The ranges of the grants that no release has counted yet, each with its 1-based position on the stream.
+    recent_grants: VecDeque<(u64, KeyRange)>,
+    /// One bit for each group in which the client has held a lock.
+    group_filter: Box<[u64; GROUP_FILTER_WORDS]>,
+}
+
+impl GrantHistory {
+    fn record_group(&mut self, group: InodeGroup) {
+        let (word_index, mask) = locate_group_bit(group);
+        self.group_filter[word_index] |= mask;
+    }
+}
+
+pub(crate) struct LockStream {
+    pub client_id: ClientId,
+    /// Weak, since the session ends a stream by dropping its sender.
+    outgoing: WeakUnboundedSender<ServerMessage>,
+    is_closed: AtomicBool,
+    pub(super) waiter_count: AtomicUsize,
+    /// No other mutex is locked under this one.
+    history: Mutex<GrantHistory>,
+}
+
+impl LockStream {
+    pub fn new(client_id: ClientId, outgoing: &UnboundedSender<ServerMessage>) -> Self {
+        Self {
+            client_id,
+            outgoing: outgoing.downgrade(),
+            is_closed: AtomicBool::new(false),
+            waiter_count: AtomicUsize::new(0),
+            history: Mutex::new(GrantHistory {
+                grant_count: 0,
+                recent_grants: VecDeque::new(),
+                group_filter: Box::new([0; _]),
+            }),
+        }
+    }
+
+    /// From now on, a message or request of this stream that locks a partition changes nothing in it.
+    pub fn close(&self) {
+        self.is_closed.store(true, Ordering::SeqCst);
+    }
+
+    pub(super) fn is_closed(&self) -> bool {
+        self.is_closed.load(Ordering::SeqCst)
+    }
+
+    pub fn count_waiters(&self) -> usize {
+        self.waiter_count.load(Ordering::Relaxed)
+    }
+
+    /// True at least if the client has held a lock in `group` on this stream.
+    pub fn has_used_group(&self, group: InodeGroup) -> bool {
+        let (word_index, mask) = locate_group_bit(group);
+        self.history.lock().group_filter[word_index] & mask != 0
+    }
+
+    pub(super) fn record_groups(&self, groups: impl Iterator<Item = InodeGroup>) {
+        let mut history = self.history.lock();
+        groups.for_each(|group| history.record_group(group));
+    }
+
+    /// Drops `message` if the stream has ended.
+    pub(super) fn send_message(&self, message: ServerMessage) {
+        if let Some(outgoing) = self.outgoing.upgrade() {
+            let _ = outgoing.send(message);
+        }
+    }
+
+    /// Numbers and sends `grant` in one step, so that the numbers are in stream order. The caller has locked the
+    /// partitions of `ranges` since it added them to the client's locks.
+    pub(super) fn send_grant(&self, grant: Box<Grant>, ranges: impl IntoIterator<Item = KeyRange>) {
+        let history = &mut *self.history.lock();
+        history.grant_count += 1;
+        for range in ranges {
+            history.record_group(range.start.group());
+            history.recent_grants.push_back((history.grant_count, range));
+        }
+        self.send_message(ServerMessage::Grant(grant));
+    }
+
+    /// Forgets the first `grant_count` grants.
+    pub(super) fn confirm_grants(&self, grant_count: u64) {
+        let grants = &mut self.history.lock().recent_grants;
+        while grants.pop_front_if(|grant| grant.0 <= grant_count).is_some() {}
+    }
+
+    /// The keys of `group` in the grants that are not confirmed.
+    pub(super) fn get_keys_in_transit(&self, group: InodeGroup) -> RangeSet<Key> {
+        let history = self.history.lock();
+        let grants = history.recent_grants.iter().filter(|grant| grant.1.start.group() == group);
+        grants.map(|grant| grant.1.to_std_range()).collect()
+    }
+}
