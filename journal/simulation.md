@@ -82,8 +82,8 @@ restored the exclusive lock from the report, and the client repeated only the ea
 the locks that the leader knows to be held, so the client repeated its request for as long as no writer revoked the range. After repeating its early
 releases, a client now also releases the parts of those locks that it no longer holds.
 
-The first two versions of `restored_lock_that_was_released_later_is_granted_again` passed without the fix. The second requested the lock while the
-leader had an unanswered revocation of the range, and such a range is always granted again.
+The first three versions of `restored_lock_that_was_released_later_is_granted_again` passed without the fix. The defect needs a second release that
+contains no dirty key, and a request after the last revocation is answered: a range with an unanswered revocation is always granted again.
 
 ## Seed 5507: a disk error counted as corruption
 

@@ -79,3 +79,41 @@ async fn extents_of_a_refused_record_are_not_transferred() {
     }
     assert_eq!(run_operation(&reader, |operation| operation.read_chunk(inode, 0)).await, Some(contents));
 }
+
+#[tokio::test(start_paused = true)]
+async fn restored_lock_that_was_released_later_is_granted_again() {
+    let (cluster, [writer, reader, other]) = start_cluster(Settings::default()).await;
+    let inode = create_inode(&writer).await;
+    writer.commit().await.unwrap();
+    let (dirty_key, clean_key) = (Key::for_inode(inode), Key::for_entry(inode, b"name"));
+    put_item(&writer, &dirty_key, "written").await;
+    cluster.network().partition_one_way("client-0", &cluster.wait_for_leader().await.to_host());
+
+    // The read gets an early release of the whole inode that retains a shared lock. `other` revokes a part of that.
+    let revoke_clean_key = async {
+        wait_for_early_release(&writer).await;
+        put_item(&other, &clean_key, "cancelled").await;
+    };
+    let wait_for_revocations = async {
+        while get_counter(&writer, "client_revocations") < 2 {
+            sleep(Duration::from_millis(1)).await;
+        }
+    };
+    let break_streams = async {
+        tokio::select! {
+            () = revoke_clean_key => panic!("the write finished before the commit"),
+            () = wait_for_revocations => {}
+        }
+        // A new stream withdraws the request of `other`, so that nobody revokes the restored lock.
+        cluster.network().reset_connections("client-2");
+        sleep(Settings::default().lease / 20).await;
+        cluster.network().reset_connections("client-0");
+        cluster.network().heal_partitions();
+    };
+    assert_eq!(tokio::join!(get_item(&reader, &dirty_key), break_streams).0.unwrap(), "written");
+
+    let request_count = get_counter(&writer, "client_lock_requests");
+    assert_eq!(get_item(&writer, &clean_key).await, None);
+    assert_eq!(get_counter(&writer, "client_lock_requests"), request_count + 1);
+    assert_eq!(["client_streams", "client_fences"].map(|name| get_counter(&writer, name)), [2, 0]);
+}
