@@ -4,7 +4,7 @@
 //! client. It waits for the reads and writebacks of those pages. Hence, while an inode has a **page writer** (a handle
 //! through which pages can be modified), its pages are cached only under the exclusive lock.
 
-use logmerge_format::InodeNumber;
+use logmerge_format::{InodeNumber, Key};
 use logmerge_rpc::messages::ClientMessage;
 
 use crate::state::State;
@@ -25,6 +25,15 @@ impl Operation<'_> {
         self.state.open_inodes.add_page_writers(inode, 1);
     }
 
+    /// Until [`Client::end_retention`], revocations of `inode` wait as they do for an invalidation, and operations on it
+    /// still run. Takes effect at once, so call it last, in an operation that locks `inode` and writes nothing.
+    pub fn retain_lock(&mut self, inode: InodeNumber) {
+        *self.state.retention_counts.entry(inode).or_default() += 1;
+        if !self.state.revocations.is_empty() {
+            self.state.signals.state_changed.notify_waiters();
+        }
+    }
+
     /// Declares that this operation writes modified pages of `inode` back. If an invalidation waits for it, it is
     /// admitted on a full file system.
     pub fn declare_writeback(&mut self, inode: InodeNumber) {
@@ -39,6 +48,19 @@ impl Operation<'_> {
 impl Client {
     pub fn has_cached_pages(&self, inode: InodeNumber) -> bool {
         self.shared.state.lock().has_cached_pages(inode)
+    }
+
+    pub fn has_pending_revocation(&self, inode: InodeNumber) -> bool {
+        let key = Key::for_inode(inode);
+        self.shared.state.lock().revocations.iter().any(|pending| pending.revocation.required.contains(&key))
+    }
+
+    pub fn end_retention(&self, inode: InodeNumber) {
+        let mut state = self.shared.state.lock();
+        if let Some(count @ 2..) = state.retention_counts.remove(&inode) {
+            state.retention_counts.insert(inode, count - 1);
+        }
+        state.answer_revocations();
     }
 
     pub fn remove_page_writer(&self, inode: InodeNumber) {

@@ -83,6 +83,8 @@ pub(crate) struct State {
     pub size_watches: BTreeMap<InodeNumber, SizeWatch>,
     /// The number of running invalidations of each inode that has any.
     pub invalidation_counts: BTreeMap<InodeNumber, u32>,
+    /// See `Operation::retain_lock`.
+    pub retention_counts: BTreeMap<InodeNumber, u32>,
 
     // These fields belong to one client id.
     pub client_id: Option<ClientId>,
@@ -136,6 +138,7 @@ impl State {
             open_inodes: OpenInodes::default(),
             size_watches: BTreeMap::new(),
             invalidation_counts: BTreeMap::new(),
+            retention_counts: BTreeMap::new(),
             client_id: None,
             lease_expiry: Duration::ZERO,
             locks: LockCache::default(),
@@ -175,6 +178,7 @@ impl State {
             open_inodes: std::mem::take(&mut self.open_inodes),
             size_watches: std::mem::take(&mut self.size_watches),
             invalidation_counts: std::mem::take(&mut self.invalidation_counts),
+            retention_counts: std::mem::take(&mut self.retention_counts),
             ..Self::new(self.environment.clone(), self.metrics.clone(), self.signals.clone())
         };
         let Self { items: Items { open, frozen, .. }, advisory_locks, .. } =

@@ -192,18 +192,36 @@ impl File {
 
     /// One atomic read of up to [`MAX_ATOMIC_BYTES`], without copying.
     pub async fn read_slices(&self, offset: u64, length: usize, mode: ReadMode) -> Result<Vec<Bytes>> {
+        Ok(self.read_slices_if(offset, length, mode, |_| true).await?.unwrap_or_default())
+    }
+
+    /// Like [`read_slices`](Self::read_slices), but has no effect and returns `None` unless `accepts_size` is true for
+    /// the size of the file. It is called under the client's mutex.
+    pub async fn read_slices_if(
+        &self,
+        offset: u64,
+        length: usize,
+        mode: ReadMode,
+        accepts_size: impl Fn(u64) -> bool,
+    ) -> Result<Option<Vec<Bytes>>> {
         let end = offset.saturating_add(length.min(MAX_ATOMIC_BYTES) as u64);
-        let FileDescription { shared, inode, status, .. } = &*self.description;
         let read = |operation: &mut Operation<'_>| {
-            let is_writable = mode != ReadMode::Direct && operation.has_page_writer(*inode);
-            let lock_mode = if is_writable { LockMode::Exclusive } else { LockMode::Shared };
-            let inode = Inode::load_open(operation, *inode, lock_mode, status)?;
+            let inode = self.load_for_read(operation, mode)?;
+            if !accepts_size(inode.value.size_bytes) {
+                return Ok(None);
+            }
             if mode == ReadMode::CachedPages {
                 operation.mark_pages_cached(inode.number);
             }
-            inode.read_range(operation, offset..end)
+            inode.read_range(operation, offset..end).map(Some)
         };
-        shared.client.run(read).await
+        self.description.shared.client.run(read).await
+    }
+
+    pub(crate) fn load_for_read(&self, operation: &mut Operation<'_>, mode: ReadMode) -> Result<Inode> {
+        let is_writable = mode != ReadMode::Direct && operation.has_page_writer(self.inode());
+        let lock_mode = if is_writable { LockMode::Exclusive } else { LockMode::Shared };
+        Inode::load_open(operation, self.inode(), lock_mode, &self.description.status)
     }
 
     /// Writes all of `data`. A gap between the end of the file and `offset` becomes a hole.
@@ -233,6 +251,7 @@ impl File {
         ensure(data.len() <= MAX_ATOMIC_BYTES, libc::EINVAL)?;
         let shared = &self.description.shared;
         self.check_page_age(mode)?;
+        let is_writeback = matches!(mode, WriteMode::Writeback { .. });
         let write = |operation: &mut Operation<'_>, inode: &mut Inode| {
             let mut data = data.clone();
             let offset = match mode {
@@ -264,13 +283,15 @@ impl File {
                 inode.remove_privileges(operation, clear_setid)?;
                 inode.update_mtime_and_ctime(operation);
             }
-            Ok((offset, bypassing_write))
+            Ok((offset, bypassing_write, is_writeback.then(|| operation.get_transaction())))
         };
         // The kernel sends a writeback with any mapped handle, so a failed one can carry the pages of a usable one.
-        let is_other_writer = matches!(mode, WriteMode::Writeback { .. }) && self.check_usable().is_err();
-        let status = (!is_other_writer).then_some(&*self.description.status);
-        let (offset, bypassing_write) =
-            self.to_file_system().modify_inode(self.inode(), status, write).await?;
+        let status = if is_writeback { &HandleStatus::default() } else { &*self.description.status };
+        let (offset, bypassing_write, writeback_transaction) =
+            self.to_file_system().modify_inode(self.inode(), Some(status), write).await?;
+        if let Some(transaction) = writeback_transaction {
+            self.description.status.record_change(transaction);
+        }
         if let Some(kernel) = bypassing_write.as_ref().and_then(|_| shared.get_kernel()) {
             kernel.invalidate_range(self.inode(), offset..offset + data.len() as u64).await;
         }

@@ -12,8 +12,9 @@ use logmerge_client::{LockMode, Operation};
 use logmerge_format::InodeNumber;
 use parking_lot::Mutex;
 
+use crate::file_system::Shared;
 use crate::inode::Inode;
-use crate::{File, FileSystem, Result};
+use crate::{File, FileSystem, ReadMode, Result};
 
 pub(crate) struct BypassingWrite {
     pub inode: InodeNumber,
@@ -51,6 +52,11 @@ impl BypassingWrites {
 }
 
 impl FileSystem {
+    /// Whether another client waits for this one's lock of `inode`.
+    pub fn has_pending_revocation(&self, inode: InodeNumber) -> bool {
+        self.shared.client.has_pending_revocation(inode)
+    }
+
     /// The byte ranges of `inode` that running writes have changed and whose cached pages they have yet to invalidate.
     pub fn list_bypassed_ranges(&self, inode: InodeNumber) -> Vec<Range<u64>> {
         let writes = self.shared.bypassing_writes.0.lock();
@@ -61,7 +67,26 @@ impl FileSystem {
     }
 }
 
+/// Delays the release of a file's lock until it is dropped. It does not keep the file open.
+pub struct RetainedLock(Arc<Shared>, InodeNumber);
+
+impl Drop for RetainedLock {
+    fn drop(&mut self) {
+        self.0.client.end_retention(self.1);
+    }
+}
+
 impl File {
+    /// Takes the lock that a read of pages needs. Other clients wait for the result, so its holder must not wait for them.
+    pub async fn retain_lock(&self) -> Result<RetainedLock> {
+        let retain = |operation: &mut Operation<'_>| {
+            self.load_for_read(operation, ReadMode::CachedPages)
+                .map(|inode| operation.retain_lock(inode.number))
+        };
+        self.description.shared.client.run(retain).await?;
+        Ok(RetainedLock(self.description.shared.clone(), self.inode()))
+    }
+
     /// Whether pages have been read, and not invalidated, since the file was last open through no handle.
     pub fn has_cached_pages(&self) -> bool {
         self.description.shared.client.has_cached_pages(self.inode())

@@ -4,13 +4,14 @@
 //! wake-up of another thread. Otherwise that thread sends the lock or block request, and the answer resumes the FUSE
 //! request as a task. So a FUSE thread never blocks.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::task::Waker;
 
 use fuser::{Errno, FileHandle, Request, RequestId};
-use logmerge_fs::{Caller, Directory, Error, FileSystem, Result};
+use logmerge_fs::{Caller, Directory, Error, FileSystem, InodeNumber, Result};
 use logmerge_runtime::{Counter, HashMap, HashSet, poll_woken_futures, spawn_when_woken};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -77,6 +78,8 @@ pub struct MountState {
     pub files: HandleTable<OpenFile>,
     /// The handle from each thread's last OPEN, while it is in `files`.
     pub last_opened_handles: Mutex<HashMap<u32, FileHandle>>,
+    /// Those of `files` whose writes go through the page cache, by inode.
+    pub buffered_writers: Mutex<BTreeSet<(InodeNumber, u64)>>,
     pub directories: HandleTable<Arc<Directory>>,
     pub page_cache: Arc<KernelPageCache>,
     pub sizes: Arc<KernelSizes>,
@@ -128,6 +131,7 @@ impl MountState {
             is_closing: AtomicBool::new(false),
             files: HandleTable::new(),
             last_opened_handles: Mutex::default(),
+            buffered_writers: Mutex::default(),
             directories: HandleTable::new(),
             page_cache: Arc::new(KernelPageCache::new(file_system.environment())),
             sizes: Arc::new(KernelSizes::new(watchdog.clone(), lease)),

@@ -13,7 +13,6 @@ impl Kernel for MountState {
     async fn invalidate_pages(&self, inodes: Vec<InodeNumber>) {
         for inode in inodes {
             self.page_cache.clone().invalidate_inode(inode).await;
-            self.sizes.wait_for_refresh_threads(inode).await;
         }
     }
 

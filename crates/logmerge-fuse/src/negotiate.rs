@@ -19,7 +19,6 @@ impl MountState {
             | InitFlags::FUSE_DO_READDIRPLUS
             | InitFlags::FUSE_READDIRPLUS_AUTO
             | InitFlags::FUSE_PARALLEL_DIROPS
-            | InitFlags::FUSE_HANDLE_KILLPRIV_V2
             // A target never changes and an inode number is never reused.
             | InitFlags::FUSE_CACHE_SYMLINKS;
         features.set(InitFlags::FUSE_POSIX_LOCKS, !self.options.local_posix_locks);
@@ -34,6 +33,9 @@ impl MountState {
         features.set(InitFlags::FUSE_AUTO_INVAL_DATA, !has_direct_io_mmap);
         // Locks keep the pages current, so a change of size need not drop them.
         features.set(InitFlags::FUSE_EXPLICIT_INVAL_DATA, has_direct_io_mmap);
+        // With version 2, the kernel omits the GETXATTR before most writes through the page cache (`kernel_size::retention`).
+        features.set(InitFlags::FUSE_HANDLE_KILLPRIV_V2, has_direct_io_mmap);
+        features.set(InitFlags::FUSE_HANDLE_KILLPRIV, !has_direct_io_mmap);
         // The parts of one append must arrive in order.
         config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
 

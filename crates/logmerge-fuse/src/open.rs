@@ -9,6 +9,7 @@ use logmerge_fs::{
     AttributeChanges, Attributes, Bytes, CreateOptions, Error, File, InodeNumber, ReadMode, Result, Sequence,
     WriteMode,
 };
+use rustix::thread::CapabilitySet;
 
 use crate::dispatch::Context;
 use crate::kernel_size::{SizeHandle, UNBOUNDED_BYTES};
@@ -18,6 +19,7 @@ use crate::process::ThreadStatus;
 pub struct OpenFile {
     file: File,
     uses_page_cache: bool,
+    is_appending: bool,
     _mappable_handle: Option<MappableHandle>,
     size_handle: SizeHandle,
     opener_thread_id: u32,
@@ -36,11 +38,11 @@ impl Context {
 
     /// `resets_size` is set if the kernel may make the size 0 after the reply.
     pub async fn register_file(&self, file: File, flags: OpenFlags, resets_size: bool) -> Result<OpenReply> {
-        let state = &self.state;
+        let (state, inode, is_appending) = (&self.state, file.inode(), has_flag(flags, libc::O_APPEND));
         // The page cache would place an append at the size that the kernel last saw. A write-only file
         // cannot be mapped, so it needs no pages.
         let uses_page_cache = !state.has_direct_io_mmap.load(Ordering::Relaxed)
-            && !has_flag(flags, libc::O_APPEND)
+            && !is_appending
             && flags.acc_mode() != OpenAccMode::O_WRONLY;
         let fence_count = self.file_system.fence_count();
         let mut mappable_handle = None;
@@ -60,7 +62,9 @@ impl Context {
         }
         if resets_size {
             self.prepare_empty_size(file.inode(), 0, watched_bytes).await;
-        } else if flags.acc_mode() != OpenAccMode::O_RDONLY && state.sizes.may_be_unbounded(file.inode()) {
+        } else if flags.acc_mode() != OpenAccMode::O_RDONLY
+            && (is_appending || state.sizes.may_be_unbounded(file.inode()))
+        {
             Box::pin(self.restore_size(&file)).await?;
         }
         let mut reply_flags = FopenFlags::empty();
@@ -74,16 +78,18 @@ impl Context {
         reply_flags
             .set(FopenFlags::FOPEN_NOFLUSH, state.options.local_posix_locks && !state.options.legacy_kernel);
         state.retries.finish_retry(self.thread_id());
-        Ok((
-            state.files.insert(OpenFile {
-                file,
-                uses_page_cache,
-                _mappable_handle: mappable_handle,
-                size_handle,
-                opener_thread_id: self.thread_id(),
-            }),
-            reply_flags,
-        ))
+        let handle = state.files.insert(OpenFile {
+            file,
+            uses_page_cache,
+            is_appending,
+            _mappable_handle: mappable_handle,
+            size_handle,
+            opener_thread_id: self.thread_id(),
+        });
+        if uses_page_cache && flags.acc_mode() == OpenAccMode::O_RDWR {
+            state.buffered_writers.lock().insert((inode, handle.0));
+        }
+        Ok((handle, reply_flags))
     }
 
     pub fn find_usable_file(&self, inode: InodeNumber) -> Option<File> {
@@ -92,7 +98,26 @@ impl Context {
         })
     }
 
-    async fn restore_size(&self, file: &File) -> Result<()> {
+    /// Returns a usable handle of `inode` whose writes go through the page cache.
+    pub fn find_buffered_writer(&self, inode: InodeNumber) -> Option<File> {
+        let writers = self.state.buffered_writers.lock();
+        writers.range((inode, 0)..=(inode, u64::MAX)).find_map(|(_, handle)| {
+            let get_usable =
+                |OpenFile { file, .. }: &OpenFile| file.check_usable().is_ok().then(|| file.clone());
+            self.state.files.inspect(FileHandle(*handle), get_usable).ok()?
+        })
+    }
+
+    /// The kernel takes the file position after an append from its size, which no announcement updates for a write-only
+    /// file, and none lowers. Called when a file lock has been acquired, after which cooperating nodes leave the size alone.
+    pub async fn prepare_appends(&self, handle: FileHandle) -> Result<()> {
+        match self.state.files.inspect(handle, |open_file| open_file.is_appending)? {
+            true => Box::pin(self.restore_size(&self.get_file(handle)?)).await,
+            false => Ok(()),
+        }
+    }
+
+    pub async fn restore_size(&self, file: &File) -> Result<()> {
         self.synchronize_size(file, file.get_size().await?).await.map(drop)
     }
 
@@ -175,6 +200,7 @@ impl Context {
             ) {
                 return Err(Error::from_errno(libc::EACCES));
             }
+            let clear_setid = clear_setid || Box::pin(self.must_clear_setid(file.inode())).await?;
             attributes = truncate_on_open(&file, flags, clear_setid).await?.unwrap_or(attributes);
             self.drop_outdated_padding(file.inode(), attributes.size_bytes).await;
         }
@@ -183,6 +209,9 @@ impl Context {
 
     pub async fn close_file(&self, handle: FileHandle) -> Result<()> {
         let open_file = self.state.files.remove(handle).ok_or(Error::from_errno(libc::EBADF))?;
+        if open_file.uses_page_cache {
+            self.state.buffered_writers.lock().remove(&(open_file.file.inode(), handle.0));
+        }
         if let Entry::Occupied(entry) =
             self.state.last_opened_handles.lock().entry(open_file.opener_thread_id)
             && *entry.get() == handle
@@ -232,6 +261,7 @@ impl Context {
         let clear_setid = write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
         let is_append = has_flag(flags, libc::O_APPEND);
         let true_offset = if self.state.files.inspect(handle, |open_file| open_file.uses_page_cache)? {
+            let clear_setid = clear_setid || Box::pin(self.must_clear_setid(file.inode())).await?;
             // A page that was read again before this request arrived lacks the data, and may be written back.
             let _writeback_guard = (!is_append).then(|| file.override_writebacks(offset, data.clone()));
             // `fcntl` can add `O_APPEND` to such a file.
@@ -242,8 +272,8 @@ impl Context {
                     clear_setid,
                 )
             };
-            let true_offset =
-                Box::pin(page_cache.write_through(file.inode(), offset..offset + length, write)).await?;
+            let write = page_cache.write_through(file.inode(), offset..offset + length, write);
+            let true_offset = Box::pin(self.run_buffered_write(file.inode(), offset + length, write)).await?;
             sizes.drop_zeroed_pages(file.inode(), offset).await;
             if true_offset != offset {
                 // The pages have the data at the wrong offset, and one of them may be locked until the reply.
@@ -255,13 +285,14 @@ impl Context {
             let mode = if is_append { WriteMode::Append } else { WriteMode::Direct { offset } };
             file.write_bytes(data, mode, clear_setid).await?
         };
-        if sizes.record_extension(self.thread_id(), file.inode(), offset + length) && true_offset > offset {
+        if true_offset > offset {
             self.raise_size(file.inode(), true_offset + length).await;
         }
         // The kernel sends no FSYNC for a direct write. `O_SYNC` includes the bit of `O_DSYNC`.
         if has_flag(flags, libc::O_DSYNC) {
             self.report_process_loss(Box::pin(file.sync()).await)?;
         }
+        self.prepare_extension_reply(&file, offset + length).await;
         Ok(())
     }
 
@@ -281,9 +312,22 @@ impl Context {
         }
         if !mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE) {
             file.extend_to(offset.saturating_add(length)).await?;
-            self.state.sizes.record_extension(self.thread_id(), file.inode(), offset + length);
+            self.prepare_extension_reply(&file, offset + length).await;
         }
         Ok(())
+    }
+
+    /// Whether a write or truncation of `inode` must clear its set-id bits although the request does not say so, which is
+    /// the case without `FUSE_HANDLE_KILLPRIV_V2`.
+    pub async fn must_clear_setid(&self, inode: InodeNumber) -> Result<bool> {
+        if self.state.has_direct_io_mmap.load(Ordering::Relaxed) {
+            return Ok(false);
+        }
+        let read_uid_map = |process: &str| std::fs::read(format!("/proc/{process}/uid_map")).ok();
+        // A capability held in another user namespace does not count.
+        Ok(self.file_system.get_attributes(inode).await?.permissions & (libc::S_ISUID | libc::S_ISGID) == 0
+            || !ThreadStatus::read(self.thread_id()).has_capability(CapabilitySet::FSETID)
+            || read_uid_map(&self.thread_id().to_string()) != read_uid_map("self"))
     }
 
     /// Completes an `fsync`. The library reports losses by thread; this extends them to the whole process.

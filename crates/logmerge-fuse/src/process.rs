@@ -99,7 +99,7 @@ impl ProgressProbe {
         Self { thread_id, first_cpu_ticks: None, includes_page_waits: false }
     }
 
-    /// The thread must also have truncated its pages.
+    /// The thread must also have truncated or written its pages.
     pub fn for_truncation(thread_id: u32) -> Self {
         Self { includes_page_waits: true, ..Self::new(thread_id) }
     }
@@ -133,7 +133,11 @@ impl ProgressProbe {
                     || !self.includes_page_waits
                         && PAGE_WAIT_FUNCTIONS.iter().any(|name| function.contains(name))
             }
-            _ => true,
+            // A WRITE that this process has not read yet continues the system call.
+            _ => {
+                !self.includes_page_waits
+                    || !read_short_file(self.thread_id, "stack").contains("fuse_perform_write")
+            }
         }
     }
 }

@@ -54,10 +54,11 @@ impl Adapter {
         self.respond_with_policy(policy, request, reply, send_empty, |context| async move {
             let file = context.get_file(handle)?;
             match lock_type {
-                LockType::Unlock => file.unlock(lock).await,
-                _ if waits => file.lock(lock, signal.cancelled()).await,
-                _ => file.try_lock(lock).await?.then_some(()).ok_or(Error::from_errno(libc::EAGAIN)),
+                LockType::Unlock => return file.unlock(lock).await,
+                _ if waits => file.lock(lock, signal.cancelled()).await?,
+                _ => file.try_lock(lock).await?.then_some(()).ok_or(Error::from_errno(libc::EAGAIN))?,
             }
+            context.prepare_appends(handle).await
         });
     }
 }
@@ -142,9 +143,12 @@ impl Filesystem for Adapter {
         clear_setid: bool,
         reply: ReplyAttr,
     ) {
-        let changes = to_attribute_changes(changes, clear_setid);
+        let mut changes = to_attribute_changes(changes, clear_setid);
         self.respond(request, reply, send_attributes, |context| async move {
             context.check_owner(to_inode(inode), &changes).await?;
+            changes.clear_setid |= changes.uid.or(changes.gid).is_some()
+                || changes.size_bytes.is_some()
+                    && Box::pin(context.must_clear_setid(to_inode(inode))).await?;
             let file = match handle {
                 Some(handle) => Some(context.get_file(handle)?),
                 None if changes.size_bytes == Some(0) => context.take_truncating_file(to_inode(inode)),
@@ -563,6 +567,9 @@ impl Filesystem for Adapter {
     fn getxattr(&self, request: &Request, inode: INodeNo, name: &OsStr, capacity: u32, reply: ReplyXattr) {
         let name = name.to_owned();
         self.respond(request, reply, send_xattr, |context| async move {
+            if name == "security.capability" {
+                Box::pin(context.prepare_buffered_write(to_inode(inode))).await?;
+            }
             Ok((capacity, context.file_system.get_xattr(to_inode(inode), name).await?))
         });
     }

@@ -25,7 +25,7 @@ use crate::stream::PendingRequest;
 pub(super) type Restriction = (KeyRange, Option<LockMode>);
 
 pub(crate) struct PendingRevocation {
-    revocation: Revocation,
+    pub revocation: Revocation,
     pub received_time: Duration,
     is_invalidating_metadata: bool,
 }
@@ -57,6 +57,7 @@ impl State {
         };
         if !self.try_answer_revocation(&mut pending) {
             self.revocations.push(pending);
+            self.resume_satisfied_requests();
         }
         self.release_excess_locks(1);
     }
@@ -71,12 +72,14 @@ impl State {
         })
     }
 
-    /// Every revocation of an inode waits for its invalidation, whichever of them started it.
+    /// Every revocation of an inode waits for its retentions, and for its invalidation, whichever of them started it.
     fn is_invalidating(&self, range: &KeyRange) -> bool {
-        !self.invalidation_counts.is_empty()
-            && range
-                .get_locked_inodes()
-                .is_some_and(|(first, last)| self.invalidation_counts.range(first..=last).next().is_some())
+        [&self.invalidation_counts, &self.retention_counts].into_iter().any(|counts| {
+            !counts.is_empty()
+                && range
+                    .get_locked_inodes()
+                    .is_some_and(|(first, last)| counts.range(first..=last).next().is_some())
+        })
     }
 
     /// Resumes the revocations that wait for an invalidation which has finished.
@@ -116,6 +119,7 @@ impl State {
                 self.signals.state_changed.notify_waiters();
             }
             self.revocations = revocations;
+            self.resume_satisfied_requests();
         }
     }
 
@@ -132,7 +136,6 @@ impl State {
         // A read during an invalidation may cache a page again, so it is repeated.
         let inodes = self.open_inodes.take_cached_inodes(required);
         if self.start_invalidation(inodes) {
-            self.resume_satisfied_requests(required);
             self.signals.state_changed.notify_waiters();
             return false;
         }
@@ -171,22 +174,29 @@ impl State {
         true
     }
 
-    /// Resumes the operations on `range` that wait for locks which another grant has since provided. Their
-    /// requests may be queued behind the revocation, while the invalidation waits for them.
-    fn resume_satisfied_requests(&mut self, range: &KeyRange) {
-        for request in self.stream.iter_mut().flat_map(|stream| stream.requests.values_mut()) {
+    /// Resumes the operations that wait for locks which another grant has since provided. Their requests may be
+    /// queued behind a revocation, whose invalidation waits for them.
+    fn resume_satisfied_requests(&mut self) {
+        if self.invalidation_counts.is_empty() && self.retention_counts.is_empty() {
+            return;
+        }
+        let Some(mut stream) = self.stream.take() else { return };
+        let is_usable = |(range, mode): &(KeyRange, LockMode)| {
+            self.locks.is_held(range, *mode)
+                && self.find_blocking_revocation(range, *mode).is_none()
+                && self.early_releases.find_blocking_time(range, *mode).is_none()
+        };
+        for request in stream.requests.values_mut() {
             if let PendingRequest::Locks(waiter) = request {
                 waiter.take_if(|(operation_id, _)| {
-                    self.operations.get(operation_id).is_some_and(|context| {
-                        context.locks.iter().any(|(required, _)| required.overlaps(range))
-                            && context
-                                .locks
-                                .iter()
-                                .all(|(required, mode)| self.locks.is_held(required, *mode))
+                    self.operations.get(operation_id).is_some_and(|OperationContext { locks, .. }| {
+                        locks.iter().any(|(range, _)| self.is_invalidating(range))
+                            && locks.iter().all(is_usable)
                     })
                 });
             }
         }
+        self.stream = Some(stream);
     }
 
     fn needs_commit(&self, range: &KeyRange, retained: Option<LockMode>) -> bool {

@@ -143,3 +143,20 @@ async fn failed_handle_writes_back_only_pages_that_were_read_after_the_fence() {
     assert_eq!(get_errno(write_back("bad", 0).await), libc::EIO);
     assert_eq!(other.read("file").await.unwrap(), b"new");
 }
+
+#[tokio::test(start_paused = true)]
+async fn handle_that_fails_during_a_writeback_does_not_refuse_it() {
+    let (cluster, [client, other]) = start_cluster().await;
+    client.write("file", "old").await.unwrap();
+    let file = client.open_path("file").await.unwrap();
+    client.commit().await.unwrap();
+    fence_first_client(&cluster, &client, &other).await;
+
+    let write_back = |data: &'static str, fence_count| {
+        file.write_bytes(data.into(), WriteMode::Writeback { offset: 0, fence_count }, false)
+    };
+    // The first waits for the lock while the second fails the handle.
+    let (current, outdated) = futures::join!(write_back("new", 1), write_back("bad", 0));
+    assert_eq!((current.unwrap(), get_errno(outdated)), (0, libc::EIO));
+    assert_eq!(other.read("file").await.unwrap(), b"new");
+}

@@ -16,6 +16,7 @@
 mod assignment;
 mod padding;
 mod refresh;
+mod retention;
 mod table;
 
 use std::os::fd::AsFd;
@@ -28,7 +29,8 @@ use logmerge_fs::{Attributes, Error, FileType, InodeNumber, Result, SizeRaise};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
-use self::table::{OpenInode, SizeTable};
+use self::retention::CallerRetentions;
+use self::table::{OpenInode, SizeTable, UnappliedReply};
 use crate::notifications::{POLL_INTERVAL, drop_pages, raise_size, run_until_blocked};
 use crate::process::ProgressProbe;
 use crate::watchdog::Watchdog;
@@ -46,6 +48,7 @@ pub struct KernelSizes {
     size_updated: Notify,
     refresh_count: AtomicU32,
     has_unsent_replies: AtomicBool,
+    caller_retentions: CallerRetentions,
     watchdog: Arc<Watchdog>,
     lease: Duration,
 }
@@ -87,6 +90,7 @@ impl KernelSizes {
             size_updated: Notify::new(),
             refresh_count: AtomicU32::new(0),
             has_unsent_replies: AtomicBool::new(false),
+            caller_retentions: CallerRetentions::default(),
             watchdog,
             lease,
         }
@@ -162,19 +166,20 @@ impl KernelSizes {
         self.lock_table().count_announcements(inode)
     }
 
-    fn add_unapplied_reply(
+    fn add_unapplied_reply<'a>(
         &self,
-        table: &mut SizeTable,
+        table: &'a mut SizeTable,
         thread_id: u32,
         inode: InodeNumber,
         timeout: Duration,
-    ) {
-        table.add_unapplied_reply(thread_id, inode, Instant::now() + timeout);
+    ) -> &'a mut UnappliedReply {
         self.has_unsent_replies.store(true, Ordering::Relaxed);
+        table.add_unapplied_reply(thread_id, inode, Instant::now() + timeout)
     }
 
     /// Called after each reply is written.
     pub fn record_sent_reply(&self, thread_id: u32) {
+        self.caller_retentions.record_sent_reply(thread_id);
         if self.has_unsent_replies.load(Ordering::Relaxed) {
             let replies = &mut self.lock_table().unapplied_replies;
             replies.entry(thread_id).and_modify(|reply| reply.is_sent = true);
@@ -184,13 +189,17 @@ impl KernelSizes {
 
     /// Records a write or an allocation that, for the kernel, ends at `end_offset`. Returns whether the file has been
     /// open for reading.
-    pub fn record_extension(&self, thread_id: u32, inode: InodeNumber, end_offset: u64) -> bool {
+    fn record_extension(&self, thread_id: u32, inode: InodeNumber, end_offset: u64) -> bool {
         let mut table = self.lock_table();
         table.unapplied_replies.remove(&thread_id);
         let open_inode = table.get_open_inode(inode);
+        let is_readable = open_inode.slot_index.is_some();
         open_inode.bounds.raise_size(end_offset);
         open_inode.bounds.recent_min_bytes = open_inode.bounds.min_bytes;
-        open_inode.slot_index.is_some()
+        if is_readable {
+            self.add_unapplied_reply(&mut table, thread_id, inode, self.lease / 8).is_extension = true;
+        }
+        is_readable
     }
 
     /// Called for a WRITE through the page cache. The kernel has zeroed its pages from a size that it read earlier up to
@@ -276,12 +285,17 @@ impl KernelSizes {
         })
     }
 
+    /// Waits for the replies that assign a size or pad a page.
     pub async fn wait_for_unapplied_replies(&self, inode: InodeNumber) {
+        self.wait_for_replies(|reply| reply.inode == inode && !reply.is_extension).await;
+    }
+
+    async fn wait_for_replies(&self, predicate: impl Fn(&UnappliedReply) -> bool) {
         let replies = Vec::from_iter(
             self.lock_table()
                 .unapplied_replies
                 .iter()
-                .filter(|(_, reply)| reply.inode == inode)
+                .filter(|(_, reply)| predicate(reply))
                 .map(|(id, reply)| (*id, reply.deadline)),
         );
         for (thread_id, deadline) in replies {

@@ -3,7 +3,9 @@
 //! A local write that bypasses the page cache changes the size before it invalidates that page. A request that has read the
 //! new size drops the page itself. It cannot wait for the write, which waits for other nodes and for locked pages.
 
+use std::ops::Range;
 use std::os::fd::AsFd;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use logmerge_fs::{Bytes, File, InodeNumber, ReadMode, Result};
 
@@ -22,17 +24,30 @@ impl Context {
         let sizes = &self.state.sizes;
         for range in self.file_system.list_bypassed_ranges(inode) {
             let offset = range.start.max(sizes.lock_table().get_bounds(inode).get_min_bytes());
-            let length = range.end.min(size_bytes).saturating_sub(offset);
-            if length == 0 {
-                continue;
+            if offset < range.end.min(size_bytes) {
+                Box::pin(self.drop_padding(inode, offset..range.end.min(size_bytes))).await;
             }
-            // Leaves the FUSE thread, whose scheduling policy a new thread would inherit.
-            tokio::task::yield_now().await;
-            // Afterward, a page that is still locked gets the written bytes from `read_pages`.
-            Box::pin(sizes.wait_for_unapplied_replies(inode)).await;
-            let watchdog = sizes.watchdog.clone();
-            Box::pin(run_until_blocked(move || drop_pages(watchdog.device().as_fd(), inode, offset, length)))
-                .await;
+        }
+    }
+
+    async fn drop_padding(&self, inode: InodeNumber, Range { start, end }: Range<u64>) {
+        // Leaves the FUSE thread, whose scheduling policy a new thread would inherit.
+        tokio::task::yield_now().await;
+        // Afterward, `read_pages` gives a page that is still locked its current bytes.
+        self.state.sizes.wait_for_unapplied_replies(inode).await;
+        let watchdog = self.state.watchdog.clone();
+        run_until_blocked(move || drop_pages(watchdog.device().as_fd(), inode, start, end - start)).await;
+    }
+
+    /// Called last before the reply to a write or an allocation, after which the kernel's size is at least `end_offset`.
+    /// The file is shorter if another node has truncated it since, or before an append.
+    pub async fn prepare_extension_reply(&self, file: &File, end_offset: u64) {
+        if self.state.sizes.record_extension(self.thread_id(), file.inode(), end_offset)
+            && file.has_cached_pages()
+            && let Ok(size_bytes) = Box::pin(file.get_size()).await
+            && size_bytes < end_offset
+        {
+            Box::pin(self.drop_padding(file.inode(), size_bytes..end_offset)).await;
         }
     }
 
@@ -44,17 +59,30 @@ impl Context {
         length: usize,
         mode: ReadMode,
     ) -> Result<Vec<Bytes>> {
-        let end_offset = offset + length as u64;
+        let (sizes, inode, end_offset) = (&self.state.sizes, file.inode(), offset + length as u64);
         let mut included_ranges = Vec::new();
         loop {
-            let slices = file.read_slices(offset, length, mode).await?;
-            let padding_offset = offset + slices.iter().map(Bytes::len).sum::<usize>() as u64;
-            if padding_offset == end_offset {
-                return Ok(slices);
-            }
-            self.prepare_last_page(file, if padding_offset == offset { 0 } else { padding_offset }).await?;
+            sizes.watchdog.wait_until_idle().await;
+            // A release waits for the pages of an accepted read. A refresh must therefore come first: it may wait for a
+            // truncation on this node, whose lock request is queued behind that release.
+            let size_bytes = AtomicU64::new(0);
+            let accepts_size = |current_bytes| {
+                size_bytes.store(current_bytes, Ordering::Relaxed);
+                sizes.get_max_bytes(inode) <= current_bytes
+            };
+            let slices = file.read_slices_if(offset, length, mode, accepts_size).await?;
+            let size_bytes = size_bytes.load(Ordering::Relaxed);
+            let slices = match slices {
+                Some(slices) if size_bytes >= end_offset => return Ok(slices),
+                Some(slices) if self.try_record_last_page(inode, size_bytes) => slices,
+                _ => {
+                    self.lower_size(file, size_bytes).await?;
+                    continue;
+                }
+            };
+            let padding_offset = size_bytes.max(offset);
             // Each of these writes waits for a page that this request has locked, so the loop ends.
-            let mut ranges = self.file_system.list_bypassed_ranges(file.inode());
+            let mut ranges = self.file_system.list_bypassed_ranges(inode);
             ranges.retain(|range| {
                 range.start < end_offset && padding_offset < range.end && !included_ranges.contains(range)
             });
@@ -62,7 +90,7 @@ impl Context {
                 return Ok(slices);
             }
             included_ranges.extend(ranges);
-            self.state.sizes.record_request(self.thread_id(), file.inode());
+            sizes.record_request(self.thread_id(), inode);
         }
     }
 }

@@ -1,27 +1,25 @@
 //! Makes the kernel's size exact before a reply whose result depends on it.
 
-use std::future::poll_fn;
 use std::io;
 use std::os::fd::BorrowedFd;
-use std::pin::pin;
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use fuser::RequestId;
-use logmerge_fs::{Attributes, Error, File, InodeNumber, ReadMode, Result};
+use logmerge_fs::{Attributes, Error, File, InodeNumber, Result};
 use rustix::fs::{AtFlags, StatxFlags};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use super::{KernelSizes, SizeHandle, UNBOUNDED_BYTES};
+use super::retention::Retention;
+use super::{KernelSizes, UNBOUNDED_BYTES};
 use crate::dispatch::Context;
 use crate::notifications::POLL_INTERVAL;
 
 /// A refresh fails after this many attempts, if a quarter of the lease has passed too.
 const MIN_ATTEMPT_COUNT: u32 = 16;
-/// How long a write or a release waits for a refresh, and a raise for a reader of the last page: 50 ms by default.
-pub(super) const SHORT_WAITS_PER_LEASE: u32 = 200;
+/// How long a write waits for a refresh, and a raise for a reader of the last page: 50 ms by default.
+const SHORT_WAITS_PER_LEASE: u32 = 200;
 
 struct RefreshGuard<'a>(&'a KernelSizes, InodeNumber);
 
@@ -30,19 +28,6 @@ impl Drop for RefreshGuard<'_> {
         self.0.lock_table().get_open_inode(self.1).is_refreshing = false;
         self.0.refresh_count.fetch_sub(1, Ordering::Relaxed);
         self.0.size_updated.notify_waiters();
-    }
-}
-
-/// A thread that changes the size then zeros the last page past that size, whichever page it finds by then. So the file
-/// must not grow until the thread has finished.
-pub(super) struct RefreshThreadGuard(SizeHandle);
-
-impl Drop for RefreshThreadGuard {
-    fn drop(&mut self) {
-        let SizeHandle { sizes, inode, .. } = &self.0;
-        sizes.lock_table().get_open_inode(*inode).refresh_thread_count -= 1;
-        sizes.refresh_count.fetch_sub(1, Ordering::Relaxed);
-        sizes.size_updated.notify_waiters();
     }
 }
 
@@ -55,60 +40,16 @@ fn update_kernel_size(descriptor: BorrowedFd<'_>) -> io::Result<u64> {
 }
 
 impl KernelSizes {
-    /// Called before a write and before a release, either of which could make the kernel discard every reply of a refresh.
+    /// Called before a write, since writes could make the kernel discard every reply of a refresh.
     pub async fn wait_for_refresh(&self, inode: InodeNumber) {
         if self.refresh_count.load(Ordering::Relaxed) > 0 {
-            let refresh_end = self.wait_until(|table| {
-                table
-                    .open_inodes
-                    .get(&inode)
-                    .is_none_or(|open| !open.is_refreshing && open.refresh_thread_count == 0)
-            });
+            let refresh_end =
+                self.wait_until(|table| table.open_inodes.get(&inode).is_none_or(|open| !open.is_refreshing));
             let _ = Box::pin(timeout(self.lease / SHORT_WAITS_PER_LEASE, refresh_end)).await;
         }
     }
 
-    /// Called before a release.
-    pub async fn wait_for_refresh_threads(self: &Arc<Self>, inode: InodeNumber) {
-        let _handle = self.add_handle(&mut self.lock_table(), inode);
-        self.lock_table().get_open_inode(inode).waiting_release_count += 1;
-        self.wait_for_refresh(inode).await;
-        let is_finished = |table: &mut super::SizeTable| {
-            table.open_inodes.get(&inode).is_none_or(|open| open.refresh_thread_count == 0)
-        };
-        let _ = timeout(self.lease / 4, self.wait_until(is_finished)).await;
-        self.lock_table().get_open_inode(inode).waiting_release_count -= 1;
-    }
-
-    pub(super) fn has_waiting_release(&self, inode: InodeNumber) -> bool {
-        self.lock_table().open_inodes.get(&inode).is_some_and(|open| open.waiting_release_count > 0)
-    }
-
-    /// Locks `file`, and makes the next release wait until the result is dropped.
-    pub(super) async fn retain_lock(
-        self: &Arc<Self>,
-        file: &File,
-        mode: ReadMode,
-    ) -> Result<RefreshThreadGuard> {
-        let mut read = pin!(file.read_slices(0, 0, mode));
-        // No guard exists between polls, because the grant may depend on a release by this node.
-        poll_fn(|context| {
-            let guard = self.register_refresh_thread(file.inode());
-            read.as_mut().poll(context).map_ok(|_| guard)
-        })
-        .await
-    }
-
-    fn register_refresh_thread(self: &Arc<Self>, inode: InodeNumber) -> RefreshThreadGuard {
-        let mut table = self.lock_table();
-        // A task of `read_updated_size` may outlive its request and every other handle of `inode`.
-        let handle = self.add_handle(&mut table, inode);
-        table.get_open_inode(inode).refresh_thread_count += 1;
-        self.refresh_count.fetch_add(1, Ordering::Relaxed);
-        RefreshThreadGuard(handle)
-    }
-
-    fn get_max_bytes(&self, inode: InodeNumber) -> u64 {
+    pub(super) fn get_max_bytes(&self, inode: InodeNumber) -> u64 {
         self.lock_table().get_bounds(inode).max_bytes
     }
 
@@ -119,7 +60,7 @@ impl KernelSizes {
 
 impl Context {
     /// Called before a LOOKUP or GETATTR reply. If that would change the size of a file that is open for reading, this
-    /// process changes it first, since it cannot wait for another thread (see [`RefreshThreadGuard`]).
+    /// process changes it first, since it cannot wait for another thread (see `retention`).
     pub async fn prepare_attribute_reply(&self, attributes: &Attributes) {
         if !self.state.sizes.record_reply(self.thread_id(), attributes) {
             return;
@@ -169,18 +110,25 @@ impl Context {
         }
     }
 
-    /// Called before the reply to a READ that fills pages and reaches the end of the file, which is at least `min_bytes`.
-    /// The kernel pads the last page with zeros, and takes them for data if its size is larger.
-    pub async fn prepare_last_page(&self, file: &File, min_bytes: u64) -> Result<()> {
-        self.lower_size(file, min_bytes).await?;
+    /// Called before the reply to a READ that fills pages and reaches the end of the file, at `size_bytes`. The kernel pads
+    /// the last page with zeros. Returns `false` if it may take them for data, because its size may be larger.
+    pub(super) fn try_record_last_page(&self, inode: InodeNumber, size_bytes: u64) -> bool {
         let sizes = &self.state.sizes;
-        let timeout = sizes.lease / SHORT_WAITS_PER_LEASE;
-        sizes.add_unapplied_reply(&mut sizes.lock_table(), self.thread_id(), file.inode(), timeout);
-        Ok(())
+        let mut table = sizes.lock_table();
+        let is_exact = table.get_bounds(inode).max_bytes <= size_bytes;
+        if is_exact {
+            sizes.add_unapplied_reply(
+                &mut table,
+                self.thread_id(),
+                inode,
+                sizes.lease / SHORT_WAITS_PER_LEASE,
+            );
+        }
+        is_exact
     }
 
     /// Returns when the kernel's size is no larger than that of `file`, which is at least `min_bytes`.
-    async fn lower_size(&self, file: &File, min_bytes: u64) -> Result<()> {
+    pub(super) async fn lower_size(&self, file: &File, min_bytes: u64) -> Result<()> {
         self.state.sizes.watchdog.wait_until_idle().await;
         if self.state.sizes.get_max_bytes(file.inode()) <= min_bytes {
             return Ok(());
@@ -196,27 +144,33 @@ impl Context {
         sizes.refresh_count.fetch_add(1, Ordering::Relaxed);
         let _guard = RefreshGuard(sizes, inode);
         let deadline = Instant::now() + sizes.lease / 4;
-        let mut attempt_count = 0;
-        while sizes.get_max_bytes(inode) > file.get_size().await? {
+        let (mut attempt_count, mut size_bytes) = (0, file.get_size().await?);
+        while sizes.get_max_bytes(inode) > size_bytes {
             if attempt_count >= MIN_ATTEMPT_COUNT && Instant::now() >= deadline {
                 let message = format!(
                     "the kernel keeps an outdated size (inode={inode}, attempt_count={attempt_count})"
                 );
                 return Err(Error::new(libc::EIO, message));
             }
+            if attempt_count > 0 {
+                // Until this raise, each request of the refresh may drop outdated padding, which discards its own reply.
+                self.raise_size(inode, size_bytes).await;
+            }
             attempt_count += 1;
-            sizes.wait_for_unapplied_replies(inode).await;
+            let lock = self.retain_lock(file).await?;
             let start_attempt = |table: &mut super::SizeTable| {
                 let open_inode = table.get_open_inode(inode);
                 open_inode.bounds.recent_max_bytes = 0;
                 open_inode.running_raise_count == 0
             };
             sizes.wait_until(start_attempt).await;
-            let kernel_bytes = self.read_updated_size(file).await.unwrap_or_else(|error| {
+            sizes.wait_for_replies(|reply| reply.inode == inode).await;
+            let kernel_bytes = self.read_updated_size(inode, &lock).await.unwrap_or_else(|error| {
                 // The mount is detached. The reply to the current request still lowers the size, unless it is discarded.
                 tracing::warn!(%inode, %error, "size refresh failed");
                 0
             });
+            size_bytes = file.get_size().await?;
             let mut table = sizes.lock_table();
             let bounds = table.get_bounds(inode);
             bounds.max_bytes = bounds.recent_max_bytes.max(kernel_bytes);
@@ -226,14 +180,14 @@ impl Context {
 
     /// A thread that lowers the size then waits for the pages that the current request has locked. So further threads are
     /// started until one finds the size lowered.
-    async fn read_updated_size(&self, file: &File) -> io::Result<u64> {
+    async fn read_updated_size(&self, inode: InodeNumber, lock: &Retention) -> io::Result<u64> {
         let (mut threads, mut delay) = (JoinSet::new(), POLL_INTERVAL);
         loop {
-            let (state, file, thread_id) = (self.state.clone(), file.clone(), self.thread_id());
-            // The inner task outlives `threads`.
+            let (state, lock, thread_id) = (self.state.clone(), lock.clone(), self.thread_id());
+            // The inner task outlives `threads`, and may outlive every handle of `inode`.
             let task = tokio::spawn(async move {
-                let _guard = state.sizes.retain_lock(&file, ReadMode::CachedPages).await?;
-                state.with_kernel_inode(file.inode(), thread_id, update_kernel_size).await
+                let _lock = lock;
+                state.with_kernel_inode(inode, thread_id, update_kernel_size).await
             });
             threads.spawn(task);
             if let Ok(Some(result)) = timeout(delay, threads.join_next()).await {

@@ -62,9 +62,6 @@ pub struct OpenInode {
     pub idle_announcement_count: u32,
     pub idle_start_time: Option<Instant>,
     pub is_refreshing: bool,
-    pub refresh_thread_count: u32,
-    /// Releases that wait for those threads.
-    pub waiting_release_count: u32,
     pub has_read_pages: bool,
 }
 
@@ -75,6 +72,8 @@ pub struct UnappliedReply {
     /// The end of any wait for the caller.
     pub deadline: Instant,
     pub is_sent: bool,
+    /// The reply only raises the size, so only a refresh waits for it.
+    pub is_extension: bool,
 }
 
 #[derive(Default)]
@@ -129,12 +128,18 @@ impl SizeTable {
         self.open_inodes.get(&inode).map_or(0, |open_inode| open_inode.announcement_count)
     }
 
-    pub fn add_unapplied_reply(&mut self, thread_id: u32, inode: InodeNumber, deadline: Instant) {
+    pub fn add_unapplied_reply(
+        &mut self,
+        thread_id: u32,
+        inode: InodeNumber,
+        deadline: Instant,
+    ) -> &mut UnappliedReply {
         if self.unapplied_replies.len() >= REPLY_SWEEP_COUNT {
             let now = Instant::now();
             self.unapplied_replies.retain(|_, reply| reply.deadline > now);
         }
-        self.unapplied_replies.insert(thread_id, UnappliedReply { inode, deadline, is_sent: false });
+        let reply = UnappliedReply { inode, deadline, is_sent: false, is_extension: false };
+        self.unapplied_replies.entry(thread_id).insert_entry(reply).into_mut()
     }
 
     /// Records a request that uses the size of `inode`.

@@ -3,7 +3,12 @@
 use std::fs::{self, File};
 use std::io::{Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 use super::mappings::Mapping;
 use super::{
@@ -58,7 +63,7 @@ fn assert_file_end(
 /// A release waits for a thread that never sleeps, which would hide races.
 fn call_fstat(file: &File) {
     assert!(file.metadata().unwrap().len() <= 20_011);
-    std::thread::sleep(std::time::Duration::from_micros(10));
+    std::thread::sleep(Duration::from_micros(10));
 }
 
 /// Extends and truncates a file on one node, and checks its end on another, where `thread_count` threads call `use_file`.
@@ -108,10 +113,10 @@ fn truncations_and_appends_on_two_nodes_wait_for_no_timeout() {
         let paths = [first, first, first, first, second, second].map(|mount| mount.join("file"));
         let files = paths.clone().map(open_read_write);
         for round in 0..get_round_count(500) / 4 {
-            let start_time = std::time::Instant::now();
+            let start_time = Instant::now();
             super::run_threads(files.len(), |index| {
                 let value = (round * files.len() + index) * 7919;
-                std::thread::sleep(std::time::Duration::from_micros(value as u64 % 4000));
+                std::thread::sleep(Duration::from_micros(value as u64 % 4000));
                 match (index, round % 2) {
                     (0, _) | (5, 0) => files[index].set_len(value as u64 % 9000).unwrap(),
                     (1, 0) | (3, 1) => drop(fs::metadata(&paths[index]).unwrap()),
@@ -128,6 +133,80 @@ fn truncations_and_appends_on_two_nodes_wait_for_no_timeout() {
     });
 }
 
+/// Runs rounds of concurrent calls on several files. `call` receives a random number, a path and a readable descriptor.
+/// Each timeout that ends a wait cycle is 10 s or more.
+fn run_random_calls(call: impl Fn(usize, &Path, &File) + Sync) {
+    run_in_each_kernel_mode("--set lease=200s", |_, mounts| {
+        super::run_threads(4, |file_index| {
+            let paths = mounts.each_ref().map(|mount| mount.join(file_index.to_string()));
+            fs::write(&paths[0], [1; 10]).unwrap();
+            // Pages are read under the exclusive lock only while a file is open `O_RDWR`.
+            let files = paths
+                .each_ref()
+                .map(|path| File::options().read(true).write(file_index < 2).open(path).unwrap());
+            let mut random = SmallRng::seed_from_u64(file_index as u64);
+            for round in 0..get_round_count(500) / 2 {
+                let (values, start_time) = ([(); 8].map(|()| random.next_u64() as usize), Instant::now());
+                super::run_threads(values.len(), |index| {
+                    std::thread::sleep(Duration::from_micros(values[index] as u64 % 4001));
+                    let mount_index = index.saturating_sub(3).div_ceil(2);
+                    call(values[index], &paths[mount_index], &files[mount_index]);
+                });
+                let elapsed = start_time.elapsed();
+                assert!(
+                    elapsed.as_secs() < 10,
+                    "file_index={file_index}, round={round}, elapsed={elapsed:?}"
+                );
+            }
+        });
+    });
+}
+
+#[test]
+fn extending_writes_and_reads_during_remote_truncations_wait_for_no_timeout() {
+    run_random_calls(|value, path, file| match value % 7 {
+        0 | 1 => File::options().write(true).open(path).unwrap().set_len(value as u64 % 9000).unwrap(),
+        2 | 3 => {
+            let write = |file: &File| file.write_all_at(&vec![2; 1 + value % 5003], value as u64 % 12_000);
+            let is_writable = rustix::fs::fcntl_getfl(file).unwrap().contains(rustix::fs::OFlags::RDWR);
+            if is_writable { write(file) } else { write(&File::options().write(true).open(path).unwrap()) }
+                .unwrap()
+        }
+        4 => drop(read_with_pread(file, 0, MAX_READ_BYTES)),
+        _ => drop(read_with_sendfile(file, 0, MAX_READ_BYTES).unwrap()),
+    });
+}
+
+/// The kernel raises its size to the end of an append at its own offset, even if the file has been truncated since.
+#[test]
+fn append_that_overlaps_a_remote_truncation_exposes_no_padding() {
+    run_random_calls(|value, path, file| {
+        let open_appender = || File::options().append(true).open(path).unwrap();
+        match value % 5 {
+            0 => open_appender().set_len(10).unwrap(),
+            1 | 2 => open_appender().write_all(&[1; 300]).unwrap(),
+            _ => assert!(!read_with_pread(file, 0, MAX_READ_BYTES).contains(&0)),
+        }
+    });
+}
+
+/// A refresh starts threads until one finishes, and the others outlive the request.
+#[test]
+fn size_refresh_may_outlive_the_last_descriptor() {
+    run_in_each_kernel_mode("", |_, [first, second, _]| {
+        super::run_threads(8, |index| {
+            let writer = File::create(first.join(index.to_string())).unwrap();
+            for _ in 0..get_round_count(500) / 10 {
+                writer.set_len(9000).unwrap();
+                let reader = open_read_write(second.join(index.to_string()));
+                writer.set_len(10).unwrap();
+                let seek_and_close = || assert_eq!({ reader }.seek(SeekFrom::End(0)).unwrap(), 10);
+                run_with_background(1, |_, _| writer.write_all_at(&[1], 0).unwrap(), seek_and_close);
+            }
+        });
+    });
+}
+
 #[test]
 fn write_past_the_end_leaves_no_cached_zeros_over_a_remote_append() {
     run_in_each_kernel_mode("", |_, [first, second, _]| {
@@ -139,7 +218,7 @@ fn write_past_the_end_leaves_no_cached_zeros_over_a_remote_append() {
             for round in 0..get_round_count(500) {
                 super::run_threads(5, |index| {
                     let delay_micros = (round * 7919 * (index + 1) + file_index * 613) % 4000;
-                    std::thread::sleep(std::time::Duration::from_micros(delay_micros as u64));
+                    std::thread::sleep(Duration::from_micros(delay_micros as u64));
                     match index {
                         0 => local.write_all_at(&[2], size + 1000).unwrap(),
                         1 | 2 => (&remote).write_all(&[1; 100]).unwrap(),
@@ -203,8 +282,7 @@ fn concurrent_futimens_does_not_zero_appended_data() {
         let mut writer = File::create(first.join("file")).unwrap();
         let readers = [(); 8].map(|()| File::open(second.join("file")).unwrap());
         let completed_bytes = AtomicU64::new(0);
-        let sleep_micros =
-            |micros: usize| std::thread::sleep(std::time::Duration::from_micros(micros as u64));
+        let sleep_micros = |micros: usize| std::thread::sleep(Duration::from_micros(micros as u64));
         let use_file = |index: usize, round: usize| {
             let reader = &readers[index];
             if index < 2 {
@@ -238,7 +316,7 @@ fn size_replies_during_a_local_append_expose_no_padding() {
         let readers = [(); 4].map(|()| File::open(&path).unwrap());
         let completed_bytes = AtomicU64::new(0);
         let read_tail = |index: usize, round: usize| {
-            std::thread::sleep(std::time::Duration::from_micros((round + index) as u64 * 7919 % 1000));
+            std::thread::sleep(Duration::from_micros((round + index) as u64 * 7919 % 1000));
             match index {
                 0 => drop(File::open(&path).unwrap()),
                 1 | 2 => drop(readers[index].metadata().unwrap()),
@@ -252,7 +330,7 @@ fn size_replies_during_a_local_append_expose_no_padding() {
             for round in 0..2 * get_round_count(500) as u64 {
                 writer.write_all(&[1; 700]).unwrap();
                 completed_bytes.fetch_add(700, Ordering::SeqCst);
-                std::thread::sleep(std::time::Duration::from_micros(round * 7919 % 2000));
+                std::thread::sleep(Duration::from_micros(round * 7919 % 2000));
             }
         });
     });
@@ -301,12 +379,12 @@ fn readers_that_resume_during_appends_get_no_zeros() {
         let readers = ["a", "b", "c", "d"].map(|name| File::open(second.join(name)).unwrap());
         let append_byte = |index: usize, _| {
             (&writers[index]).write_all(&[1]).unwrap();
-            std::thread::sleep(std::time::Duration::from_millis(1));
+            std::thread::sleep(Duration::from_millis(1));
         };
         let follow_file = |index: usize| {
             let mut offset = 0;
             for _ in 0..get_round_count(500) / 10 {
-                std::thread::sleep(std::time::Duration::from_millis(150));
+                std::thread::sleep(Duration::from_millis(150));
                 let contents = read_with_sendfile(&readers[index], offset, MAX_READ_BYTES).unwrap();
                 assert!(!contents.contains(&0), "offset={offset}, contents={contents:?}");
                 offset += contents.len() as u64;
@@ -330,6 +408,25 @@ fn readable_descriptor_appends_at_its_reported_position_across_a_failover() {
             let mut file = &files[round / 2 % 2];
             file.write_all(b"record\n").unwrap();
             assert_eq!(file.stream_position().unwrap(), 7 * round as u64);
+        }
+    });
+}
+
+#[test]
+fn write_only_descriptor_appends_at_its_reported_position_under_a_file_lock() {
+    run_in_each_kernel_mode("", |_, mounts| {
+        let files = mounts
+            .each_ref()
+            .map(|mount| File::options().create(true).append(true).open(mount.join("file")).unwrap());
+        for round in 0..30 {
+            let mut file = &files[round % 3];
+            file.lock().unwrap();
+            file.write_all(b"record\n").unwrap();
+            assert_eq!(file.stream_position().unwrap(), 7 * (round as u64 % 10 + 1), "round={round}");
+            if round % 10 == 9 {
+                file.set_len(0).unwrap();
+            }
+            file.unlock().unwrap();
         }
     });
 }

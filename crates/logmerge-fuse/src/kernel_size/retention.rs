@@ -1,0 +1,173 @@
+//! Keeps other nodes from changing a file's size while a thread of this node is in kernel code that such a change would break.
+//!
+//! 1. A thread that applies a new size then zeros the last page past that size, whichever page it finds by then. The file
+//!    must not grow meanwhile.
+//! 2. While a write through the page cache extends the file, the kernel accepts no smaller size. If that write waits for a
+//!    page whose READ needs one, neither can finish. The file must not shrink meanwhile. The only earlier request of such a
+//!    write is a GETXATTR of its capabilities.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use logmerge_fs::{File, InodeNumber, Result, RetainedLock};
+use logmerge_runtime::HashMap;
+use parking_lot::Mutex;
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::dispatch::{Context, MountState};
+use crate::notifications::POLL_INTERVAL;
+use crate::process::{ProgressProbe, identify_sleep};
+
+/// A client that leaves a revocation unanswered for a whole lease is fenced.
+const RETENTION_TIMEOUTS_PER_LEASE: u32 = 2;
+
+/// Retains a lock until the last clone is dropped, or until the timeout.
+#[derive(Clone)]
+pub(super) struct Retention {
+    _lock: Arc<Mutex<Option<RetainedLock>>>,
+    _expiry_task: Arc<AbortOnDropHandle<()>>,
+}
+
+/// Lasts until the thread has left its system call, or until the timeout.
+struct CallerRetention {
+    thread_id: u32,
+    /// Odd while a request of the system call is unanswered.
+    request_phase: u64,
+    _lock: RetainedLock,
+    probe_task: AbortOnDropHandle<()>,
+}
+
+/// Each caller holds the kernel's lock of the inode, so it ends the retention of the previous one. An entry must not be
+/// dropped under the mutex, since that takes the client's.
+#[derive(Default)]
+pub(super) struct CallerRetentions {
+    by_inode: Mutex<HashMap<InodeNumber, CallerRetention>>,
+    has_entries: AtomicBool,
+}
+
+impl CallerRetentions {
+    pub fn record_sent_reply(&self, thread_id: u32) {
+        if self.has_entries.load(Ordering::Relaxed) {
+            for retention in
+                self.by_inode.lock().values_mut().filter(|retention| retention.thread_id == thread_id)
+            {
+                retention.request_phase = retention.request_phase.next_multiple_of(2);
+            }
+        }
+    }
+
+    fn get_request_phase(&self, inode: InodeNumber) -> Option<u64> {
+        Some(self.by_inode.lock().get(&inode)?.request_phase)
+    }
+
+    fn remove_if(
+        &self,
+        inode: InodeNumber,
+        predicate: impl FnOnce(&CallerRetention) -> bool,
+    ) -> Option<CallerRetention> {
+        let mut by_inode = self.by_inode.lock();
+        let retention = by_inode.get(&inode).is_some_and(predicate).then(|| by_inode.remove(&inode))?;
+        self.has_entries.store(!by_inode.is_empty(), Ordering::Relaxed);
+        retention
+    }
+}
+
+impl MountState {
+    async fn wait_for_caller(&self, thread_id: u32, inode: InodeNumber) {
+        let get_phase = || self.sizes.caller_retentions.get_request_phase(inode);
+        loop {
+            sleep(POLL_INTERVAL).await;
+            let phase = get_phase();
+            if phase.is_some_and(|phase| !phase.is_multiple_of(2)) {
+                continue;
+            }
+            tokio::select! {
+                () = ProgressProbe::for_truncation(thread_id).wait_while(POLL_INTERVAL, || get_phase() == phase) => {}
+                () = self.detect_unrelated_sleep(thread_id, inode) => {}
+            }
+            if get_phase() == phase {
+                return;
+            }
+        }
+    }
+
+    /// Returns when the thread sleeps for something other than a page of `inode`, which may depend on the release. An
+    /// invalidation locks every page, so a wait for one cannot outlast it.
+    async fn detect_unrelated_sleep(&self, thread_id: u32, inode: InodeNumber) {
+        let read_sleep_id = async || spawn_blocking(move || identify_sleep(thread_id)).await.ok().flatten();
+        loop {
+            sleep(POLL_INTERVAL).await;
+            if self.file_system.has_pending_revocation(inode)
+                && let Some(sleep_id) = read_sleep_id().await
+            {
+                self.page_cache.run_pass(inode, 0, 0).await;
+                sleep(POLL_INTERVAL).await;
+                if read_sleep_id().await == Some(sleep_id) {
+                    return;
+                }
+            }
+        }
+    }
+}
+
+impl Context {
+    pub(super) async fn retain_lock(&self, file: &File) -> Result<Retention> {
+        let lock = Arc::new(Mutex::new(Some(file.retain_lock().await?)));
+        let (weak_lock, lease) = (Arc::downgrade(&lock), self.state.sizes.lease);
+        let expiry_task = tokio::spawn(async move {
+            sleep(lease / RETENTION_TIMEOUTS_PER_LEASE).await;
+            weak_lock.upgrade().inspect(|lock| *lock.lock() = None);
+        });
+        Ok(Retention { _lock: lock, _expiry_task: Arc::new(AbortOnDropHandle::new(expiry_task)) })
+    }
+
+    /// Locks `file` until the sender of this request, which holds the kernel's lock of the inode, has left its system call.
+    pub(super) async fn retain_lock_for_caller(&self, file: &File) -> Result<()> {
+        let (state, inode, thread_id) = (self.state.clone(), file.inode(), self.thread_id());
+        let retentions = &self.state.sizes.caller_retentions;
+        retentions.remove_if(inode, |_| true);
+        let _lock = file.retain_lock().await?;
+        let mut by_inode = retentions.by_inode.lock();
+        let probe_task = AbortOnDropHandle::new(tokio::spawn(async move {
+            let max_duration = state.sizes.lease / RETENTION_TIMEOUTS_PER_LEASE;
+            let _ = timeout(max_duration, state.wait_for_caller(thread_id, inode)).await;
+            state
+                .sizes
+                .caller_retentions
+                .remove_if(inode, |retention| retention.probe_task.abort_handle().id() == tokio::task::id());
+        }));
+        let _previous =
+            by_inode.insert(inode, CallerRetention { thread_id, request_phase: 1, _lock, probe_task });
+        retentions.has_entries.store(true, Ordering::Relaxed);
+        drop(by_inode);
+        Ok(())
+    }
+
+    /// Called for a GETXATTR of the capabilities of `inode`, which may start a write through the page cache.
+    pub async fn prepare_buffered_write(&self, inode: InodeNumber) -> Result<()> {
+        let Some(file) = self.find_buffered_writer(inode) else { return Ok(()) };
+        self.retain_lock_for_caller(&file).await?;
+        self.restore_size(&file).await
+    }
+
+    /// Runs `write` for a WRITE through the page cache that ends at `end_offset`.
+    pub async fn run_buffered_write<F: Future>(
+        &self,
+        inode: InodeNumber,
+        end_offset: u64,
+        write: F,
+    ) -> F::Output {
+        let (sizes, thread_id) = (&self.state.sizes, self.thread_id());
+        if let Some(retention) = sizes.caller_retentions.by_inode.lock().get_mut(&inode) {
+            (retention.thread_id, retention.request_phase) = (thread_id, retention.request_phase | 1);
+        }
+        // The kernel divides a write at page boundaries, and reads no page past its size.
+        let may_wait_for_page = end_offset.is_multiple_of(rustix::param::page_size() as u64)
+            && end_offset < sizes.get_max_bytes(inode);
+        let output = write.await;
+        sizes.caller_retentions.remove_if(inode, |_| !may_wait_for_page);
+        output
+    }
+}
