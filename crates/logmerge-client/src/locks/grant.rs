@@ -45,6 +45,12 @@ impl State {
 
     /// The grant's view includes every commit that this stream has acknowledged, so it satisfies I4.
     pub fn apply_grant(&mut self, grant: Grant, operation_id: Option<OperationId>) {
+        tracing::trace!(
+            locks = ?grant.locks,
+            transfers = ?Vec::from_iter(grant.transfers.iter().map(|transfer| (&transfer.range, transfer.mode))),
+            is_loan = grant.is_loan,
+            "locks granted"
+        );
         self.max_sequence = self.max_sequence.max(grant.max_sequence);
         self.observe_time(grant.time);
         self.scan_locks.record_grant(&grant);

@@ -6,9 +6,10 @@
 
 use std::collections::VecDeque;
 
-use logmerge_format::KeyRange;
+use logmerge_format::{KeyFields, KeyKind, KeyRange};
 use logmerge_rpc::messages::{ClientMessage, LockMode, Transfer};
 
+use super::transfer::{Offer, get_child_range};
 use super::{get_spanned_inodes, is_single_name, join_ranges};
 use crate::state::State;
 
@@ -17,8 +18,11 @@ const MAX_PERIOD_RANGES: usize = 4096;
 /// Periods that end before a lock is reclaimed. A borrower that changes something must commit it first.
 const SHARED_LOAN_PERIODS: usize = 3;
 const WRITABLE_LOAN_PERIODS: usize = 4;
-/// The second attempt, for a lock that another client borrowed meanwhile.
-const LAST_ATTEMPT_PERIODS: usize = 8;
+/// The lender needs the name and attributes of a directory only to remove or change them, and meanwhile the leader
+/// answers other walkers without a revocation.
+const DIRECTORY_LOAN_PERIODS: usize = 16;
+/// From the first attempt to the second, for a lock that another client borrowed meanwhile.
+const RETRY_PERIODS: usize = 5;
 
 #[derive(Default)]
 pub(crate) struct Loans {
@@ -35,10 +39,9 @@ impl Loans {
         }
     }
 
-    pub fn record_lent_range(&mut self, range: &KeyRange, mode: LockMode) {
-        self.lent.resize_with(LAST_ATTEMPT_PERIODS, Vec::new);
-        let period_count = if mode == LockMode::Shared { SHARED_LOAN_PERIODS } else { WRITABLE_LOAN_PERIODS };
-        for index in [period_count - 1, LAST_ATTEMPT_PERIODS - 1] {
+    fn schedule_reclaim(&mut self, range: &KeyRange, period_count: usize) {
+        self.lent.resize_with(self.lent.len().max(period_count + RETRY_PERIODS), Vec::new);
+        for index in [period_count - 1, period_count + RETRY_PERIODS - 1] {
             if self.lent[index].len() < MAX_PERIOD_RANGES {
                 self.lent[index].push(range.clone());
             }
@@ -47,6 +50,18 @@ impl Loans {
 }
 
 impl State {
+    /// Call it before the locks are restricted.
+    pub(super) fn record_lent_ranges(&mut self, offers: &[Offer]) {
+        for (range, mode) in offers.iter().filter(|offer| self.locks.is_held(&offer.0, LockMode::Exclusive)) {
+            let period_count = match mode {
+                LockMode::Shared if self.is_path_walk(range) => DIRECTORY_LOAN_PERIODS,
+                LockMode::Shared => SHARED_LOAN_PERIODS,
+                _ => WRITABLE_LOAN_PERIODS,
+            };
+            self.loans.schedule_reclaim(range, period_count);
+        }
+    }
+
     /// Call it at the end of each period.
     pub(super) fn release_borrowed_locks(&mut self) {
         self.loans.borrowed.swap(0, 1);
@@ -57,7 +72,8 @@ impl State {
         let grants = std::mem::take(&mut self.loans.borrowed[0]).into_iter();
         let (used, unused): (Vec<_>, Vec<_>) = grants.partition(|ranges| ranges.iter().any(is_used));
         self.loans.borrowed[1].extend(used);
-        let mut ranges = unused.into_iter().flatten().collect();
+        let mut ranges =
+            unused.into_iter().flatten().map(|range| self.include_directory_time(range)).collect();
         join_ranges(&mut ranges);
         // Releasing part of a larger held range would split that range.
         ranges.retain(|range| {
@@ -73,11 +89,29 @@ impl State {
     /// Call it at the end of each period.
     pub(super) fn reclaim_lent_locks(&mut self) {
         let mut ranges = self.loans.lent.pop_front().unwrap_or_default();
-        ranges.retain(|range| {
-            !self.locks.is_held(range, LockMode::Exclusive) && self.locks.is_next_to_exclusive_range(range)
-        });
+        ranges.retain(|range| !self.locks.is_held(range, LockMode::Exclusive) && self.should_reclaim(range));
         if !ranges.is_empty() {
             self.queue_message(&ClientMessage::ReclaimLocks(ranges), true);
         }
+    }
+
+    /// A name returns together with its inode. Otherwise their next reader would request them one after the other.
+    fn should_reclaim(&self, range: &KeyRange) -> bool {
+        self.locks.get_mode(&range.end) == Some(LockMode::Exclusive)
+            || self.locks.is_next_to_exclusive_range(range)
+            || self.get_cached_entry(&range.start).is_some_and(|entry| {
+                is_single_name(range)
+                    && self.locks.is_next_to_exclusive_range(&get_child_range(&entry, LockMode::Shared))
+            })
+    }
+
+    /// Extends the attributes of a directory over its time, which a separate grant may have added.
+    fn include_directory_time(&self, mut range: KeyRange) -> KeyRange {
+        if let Some(KeyFields { inode, kind: kind @ KeyKind::DirectoryTime, .. }) = range.end.parse_fields()
+            && self.locks.get_mode(&range.end).is_some()
+        {
+            range.end = KeyRange::for_kind(inode, kind).end;
+        }
+        range
     }
 }

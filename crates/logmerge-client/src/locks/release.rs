@@ -154,11 +154,8 @@ impl State {
         let mut transfers = Vec::new();
         if pending.revocation.requester.is_some() {
             transfers = self.build_transfers(&offers);
-            for (range, mode) in offers
-                .iter()
-                .filter(|offer| idle_region.is_none() && self.locks.is_held(&offer.0, LockMode::Exclusive))
-            {
-                self.loans.record_lent_range(range, *mode);
+            if idle_region.is_none() {
+                self.record_lent_ranges(&offers);
             }
         }
         let restrictions = offers.into_iter().map(|(range, mode)| (range, get_retained_mode(mode)));
@@ -261,6 +258,7 @@ impl State {
 
     /// Fills in `grant_count`, `open_inodes` and `time`, and restricts the locks.
     pub(super) fn send_release(&mut self, release: Release) {
+        tracing::trace!(ranges = ?release.ranges, revocation_id = release.revocation_id, "releasing locks");
         let ranges = release.ranges.clone();
         let open_inodes =
             ranges.iter().flat_map(|(range, _)| self.open_inodes.iter_locked(range)).collect::<Vec<_>>();

@@ -9,7 +9,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use logmerge_fs::{DirectoryEntry, FileSystem, InodeNumber, Options, RenameMode};
 use logmerge_rpc::Transport;
-use logmerge_runtime::ByteSize;
+use logmerge_runtime::{ByteSize, Settings};
 use logmerge_testkit::{ClusterOptions, NodeId, TestCluster};
 use rand::prelude::*;
 use tokio::time::{Instant, sleep};
@@ -144,6 +144,10 @@ impl Harness {
         let cluster = TestCluster::start_with_options(ClusterOptions {
             store_count: (*CLIENT_COUNT as u32 / 50).max(3),
             store_capacity: ByteSize::gib(64),
+            settings: Settings {
+                direct_session_limit: read_variable("DIRECT_SESSION_LIMIT", 128) as _,
+                ..ClusterOptions::default().settings
+            },
             ..ClusterOptions::default()
         })
         .await;
