@@ -1,4 +1,4 @@
-//! Commits one transaction at a time, while the next one fills.
+//! Commits transactions in order, while the next one fills.
 //!
 //! 1. Freeze the open transaction and give it a sequence above all that the client has seen.
 //! 2. Write its large chunks as data blocks, and its items copy-on-write into the log tree.
@@ -6,14 +6,18 @@
 //! 4. After a refusal or a store failure, go back to step 2 with an empty tree and fresh segments.
 //! 5. Move the items to the cache. Until then they count as uncommitted, so their locks stay or are released
 //!    early.
+//!
+//! A **pipelined** commit runs steps 1 to 3 while the previous record has no outcome, so that a reader or an `fsync` does
+//! not wait for two commits. It extends that record's root, and the leader refuses it if it refuses that record. One
+//! record then repeats both transactions, since an early release of either takes effect when any later record applies.
 
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use logmerge_btree::{TreeOptions, insert_items};
 use logmerge_format::{
-    BlockError, BlockRef, BlockWriter, CommitSummary, DataValue, Item, Key, KeyKind, NodeRef, SegmentId,
-    TreeId,
+    BlockError, BlockRef, BlockWriter, CommitSummary, DataValue, Item, Key, KeyKind, KeyRange, NodeRef,
+    SegmentId, Sequence, TreeId,
 };
 use logmerge_rpc::messages::{ClientMessage, CommitOutcome, CommitRecord, SegmentWrite};
 use logmerge_store::{SegmentAllocator, SegmentWriter};
@@ -21,7 +25,7 @@ use tokio::sync::oneshot;
 
 use crate::TransactionHandle;
 use crate::client::Shared;
-use crate::items::FrozenTransaction;
+use crate::items::{Change, FrozenTransaction, OpenTransaction};
 use crate::state::State;
 use crate::stream::PendingRequest;
 
@@ -31,14 +35,21 @@ const PREFETCH_SEGMENT_COUNT: usize = 2;
 const MAX_UNSEALED_SEGMENTS: usize = 256;
 /// Items moved to the cache in one hold of the state mutex.
 const CACHE_BATCH_ITEMS: usize = 256;
+/// The limit on both transactions of a pipelined commit. A refusal writes their data blocks again.
+const MAX_PIPELINED_BYTES: u64 = 1 << 20;
 
-/// The commit record that has no outcome yet.
+/// A commit record that has been sent, until it and the previous one have an outcome.
 pub(crate) struct PendingRecord {
     pub message: ClientMessage,
     pub transaction_number: u64,
+    /// Of its first transaction.
+    first_sequence: Sequence,
+    /// Of its last transaction, and of its items.
+    pub sequence: Sequence,
     /// In key order.
     pub items: Arc<[Item]>,
-    outcome: oneshot::Sender<CommitOutcome>,
+    outcome: Option<CommitOutcome>,
+    outcome_sender: oneshot::Sender<CommitOutcome>,
 }
 
 impl State {
@@ -52,7 +63,7 @@ impl State {
     /// Returns a handle that is committed once every completed operation is.
     pub fn start_commit(&mut self) -> TransactionHandle {
         self.request_commit();
-        match &self.items.frozen {
+        match self.items.frozen.back() {
             _ if self.items.open.first_write_time.is_some() => self.items.open.handle.clone(),
             Some(frozen) => frozen.contents.handle.clone(),
             None => {
@@ -63,26 +74,46 @@ impl State {
         }
     }
 
+    /// Whether `range` protects an uncommitted change that is in no pending record.
+    pub fn has_unsent_changes(&self, range: &KeyRange) -> bool {
+        let is_sent = |sequence| {
+            self.pending_records
+                .iter()
+                .any(|pending| (pending.first_sequence..=pending.sequence).contains(&sequence))
+        };
+        self.items.has_open_changes(range) || !self.items.iter_frozen_sequences(range).all(is_sent)
+    }
+
+    /// Outcomes take effect in the order of their records.
     pub fn apply_commit_outcome(&mut self, transaction_number: u64, outcome: CommitOutcome) {
-        if matches!(outcome, CommitOutcome::Applied { .. }) {
-            self.confirm_applied_record(transaction_number);
-        }
         if let Some(pending) =
-            self.pending_record.take_if(|pending| pending.transaction_number == transaction_number)
+            self.pending_records.iter_mut().find(|pending| pending.transaction_number == transaction_number)
         {
-            pending.outcome.send(outcome).ok();
+            pending.outcome = Some(outcome);
+        }
+        while let Some(&PendingRecord { transaction_number, outcome: Some(outcome), .. }) =
+            self.pending_records.first()
+        {
+            if matches!(outcome, CommitOutcome::Applied { .. }) {
+                self.confirm_applied_records(transaction_number);
+            }
+            self.pending_records.remove(0).outcome_sender.send(outcome).ok();
         }
     }
 
-    /// Reports the frozen transaction as committed if the record with that number is its pending one.
-    pub fn confirm_applied_record(&mut self, transaction_number: u64) {
-        if let (Some(pending), Some(frozen)) = (&self.pending_record, &self.items.frozen)
-            && pending.transaction_number == transaction_number
+    /// Reports the transactions of the pending records up to `last_transaction_number` as committed.
+    pub fn confirm_applied_records(&mut self, last_transaction_number: u64) {
+        for pending in self
+            .pending_records
+            .iter()
+            .take_while(|pending| pending.transaction_number <= last_transaction_number)
         {
             self.metrics.commits.inc();
-            self.metrics.committed_items.inc_by(frozen.contents.changes.len() as u64);
-            self.last_commit_sequence = frozen.sequence;
-            frozen.contents.handle.set_outcome(Some(frozen.sequence));
+            self.metrics.committed_items.inc_by(pending.items.len() as u64);
+            self.last_commit_sequence = pending.sequence;
+            for frozen in self.items.frozen.iter().take_while(|frozen| frozen.sequence <= pending.sequence) {
+                frozen.contents.handle.set_outcome(Some(pending.sequence));
+            }
         }
     }
 
@@ -105,8 +136,9 @@ impl State {
             return None;
         }
         self.max_sequence += 1;
-        let frozen = FrozenTransaction { contents, sequence: self.max_sequence, time: self.time };
-        Some(self.items.frozen.insert(Arc::new(frozen)).clone())
+        let frozen = Arc::new(FrozenTransaction { contents, sequence: self.max_sequence, time: self.time });
+        self.items.frozen.push_back(frozen.clone());
+        Some(frozen)
     }
 }
 
@@ -138,6 +170,64 @@ struct WrittenData {
     writes: Option<Vec<SegmentWrite>>,
 }
 
+/// The transactions of one record, oldest first.
+struct Commit {
+    transactions: Vec<Arc<FrozenTransaction>>,
+    data: WrittenData,
+    failure_count: u32,
+}
+
+impl Commit {
+    fn new(transaction: Arc<FrozenTransaction>) -> Self {
+        Self { transactions: vec![transaction], data: WrittenData::default(), failure_count: 0 }
+    }
+
+    fn get_last_transaction(&self) -> &FrozenTransaction {
+        self.transactions.last().expect("a commit has a transaction")
+    }
+
+    /// The last change of each key, in key order.
+    fn list_changes(&self) -> Vec<(&Key, &Change)> {
+        let mut changes =
+            Vec::from_iter(self.transactions.iter().rev().flat_map(|frozen| &frozen.contents.changes));
+        if self.transactions.len() > 1 {
+            changes.sort_by_key(|(key, _)| *key);
+            changes.dedup_by_key(|(key, _)| *key);
+        }
+        changes
+    }
+
+    /// Whether `open` may be frozen before this commit has finished.
+    fn permits_pipelining(&self, open: &OpenTransaction) -> bool {
+        let is_small =
+            |transaction: &OpenTransaction| transaction.compute_size_bytes() <= MAX_PIPELINED_BYTES;
+        // An empty transaction is reported as committed when it is frozen, and only a published block can be released.
+        !open.changes.is_empty()
+            && is_small(open)
+            && is_small(&self.get_last_transaction().contents)
+            && !self.data.extents.iter().any(|(key, _)| open.changes.contains_key(key))
+    }
+}
+
+struct SentRecord {
+    items: Arc<[Item]>,
+    root: NodeRef,
+    log_bytes: u64,
+    sealed_segments: Vec<SegmentId>,
+    outcome: oneshot::Receiver<CommitOutcome>,
+}
+
+impl SentRecord {
+    async fn wait_for_outcome(&mut self) -> CommitOutcome {
+        (&mut self.outcome).await.expect("a pending record is discarded only after the commit task has ended")
+    }
+}
+
+struct Attempt {
+    commit: Commit,
+    record: Result<SentRecord, BlockError>,
+}
+
 struct Committer {
     shared: Arc<Shared>,
     log_writer: SegmentWriter,
@@ -161,7 +251,7 @@ pub(crate) async fn run_commits(shared: Arc<Shared>) {
     };
     loop {
         let transaction = wait_for_transaction(&shared).await;
-        Box::pin(committer.commit_transaction(&transaction)).await;
+        Box::pin(committer.commit_transactions(transaction)).await;
     }
 }
 
@@ -192,10 +282,28 @@ async fn wait_for_transaction(shared: &Shared) -> Arc<FrozenTransaction> {
     }
 }
 
-/// Encodes the changes of `transaction`, whose data blocks are `extents`.
-fn build_items(transaction: &FrozenTransaction, extents: &[(Key, BlockRef)]) -> Arc<[Item]> {
+/// Freezes the open transaction when its commit is requested and can be pipelined after `previous`.
+async fn wait_for_pipelined_transaction(shared: &Shared, previous: &Commit) -> Arc<FrozenTransaction> {
+    loop {
+        {
+            let mut state = shared.state.lock();
+            if state.items.open.is_commit_requested && previous.permits_pipelining(&state.items.open) {
+                shared.metrics.pipelined_commits.inc();
+                return state.freeze_transaction().expect("a pipelined transaction has changes");
+            }
+        }
+        shared.signals.commit_needed.notified().await;
+    }
+}
+
+/// Encodes `changes`, whose data blocks are `extents`.
+fn build_items(
+    changes: Vec<(&Key, &Change)>,
+    sequence: Sequence,
+    extents: &[(Key, BlockRef)],
+) -> Arc<[Item]> {
     let mut extents = extents.iter().peekable();
-    let items = transaction.contents.changes.iter().map(|(key, change)| {
+    let items = changes.into_iter().map(|(key, change)| {
         let value = match extents.next_if(|extent| extent.0 == *key) {
             Some((_, block)) => Some(DataValue::Extent(*block).encode()),
             None if key.kind() == Some(KeyKind::Data) => {
@@ -203,44 +311,107 @@ fn build_items(transaction: &FrozenTransaction, extents: &[(Key, BlockRef)]) -> 
             }
             None => change.value.clone(),
         };
-        Item { key: key.clone(), sequence: change.ctime.unwrap_or(transaction.sequence), value }
+        Item { key: key.clone(), sequence: change.ctime.unwrap_or(sequence), value }
     });
     items.collect()
 }
 
 impl Committer {
-    async fn commit_transaction(&mut self, transaction: &FrozenTransaction) {
-        let mut data = WrittenData::default();
-        let mut failure_count = 0u32;
-        loop {
-            match self.attempt_commit(transaction, &mut data).await {
-                Ok((CommitOutcome::Applied { .. }, items)) => {
-                    return self.finish_commit(transaction, &items, &data).await;
-                }
+    /// Commits `transaction` and those that are pipelined after it.
+    async fn commit_transactions(&mut self, transaction: Arc<FrozenTransaction>) {
+        if self.tree.is_some() && !self.can_extend_tree() {
+            self.abandon_tree();
+        }
+        let mut next = Some(self.start_attempt(Commit::new(transaction)).await);
+        while let Some(Attempt { mut commit, record }) = next.take() {
+            let result = match record {
+                Ok(record) => Ok(self.finish_attempt(&commit, record, &mut next).await),
+                Err(error) => Err(error),
+            };
+            match (result, &mut next) {
+                (Ok(CommitOutcome::Applied { .. }), _) => continue,
                 // The data blocks belong to no tree, so the next record can publish them as they are.
-                Ok((CommitOutcome::TreeFinalized, _)) => {}
-                failure => {
-                    data = WrittenData::default();
-                    self.abandon_segments();
-                    let error = match failure {
-                        Ok(_) => self.shared.blocks.refresh_map().await.err(),
-                        Err(error) => Some(error),
-                    };
-                    failure_count += 1;
-                    if failure_count > 1 {
-                        if failure_count.is_power_of_two() {
-                            tracing::warn!(
-                                ?error,
-                                failure_count,
-                                "commit failed or had a stale epoch; retrying"
+                (Ok(CommitOutcome::TreeFinalized), None) => {}
+                (failure, pipelined) => {
+                    if let Some(pipelined) = pipelined {
+                        if let Ok(record) = &mut pipelined.record {
+                            let outcome = record.wait_for_outcome().await;
+                            assert_eq!(
+                                Some(&outcome),
+                                failure.as_ref().ok(),
+                                "a pipelined record was not refused"
                             );
                         }
-                        self.shared.sleep_before_retry(failure_count).await;
+                        commit.transactions.append(&mut pipelined.commit.transactions);
                     }
+                    self.discard_attempt(&mut commit, failure.err()).await;
                 }
             }
             self.shared.metrics.commit_retries.inc();
             self.abandon_tree();
+            next = Some(self.start_attempt(commit).await);
+        }
+    }
+
+    fn can_extend_tree(&self) -> bool {
+        self.tree.is_some_and(|tree| {
+            Some(tree.id) > self.shared.state.lock().last_finalized_tree
+                && tree.written_bytes < self.shared.settings().log_tree_limit.as_u64()
+        })
+    }
+
+    /// Waits for the outcome of `record`, and finishes `commit` if it applies. May meanwhile start a `pipelined` attempt.
+    async fn finish_attempt(
+        &mut self,
+        commit: &Commit,
+        mut record: SentRecord,
+        pipelined: &mut Option<Attempt>,
+    ) -> CommitOutcome {
+        let shared = self.shared.clone();
+        let outcome = {
+            let mut finish = std::pin::pin!(async {
+                let outcome = record.wait_for_outcome().await;
+                if matches!(outcome, CommitOutcome::Applied { .. }) {
+                    finish_commit(&shared, commit, &record.items).await;
+                }
+                outcome
+            });
+            tokio::select! {
+                biased;
+                outcome = &mut finish => outcome,
+                transaction = wait_for_pipelined_transaction(&shared, commit), if self.can_extend_tree() => {
+                    let (outcome, attempt) = futures::join!(finish, self.start_attempt(Commit::new(transaction)));
+                    *pipelined = Some(attempt);
+                    outcome
+                }
+            }
+        };
+        if let CommitOutcome::Applied { tree_id } = outcome {
+            self.tree.get_or_insert(LogTree {
+                id: tree_id,
+                root: record.root,
+                written_bytes: record.log_bytes,
+            });
+            self.unsealed_segments.retain(|segment_id| !record.sealed_segments.contains(segment_id));
+        }
+        outcome
+    }
+
+    /// Discards every block of `commit` after a store's `error` or a refusal.
+    async fn discard_attempt(&mut self, commit: &mut Commit, error: Option<BlockError>) {
+        commit.data = WrittenData::default();
+        self.abandon_segments();
+        let error = match error {
+            None => self.shared.blocks.refresh_map().await.err(),
+            error => error,
+        };
+        commit.failure_count += 1;
+        let failure_count = commit.failure_count;
+        if failure_count > 1 {
+            if failure_count.is_power_of_two() {
+                tracing::warn!(?error, failure_count, "commit failed or had a stale epoch; retrying");
+            }
+            self.shared.sleep_before_retry(failure_count).await;
         }
     }
 
@@ -263,28 +434,26 @@ impl Committer {
         self.log_writer.abandon_writes();
     }
 
-    async fn attempt_commit(
-        &mut self,
-        transaction: &FrozenTransaction,
-        data: &mut WrittenData,
-    ) -> Result<(CommitOutcome, Arc<[Item]>), BlockError> {
+    async fn start_attempt(&mut self, mut commit: Commit) -> Attempt {
+        Attempt { record: self.write_and_send_record(&mut commit).await, commit }
+    }
+
+    async fn write_and_send_record(&mut self, commit: &mut Commit) -> Result<SentRecord, BlockError> {
         let shared = self.shared.clone();
         let settings = shared.settings();
+        let &FrozenTransaction { sequence, time, .. } = commit.get_last_transaction();
+        let mut data = std::mem::take(&mut commit.data);
+        let changes = commit.list_changes();
         if data.writes.is_none() {
-            for (key, change) in &transaction.contents.changes {
+            for &(key, change) in &changes {
                 if let Some(contents) = change.get_block_contents(key, settings) {
                     data.extents.push((key.clone(), self.data_writer.write_block(contents.clone()).await?));
                 }
             }
         }
+        let items = build_items(changes, sequence, &data.extents);
+        commit.data = data;
 
-        let last_finalized_tree = shared.state.lock().last_finalized_tree;
-        if self.tree.is_some_and(|tree| {
-            Some(tree.id) <= last_finalized_tree || tree.written_bytes >= settings.log_tree_limit.as_u64()
-        }) {
-            self.abandon_tree();
-        }
-        let items = build_items(transaction, &data.extents);
         let node_size_bytes = settings.log_node_size.as_u64() as usize;
         let options = TreeOptions { leaf_size_bytes: node_size_bytes, parent_size_bytes: node_size_bytes };
         let base_root = self.tree.map(|tree| tree.root);
@@ -294,65 +463,67 @@ impl Committer {
             futures::try_join!(self.log_writer.flush(), self.data_writer.flush())?;
 
         let log_bytes: u64 = log_writes.iter().map(|write| write.length_bytes).sum();
+        if let Some(tree) = &mut self.tree {
+            (tree.root, tree.written_bytes) = (root, tree.written_bytes + log_bytes);
+        }
         self.unsealed_segments.extend(self.log_writer.take_finished_segments());
         self.unsealed_segments.extend(self.data_writer.take_finished_segments());
         self.last_transaction_number += 1;
-        let record = CommitRecord {
-            transaction_number: self.last_transaction_number,
+        let transaction_number = self.last_transaction_number;
+        let released_blocks = commit.transactions.iter().flat_map(|frozen| &frozen.contents.released_blocks);
+        let message = ClientMessage::Commit(Box::new(CommitRecord {
+            transaction_number,
             base_tree: self.tree.map(|tree| tree.id),
             root,
-            sequence: transaction.sequence,
-            time: transaction.time,
+            sequence,
+            time,
             summary: CommitSummary::from_items(&items),
             log_writes,
-            data_writes: data.writes.get_or_insert(data_writes).clone(),
-            released_blocks: transaction.contents.released_blocks.clone(),
+            data_writes: commit.data.writes.get_or_insert(data_writes).clone(),
+            released_blocks: released_blocks.copied().collect(),
             sealed_segments: self.unsealed_segments.clone(),
-        };
-        let outcome = send_record(&mut shared.state.lock(), record, items.clone());
-        let outcome =
-            outcome.await.expect("a pending record is discarded only after the commit task has ended");
-        if let CommitOutcome::Applied { tree_id } = outcome {
-            let written_bytes = self.tree.map_or(0, |tree| tree.written_bytes) + log_bytes;
-            self.tree = Some(LogTree { id: tree_id, root, written_bytes });
-            self.unsealed_segments.clear();
-        }
-        Ok((outcome, items))
-    }
-
-    async fn finish_commit(&mut self, transaction: &FrozenTransaction, items: &[Item], data: &WrittenData) {
-        let changes = &transaction.contents.changes;
-        for (key, block) in &data.extents {
-            self.shared.data.insert(block.id, changes[key].value.clone().expect("an extent has contents"));
-        }
-        for (batch_index, batch) in items.chunks(CACHE_BATCH_ITEMS).enumerate() {
-            if batch_index > 0 {
-                tokio::task::yield_now().await;
-            }
-            let state = &mut *self.shared.state.lock();
-            batch.iter().for_each(|item| state.items.insert_committed_item(item, state.tick));
-            state.evict_cache_entries();
-        }
-        let mut state = self.shared.state.lock();
-        state.items.finish_commit(&data.extents);
-        state.last_commit_tick = state.advance_tick();
-        state.finish_early_releases();
+        }));
+        let (outcome_sender, outcome) = oneshot::channel();
+        let mut state = shared.state.lock();
+        state.send(&message);
+        state.pending_records.push(PendingRecord {
+            message,
+            transaction_number,
+            first_sequence: commit.transactions[0].sequence,
+            sequence,
+            items: items.clone(),
+            outcome: None,
+            outcome_sender,
+        });
         state.answer_revocations();
-        state.expire_deleted_names(changes);
-        state.return_credit(transaction.contents.credit);
+        Ok(SentRecord { items, root, log_bytes, sealed_segments: self.unsealed_segments.clone(), outcome })
     }
 }
 
-fn send_record(
-    state: &mut State,
-    record: CommitRecord,
-    items: Arc<[Item]>,
-) -> oneshot::Receiver<CommitOutcome> {
-    let (outcome, receiver) = oneshot::channel();
-    let transaction_number = record.transaction_number;
-    let message = ClientMessage::Commit(Box::new(record));
-    state.send(&message);
-    state.pending_record = Some(PendingRecord { message, transaction_number, items, outcome });
+async fn finish_commit(shared: &Shared, commit: &Commit, items: &[Item]) {
+    let Commit { transactions, data, .. } = commit;
+    for (key, block) in &data.extents {
+        let change = transactions.iter().rev().find_map(|frozen| frozen.contents.changes.get(key));
+        shared.data.insert(
+            block.id,
+            change.and_then(|change| change.value.clone()).expect("an extent has contents"),
+        );
+    }
+    for (batch_index, batch) in items.chunks(CACHE_BATCH_ITEMS).enumerate() {
+        if batch_index > 0 {
+            tokio::task::yield_now().await;
+        }
+        let state = &mut *shared.state.lock();
+        batch.iter().for_each(|item| state.items.insert_committed_item(item, state.tick));
+        state.evict_cache_entries();
+    }
+    let mut state = shared.state.lock();
+    state.items.finish_commit(transactions.len(), &data.extents);
+    state.last_commit_tick = state.advance_tick();
+    state.finish_early_releases(commit.get_last_transaction().sequence);
     state.answer_revocations();
-    receiver
+    for transaction in transactions {
+        state.expire_deleted_names(&transaction.contents.changes);
+        state.return_credit(transaction.contents.credit);
+    }
 }

@@ -140,7 +140,7 @@ impl State {
         let mut held = self.credit.available;
         add_credit(&mut held, self.credit.committed);
         add_credit(&mut held, self.items.open.credit);
-        if let Some(frozen) = &self.items.frozen {
+        for frozen in &self.items.frozen {
             add_credit(&mut held, frozen.contents.credit);
         }
         held

@@ -16,6 +16,7 @@ pub(crate) struct ClientMetrics {
     pub scans: Counter,
     pub snapshot_scans: Counter,
     pub commits: Counter,
+    pub pipelined_commits: Counter,
     pub committed_items: Counter,
     pub commit_retries: Counter,
     pub streams: Counter,
@@ -50,6 +51,10 @@ impl ClientMetrics {
                 "Listings read from many log trees without pinning their lock",
             ),
             commits: register("client_commits", "Transactions committed"),
+            pipelined_commits: register(
+                "client_pipelined_commits",
+                "Commits started before the outcome of the previous one",
+            ),
             committed_items: register("client_committed_items", "Items committed, delete markers included"),
             commit_retries: register("client_commit_retries", "Commit attempts that failed or were refused"),
             streams: register("client_streams", "Session streams opened"),

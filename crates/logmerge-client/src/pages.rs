@@ -76,8 +76,7 @@ impl State {
     /// Called before each lease renewal. The writeback of a large mapping can outlast a revocation's deadline. A
     /// client that cannot commit gets no extension, so it is still fenced.
     pub fn extend_revocations(&mut self) {
-        let commit_start_time =
-            self.items.frozen.as_ref().and_then(|frozen| frozen.contents.first_write_time);
+        let commit_start_time = self.items.frozen.front().and_then(|frozen| frozen.contents.first_write_time);
         let can_commit = commit_start_time
             .is_none_or(|time| self.get_monotonic_time() < time + self.environment.settings.lease);
         if std::mem::take(&mut self.is_writing_back) && can_commit {

@@ -151,7 +151,7 @@ pub(crate) async fn run_session(shared: Arc<Shared>, mut connection: LeaderConne
         let lost_advisory_locks = {
             let mut state = shared.state.lock();
             let client_id = state.client_id;
-            state.confirm_applied_record(last_applied_transaction);
+            state.confirm_applied_records(last_applied_transaction);
             let lost_advisory_locks = state.reset_registration();
             if state.lifecycle != Lifecycle::Running {
                 return state.advance_lifecycle(Lifecycle::Closed);

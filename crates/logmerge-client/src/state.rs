@@ -108,7 +108,8 @@ pub(crate) struct State {
     /// The operations that have been blocked and have not finished.
     pub operations: HashMap<OperationId, OperationContext>,
     pub sequential_reads: SequentialReads,
-    pub pending_record: Option<PendingRecord>,
+    /// At most two, oldest first.
+    pub pending_records: Vec<PendingRecord>,
     /// The tick at which the last committed transaction had moved to the item cache.
     pub last_commit_tick: u64,
     pub last_finalized_tree: Option<TreeId>,
@@ -156,7 +157,7 @@ impl State {
             advisory_locks: Vec::new(),
             operations: HashMap::default(),
             sequential_reads: SequentialReads::default(),
-            pending_record: None,
+            pending_records: Vec::new(),
             last_commit_tick: 0,
             last_finalized_tree: None,
             stream: None,
@@ -183,8 +184,8 @@ impl State {
         };
         let Self { items: Items { open, frozen, .. }, advisory_locks, .. } =
             std::mem::replace(self, rejoining);
-        if let Some(frozen) = frozen {
-            frozen.contents.handle.set_outcome(None);
+        for transaction in frozen {
+            transaction.contents.handle.set_outcome(None);
         }
         open.handle.set_outcome(open.first_write_time.is_none().then_some(self.last_commit_sequence));
         advisory_locks

@@ -55,7 +55,7 @@ impl State {
         });
         let report = ClientReport {
             locks: self.locks.iter_held(&KeyRange::for_all_keys()).collect(),
-            released: self.early_releases.released.clone(),
+            released: self.early_releases.list_released_locks(),
             open_inodes: self.open_inodes.to_vec(),
             watched_inodes: self.report_all_size_watches(),
             advisory_locks: self.advisory_locks.clone(),
@@ -66,7 +66,7 @@ impl State {
         let stream_number = self.advance_tick();
         self.send(&ClientMessage::Open { client_id: self.client_id, stream_number, name, report });
         self.resynchronize_changed_inodes();
-        if let Some(pending) = &self.pending_record {
+        for pending in &self.pending_records {
             self.send(&pending.message);
         }
         self.repeat_early_releases();

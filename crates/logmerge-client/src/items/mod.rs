@@ -1,17 +1,18 @@
 //! The items that the client knows, in layers. From the newest: the running operation's writes, the open
-//! transaction, the frozen transaction, the cache of committed items, and the views. Nothing here does I/O.
+//! transaction, the frozen transactions, the cache of committed items, and the views. Nothing here does I/O.
 
 mod committed;
 mod transaction;
 mod views;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use committed::CommittedCache;
 use logmerge_format::{
     BlockRef, DataValue, DirectoryTimeValue, FixedValue, Item, Key, KeyKind, KeyRange, MAX_KEY_BYTES,
+    Sequence,
 };
 use logmerge_rpc::messages::{Credit, ItemRange};
 use logmerge_runtime::Settings;
@@ -58,7 +59,8 @@ pub(crate) fn choose_newer_time(committed: Option<Bytes>, written: Option<Bytes>
 
 pub(crate) struct Items {
     pub open: OpenTransaction,
-    pub frozen: Option<Arc<FrozenTransaction>>,
+    /// At most two, oldest first.
+    pub frozen: VecDeque<Arc<FrozenTransaction>>,
     committed: CommittedCache,
     pub views: ViewCache,
 }
@@ -69,14 +71,16 @@ impl Items {
         let view_bytes = capacity_bytes / VIEW_CACHE_DIVISOR;
         Self {
             open: OpenTransaction::default(),
-            frozen: None,
+            frozen: VecDeque::new(),
             committed: CommittedCache::new(capacity_bytes - view_bytes),
             views: ViewCache::new(view_bytes),
         }
     }
 
     fn iter_transactions(&self) -> impl Iterator<Item = &Changes> {
-        [&self.open.changes].into_iter().chain(self.frozen.as_ref().map(|frozen| &frozen.contents.changes))
+        [&self.open.changes]
+            .into_iter()
+            .chain(self.frozen.iter().rev().map(|frozen| &frozen.contents.changes))
     }
 
     pub fn get_uncommitted(&self, key: &Key) -> Option<&Change> {
@@ -106,7 +110,7 @@ impl Items {
         tick: u64,
     ) -> Result<Vec<(Key, Value)>, Key> {
         let layers = [writes].into_iter().chain(self.iter_transactions());
-        let mut layers: SmallVec<[_; 3]> =
+        let mut layers: SmallVec<[_; 4]> =
             layers.map(|changes| changes.range::<Key, _>(&range.start..&range.end).peekable()).collect();
         let mut committed = self.committed.iter_range(range, tick).peekable();
         let mut items = Vec::new();
@@ -173,6 +177,14 @@ impl Items {
         has_changes(&self.open.changes, range)
     }
 
+    /// The sequences of the frozen transactions that change an item which `range` protects.
+    pub fn iter_frozen_sequences(&self, range: &KeyRange) -> impl Iterator<Item = Sequence> {
+        self.frozen
+            .iter()
+            .filter(|frozen| has_changes(&frozen.contents.changes, range))
+            .map(|frozen| frozen.sequence)
+    }
+
     pub fn has_uncommitted_changes(&self, range: &KeyRange) -> bool {
         self.iter_transactions().any(|changes| has_changes(changes, range))
     }
@@ -187,7 +199,7 @@ impl Items {
         settings: &Settings,
         tick: u64,
     ) {
-        let get_frozen = || self.frozen.as_ref().and_then(|frozen| frozen.contents.changes.get(&key));
+        let get_frozen = || self.frozen.iter().rev().find_map(|frozen| frozen.contents.changes.get(&key));
         // `finish_commit` releases the blocks of the frozen transaction, which have no ids yet.
         if key.kind() == Some(KeyKind::Data) && self.get_uncommitted(&key).is_none() {
             let previous = self.committed.get(&key, tick).expect("a chunk is looked up before it is written");
@@ -215,7 +227,7 @@ impl Items {
         }
     }
 
-    /// Caches an item of the frozen transaction, whose commit has applied.
+    /// Caches an item of a frozen transaction, whose commit has applied.
     pub fn insert_committed_item(&mut self, Item { key, value, .. }: &Item, tick: u64) {
         let mut value = value.clone();
         if key.kind() == Some(KeyKind::DirectoryTime) {
@@ -228,11 +240,12 @@ impl Items {
         self.committed.insert_written_item(key, value, tick);
     }
 
-    /// Removes the frozen transaction, whose items are cached and which wrote the data blocks `extents`.
-    pub fn finish_commit(&mut self, extents: &[(Key, BlockRef)]) {
+    /// Removes the oldest `transaction_count` frozen transactions, whose items are cached and which wrote the data blocks
+    /// `extents`. No other frozen transaction replaces those.
+    pub fn finish_commit(&mut self, transaction_count: usize, extents: &[(Key, BlockRef)]) {
         let replaced = extents.iter().filter(|(key, _)| self.open.changes.contains_key(key));
         self.open.released_blocks.extend(replaced.map(|(_, block)| *block));
-        self.frozen = None;
+        self.frozen.drain(..transaction_count);
     }
 
     pub fn insert_loaded_item(&mut self, key: Key, value: Option<Bytes>, tick: u64) {

@@ -106,13 +106,16 @@ pub(crate) struct OpenTransaction {
 }
 
 impl OpenTransaction {
+    pub fn compute_size_bytes(&self) -> u64 {
+        self.credit.iter().sum::<u64>() + self.changes.len() as u64 * CHANGE_OVERHEAD_BYTES
+    }
+
     pub fn is_full(&self, settings: &Settings) -> bool {
-        let size_bytes = self.credit.iter().sum::<u64>() + self.changes.len() as u64 * CHANGE_OVERHEAD_BYTES;
-        size_bytes > settings.dirty_limit.as_u64()
+        self.compute_size_bytes() > settings.dirty_limit.as_u64()
     }
 }
 
-/// The transaction whose commit is in flight.
+/// A transaction whose commit is in flight.
 pub(crate) struct FrozenTransaction {
     pub contents: OpenTransaction,
     pub sequence: Sequence,

@@ -24,7 +24,7 @@ impl State {
         let is_recent =
             self.items.get_uncommitted(&key).is_some_and(|change| change.ctime > Some(window_start));
         // The commit record withdraws this answer, so it must follow it.
-        let is_unsent = self.pending_record.is_none() || self.items.has_open_changes(&KeyRange::for_key(key));
+        let is_unsent = self.has_unsent_changes(&KeyRange::for_key(key));
         self.send(&ClientMessage::WriterProbed { directory, is_writing: is_recent && is_unsent });
     }
 }

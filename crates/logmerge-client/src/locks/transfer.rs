@@ -265,7 +265,7 @@ impl State {
         value.is_some_and(|value| value.mode >> 12 == u32::from(DIRECTORY_FILE_TYPE))
     }
 
-    /// Adds the cached items to `offers`. The readable ones have no changes but those of the pending record.
+    /// Adds the cached items to `offers`. The readable ones have no changes but those of pending records.
     pub(super) fn build_transfers(&mut self, offers: &[Offer]) -> Vec<Transfer> {
         let mut remaining_bytes = MAX_TRANSFER_BYTES;
         let to_transfer = |(range, mode): &Offer| {

@@ -58,7 +58,7 @@ async fn churn_stays_within_its_costs() {
     let costs = harness.measure_units("churn", 12, FILE_INTERVAL * 20, FILE_COUNT, run_directory).await;
     costs.assert_at_most(&[
         ("leader_packets", 3.0),
-        ("client_lock_requests", 0.59),
+        ("client_lock_requests", 0.57),
         ("client_commits", 0.2),
         ("store_read_blocks", 1.0),
     ]);

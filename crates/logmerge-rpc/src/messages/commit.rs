@@ -5,7 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use super::SegmentWrite;
 
-/// A client has one record outstanding, and resends it unchanged until it has an outcome.
+/// A client resends a record unchanged until it has an outcome. It may meanwhile send one more, if both have the same
+/// `base_tree`. That one is refused if the first is.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CommitRecord {
     /// Starts at 1 for each client id. A refused record also consumes its number.

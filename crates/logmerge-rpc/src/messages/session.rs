@@ -277,7 +277,7 @@ impl InodeSet {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ClientReport {
     pub locks: Vec<(KeyRange, LockMode)>,
-    pub released: ReleasedLocks,
+    pub released: Vec<ReleasedLocks>,
     pub open_inodes: Vec<InodeNumber>,
     /// See `WatchSize`.
     pub watched_inodes: Vec<InodeNumber>,

@@ -190,10 +190,11 @@ impl SoftState {
         let lock_stream = Arc::new(LockStream::new(client_id, &outgoing));
         client.lock_stream.replace(lock_stream.clone()).inspect(|previous| previous.close());
         // Checked only now, since until it was closed the previous stream could pass these locks on.
-        if !report.released.locks.is_empty()
-            && get_last_applied_transaction() < report.released.transaction_number
-        {
-            report.locks.append(&mut report.released.locks);
+        if !report.released.is_empty() {
+            let last_applied = get_last_applied_transaction();
+            let restored =
+                report.released.drain(..).filter(|released| last_applied < released.transaction_number);
+            report.locks.extend(restored.flat_map(|released| released.locks));
         }
         client.outgoing = Some(outgoing);
         client.deferred.clear();

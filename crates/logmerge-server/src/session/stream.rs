@@ -174,6 +174,9 @@ impl<'a> Stream<'a> {
             tokio::select! {
                 biased;
                 Some(reply) = self.replies.next() => {
+                    if let Ok(ServerMessage::Committed { transaction_number, outcome }) = reply {
+                        self.held_releases.record_outcome(transaction_number, outcome);
+                    }
                     let is_refused =
                         matches!(reply, Ok(ServerMessage::Committed { outcome: CommitOutcome::TreeFinalized, .. }));
                     self.sender.send(&reply?)?;

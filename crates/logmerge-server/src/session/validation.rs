@@ -68,7 +68,7 @@ pub(super) fn validate_message(message: &ClientMessage) -> Result<(), String> {
             report
                 .locks
                 .iter()
-                .chain(&report.released.locks)
+                .chain(report.released.iter().flat_map(|released| &released.locks))
                 .try_for_each(|(range, _)| check_range(range))?;
             report.advisory_locks.iter().try_for_each(check_advisory_lock)?;
             report.credit.iter().try_for_each(check_credit)

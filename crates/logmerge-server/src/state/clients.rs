@@ -1,7 +1,7 @@
 //! Client registration, fencing and commits.
 //!
 //! A record applies only if its client is registered and its transaction number is the previous one plus one.
-//! A repeat of the previous record returns the stored outcome (I5).
+//! A client has at most two records outstanding, and a repeat of either returns its outcome (I5).
 
 use std::sync::Arc;
 
@@ -161,7 +161,15 @@ impl ClusterState {
         client_id: ClientId,
         record: &CommitRecord,
     ) -> Result<CommitOutcome, String> {
-        let last_outcome = self.clients.registered[&client_id].last_outcome;
+        let Client { last_outcome, last_applied_transaction, .. } = self.clients.registered[&client_id];
+        // The first of two outstanding records. If it was refused, the second has the same outcome.
+        if let (Some((number, outcome)), Some(tree_id)) = (last_outcome, record.base_tree)
+            && record.transaction_number > 0
+            && record.transaction_number == number - 1
+        {
+            let is_applied = record.transaction_number <= last_applied_transaction;
+            return Ok(if is_applied { CommitOutcome::Applied { tree_id } } else { outcome });
+        }
         let expected_number = match last_outcome {
             Some((number, outcome)) if number == record.transaction_number => return Ok(outcome),
             Some((number, _)) => number + 1,
@@ -173,7 +181,15 @@ impl ClusterState {
                 record.transaction_number
             ));
         }
-        let mut outcome = self.check_commit(client_id, record)?;
+        let mut outcome = match last_outcome {
+            // The record was built on the root of the refused one.
+            Some((_, refusal @ (CommitOutcome::TreeFinalized | CommitOutcome::StaleEpoch)))
+                if record.base_tree.is_some() =>
+            {
+                refusal
+            }
+            _ => self.check_commit(client_id, record)?,
+        };
         if matches!(outcome, CommitOutcome::Applied { .. })
             && self.enforce_cut_limit(record)
             && record.base_tree.is_some()

@@ -60,6 +60,35 @@ fn repeated_record_applies_once() {
 }
 
 #[test]
+fn both_outstanding_records_can_be_repeated() {
+    let (applied, refused) = (build_applied_output(1), Output::Committed(CommitOutcome::TreeFinalized));
+    for cut_index in 0..3 {
+        let (mut state, first) = create_state();
+        let records = [first, state.build_record(3, Some(TreeId(1)), build_root(SegmentId(0), 2))];
+        for (index, record) in records.iter().chain(&records).enumerate() {
+            if index == cut_index {
+                state.apply_next_command(Command::MakeCut);
+            }
+            let expected = if index % 2 < cut_index { &applied } else { &refused };
+            assert_eq!(commit_record(&mut state, record.clone()), *expected);
+        }
+        assert_eq!(state.commit_count(), 1 + cut_index as u64);
+    }
+}
+
+#[test]
+fn record_built_on_a_refused_one_is_refused() {
+    let (mut state, first) = create_state();
+    state.apply_next_command(Command::RegisterStore(build_store(1, 1 << 30)));
+    // Its own block has the current epoch, and is the first of its segment.
+    let second = state.build_record(3, Some(TreeId(1)), build_root(SegmentId(2), 0));
+    for record in [first.clone(), second, first] {
+        assert_deduplicated(&mut state, record, Output::Committed(CommitOutcome::StaleEpoch));
+    }
+    assert_eq!(state.get_last_applied_transaction(CLIENT), 1);
+}
+
+#[test]
 fn oldest_batch_is_sealed_at_the_limit_and_a_write_to_it_is_refused() {
     let (mut state, record) = create_state();
     for _ in 0..MAX_OPEN_BATCHES {

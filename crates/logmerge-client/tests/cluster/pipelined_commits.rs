@@ -1,0 +1,92 @@
+//! Faults while two commit records of one client are outstanding.
+
+use logmerge_client::{TransactionHandle, TransactionStatus};
+use tokio::time::sleep;
+
+use super::*;
+
+/// Larger than `inline_data_limit`.
+const CONTENTS: Bytes = Bytes::from_static(&[7; 20_000]);
+
+/// Two other clients each take one uncommitted file of a writer, 20 ms apart, and overwrite its inode. Runs that with
+/// `inject_fault` at each of several times, and returns the sum of the writer's counter `counter_name` over the runs
+/// that pipelined a commit.
+async fn take_files_during_fault(
+    counter_name: &'static str,
+    inject_fault: impl AsyncFn(&TestCluster),
+) -> u64 {
+    let mut counter_sum = 0;
+    for fault_millis in (0..72).step_by(6) {
+        let (cluster, [writer, first, second]) = start_cluster(Settings::default()).await;
+        let inodes = [create_inode(&writer).await, create_inode(&writer).await];
+        run_operation(&writer, |operation| operation.write_chunk(inodes[1], 0, vec![1; 20_000].into())).await;
+        writer.commit().await.unwrap();
+        cluster.network().set_latency(Duration::from_millis(5)..=Duration::from_millis(5));
+        let take_file = async |client: &Client, inode, delay_millis| -> TransactionHandle {
+            sleep(Duration::from_millis(delay_millis)).await;
+            let handle = run_operation(&writer, |operation| {
+                operation.put(Key::for_inode(inode), "written".into())?;
+                operation.write_chunk(inode, 0, CONTENTS).map(|()| operation.get_transaction())
+            });
+            let handle = handle.await;
+            put_item(client, &Key::for_inode(inode), "newer").await;
+            handle
+        };
+        let (first_handle, second_handle, ()) =
+            tokio::join!(take_file(&first, inodes[0], 0), take_file(&second, inodes[1], 20), async {
+                sleep(Duration::from_millis(fault_millis)).await;
+                inject_fault(&cluster).await;
+            });
+        for (inode, handle, client) in [(inodes[0], first_handle, first), (inodes[1], second_handle, second)]
+        {
+            let is_committed = handle.wait_for_commit().await.is_ok();
+            assert!(handle.get_status() != TransactionStatus::Lost || counter_name == "client_fences");
+            let contents = run_operation(&client, |operation| operation.read_chunk(inode, 0)).await;
+            assert_eq!(contents == Some(CONTENTS), is_committed, "fault_millis={fault_millis}");
+            assert_eq!(get_item(&writer, &Key::for_inode(inode)).await.unwrap(), "newer");
+            run_operation(&writer, |operation| operation.delete(Key::for_data(inode, 0))).await;
+        }
+        writer.close().await.unwrap();
+        assert_no_leaked_blocks(&cluster).await;
+        if get_counter(&writer, "client_pipelined_commits") > 0 {
+            counter_sum += get_counter(&writer, counter_name);
+        }
+    }
+    counter_sum
+}
+
+#[tokio::test(start_paused = true)]
+async fn both_records_are_repeated_on_a_new_stream() {
+    let break_stream = async |cluster: &TestCluster| cluster.network().reset_connections("client-0");
+    assert!(take_files_during_fault("client_streams", break_stream).await >= 8);
+}
+
+#[tokio::test(start_paused = true)]
+async fn both_transactions_are_rewritten_after_a_cut() {
+    let make_cut = async |cluster: &TestCluster| _ = cluster.finalize_trees().await;
+    assert!(take_files_during_fault("client_commit_retries", make_cut).await >= 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn both_transactions_are_rewritten_after_a_store_restart() {
+    let raise_epoch = async |cluster: &TestCluster| {
+        (0..3).for_each(|index| {
+            cluster.network().partition_one_way("client-0", &NodeId::Server(index).to_host())
+        });
+        sleep(Duration::from_millis(50)).await;
+        cluster.restart_node(NodeId::Store(0)).await;
+        sleep(Duration::from_millis(300)).await;
+        cluster.network().heal_partitions();
+    };
+    assert!(take_files_during_fault("client_commit_retries", raise_epoch).await >= 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn fenced_writer_learns_which_records_applied() {
+    let isolate_writer = async |cluster: &TestCluster| {
+        cluster.network().isolate_host("client-0");
+        sleep(Settings::default().lease * 3).await;
+        cluster.network().heal_partitions();
+    };
+    assert!(take_files_during_fault("client_fences", isolate_writer).await >= 2);
+}
