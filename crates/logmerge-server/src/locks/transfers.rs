@@ -18,7 +18,10 @@ use quick_cache::{OptionsBuilder, Weighter};
 
 use super::partition::LockedPartitions;
 
-const CACHE_BYTES: u64 = 32 << 20;
+/// `churn` at 40,000 files a second offers about 4.5 MB a second, and a directory is lent for 16 s.
+const CACHE_BYTES: u64 = 128 << 20;
+/// The share for offers that have been used. Most are soon stale, so the default of 97% would evict each new offer early.
+const HOT_CACHE_SHARE: f64 = 0.1;
 /// Fixed, since the default depends on the machine and a simulation must not.
 const CACHE_SHARD_COUNT: usize = 64;
 const MAX_KEPT_LOCKS: usize = 512;
@@ -85,7 +88,11 @@ impl TransferCache {
     const MAX_LOAN_COUNT: u64 = 8;
 
     pub fn new() -> Self {
-        let options = OptionsBuilder::new().weight_capacity(CACHE_BYTES).shards(CACHE_SHARD_COUNT).build();
+        let options = OptionsBuilder::new()
+            .weight_capacity(CACHE_BYTES)
+            .hot_allocation(HOT_CACHE_SHARE)
+            .shards(CACHE_SHARD_COUNT)
+            .build();
         let options = options.expect("the capacity is set");
         Self {
             shared_offers: Cache::with_options(
@@ -163,5 +170,29 @@ impl TransferCache {
         output.extend(current.cloned());
         let is_loan = offer.grant_count.fetch_add(1, Ordering::Relaxed) < Self::MAX_LOAN_COUNT;
         is_loan.then_some(Loan { writer: offer.writer })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn full_cache_keeps_the_newest_offers() {
+        const OFFER_BYTES: u64 = 4096;
+        let (cache, offer_count) = (TransferCache::new(), 2 * CACHE_BYTES / OFFER_BYTES);
+        let get_range = |index| KeyRange::for_attributes(InodeNumber(index));
+        for range in (0..offer_count).map(get_range) {
+            let items = vec![(range.start.clone(), [0; OFFER_BYTES as usize].as_slice().into())];
+            let contents = vec![ItemRange { keys: range.clone(), items }];
+            cache.insert_offer(
+                range.clone(),
+                1,
+                None,
+                vec![Transfer { range, mode: LockMode::Shared, contents }],
+            );
+        }
+        let newest = (offer_count * 3 / 4..offer_count).map(get_range);
+        assert_eq!(newest.filter(|range| !cache.shared_offers.contains_key(range)).count(), 0);
     }
 }
