@@ -64,11 +64,15 @@ impl Client {
         if is_upgrade { self.release_advisory_lock(lock).await } else { Ok(()) }
     }
 
-    /// Sends nothing if the owner holds no lock in the range.
+    /// Sends nothing if the owner holds no lock in the range, once the requests of its dropped futures are answered.
     pub async fn release_advisory_lock(&self, lock: AdvisoryLock) -> Result<(), ClientError> {
         let is_affected = |held: &AdvisoryLock| held.owner == lock.owner && held.overlaps(&lock);
-        let is_held = self.shared.state.lock().advisory_locks.iter().any(is_affected);
-        if is_held {
+        let is_abandoned = |request: &PendingRequest| matches!(request, PendingRequest::Advisory(_, requested, reply) if reply.is_closed() && is_affected(requested));
+        let is_held = self.shared.wait_until(|state| {
+            let is_known = !state.stream.iter().any(|stream| stream.requests.values().any(is_abandoned));
+            is_known.then(|| state.advisory_locks.iter().any(is_affected))
+        });
+        if is_held.await? {
             self.apply_advisory_action(AdvisoryAction::Unlock, lock).await?;
         }
         Ok(())

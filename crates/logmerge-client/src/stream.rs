@@ -163,7 +163,9 @@ impl State {
                     if conflict.is_none() {
                         action.apply_to(&mut self.advisory_locks, lock);
                     }
-                    reply.send(conflict).ok();
+                    if reply.send(conflict).is_err() {
+                        self.signals.state_changed.notify_waiters();
+                    }
                 }
             }
             ServerMessage::Segments { request_id, batch } => {

@@ -195,6 +195,15 @@ impl FileDescription {
     }
 }
 
+/// Registers a lock holder when it is dropped.
+struct RegistrationGuard<'a>(&'a FileDescription, LockOwner);
+
+impl Drop for RegistrationGuard<'_> {
+    fn drop(&mut self) {
+        self.0.register_holder(self.1);
+    }
+}
+
 impl File {
     fn build_lock_request(&self, lock: FileLock) -> Result<AdvisoryLock> {
         self.check_usable()?;
@@ -223,14 +232,13 @@ impl File {
         ensure(self.run_as_holder(lock.owner, acquire).await?, libc::EINTR)
     }
 
-    /// Registers `owner` before `acquire`, for a fence just after the grant, and again after it, because a
+    /// Registers `owner` before `acquire`, for a fence just after the grant, and again when it ends or is dropped, because a
     /// concurrent `close_descriptor` removes the registration.
     async fn run_as_holder<T>(&self, owner: LockOwner, acquire: impl Future<Output = T>) -> T {
         self.description.wait_for_previous_owner(owner).await;
         self.description.register_holder(owner);
-        let output = acquire.await;
-        self.description.register_holder(owner);
-        output
+        let _guard = RegistrationGuard(&self.description, owner);
+        acquire.await
     }
 
     /// `F_UNLCK`: releases the byte range of `lock`.

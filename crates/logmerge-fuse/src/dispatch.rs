@@ -58,15 +58,15 @@ implement_error_reply! {
 pub enum SignalPolicy {
     /// A fatal signal drops the request. Programs do not expect `EINTR` from a disk file system.
     AbortIfFatal,
-    /// Any signal cancels the token, and the request decides how to end.
+    /// Like `AbortIfFatal`. Any other signal cancels the token, and the request decides how to end.
     Notify(CancellationToken),
     Ignore,
 }
 
 struct PendingRequest {
     thread_id: u32,
-    requires_fatal_signal: bool,
-    token: CancellationToken,
+    policy: SignalPolicy,
+    abort_token: CancellationToken,
 }
 
 pub struct MountState {
@@ -179,10 +179,15 @@ impl MountState {
     pub fn interrupt_request(&self, request_id: RequestId) -> Result<(), Errno> {
         let pending_requests = self.pending_requests.lock();
         let Some(request) = pending_requests.get(&request_id) else { return Ok(()) };
-        if request.requires_fatal_signal && !ThreadStatus::read(request.thread_id).has_fatal_signal() {
+        match &request.policy {
+            SignalPolicy::AbortIfFatal => {}
+            SignalPolicy::Notify(token) => token.cancel(),
+            SignalPolicy::Ignore => return Ok(()),
+        }
+        if !ThreadStatus::read(request.thread_id).has_fatal_signal() {
             return Err(Errno::EAGAIN);
         }
-        request.token.cancel();
+        request.abort_token.cancel();
         Ok(())
     }
 }
@@ -253,19 +258,15 @@ impl Adapter {
         }
 
         state.deferred_counter.inc();
-        let (requires_fatal_signal, token) = match policy {
-            SignalPolicy::AbortIfFatal => (true, CancellationToken::new()),
-            SignalPolicy::Notify(token) => (false, token),
-            SignalPolicy::Ignore => (false, CancellationToken::new()),
-        };
-        let pending_request = PendingRequest { thread_id, requires_fatal_signal, token: token.clone() };
+        let abort_token = CancellationToken::new();
+        let pending_request = PendingRequest { thread_id, policy, abort_token: abort_token.clone() };
         state.pending_requests.lock().insert(request_id, pending_request);
         let state = state.clone();
         spawn_when_woken(async move {
             let result = tokio::select! {
                 biased;
                 result = future => result,
-                () = token.cancelled(), if requires_fatal_signal => Err(Error::from_errno(libc::EINTR)),
+                () = abort_token.cancelled() => Err(Error::from_errno(libc::EINTR)),
             };
             finish(&state, result);
             state.pending_requests.lock().remove(&request_id);

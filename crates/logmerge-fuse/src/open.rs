@@ -14,7 +14,7 @@ use rustix::thread::CapabilitySet;
 use crate::dispatch::Context;
 use crate::kernel_size::{SizeHandle, UNBOUNDED_BYTES};
 use crate::page_cache::MappableHandle;
-use crate::process::ThreadStatus;
+use crate::process::{ThreadStatus, wait_until_exiting};
 
 pub struct OpenFile {
     file: File,
@@ -205,6 +205,22 @@ impl Context {
             self.drop_outdated_padding(file.inode(), attributes.size_bytes).await;
         }
         Ok((attributes, self.register_file(file, flags, true).await?))
+    }
+
+    /// Releases the `fcntl` locks of `owner`. If that is slow and the caller has been killed, it finishes in the background.
+    pub async fn flush_file(&self, handle: FileHandle, owner: logmerge_fs::LockOwner) -> Result<()> {
+        let file = self.get_file(handle)?;
+        let mut release =
+            Box::pin(async move { file.close_descriptor(owner).await.and(file.check_usable()) });
+        let probe_interval = self.file_system.environment().settings.lease / 20;
+        tokio::select! {
+            biased;
+            result = &mut release => result,
+            () = wait_until_exiting(self.thread_id(), probe_interval) => {
+                tokio::spawn(release);
+                Err(Error::from_errno(libc::EINTR))
+            }
+        }
     }
 
     pub async fn close_file(&self, handle: FileHandle) -> Result<()> {

@@ -52,6 +52,21 @@ pub fn identify_sleep(thread_id: u32) -> Option<u64> {
     })
 }
 
+/// Probes at each `interval` until the thread is exiting or has a fatal signal. An exiting thread sends no INTERRUPT.
+pub async fn wait_until_exiting(thread_id: u32, interval: Duration) {
+    let is_exiting = move || {
+        let flags = || ThreadStatistics::read(thread_id).get_field(9)?.parse::<u32>().ok();
+        ThreadStatus::read(thread_id).has_fatal_signal()
+            || flags().is_some_and(|flags| flags & libc::PF_EXITING as u32 != 0)
+    };
+    loop {
+        tokio::time::sleep(interval).await;
+        if tokio::task::spawn_blocking(is_exiting).await.unwrap_or(false) {
+            return;
+        }
+    }
+}
+
 /// The fields of `/proc/TID/stat` after the name.
 pub struct ThreadStatistics(String);
 

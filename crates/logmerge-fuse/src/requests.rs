@@ -409,9 +409,7 @@ impl Filesystem for Adapter {
     fn flush(&self, request: &Request, _: INodeNo, handle: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
         // The locks of a killed process must be released too.
         self.respond_with_policy(SignalPolicy::Ignore, request, reply, send_empty, |context| async move {
-            let file = context.get_file(handle)?;
-            file.close_descriptor(logmerge_fs::LockOwner::Posix(owner.0)).await?;
-            file.check_usable()
+            context.flush_file(handle, logmerge_fs::LockOwner::Posix(owner.0)).await
         });
     }
 

@@ -47,6 +47,49 @@ fn fatal_signal_ends_a_wait_for_a_cluster_lock() {
     });
 }
 
+#[test]
+fn killed_lock_holders_and_waiters_exit_during_an_outage_and_leave_no_lock() {
+    run_in_each_kernel_mode("--set lease=20s", |cluster, _| {
+        cluster.run_script(
+            r#"python3 -c 'if True:
+            import fcntl, glob, multiprocessing, os, signal, time
+            barrier = multiprocessing.Barrier(5)
+            def acquire_lock(index: int, descriptor: int) -> None:
+                if index == 0:
+                    fcntl.lockf(descriptor, fcntl.LOCK_EX)
+                private_descriptor = os.open(f"mnt/0/{index}", os.O_RDWR)
+                barrier.wait()
+                barrier.wait()
+                if index == 3:
+                    fcntl.flock(private_descriptor, fcntl.LOCK_EX)
+                elif index > 0:
+                    fcntl.lockf(descriptor, fcntl.LOCK_EX | (fcntl.LOCK_NB if index == 2 else 0))
+                signal.pause()
+            def signal_servers(number: int) -> None:
+                for path in glob.glob("server-*/pid"):
+                    os.kill(int(open(path).read()), number)
+            descriptors = [os.open(f"mnt/0/{index}", os.O_CREAT | os.O_RDWR) for index in range(4)]
+            children = [multiprocessing.Process(target=acquire_lock, args=pair) for pair in enumerate(descriptors)]
+            for child in children:
+                child.start()
+            barrier.wait()
+            signal_servers(signal.SIGSTOP)
+            barrier.wait()
+            time.sleep(0.5)
+            for child in children:
+                child.kill()
+            for child in children:
+                child.join(10)
+            exit_codes = [child.exitcode for child in children]
+            signal_servers(signal.SIGCONT)
+            assert exit_codes == [-signal.SIGKILL] * 4, exit_codes
+            for index in range(4):
+                for lock_file in fcntl.lockf, fcntl.flock:
+                    lock_file(os.open(f"mnt/1/{index}", os.O_RDWR), fcntl.LOCK_EX | fcntl.LOCK_NB)'"#,
+        );
+    });
+}
+
 /// The kernel sends RELEASE in the background. The test has its own process, since a child of this one would
 /// inherit its descriptors.
 #[test]
