@@ -9,9 +9,11 @@
 //!
 //! Any other work on that core starves the follower. A monitor thread therefore ends the arrangement after one
 //! period without progress, or when other callers appear, and starvation doubles the burst that starts the next one.
+//! Its wake-up would move the caller to another core, so a follower that makes progress postpones it.
 //! Nothing runs between bursts, and the caller's own scheduling is never changed. See `journal/fuse-thread-placement.md`.
 
 use std::io;
+use std::os::fd::OwnedFd;
 use std::sync::atomic::{AtomicI32, AtomicU32, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::thread::{self, Thread};
@@ -20,15 +22,18 @@ use std::time::{Duration, Instant};
 use logmerge_runtime::{Counter, Environment};
 use parking_lot::{Condvar, Mutex};
 use rustix::thread::{CpuSet, Pid, gettid, sched_getaffinity, sched_setaffinity};
+use rustix::time::{
+    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create, timerfd_settime,
+};
 
 use crate::process::ThreadStatistics;
 
-/// Bounds a starvation. Each wake-up of the monitor may make the scheduler move the caller.
+/// A starvation lasts at most two of these after the next core check was due.
 const MONITOR_PERIOD: Duration = Duration::from_millis(3);
 /// How often the follower checks whether the caller has moved.
 const CORE_CHECK_PERIOD: Duration = Duration::from_millis(1);
-/// Both periods grow to this length while nothing changes.
-const MAX_PERIOD: Duration = Duration::from_millis(12);
+/// That period grows to this length while the caller stays.
+const MAX_CORE_CHECK_PERIOD: Duration = Duration::from_millis(12);
 /// A longer time between two requests ends a burst.
 const MAX_REQUEST_INTERVAL: Duration = Duration::from_millis(8);
 const MIN_BURST_REQUESTS: u32 = 32;
@@ -51,14 +56,11 @@ fn set_policy(thread: Pid, policy: libc::c_int) -> io::Result<()> {
     }
 }
 
-/// A late check then wastes at most a 16th of `stable_time`, for which the checks have found no change.
-fn extend_period(min_period: Duration, stable_time: Duration) -> Duration {
-    (stable_time / 16).clamp(min_period, MAX_PERIOD)
-}
-
 struct Burst {
     caller_id: u32,
     request_count: u32,
+    /// The requests of this burst that have left `served_count`.
+    followed_count: u32,
     last_request_time: Instant,
     /// The length at which a thread starts to follow.
     required_count: u32,
@@ -72,11 +74,12 @@ pub struct ThreadPlacement {
     burst: Mutex<Burst>,
     /// The follower's thread id, or 0. It changes only under `burst`, which a starved follower may hold.
     follower: AtomicI32,
-    /// Requests since the monitor's last check: those that the follower served, and those of other callers.
+    /// Requests since the monitor last ran or was postponed: those that the follower served, and those of other callers.
     served_count: AtomicU32,
     foreign_count: AtomicU32,
     following_ended: Condvar,
     monitor: OnceLock<Thread>,
+    monitor_timer: OwnedFd,
     followed_counter: Counter,
 }
 
@@ -101,6 +104,7 @@ impl ThreadPlacement {
             burst: Mutex::new(Burst {
                 caller_id: 0,
                 request_count: 0,
+                followed_count: 0,
                 last_request_time: Instant::now(),
                 required_count: MIN_BURST_REQUESTS,
                 core_check_time: Instant::now(),
@@ -112,6 +116,7 @@ impl ThreadPlacement {
             foreign_count: AtomicU32::new(0),
             following_ended: Condvar::new(),
             monitor: OnceLock::new(),
+            monitor_timer: timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?,
             followed_counter: environment
                 .metrics
                 .register_metric("fuse_followed_requests", "FUSE requests served on the caller's core"),
@@ -134,7 +139,11 @@ impl ThreadPlacement {
         match self.get_follower() {
             Some(_) if caller_id != burst.caller_id => _ = self.foreign_count.fetch_add(1, Ordering::Relaxed),
             Some(follower) if follower == thread && now >= burst.core_check_time => {
-                self.move_to_caller(&mut burst, now)
+                self.move_to_caller(&mut burst, now);
+                if self.foreign_count.load(Ordering::Relaxed) == 0 {
+                    self.set_monitor_timer(burst.core_check_time - now + MONITOR_PERIOD);
+                    burst.followed_count = burst.followed_count.saturating_add(self.take_served_count());
+                }
             }
             Some(_) => {}
             None if caller_id != burst.caller_id || caller_id == 0 || interval > MAX_REQUEST_INTERVAL => {
@@ -149,9 +158,24 @@ impl ThreadPlacement {
         }
     }
 
+    fn set_monitor_timer(&self, delay: Duration) {
+        let it_value = delay.try_into().expect("the delay is a few milliseconds");
+        let expiry = Itimerspec { it_interval: Timespec::default(), it_value };
+        timerfd_settime(&self.monitor_timer, TimerfdTimerFlags::empty(), &expiry)
+            .expect("the timer and its expiry are valid");
+    }
+
+    fn take_served_count(&self) -> u32 {
+        let served_count = self.served_count.swap(0, Ordering::Relaxed);
+        self.followed_counter.inc_by(served_count.into());
+        served_count
+    }
+
     /// A failure costs only speed.
     fn move_to_caller(&self, burst: &mut Burst, now: Instant) {
-        burst.core_check_time = now + extend_period(CORE_CHECK_PERIOD, now - burst.core_change_time);
+        // A late check then wastes at most a 16th of the time for which the caller has stayed.
+        burst.core_check_time =
+            now + ((now - burst.core_change_time) / 16).clamp(CORE_CHECK_PERIOD, MAX_CORE_CHECK_PERIOD);
         let core = ThreadStatistics::read(burst.caller_id).get_core();
         let Some(core) = core.filter(|core| *core < CpuSet::MAX_CPU && self.allowed_cores.is_set(*core))
         else {
@@ -180,19 +204,18 @@ impl ThreadPlacement {
 
     fn supervise_follower(&self, follower: Pid) {
         let (mut total_count, mut idle_time) = (0u32, Duration::ZERO);
-        let start_time = Instant::now();
         let is_starved = loop {
-            let period = extend_period(MONITOR_PERIOD, start_time.elapsed());
-            thread::sleep(period);
-            let [served_count, foreign_count] =
-                [&self.served_count, &self.foreign_count].map(|count| count.swap(0, Ordering::Relaxed));
-            self.followed_counter.inc_by(served_count.into());
+            self.set_monitor_timer(MONITOR_PERIOD);
+            // A signal only causes an early check.
+            let _ = rustix::io::read(&self.monitor_timer, &mut [0; size_of::<u64>()]);
+            let (served_count, foreign_count) =
+                (self.take_served_count(), self.foreign_count.swap(0, Ordering::Relaxed));
             total_count = total_count.saturating_add(served_count);
             if served_count == 0 && ThreadStatistics::read(follower.as_raw_pid() as u32).is_runnable() {
                 break true;
             }
             // A request may be waiting for another node.
-            idle_time = if served_count == 0 { idle_time + period } else { Duration::ZERO };
+            idle_time = if served_count == 0 { idle_time + MONITOR_PERIOD } else { Duration::ZERO };
             if foreign_count * 4 > served_count || idle_time > MAX_REQUEST_INTERVAL {
                 break false;
             }
@@ -218,13 +241,13 @@ impl ThreadPlacement {
             let _ = sched_setaffinity(Some(follower), &other_cores);
             restore_follower();
         }
-        let required_count = if total_count < BREAK_EVEN_REQUESTS {
+        let required_count = if total_count.saturating_add(burst.followed_count) < BREAK_EVEN_REQUESTS {
             burst.required_count * 2
         } else {
             burst.required_count / 4
         };
         burst.required_count = required_count.clamp(MIN_BURST_REQUESTS, MAX_BURST_REQUESTS);
-        (burst.request_count, burst.core) = (0, None);
+        (burst.request_count, burst.followed_count, burst.core) = (0, 0, None);
         self.follower.store(0, Ordering::Relaxed);
         self.following_ended.notify_all();
     }

@@ -45,6 +45,9 @@ const TTL_MARGIN_TICKS: u32 = 3;
 /// Caching a new file's name saves the LOOKUP of its rename, but slows another node that changes the name within the
 /// TTL. After the revocation of any cached name, new files' names are therefore not cached for this many leases.
 const UNCACHED_CREATE_LEASES: u32 = 3;
+/// While one thread receives all replies, the background task runs once in this many TTLs, because each wake-up may
+/// move that thread to another core (see `placement`).
+const SINGLE_CALLER_SWEEP_TTLS: u32 = 16;
 const PROBE_INTERVAL: Duration = Duration::from_millis(1);
 
 /// Each occupies a thread.
@@ -132,7 +135,11 @@ impl KernelMetadataCache {
 
     /// Called at the start of each request that its thread waits for.
     pub fn confirm_reply(&self, thread_id: u32) {
-        self.table.lock().confirm_reply(thread_id, || self.compute_expiry());
+        let (mut table, now) = (self.table.lock(), read_coarse_clock());
+        table.confirm_reply(thread_id, || self.compute_expiry());
+        if now > table.removal_time + self.ttl {
+            table.remove_expired(now);
+        }
     }
 
     /// Gives the reply to the thread's current request no TTL, nor the attributes of `inode` for a while.
@@ -285,13 +292,16 @@ impl KernelMetadataCache {
     async fn remove_expired_items(self: Arc<Self>) {
         loop {
             self.first_item_added.notified().await;
-            let mut probes = HashMap::default();
+            let (mut probes, mut period) = (HashMap::default(), self.ttl);
             while !self.table.lock().is_empty() {
                 // A busy thread confirms its own replies.
                 let last_reply_id = self.table.lock().replies.values().map(|reply| reply.id).max();
-                sleep(self.ttl).await;
+                sleep(period).await;
                 self.probe_threads(&mut probes, |reply| Some(reply.id) <= last_reply_id).await;
-                self.table.lock().remove_expired(read_coarse_clock());
+                let mut table = self.table.lock();
+                table.remove_expired(read_coarse_clock());
+                let has_single_caller = !std::mem::take(&mut table.has_caller_changed) && probes.is_empty();
+                period = self.ttl * if has_single_caller { SINGLE_CALLER_SWEEP_TTLS } else { 1 };
             }
         }
     }

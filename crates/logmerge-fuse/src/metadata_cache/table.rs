@@ -44,6 +44,11 @@ pub struct CacheTable {
     pub suspensions: HashMap<Key, Duration>,
     /// The names of new files get no TTL until this time.
     pub uncached_creates_end: Duration,
+    /// When `remove_expired` last ran.
+    pub removal_time: Duration,
+    /// Set by a reply to another thread than `last_thread_id`.
+    pub has_caller_changed: bool,
+    last_thread_id: u32,
     /// The inodes that each entry in `items` may name, and the inverse.
     inodes_by_name: HashMap<Key, [InodeNumber; 2]>,
     names_by_inode: BTreeSet<(InodeNumber, Key)>,
@@ -62,6 +67,7 @@ impl CacheTable {
 
     /// Adds `key` to the reply to the thread's current request.
     pub fn add_item(&mut self, thread_id: u32, key: &Key) -> &mut UnconfirmedReply {
+        self.has_caller_changed |= std::mem::replace(&mut self.last_thread_id, thread_id) != thread_id;
         let reply = self.replies.entry(thread_id).or_insert_with(|| {
             self.last_reply_id += 1;
             UnconfirmedReply { id: self.last_reply_id, ..UnconfirmedReply::default() }
@@ -125,6 +131,7 @@ impl CacheTable {
     }
 
     pub fn remove_expired(&mut self, now: Duration) {
+        self.removal_time = now;
         self.items.retain(|_, item| item.is_cached(now) || item.is_invalidating);
         for (key, inodes) in self.inodes_by_name.extract_if(|key, _| !self.items.contains_key(key)) {
             inodes.into_iter().for_each(|inode| _ = self.names_by_inode.remove(&(inode, key.clone())));
