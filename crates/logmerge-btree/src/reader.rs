@@ -5,7 +5,9 @@
 use std::sync::Arc;
 
 use foldhash::fast::FixedState;
-use logmerge_format::{BlockError, BlockReader, Child, Item, Key, Leaf, LeafDelta, Node, NodeRef, Parent};
+use logmerge_format::{
+    BlockError, BlockReader, Child, Item, Key, KeyKind, Leaf, LeafDelta, Node, NodeRef, Parent,
+};
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
 
@@ -18,6 +20,10 @@ const TYPICAL_NODE_BYTES: usize = 8 << 10;
 const HOT_SHARE: f64 = 0.6;
 /// The cache's key, list links and table slot, and the `Arc` header.
 const ENTRY_OVERHEAD_BYTES: usize = 128;
+/// Adjacent inodes were created together, and a directory's descendants follow it. So the lookup of an inode that
+/// reads a leaf also fetches following leaves, up to this number and stored size. See `journal/cold-reads.md`.
+const READAHEAD_LEAF_COUNT: usize = 4;
+const READAHEAD_BYTES: u64 = 16 << 10;
 
 #[derive(Clone)]
 struct NodeWeighter;
@@ -75,15 +81,29 @@ impl NodeReader {
 
     /// Fails with `Corrupt` unless the node has the level and the totals that `reference` states.
     pub async fn read_node(&self, reference: NodeRef) -> Result<Node, BlockError> {
-        let load = self.load_node(reference);
+        self.read_node_with_readahead(reference, &[]).await
+    }
+
+    async fn read_node_with_readahead(
+        &self,
+        reference: NodeRef,
+        siblings: &[Child],
+    ) -> Result<Node, BlockError> {
+        let load = self.load_node(reference, siblings);
         match &self.cache {
             Some(cache) => cache.get_or_insert_async(&reference, load).await,
             None => load.await,
         }
     }
 
-    async fn load_node(&self, reference: NodeRef) -> Result<Node, BlockError> {
-        let block = self.blocks.read_block(reference.block).await?;
+    async fn load_node(&self, reference: NodeRef, siblings: &[Child]) -> Result<Node, BlockError> {
+        let mut total_bytes = 0;
+        let readahead_blocks = siblings.iter().take(READAHEAD_LEAF_COUNT).map_while(|sibling| {
+            total_bytes += sibling.node.stored_bytes;
+            (total_bytes <= READAHEAD_BYTES).then_some(sibling.node.block)
+        });
+        let readahead_blocks = readahead_blocks.collect();
+        let block = self.blocks.read_block_with_readahead(reference.block, readahead_blocks).await?;
         decode_node(reference, &block)
     }
 
@@ -115,10 +135,10 @@ impl NodeReader {
 
     /// Returns a copy of the item, which may be a delete marker.
     pub async fn get_item(&self, root: Option<NodeRef>, key: &Key) -> Result<Option<Item>, BlockError> {
-        let Some(mut reference) = root else { return Ok(None) };
-        let mut delta = LeafDelta::default();
+        let Some(root) = root else { return Ok(None) };
+        let (mut node, mut delta) = (self.read_node(root).await?, LeafDelta::default());
         loop {
-            match self.read_node(reference).await? {
+            match node {
                 Node::Leaf(leaf) => {
                     let item_index = leaf.find_index(key.as_bytes());
                     return Ok(
@@ -126,11 +146,17 @@ impl NodeReader {
                     );
                 }
                 Node::Parent(parent) => {
-                    let child = &parent.children[parent.find_child_index(key)];
+                    let (child, siblings) = parent.children[parent.find_child_index(key)..]
+                        .split_first()
+                        .expect("a parent is not empty");
                     if *key < child.first_key {
                         return Ok(None);
                     }
-                    (reference, delta) = (child.node, child.delta.clone());
+                    let reads_ahead = child.node.level == 0 && key.kind() == Some(KeyKind::Inode);
+                    node = self
+                        .read_node_with_readahead(child.node, if reads_ahead { siblings } else { &[] })
+                        .await?;
+                    delta = child.delta.clone();
                 }
             }
         }

@@ -18,6 +18,8 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 const MAX_READAHEAD_CHUNKS: usize = 32;
+/// A compressed leaf. The cache remembers evicted ids in proportion to its estimated number of blocks.
+const TYPICAL_BLOCK_BYTES: usize = 2 << 10;
 /// Files whose read position is tracked.
 const MAX_SEQUENTIAL_READS: usize = 16;
 
@@ -40,7 +42,7 @@ impl DataCache {
     pub fn start(blocks: BlockClient, capacity_bytes: usize, tasks: &mut JoinSet<()>) -> Arc<Self> {
         let options = OptionsBuilder::new()
             .shards(1)
-            .estimated_items_capacity(capacity_bytes / CHUNK_BYTES)
+            .estimated_items_capacity(capacity_bytes / TYPICAL_BLOCK_BYTES)
             .weight_capacity(capacity_bytes as u64)
             // Blocks that were read ahead wait in the cold half.
             .hot_allocation(0.5)
@@ -85,6 +87,27 @@ impl BlockReader for DataCache {
     /// Concurrent calls for one block share one read.
     async fn read_block(&self, block: BlockRef) -> Result<Bytes, BlockError> {
         self.cache.get_or_insert_async(&block.id, self.blocks.read_block(block)).await
+    }
+
+    async fn read_block_with_readahead(
+        &self,
+        block: BlockRef,
+        mut blocks: Vec<BlockRef>,
+    ) -> Result<Bytes, BlockError> {
+        let read_blocks = async {
+            // Another segment may be on other stores.
+            blocks.retain(|next| {
+                next.id.segment_id == block.id.segment_id && !self.cache.contains_key(&next.id)
+            });
+            blocks.insert(0, block);
+            let mut contents = self.blocks.read_block_prefix(&blocks).await?;
+            blocks[1..]
+                .iter()
+                .zip(contents.drain(1..))
+                .for_each(|(next, contents)| self.insert(next.id, contents));
+            Ok(contents.swap_remove(0))
+        };
+        self.cache.get_or_insert_async(&block.id, read_blocks).await
     }
 
     /// A batch is part of a scan and is used once, so it bypasses the cache.

@@ -74,6 +74,15 @@ pub trait BlockReader: Send + Sync {
     /// Returns the contents of `block`, verified against its checksum.
     async fn read_block(&self, block: BlockRef) -> Result<Bytes, BlockError>;
 
+    /// Like [`Self::read_block`]. A reader with a cache may fetch `readahead_blocks` in the same request.
+    async fn read_block_with_readahead(
+        &self,
+        block: BlockRef,
+        _readahead_blocks: Vec<BlockRef>,
+    ) -> Result<Bytes, BlockError> {
+        self.read_block(block).await
+    }
+
     /// Like [`Self::read_block`] for each of `blocks`, for callers that need throughput more than low latency.
     async fn read_blocks(&self, blocks: &[BlockRef]) -> Result<Vec<Bytes>, BlockError> {
         let mut contents = Vec::with_capacity(blocks.len());

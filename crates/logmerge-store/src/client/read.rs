@@ -69,13 +69,27 @@ impl ReadFailures {
     }
 }
 
-async fn read_from_replica(replica: &StoreConnection, block: BlockRef) -> Result<Bytes, ReplicaFailure> {
-    let error = match replica.call(&StoreRequest::Read(vec![block.id])).await {
-        Ok(StoreResponse::Blocks { map_epoch, mut results }) => match results.pop() {
-            Some(ReadResult::Found(found)) if BlockRef::new(block.id, &found.contents) == block => {
-                return Ok(found.contents);
+fn get_verified_contents(block: BlockRef, result: &ReadResult) -> Option<Bytes> {
+    let ReadResult::Found(found) = result else { return None };
+    (BlockRef::new(block.id, &found.contents) == block).then(|| found.contents.clone())
+}
+
+/// Returns the contents of a non-empty prefix of `blocks`.
+async fn read_from_replica(
+    replica: &StoreConnection,
+    blocks: &[BlockRef],
+) -> Result<Vec<Bytes>, ReplicaFailure> {
+    let error = match replica.call(&StoreRequest::Read(blocks.iter().map(|block| block.id).collect())).await {
+        Ok(StoreResponse::Blocks { map_epoch, results }) => match results.first() {
+            Some(ReadResult::Found(_) | ReadResult::Corrupt) => {
+                let contents = Vec::from_iter(
+                    blocks
+                        .iter()
+                        .zip(&results)
+                        .map_while(|(block, result)| get_verified_contents(*block, result)),
+                );
+                return if contents.is_empty() { Err(ReplicaFailure::Corrupt) } else { Ok(contents) };
             }
-            Some(ReadResult::Found(_) | ReadResult::Corrupt) => return Err(ReplicaFailure::Corrupt),
             Some(ReadResult::Absent) => return Err(ReplicaFailure::Absent { map_epoch }),
             Some(ReadResult::Unreadable) => "disk error".to_owned(),
             None => "empty response".to_owned(),
@@ -103,12 +117,16 @@ impl BlockClient {
         }
     }
 
-    async fn read_from_group(&self, placement: &Placement, block: BlockRef) -> Result<Bytes, ReadFailures> {
-        let replicas = placement.order_replicas(block.id.segment_id, self.get_replica_seed(block));
+    async fn read_from_group(
+        &self,
+        placement: &Placement,
+        blocks: &[BlockRef],
+    ) -> Result<Vec<Bytes>, ReadFailures> {
+        let replicas = placement.order_replicas(blocks[0].id.segment_id, self.get_replica_seed(blocks[0]));
         let mut failures = ReadFailures::default();
         let mut reads = FuturesUnordered::new();
         for replica in &replicas {
-            reads.push(read_from_replica(replica, block));
+            reads.push(read_from_replica(replica, blocks));
             match timeout(self.get_lease() / HEDGE_DELAY_DIVISOR, reads.select_next_some()).await {
                 Ok(Ok(contents)) => return Ok(contents),
                 Ok(Err(failure)) => failures.add_failure(failure),
@@ -132,6 +150,28 @@ impl BlockClient {
             }
         }
         Err(failures)
+    }
+
+    /// Returns the contents of `blocks[0]`, and of as many of the following `blocks` as the same replica has.
+    pub async fn read_block_prefix(&self, blocks: &[BlockRef]) -> Result<Vec<Bytes>, BlockError> {
+        self.0.block_reads.inc();
+        let mut placement = self.get_placement().await?;
+        loop {
+            let failures = match self.read_from_group(&placement, blocks).await {
+                Ok(contents) => return Ok(contents),
+                Err(failures) => failures,
+            };
+            let may_have_moved =
+                failures.absent_count == 0 || failures.highest_map_epoch > placement.map.epoch;
+            if may_have_moved
+                && let Ok(refreshed) = Box::pin(self.refresh_placement()).await
+                && refreshed.map.epoch > placement.map.epoch
+            {
+                placement = refreshed;
+            } else {
+                return Err(failures.into_error(blocks[0]));
+            }
+        }
     }
 }
 
@@ -158,12 +198,8 @@ impl BlockReader for BlockClient {
         let mut contents = vec![None; blocks.len()];
         for (batch, results) in batches.into_iter().zip(join_all(reads).await) {
             for (&index, result) in batch.iter().zip(results) {
-                if let ReadResult::Found(found) = result
-                    && BlockRef::new(blocks[index].id, &found.contents) == blocks[index]
-                {
-                    self.0.block_reads.inc();
-                    contents[index] = Some(found.contents);
-                }
+                contents[index] =
+                    get_verified_contents(blocks[index], &result).inspect(|_| _ = self.0.block_reads.inc());
             }
         }
         let mut results = Vec::with_capacity(blocks.len());
@@ -179,23 +215,6 @@ impl BlockReader for BlockClient {
     }
 
     async fn read_block(&self, block: BlockRef) -> Result<Bytes, BlockError> {
-        self.0.block_reads.inc();
-        let mut placement = self.get_placement().await?;
-        loop {
-            let failures = match self.read_from_group(&placement, block).await {
-                Ok(contents) => return Ok(contents),
-                Err(failures) => failures,
-            };
-            let may_have_moved =
-                failures.absent_count == 0 || failures.highest_map_epoch > placement.map.epoch;
-            if may_have_moved
-                && let Ok(refreshed) = Box::pin(self.refresh_placement()).await
-                && refreshed.map.epoch > placement.map.epoch
-            {
-                placement = refreshed;
-            } else {
-                return Err(failures.into_error(block));
-            }
-        }
+        Ok(self.read_block_prefix(&[block]).await?.swap_remove(0))
     }
 }
