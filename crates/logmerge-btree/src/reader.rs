@@ -41,12 +41,13 @@ impl Weighter<NodeRef, Node> for NodeWeighter {
 pub struct NodeReader {
     blocks: Arc<dyn BlockReader>,
     cache: Option<Arc<Cache<NodeRef, Node, NodeWeighter, FixedState>>>,
+    is_cache_only: bool,
 }
 
 impl NodeReader {
     /// A reader without a cache.
     pub fn new(blocks: Arc<dyn BlockReader>) -> Self {
-        Self { blocks, cache: None }
+        Self { blocks, cache: None, is_cache_only: false }
     }
 
     pub fn with_cache(blocks: Arc<dyn BlockReader>, capacity_bytes: usize) -> Self {
@@ -59,7 +60,12 @@ impl NodeReader {
             .expect("all required cache options are set");
         let cache =
             Cache::with_options(options, NodeWeighter, FixedState::default(), DefaultLifecycle::default());
-        Self { blocks, cache: Some(Arc::new(cache)) }
+        Self { blocks, cache: Some(Arc::new(cache)), is_cache_only: false }
+    }
+
+    /// Returns a reader of the same cache whose reads either finish in their first poll or never do.
+    pub fn to_cache_only(&self) -> Self {
+        Self { is_cache_only: true, ..self.clone() }
     }
 
     /// The memory that cached nodes use.
@@ -89,6 +95,12 @@ impl NodeReader {
         reference: NodeRef,
         siblings: &[Child],
     ) -> Result<Node, BlockError> {
+        if self.is_cache_only {
+            let Some(node) = self.cache.as_ref().and_then(|cache| cache.get(&reference)) else {
+                return std::future::pending().await;
+            };
+            return Ok(node);
+        }
         let load = self.load_node(reference, siblings);
         match &self.cache {
             Some(cache) => cache.get_or_insert_async(&reference, load).await,

@@ -46,6 +46,8 @@ pub(crate) struct Shared {
     pub signals: Arc<Signals>,
     pub blocks: BlockClient,
     pub nodes: NodeReader,
+    /// Reads only what `nodes` has cached.
+    pub cached_nodes: NodeReader,
     /// Used only by commits.
     pub active_tree_nodes: NodeReader,
     pub data: Arc<DataCache>,
@@ -115,10 +117,12 @@ impl Client {
             // Separate caches, so that streaming a file evicts no nodes and a scan does not slow the next commit.
             let cache_bytes = environment.settings.block_cache_size.as_u64() as usize;
             let mut tasks = JoinSet::new();
-            let data = DataCache::start(blocks.clone(), cache_bytes / 2, &mut tasks);
+            let data = DataCache::start(blocks.clone(), cache_bytes / 8 * 5, &mut tasks);
+            // An encoded leaf is about a tenth of a decoded one, so `data` is a second level.
+            let nodes = NodeReader::with_cache(data.clone(), cache_bytes / 4);
             let shared = Arc::new(Shared {
-                // An encoded leaf is about a tenth of a decoded one, so `data` is a second level.
-                nodes: NodeReader::with_cache(data.clone(), cache_bytes / 8 * 3),
+                cached_nodes: nodes.to_cache_only(),
+                nodes,
                 active_tree_nodes: NodeReader::with_cache(Arc::new(blocks.clone()), cache_bytes / 8),
                 data,
                 state: Mutex::new(State::new(environment, metrics.clone(), signals.clone())),

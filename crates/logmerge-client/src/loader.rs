@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
+use logmerge_btree::NodeReader;
 use logmerge_format::{
     BlockError, BlockId, BlockReader, BlockRef, DataValue, DirectoryTimeValue, FixedValue, InodeNumber, Key,
     KeyKind, KeyRange,
@@ -91,13 +92,30 @@ impl Shared {
         Ok(items)
     }
 
-    async fn read_value(&self, view: &View, key: &Key) -> Result<Option<Bytes>, ClientError> {
-        let mut reader = ViewReader::new(&self.nodes, view);
+    async fn read_value(
+        &self,
+        nodes: &NodeReader,
+        view: &View,
+        key: &Key,
+    ) -> Result<Option<Bytes>, ClientError> {
+        let mut reader = ViewReader::new(nodes, view);
         let value = reader.get_value(key).await?;
         self.metrics.lookups.inc();
         self.metrics.lookup_log_trees.inc_by(reader.log_tree_read_count);
         value.iter().try_for_each(|value| validate_value(key, value))?;
         Ok(value)
+    }
+
+    /// Loads `key`, which is locked, under the state mutex if its view and its decoded nodes are cached. That saves
+    /// a restart of the operation.
+    pub fn load_from_cached_nodes(&self, state: &mut State, key: &Key) -> Option<Option<Bytes>> {
+        let view = state.items.views.get(&get_required_range(key))?.view.get()?;
+        if ViewReader::new(&self.nodes, view).needs_name_view(key) {
+            return None;
+        }
+        let value = self.read_value(&self.cached_nodes, view, key).now_or_never()?.ok()?;
+        state.items.insert_loaded_item(key.clone(), value.clone(), state.tick);
+        Some(value)
     }
 
     /// Runs every load to its end, so that one restart replaces all stale views. Returns the first error.
@@ -146,7 +164,7 @@ impl Shared {
                 }
             }
             Load::UnlockedTime { directory, view, written } => {
-                let result = self.read_value(&view, &Key::for_directory_time(directory)).await;
+                let result = self.read_value(&self.nodes, &view, &Key::for_directory_time(directory)).await;
                 if let Some(context) = self.state.lock().operations.get_mut(&operation_id) {
                     // After an error the operation requests the time again, and gets a new view.
                     context.unlocked_times.remove(&directory);
@@ -183,7 +201,7 @@ impl Shared {
         if ViewReader::new(&self.nodes, &view).needs_name_view(key) {
             view = self.fetch_view(&get_required_range(key)).await?;
         }
-        self.read_value(&view, key).await
+        self.read_value(&self.nodes, &view, key).await
     }
 
     async fn load_range(

@@ -302,7 +302,14 @@ impl<'a> Operation<'a> {
             let keys = KeyRange::new(key.clone(), KeyRange::for_kind(fields.inode, fields.kind).end);
             return Err(self.request_range_load(keys, CHUNK_LOAD_COUNT));
         }
-        Err(self.request_load(|state| Load::Item(key.clone(), state.get_view_slot(&get_required_range(key)))))
+        Ok(self.load_item(key)?.map(|bytes| Value { bytes, is_committed: true }))
+    }
+
+    /// Returns the committed value of `key`, which the item cache lacks.
+    fn load_item(&mut self, key: &Key) -> Result<Option<Bytes>, Blocked> {
+        self.shared.load_from_cached_nodes(self.state, key).ok_or_else(|| {
+            self.request_load(|state| Load::Item(key.clone(), state.get_view_slot(&get_required_range(key))))
+        })
     }
 
     pub(crate) fn scan_values(
@@ -350,11 +357,10 @@ impl<'a> Operation<'a> {
             }
             None => {
                 self.lock_key(key, mode.union(LockMode::Shared))?;
-                self.state.items.get_committed(key, self.state.tick).ok_or_else(|| {
-                    self.request_load(|state| {
-                        Load::Item(key.clone(), state.get_view_slot(&get_required_range(key)))
-                    })
-                })?
+                self.state
+                    .items
+                    .get_committed(key, self.state.tick)
+                    .map_or_else(|| self.load_item(key), Ok)?
             }
         };
         if let Some(written) = self.writes.get(key).or_else(|| self.state.items.get_uncommitted(key)) {

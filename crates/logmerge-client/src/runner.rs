@@ -92,6 +92,7 @@ impl<'a> Runner<'a> {
         }
         let start_tick = state.advance_tick();
         if self.operation_id.is_none() && self.call_body(state, None, body).is_ok() {
+            state.evict_cache_entries();
             return Ok(None);
         }
 
@@ -110,6 +111,7 @@ impl<'a> Runner<'a> {
                 Some(wait.unwrap_or_else(|| Wait::StateChange(self.shared.signals.state_changed.notified())))
             }
         };
+        state.evict_cache_entries();
         state.answer_revocations();
         Ok(wait)
     }

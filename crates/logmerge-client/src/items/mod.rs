@@ -31,7 +31,7 @@ const VIEW_CACHE_DIVISOR: usize = 8;
 #[derive(Clone)]
 pub(crate) struct Value {
     pub bytes: Bytes,
-    is_committed: bool,
+    pub is_committed: bool,
 }
 
 impl Value {
