@@ -36,7 +36,10 @@ fn generate_keys(random: &mut StdRng) -> BTreeSet<Key> {
             4 => Key::for_data(inode, 0),
             5 => {
                 let hash = random.random::<u128>() >> random.random_range(0..80);
-                Key::for_entry(inode, format!("{hash:x}").as_bytes())
+                Key::for_entry(
+                    inode,
+                    format!("{}{hash:x}", ["", "", "tmp-"].choose(random).unwrap()).as_bytes(),
+                )
             }
             6..9 => {
                 let (number, width) = (generate_integer(random), *[3, 4, 19, 20].choose(random).unwrap());
@@ -167,8 +170,10 @@ fn text_is_compressed_and_random_data_has_little_overhead() {
 
 #[test]
 fn consecutive_inodes_cost_only_their_time_deltas() {
+    let random = &mut StdRng::seed_from_u64(0);
     let create_item = |inode| {
-        let time = Timestamp::from(1_800_000_000_000_000_000 + inode * 500_000);
+        let time =
+            Timestamp::from(1_800_000_000_000_000_000 + inode * 500_000 + random.random_range(0..1 << 13));
         let value = InodeValue {
             mode: 0o100_644,
             link_count: 1,
@@ -179,7 +184,7 @@ fn consecutive_inodes_cost_only_their_time_deltas() {
         };
         Item { key: Key::for_inode(InodeNumber(inode)), sequence: 9, value: Some(value.encode()) }
     };
-    assert!(check_round_trip(&(0..160).map(create_item).collect::<Vec<_>>()) <= 160 * 3 + 80);
+    assert!(check_round_trip(&(0..160).map(create_item).collect::<Vec<_>>()) <= 160 * 2 + 80);
 }
 
 #[test]
@@ -221,8 +226,8 @@ fn nearly_empty_directories_cost_little_more_than_their_times_and_sample_numbers
     };
     let items: Vec<_> = (80_000..).step_by(20).take(100).flat_map(create_directory).collect();
     let block_bytes = check_round_trip(&items);
-    // Each directory has three time deltas of 3 bytes, and a sample number of 4.
-    assert!(block_bytes <= 100 * (9 + 4 + 5), "block_bytes={block_bytes}");
+    // Each directory has two time deltas of under 3 bytes, and a sample number of under 4.
+    assert!(block_bytes <= 100 * (6 + 4 + 4), "block_bytes={block_bytes}");
 }
 
 #[test]

@@ -7,7 +7,7 @@ pub(super) trait ColumnWriter {
     /// Appends `value` as LEB128.
     fn write_varint(&mut self, value: u64);
 
-    /// Appends two `digits` per byte, the first in the low bits. They must satisfy [`is_lowercase_hex`].
+    /// Appends two `digits` per byte. They must satisfy [`is_lowercase_hex`].
     fn write_hex_digits(&mut self, digits: &[u8]);
 
     fn write_length(&mut self, length: usize) {
@@ -16,8 +16,7 @@ pub(super) trait ColumnWriter {
 
     /// Appends `value - base` modulo 2^64 as a zigzag varint.
     fn write_delta(&mut self, base: u64, value: u64) {
-        let delta = value.wrapping_sub(base) as i64;
-        self.write_varint((delta << 1 ^ delta >> 63) as u64);
+        self.write_varint(encode_zigzag(value.wrapping_sub(base)));
     }
 }
 
@@ -32,10 +31,7 @@ impl ColumnWriter for Vec<u8> {
     }
 
     fn write_hex_digits(&mut self, digits: &[u8]) {
-        let parse_digit = |digit: u8| if digit <= b'9' { digit - b'0' } else { digit - b'a' + 10 };
-        self.extend(
-            digits.chunks(2).map(|pair| pair.iter().rfold(0, |byte, &digit| byte << 4 | parse_digit(digit))),
-        );
+        self.extend(digits.chunks(2).map(|pair| parse_hex_digits(pair) as u8));
     }
 }
 
@@ -58,9 +54,7 @@ impl<'a> ColumnReader<'a> {
 
     pub(super) fn read_hex_digits(&mut self, digits: &mut [u8]) -> DecodeResult<()> {
         let packed = self.read_bytes(digits.len().div_ceil(2))?;
-        for (index, digit) in digits.iter_mut().enumerate() {
-            *digit = b"0123456789abcdef"[usize::from(packed[index / 2] >> (index % 2 * 4) & 0xf)];
-        }
+        digits.chunks_mut(2).zip(packed).for_each(|(pair, &byte)| format_hex_digits(byte.into(), pair));
         Ok(())
     }
 
@@ -94,8 +88,7 @@ impl<'a> ColumnReader<'a> {
 
     #[inline]
     pub(super) fn read_delta(&mut self, base: u64) -> DecodeResult<u64> {
-        let zigzag = self.read_varint()?;
-        Ok(base.wrapping_add(zigzag >> 1 ^ (zigzag & 1).wrapping_neg()))
+        Ok(base.wrapping_add(decode_zigzag(self.read_varint()?)))
     }
 
     pub(super) fn check_consumed(&self) -> DecodeResult<()> {
@@ -104,10 +97,32 @@ impl<'a> ColumnReader<'a> {
 }
 
 #[inline]
+pub(super) fn encode_zigzag(delta: u64) -> u64 {
+    delta << 1 ^ (delta as i64 >> 63) as u64
+}
+
+#[inline]
+pub(super) fn decode_zigzag(zigzag: u64) -> u64 {
+    zigzag >> 1 ^ (zigzag & 1).wrapping_neg()
+}
+
+/// Takes at most 16 `digits`, which satisfy [`is_lowercase_hex`].
+pub(super) fn parse_hex_digits(digits: &[u8]) -> u64 {
+    digits.iter().fold(0, |number, &digit| number << 4 | u64::from((digit & 0xf) + 9 * (digit >> 6)))
+}
+
+/// The inverse of [`parse_hex_digits`].
+pub(super) fn format_hex_digits(mut number: u64, digits: &mut [u8]) {
+    for digit in digits.iter_mut().rev() {
+        (*digit, number) = (b"0123456789abcdef"[number as usize & 0xf], number >> 4);
+    }
+}
+
+#[inline]
 pub(super) fn count_shared_bytes(left: &[u8], right: &[u8]) -> usize {
     left.iter().zip(right).take_while(|(left, right)| left == right).count()
 }
 
-pub(super) fn is_lowercase_hex(bytes: &[u8]) -> bool {
-    bytes.iter().all(|byte| matches!(byte, b'0'..=b'9' | b'a'..=b'f'))
+pub(super) fn is_lowercase_hex(byte: u8) -> bool {
+    matches!(byte, b'0'..=b'9' | b'a'..=b'f')
 }

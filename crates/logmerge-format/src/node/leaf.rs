@@ -29,7 +29,7 @@ impl Slot {
     }
 
     #[inline]
-    fn get_key<'a>(&self, bytes: &'a [u8]) -> &'a [u8] {
+    pub(super) fn get_key<'a>(&self, bytes: &'a [u8]) -> &'a [u8] {
         &bytes[self.offset as usize..][..(self.lengths % (1 << Self::KEY_LENGTH_BITS)) as usize]
     }
 

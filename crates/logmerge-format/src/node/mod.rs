@@ -8,6 +8,7 @@ mod compression;
 mod delta;
 mod leaf;
 mod leaf_codec;
+mod packed_column;
 mod parent;
 
 use std::sync::Arc;

@@ -106,7 +106,7 @@ fn assert_figures(cluster: &Cluster, arguments: &str, limits: &[(&str, f64)]) {
 #[test]
 fn aged_tree_stays_compact_and_scattered_deletes_write_little() {
     let cluster = Cluster::start("--mounts 1");
-    assert_figures(&cluster, "populate --clients 2 --items 40k", &[("metadata_bytes_per_file", 18.0)]);
+    assert_figures(&cluster, "populate --clients 2 --items 40k", &[("metadata_bytes_per_file", 13.5)]);
     let delete_arguments = "scattered-delete --clients 1 --threads 16";
     assert_figures(
         &cluster,
@@ -115,7 +115,7 @@ fn aged_tree_stays_compact_and_scattered_deletes_write_little() {
     );
     assert_figures(&cluster, "scan --duration 1", &[]);
     cluster.run_command("fsck");
-    let limits = [("metadata_bytes_per_file", 36.0)];
+    let limits = [("metadata_bytes_per_file", 30.0)];
     assert_figures(&cluster, &format!("{delete_arguments} --rounds 9 --share 0.099"), &limits);
     assert_figures(&cluster, "scan --clients 2 --duration 1", &[]);
     cluster.run_command("fsck");

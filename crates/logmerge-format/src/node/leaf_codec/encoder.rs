@@ -6,8 +6,9 @@ use zerocopy::FromBytes;
 
 use super::name_templates::{NameTemplates, ParsedName};
 use super::*;
-use crate::node::column::{ColumnWriter, count_shared_bytes, is_lowercase_hex};
+use crate::node::column::{ColumnWriter, count_shared_bytes, is_lowercase_hex, parse_hex_digits};
 use crate::node::compression::compress_bytes;
+use crate::node::packed_column::write_packed_column;
 use crate::{DirectoryTimeValue, EntryValue, ItemRef, KeyFields, Leaf};
 
 /// Estimates from 64 evenly spaced bytes. Random data has 57 distinct values among them (standard deviation 2.2),
@@ -25,9 +26,22 @@ fn is_incompressible(value: &[u8]) -> bool {
     is_seen.into_iter().map(u32::from).sum::<u32>() >= MIN_DISTINCT_COUNT
 }
 
+/// Returns the index at which a hash starts in the entry key `key`, if the previous key gives all bytes before it.
+fn find_hash_start(key: &[u8], shared_bytes: usize) -> Option<usize> {
+    let known_bytes = shared_bytes.max(KEY_PREFIX_BYTES);
+    let has_hash = shared_bytes >= KIND_INDEX
+        && key.len() >= known_bytes + MIN_HEX_DIGIT_COUNT
+        && key[known_bytes..].iter().all(|&byte| is_lowercase_hex(byte));
+    // Sorted hashes share their first digits. Including those gives a small delta and a constant length.
+    let known_digits =
+        key[KEY_PREFIX_BYTES..known_bytes].iter().rev().take_while(|&&byte| is_lowercase_hex(byte));
+    has_hash.then(|| known_bytes - known_digits.take(MIN_HEX_DIGIT_COUNT / 2).count())
+}
+
 #[derive(Default)]
 struct Encoder {
     columns: [Vec<u8>; COLUMN_COUNT],
+    packed: [Vec<u64>; PACKED_COLUMN_COUNT],
     raw: Vec<u8>,
     templates: NameTemplates,
     previous: PreviousFields,
@@ -47,6 +61,7 @@ pub(crate) fn encode_leaf(leaf: &Leaf, block: &mut Vec<u8>) {
 impl Encoder {
     fn write_leaf(&mut self, leaf: &Leaf, block: &mut Vec<u8>) {
         self.columns.iter_mut().for_each(Vec::clear);
+        self.packed.iter_mut().for_each(Vec::clear);
         self.raw.clear();
         self.templates.clear();
         self.previous = PreviousFields::default();
@@ -65,16 +80,23 @@ impl Encoder {
 
         let columns = self.columns.concat();
         let compressed = compress_bytes(&columns);
+        let raw_bytes = self.raw.len();
+        self.raw.push(0);
+        for (index, values) in self.packed.iter().enumerate().filter(|(_, values)| !values.is_empty()) {
+            self.raw[raw_bytes] |= 1 << index;
+            write_packed_column(values, &mut self.raw);
+        }
         const MAX_LENGTH_FIELD_BYTES: usize = 3 * (COLUMN_COUNT + 2);
         block.reserve_exact(MAX_LENGTH_FIELD_BYTES + self.raw.len() + compressed.len());
         block.write_length(leaf.item_bytes());
-        self.columns.iter().chain([&self.raw]).for_each(|column| block.write_length(column.len()));
+        self.columns.iter().for_each(|column| block.write_length(column.len()));
+        block.write_length(raw_bytes);
         block.extend_from_slice(&self.raw);
         block.extend_from_slice(&compressed);
     }
 
     fn write_key(&mut self, previous_key: &[u8], key: &[u8], value_header: u8) -> u8 {
-        if value_header & FORMAT_MASK == FORMAT_TEMPLATE_ENTRY {
+        if value_header & FORMAT_MASK == FORMAT_TEMPLATE_ENTRY || has_hex_key(value_header) {
             return 0;
         }
         let shared_bytes = count_shared_bytes(previous_key, key);
@@ -101,11 +123,7 @@ impl Encoder {
         }
         self.columns[KEYS].write_length(shared_bytes);
         self.columns[KEYS].write_length(suffix.len());
-        if has_hex_key(value_header) {
-            self.raw.write_hex_digits(suffix);
-        } else {
-            self.columns[KEYS].extend_from_slice(suffix);
-        }
+        self.columns[KEYS].extend_from_slice(suffix);
         0
     }
 
@@ -154,10 +172,18 @@ impl Encoder {
     }
 
     fn write_times(&mut self, mut header: u8, [ctime, mtime, atime]: [HybridTime; 3]) -> u8 {
-        self.raw.write_delta(std::mem::replace(self.previous.select_ctime(header), ctime), ctime);
-        for (flag, base, time) in [(HAS_MTIME, ctime, mtime), (HAS_ATIME, mtime, atime)] {
+        let delta = ctime.wrapping_sub(self.previous.ctime);
+        if header == FORMAT_DIRECTORY_TIME {
+            self.packed[DIRECTORY_TIMES].push(delta);
+        } else {
+            self.packed[CTIMES].push(delta);
+            self.previous.ctime = ctime;
+        }
+        for (flag, column, base, time) in
+            [(HAS_MTIME, MTIMES, ctime, mtime), (HAS_ATIME, ATIMES, mtime, atime)]
+        {
             if time != base {
-                self.raw.write_delta(base, time);
+                self.packed[column].push(time.wrapping_sub(base));
                 header |= flag;
             }
         }
@@ -181,7 +207,7 @@ impl Encoder {
         HAS_ATTRIBUTES
     }
 
-    /// Also writes the key, if a template gives it.
+    /// Also writes the key, if it ends in a hash or a template gives it.
     fn write_entry(
         &mut self,
         previous_key: &[u8],
@@ -193,24 +219,26 @@ impl Encoder {
         let (shared_bytes, inode_offset) =
             (count_shared_bytes(previous_key, key), inode.wrapping_sub(fields.inode.0));
         let mut header = FORMAT_ENTRY;
-        if key.len() - shared_bytes >= MIN_HEX_DIGIT_COUNT && is_lowercase_hex(&key[shared_bytes..]) {
+        if let Some(hash_start) = find_hash_start(key, shared_bytes) {
+            self.write_hash(hash_start, &key[hash_start..]);
+            self.packed[HASH_INODES].push(inode_offset);
             header |= HEX_KEY;
         } else {
             let name = ParsedName::new(fields.suffix);
             if shared_bytes >= KIND_INDEX
                 && let Some(index) = self.templates.find_template(&name)
             {
-                header = self.write_template(index, &name, inode_offset);
+                header = self.write_template(index, name.number, fields.inode, inode);
             } else {
                 self.templates.add_searchable_template(&name, inode_offset);
+                let mut base = self.previous.entry_inode;
+                if shared_bytes < KEY_PREFIX_BYTES {
+                    base = fields.inode.0;
+                    header |= RELATIVE_TO_DIRECTORY_INODE;
+                }
+                self.columns[ENTRIES].write_delta(base, inode);
             }
-        }
-        let is_template = header & FORMAT_MASK == FORMAT_TEMPLATE_ENTRY;
-        if !is_template && shared_bytes < KEY_PREFIX_BYTES {
-            self.columns[ENTRIES].write_delta(fields.inode.0, inode);
-            header |= RELATIVE_TO_DIRECTORY_INODE;
-        } else if !is_template || header & HAS_ENTRY_INODE != 0 {
-            self.columns[ENTRIES].write_delta(self.previous.entry_inode, inode);
+            self.previous.record_name_number(fields.inode, name.number);
         }
         self.previous.record_entry(fields.inode, InodeNumber(inode));
         if std::mem::replace(&mut self.previous.file_type, file_type) != file_type {
@@ -220,14 +248,25 @@ impl Encoder {
         header
     }
 
-    fn write_template(&mut self, index: u8, name: &ParsedName<'_>, inode_offset: u64) -> u8 {
+    fn write_hash(&mut self, hash_start: usize, digits: &[u8]) {
+        self.columns[KEYS].write_length(hash_start - KEY_PREFIX_BYTES);
+        self.columns[KEYS].write_length(digits.len());
+        let (first_digits, other_digits) = digits.split_at(MIN_HEX_DIGIT_COUNT);
+        let hash = parse_hex_digits(first_digits);
+        self.packed[HASHES].push(hash.wrapping_sub(std::mem::replace(&mut self.previous.hash, hash)));
+        self.raw.write_hex_digits(other_digits);
+    }
+
+    fn write_template(&mut self, index: u8, number: Option<u64>, directory: InodeNumber, inode: u64) -> u8 {
         let mut header = FORMAT_TEMPLATE_ENTRY;
         self.columns[KEYS].push(index);
-        if let Some(number) = name.number.filter(|&number| number != self.templates.number) {
-            self.raw.write_delta(std::mem::replace(&mut self.templates.number, number), number);
-            header |= HAS_NAME_NUMBER;
+        if let Some(number) = number {
+            let (column, base) = self.previous.predict_name_number(directory);
+            self.packed[column].push(number.wrapping_sub(base));
         }
+        let inode_offset = inode.wrapping_sub(directory.0);
         if std::mem::replace(self.templates.select_inode_offset(index), inode_offset) != inode_offset {
+            self.columns[ENTRIES].write_delta(self.previous.entry_inode, inode);
             header |= HAS_ENTRY_INODE;
         }
         header

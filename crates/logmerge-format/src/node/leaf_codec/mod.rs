@@ -1,18 +1,17 @@
 //! The columnar encoding of a leaf. `docs/format.md` gives the layout.
 //!
 //! Each item is encoded against the items before it. A typed value format is used only where it reproduces the
-//! value exactly, so any key and value round-trip. Time deltas, hashes in names and high-entropy values go to the
-//! raw column, which bypasses compression.
+//! value exactly, so any key and value round-trip. Times and other numbers go to packed columns, and
+//! high-entropy bytes to the raw column. Both bypass compression.
 
 mod decoder;
 mod encoder;
 mod name_templates;
-
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+mod named_inodes;
 
 pub(super) use self::decoder::decode_leaf;
 pub(super) use self::encoder::encode_leaf;
+use self::named_inodes::NamedInodes;
 use crate::{
     HybridTime, InodeNumber, InodeValue, KEY_PREFIX_BYTES, KeyKind, MAX_BLOCK_BYTES, MAX_LEAF_ITEM_BYTES,
     Sequence,
@@ -26,6 +25,18 @@ const INODES: usize = 3;
 const ENTRIES: usize = 4;
 const VALUES: usize = 5;
 const COLUMN_COUNT: usize = 6;
+
+// Indexes of the packed columns.
+const CTIMES: usize = 0;
+const MTIMES: usize = 1;
+const ATIMES: usize = 2;
+const DIRECTORY_TIMES: usize = 3;
+const FIRST_NAME_NUMBERS: usize = 4;
+const LATER_NAME_NUMBERS: usize = 5;
+const HASHES: usize = 6;
+const HASH_INODES: usize = 7;
+/// One byte has a bit for each that is not empty.
+const PACKED_COLUMN_COUNT: usize = 8;
 
 /// No item's encoding is twice its size: at worst a 9-byte item takes 15 bytes.
 const MAX_COLUMN_BYTES: usize = 2 * MAX_LEAF_ITEM_BYTES;
@@ -54,19 +65,19 @@ const HAS_ATIME: u8 = 1 << 6;
 const HAS_ATTRIBUTES: u8 = 1 << 7;
 // Entries reuse the bits of the fields that they lack.
 const HAS_FILE_TYPE: u8 = HAS_ATTRIBUTES;
-/// `FORMAT_ENTRY`: the unshared part of the key is in the raw column, as two hexadecimal digits per byte.
+/// `FORMAT_ENTRY`: the key ends in a hexadecimal hash, which is in `HASHES` and the raw column.
 const HEX_KEY: u8 = HAS_MTIME;
 /// `FORMAT_ENTRY`: the inode number is predicted from that of the directory.
 const RELATIVE_TO_DIRECTORY_INODE: u8 = HAS_ATIME;
 // `FORMAT_TEMPLATE_ENTRY`.
-const HAS_NAME_NUMBER: u8 = HAS_MTIME;
 const HAS_ENTRY_INODE: u8 = HAS_ATIME;
 
 const KIND_INDEX: usize = KEY_PREFIX_BYTES - 1;
 const INODE_LOW_BYTE_INDEX: usize = KIND_INDEX - 1;
 /// The length of a key's inode group and zone.
 const ZONE_PREFIX_BYTES: usize = KIND_INDEX - 2;
-/// Fewer digits are more likely a counter or a date, which zstd compresses, than a hash.
+/// Fewer digits are more likely a counter or a date, which zstd compresses, than a hash. This many
+/// fill a value of `HASHES`.
 const MIN_HEX_DIGIT_COUNT: usize = 16;
 
 /// Returns the low 16 bits of the key's inode number.
@@ -92,47 +103,50 @@ fn get_implied_kind(header: u8) -> Option<KeyKind> {
 struct PreviousFields {
     sequence: Sequence,
     ctime: HybridTime,
-    directory_time: Option<HybridTime>,
+    /// The first [`MIN_HEX_DIGIT_COUNT`] digits.
+    hash: u64,
     attributes: InodeAttributes,
     directory_attributes: InodeAttributes,
+    /// The directory and the number of the last name that has a number.
+    name_number: Option<(InodeNumber, u64)>,
     entry_inode: u64,
     file_type: u8,
-    /// The low 16 bits of the inode numbers that entries name, and that follow them in their inode group.
-    named_inode_indexes: BinaryHeap<Reverse<u16>>,
+    named_inodes: NamedInodes,
 }
 
 impl PreviousFields {
+    #[inline]
     fn record_entry(&mut self, directory: InodeNumber, inode: InodeNumber) {
         self.entry_inode = inode.0;
-        if inode > directory && inode.group() == directory.group() {
-            self.named_inode_indexes.push(Reverse(inode.index()));
-        }
+        self.named_inodes.add_inode(directory, inode);
     }
 
     /// Returns the expected low 16 bits of the inode number of a key of `kind`, given those of the previous key.
     /// For an inode item that is the next inode that an entry has named, or else the next number.
-    fn predict_inode(&mut self, kind: KeyKind, previous_index: u16) -> u16 {
+    fn predict_inode(&self, kind: KeyKind, previous_index: u16) -> u16 {
         if kind != KeyKind::Inode {
             return previous_index;
         }
-        while let Some(&Reverse(index)) = self.named_inode_indexes.peek() {
-            if index > previous_index {
-                return index;
-            }
-            self.named_inode_indexes.pop();
-        }
-        previous_index.wrapping_add(1)
+        self.named_inodes.find_next_index(previous_index).unwrap_or(previous_index.wrapping_add(1))
     }
 
     fn select_attributes(&mut self, format: u8) -> &mut InodeAttributes {
         if format == FORMAT_DIRECTORY_INODE { &mut self.directory_attributes } else { &mut self.attributes }
     }
 
-    fn select_ctime(&mut self, header: u8) -> &mut HybridTime {
-        if header & FORMAT_MASK == FORMAT_DIRECTORY_TIME {
-            self.directory_time.get_or_insert(self.ctime)
-        } else {
-            &mut self.ctime
+    /// Returns the packed column of the number in a name in `directory`, and the base of its delta.
+    fn predict_name_number(&self, directory: InodeNumber) -> (usize, u64) {
+        match self.name_number {
+            Some((previous_directory, number)) if previous_directory == directory => {
+                (LATER_NAME_NUMBERS, number)
+            }
+            _ => (FIRST_NAME_NUMBERS, 0),
+        }
+    }
+
+    fn record_name_number(&mut self, directory: InodeNumber, number: Option<u64>) {
+        if let Some(number) = number {
+            self.name_number = Some((directory, number));
         }
     }
 }

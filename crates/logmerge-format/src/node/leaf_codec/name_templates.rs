@@ -57,8 +57,9 @@ pub(super) struct NameTemplates {
     templates: Vec<Template>,
     /// Of each template, without its digits. Only the encoder computes them.
     hashes: Vec<u32>,
-    /// The number of the last name that has one and is stored as text or by a template.
-    pub number: u64,
+    /// The number in `digits`, and its digit count. The names of one directory often share it.
+    formatted_number: (u64, usize),
+    digits: [u8; *DIGIT_COUNTS.end()],
 }
 
 impl NameTemplates {
@@ -66,12 +67,10 @@ impl NameTemplates {
         self.names.clear();
         self.templates.clear();
         self.hashes.clear();
-        self.number = 0;
     }
 
     /// `inode_offset` is the entry's inode number minus its directory's.
     pub fn add_template(&mut self, name: &ParsedName<'_>, inode_offset: u64) {
-        self.number = name.number.unwrap_or(self.number);
         if self.templates.len() < MAX_TEMPLATE_COUNT {
             let name_indexes = self.names.len()..self.names.len() + name.bytes.len();
             self.names.extend_from_slice(name.bytes);
@@ -106,15 +105,27 @@ impl NameTemplates {
         &mut self.templates[usize::from(index)].inode_offset
     }
 
-    /// Writes the template's name with `self.number` to the start of `output`, and returns its length.
-    pub fn build_name(&self, index: u8, output: &mut [u8]) -> DecodeResult<usize> {
+    /// Appends the template's name to `output`. Calls `read_number` only if the name has a number.
+    #[inline(always)]
+    pub fn push_name(
+        &mut self,
+        index: u8,
+        output: &mut Vec<u8>,
+        read_number: impl FnOnce() -> u64,
+    ) -> DecodeResult<()> {
         let template = self.templates.get(usize::from(index)).ok_or("unknown name template")?;
-        let name = &self.names[template.name_indexes.clone()];
-        output[..name.len()].copy_from_slice(name);
-        let mut number = self.number;
-        for digit in output[template.digit_indexes.clone()].iter_mut().rev() {
-            (*digit, number) = (b'0' + (number % 10) as u8, number / 10);
+        let offset = output.len();
+        output.extend_from_slice(&self.names[template.name_indexes.clone()]);
+        if !template.digit_indexes.is_empty() {
+            let (mut number, digits) = (read_number(), &mut self.digits[..template.digit_indexes.len()]);
+            if std::mem::replace(&mut self.formatted_number, (number, digits.len())) != (number, digits.len())
+            {
+                for digit in digits.iter_mut().rev() {
+                    (*digit, number) = (b'0' + (number % 10) as u8, number / 10);
+                }
+            }
+            output[offset..][template.digit_indexes.clone()].copy_from_slice(digits);
         }
-        Ok(name.len())
+        Ok(())
     }
 }
