@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
-use futures::future::{try_join, try_join_all};
+use futures::future::try_join_all;
 use logmerge_format::{BlockError, Child, Item, Key, KeyRange, Leaf, NodeRef, Parent};
 
 use crate::NodeReader;
@@ -81,16 +81,8 @@ impl Cursor {
                         batch_bytes <= self.readahead_bytes
                     });
                     let batch = &children[..1 + readahead.count()];
-                    let (reader, range, runs) = (&self.reader, &self.range, &parent.children[0].runs);
-                    let read_leaf = |index: usize| async move {
-                        let end = children.get(index + 1).map_or(&range.end, |next| &next.first_key);
-                        let keys =
-                            KeyRange::new((&batch[index].first_key).max(&range.start).clone(), end.clone());
-                        let reads =
-                            try_join(reader.read_runs(runs, &keys), reader.read_edited_leaf(&batch[index]));
-                        reads.await.map(|(items, leaf)| items.apply_to_leaf(leaf))
-                    };
-                    let leaves = try_join_all((0..batch.len()).map(read_leaf)).await?;
+                    let leaves =
+                        try_join_all(batch.iter().map(|child| self.reader.read_edited_leaf(child))).await?;
                     unvisited.start += batch.len();
                     let read_bytes: usize = leaves.iter().map(|leaf| leaf.item_bytes()).sum();
                     self.readahead_bytes =

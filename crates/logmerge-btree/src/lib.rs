@@ -11,14 +11,12 @@
 
 mod builder;
 mod cursor;
-mod delta_runs;
 mod insert;
 mod memory_store;
 mod reader;
 
 pub use builder::{LeafBuilder, NodeBuilder, ParentBuilder, build_root};
 pub use cursor::Cursor;
-pub use delta_runs::ItemMap;
 pub use insert::{TreeOptions, insert_items};
 pub use memory_store::{BlockCounters, MemoryBlockStore};
 pub use reader::NodeReader;

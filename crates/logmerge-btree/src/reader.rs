@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use foldhash::fast::FixedState;
 use logmerge_format::{
-    BlockError, BlockReader, Child, Item, Key, KeyKind, KeyRange, Leaf, LeafDelta, Node, NodeRef, Parent,
+    BlockError, BlockReader, Child, Item, Key, KeyKind, Leaf, LeafDelta, Node, NodeRef, Parent,
 };
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
@@ -163,19 +163,6 @@ impl NodeReader {
                         .expect("a parent is not empty");
                     if *key < child.first_key {
                         return Ok(None);
-                    }
-                    let runs = &parent.children[0].runs;
-                    if !runs.is_empty() {
-                        let range = KeyRange::for_key(key.clone());
-                        let reads = futures::future::try_join(
-                            self.read_runs(runs, &range),
-                            self.read_leaf(child.node),
-                        );
-                        let (mut items, leaf) = Box::pin(reads).await?;
-                        if let Some(index) = leaf.find_index(key.as_bytes()) {
-                            child.delta.visit_item(&leaf, index, |item| items.add_item(item));
-                        }
-                        return Ok(items.0.remove(key).filter(|item| !item.is_deleted()));
                     }
                     let reads_ahead = child.node.level == 0 && key.kind() == Some(KeyKind::Inode);
                     node = self

@@ -54,8 +54,6 @@ pub struct Child {
     pub node: NodeRef,
     /// Empty unless `node` is a main tree leaf.
     pub delta: LeafDelta,
-    /// The roots of the parent's delta runs, oldest first. Only the first child of a last-level parent has any.
-    pub runs: Box<[NodeRef]>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

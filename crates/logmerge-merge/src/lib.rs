@@ -4,7 +4,6 @@
 //! each a key range under one last-level parent. A [`Worker`] makes an **attempt** at a task with
 //! [`execute_task`], which returns leaves. [`splice_parents`] builds a new main tree from them.
 
-mod delta_runs;
 mod intermediate;
 mod planner;
 mod rewriter;

@@ -20,7 +20,6 @@ use logmerge_format::{
 };
 use logmerge_runtime::HashSet;
 
-use crate::delta_runs::list_run_blocks;
 use crate::task::read_leaf_list;
 use crate::{MAX_CONCURRENT_READS, join_reads};
 
@@ -60,14 +59,13 @@ pub async fn splice_parents(
         options,
         entries,
         unchanged_parents: HashSet::default(),
-        new_parents_with_runs: HashSet::default(),
         freed_blocks: Vec::new(),
     };
 
     let keys: Vec<_> = replacements.iter().map(|replacement| replacement.key.clone()).collect();
     frontier.expand_paths(&keys, 1).await?;
     let underfull_keys = frontier.find_underfull_neighbors(&keys).await?;
-    frontier.replace_parents(writer, replacements).await?;
+    frontier.replace_parents(replacements).await?;
     frontier.expand_paths(&underfull_keys, 0).await?;
 
     frontier.extend_underfull_runs(0).await?;
@@ -91,19 +89,12 @@ struct Frontier<'a> {
     entries: Vec<Child>,
     /// Parents whose replacement has the same leaves. They stay in the frontier, and are no longer pinned.
     unchanged_parents: HashSet<BlockId>,
-    new_parents_with_runs: HashSet<BlockId>,
     freed_blocks: Vec<BlockRef>,
 }
 
 impl Frontier<'_> {
     fn is_pinned(&self, node: NodeRef) -> bool {
         (self.is_pinned)(node.block.id) && !self.unchanged_parents.contains(&node.block.id)
-    }
-
-    /// A parent with delta runs is never joined, since that could divide its runs between two parents.
-    async fn has_delta_runs(&self, node: NodeRef) -> Result<bool, BlockError> {
-        Ok(self.new_parents_with_runs.contains(&node.block.id)
-            || node.level == 1 && !self.reader.read_parent(node).await?.children[0].runs.is_empty())
     }
 
     fn find_entry_index(&self, key: &Key) -> usize {
@@ -153,16 +144,11 @@ impl Frontier<'_> {
         }
     }
 
-    async fn replace_parents(
-        &mut self,
-        writer: &mut dyn BlockWriter,
-        replacements: Vec<Replacement>,
-    ) -> Result<(), BlockError> {
+    async fn replace_parents(&mut self, replacements: Vec<Replacement>) -> Result<(), BlockError> {
         let reads = replacements.iter().map(|replacement| read_leaf_list(self.reader, replacement.parent));
         let old_parents = join_reads(reads.collect()).await?;
         let mut edits = Vec::new();
-        for (Replacement { parent, key, mut leaves }, old_parent) in replacements.into_iter().zip(old_parents)
-        {
+        for (Replacement { parent, key, leaves }, old_parent) in replacements.into_iter().zip(old_parents) {
             let index = self.find_entry_index(&key);
             let actual_parent = self.entries.get(index).map(|entry| entry.node);
             assert_eq!(actual_parent, parent, "a pinned parent left the main tree (key={key})");
@@ -174,19 +160,6 @@ impl Frontier<'_> {
             let old_blocks = old_parent.children.iter().map(|leaf| leaf.node.block);
             self.freed_blocks.extend(old_blocks.filter(|block| !kept_ids.contains(&block.id)));
             self.freed_blocks.extend(parent.filter(|node| node.level > 0).map(|node| node.block));
-            let new_runs: Vec<_> = leaves.iter().flat_map(|leaf| leaf.runs.to_vec()).collect();
-            let mut old_runs: Vec<_> =
-                old_parent.children.iter().flat_map(|leaf| leaf.runs.to_vec()).collect();
-            old_runs.retain(|run| !new_runs.contains(run));
-            self.freed_blocks.extend(list_run_blocks(self.reader, old_runs).await?);
-            if !new_runs.is_empty() {
-                let mut builder = ParentBuilder::new(usize::MAX).with_cache(self.reader);
-                for leaf in leaves {
-                    builder.push_child(writer, leaf).await?;
-                }
-                leaves = builder.finish(writer).await?;
-                self.new_parents_with_runs.insert(leaves[0].node.block.id);
-            }
             edits.push((index..index + usize::from(parent.is_some()), leaves));
         }
         self.replace_entries(edits);
@@ -227,8 +200,7 @@ impl Frontier<'_> {
             return Ok(None);
         }
         let parent = self.reader.read_parent(node).await?;
-        Ok((parent.children[0].runs.is_empty() && self.is_parent_underfull(parent.children.iter()))
-            .then(|| parent.children[0].first_key.clone()))
+        Ok(self.is_parent_underfull(parent.children.iter()).then(|| parent.children[0].first_key.clone()))
     }
 
     /// The index ranges of the runs of `level`.
@@ -271,15 +243,10 @@ impl Frontier<'_> {
             for run in self.find_runs(level) {
                 let joins = self.find_joins(run.clone());
                 if self.is_parent_underfull(joins.iter().map(|join| &self.entries[join.start])) {
-                    for index in run.start.checked_sub(1).into_iter().chain([run.end]) {
-                        if let Some(entry) = self.entries.get(index)
-                            && !self.is_pinned(entry.node)
-                            && !self.has_delta_runs(entry.node).await?
-                        {
-                            neighbor_indexes.push(index);
-                            break;
-                        }
-                    }
+                    let mut candidates = run.start.checked_sub(1).into_iter().chain([run.end]);
+                    neighbor_indexes.extend(candidates.find(|&index| {
+                        self.entries.get(index).is_some_and(|entry| !self.is_pinned(entry.node))
+                    }));
                 }
             }
             if !self.expand_entries(neighbor_indexes).await? {

@@ -7,7 +7,6 @@ use logmerge_format::{BlockError, BlockWriter, Child, Key, Node, NodeRef, Parent
 use logmerge_rpc::messages::{AttemptResult, MergeTarget, MergeTask};
 
 use crate::MergeOptions;
-use crate::delta_runs::{merge_with_runs, read_run_limits};
 use crate::rewriter::LeafRewriter;
 use crate::window::InputWindow;
 
@@ -20,11 +19,8 @@ pub async fn execute_task(
     options: &MergeOptions,
 ) -> Result<AttemptResult, BlockError> {
     let mut window = InputWindow::new(reader, &task.inputs, &task.input_range, options.window_size_bytes);
-    let nodes = match (&task.target, read_run_limits()) {
-        (MergeTarget::MainTree { parent: Some(node), leaf_range }, Some(limits)) if node.level == 1 => {
-            merge_with_runs(reader, writer, &mut window, (*node, leaf_range), options, limits).await?
-        }
-        (MergeTarget::MainTree { parent, leaf_range }, _) => {
+    let nodes = match &task.target {
+        MergeTarget::MainTree { parent, leaf_range } => {
             let (parent, mut next_batch) =
                 tokio::try_join!(read_leaf_list(reader, *parent), window.read_batch())?;
             let mut rewriter = LeafRewriter::new(reader, writer, &parent, leaf_range, options);
@@ -35,7 +31,7 @@ pub async fn execute_task(
             }
             rewriter.finish().await?
         }
-        (MergeTarget::IntermediateTree, _) => {
+        MergeTarget::IntermediateTree => {
             let node_size_bytes = options.get_intermediate_node_size_bytes();
             let mut builder = LeafBuilder::new(node_size_bytes);
             while let Some(batch) = window.read_batch().await? {

@@ -82,7 +82,7 @@ impl<'a> TreeWalker<'a> {
             };
             let batch: Vec<BoundedNode> = (unvisited_indexes.take(batch_size))
                 .map(|index| {
-                    let Child { first_key, node, delta, .. } = parent.children[index].clone();
+                    let Child { first_key, node, delta } = parent.children[index].clone();
                     let next_key = parent.children.get(index + 1).map_or(&*end_key, |next| &next.first_key);
                     BoundedNode {
                         reference: node,

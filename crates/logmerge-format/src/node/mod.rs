@@ -87,8 +87,7 @@ impl Node {
             Self::Parent(parent) => parent.children.iter().fold(empty, |total, child| NodeRef {
                 item_count: total.item_count.saturating_add(child.count_items()),
                 item_bytes: total.item_bytes.saturating_add(child.node.item_bytes),
-                stored_bytes: (child.runs.iter().chain([&child.node]))
-                    .fold(total.stored_bytes, |sum, node| sum.saturating_add(node.stored_bytes)),
+                stored_bytes: total.stored_bytes.saturating_add(child.node.stored_bytes),
                 ..total
             }),
         }

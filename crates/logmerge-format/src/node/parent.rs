@@ -11,12 +11,11 @@ use crate::{
 /// A block reference (24 bytes) and three totals.
 const NODE_REF_BYTES: usize = 48;
 const MAX_CHILD_COUNT: usize = MAX_NODE_SIZE_BYTES / NODE_REF_BYTES;
-const MAX_RUN_COUNT: usize = 64;
 const ZERO_BLOCK_ID: BlockId = BlockId { segment_id: SegmentId(0), block_index: 0 };
 
 impl Child {
     pub fn new(first_key: Key, node: NodeRef) -> Self {
-        Self { first_key, node, delta: LeafDelta::default(), runs: Box::default() }
+        Self { first_key, node, delta: LeafDelta::default() }
     }
 
     /// The uncompressed size, by which parents are measured.
@@ -82,7 +81,7 @@ impl Parent {
         output.write_length(self.children.len());
         let (mut previous_key, mut previous_id): (&[u8], _) = (&[], ZERO_BLOCK_ID);
         let mut previous_time = 0;
-        for Child { first_key, node, delta, .. } in &self.children {
+        for Child { first_key, node, delta } in &self.children {
             let (key, BlockRef { id, length_bytes, checksum }) = (first_key.as_bytes(), node.block);
             let shared_bytes = count_shared_bytes(previous_key, key);
             output.write_length(shared_bytes);
@@ -99,14 +98,6 @@ impl Parent {
                 _ => output.write_delta(length_bytes.into(), node.stored_bytes),
             }
             (previous_key, previous_id) = (key, id);
-        }
-        for &NodeRef { block, level, item_count, item_bytes, stored_bytes } in &self.children[0].runs {
-            let location = [block.id.segment_id.0, block.id.block_index.into(), block.length_bytes.into()];
-            location.into_iter().for_each(|field| output.write_varint(field));
-            output.extend_from_slice(&block.checksum.to_le_bytes());
-            [level.into(), item_count, item_bytes, stored_bytes]
-                .into_iter()
-                .for_each(|field| output.write_varint(field));
         }
     }
 
@@ -135,24 +126,6 @@ impl Parent {
                 _ => child.node.stored_bytes = input.read_delta(length_bytes.into())?,
             }
             children.push(child);
-        }
-        let mut runs = Vec::new();
-        while !input.0.is_empty() && runs.len() < MAX_RUN_COUNT {
-            let id = BlockId {
-                segment_id: SegmentId(input.read_varint()?),
-                block_index: input.read_varint()? as u32,
-            };
-            let length_bytes = input.read_length(MAX_BLOCK_BYTES)? as u32;
-            runs.push(NodeRef {
-                block: BlockRef { id, length_bytes, checksum: input.read_fixed_u64()? },
-                level: input.read_varint()? as u8,
-                item_count: input.read_varint()?,
-                item_bytes: input.read_varint()?,
-                stored_bytes: input.read_varint()?,
-            });
-        }
-        if let Some(child) = children.first_mut() {
-            child.runs = runs.into();
         }
         input.check_consumed()?;
         Some(Self { children })

@@ -147,7 +147,7 @@ impl Fixture {
     pub async fn list_nodes(&self, root: Option<NodeRef>) -> Vec<(NodeRef, Node)> {
         let mut nodes = Vec::new();
         let mut stack: Vec<_> = root.map(|root| Child::new(Key::minimum(), root)).into_iter().collect();
-        while let Some(Child { first_key, node: reference, delta, .. }) = stack.pop() {
+        while let Some(Child { first_key, node: reference, delta }) = stack.pop() {
             let mut node = self.reader.read_node(reference).await.unwrap();
             match &mut node {
                 Node::Parent(parent) => stack.extend(parent.children.iter().rev().cloned()),
