@@ -125,7 +125,8 @@ impl<'a> Clients<'a> {
             seed: random.random(),
             shared_group_count: u64::from(total_thread_count).div_ceil(4),
             max_file_bytes: choose_value(random, &[200, 10_000, 10_000, 300_000]),
-            request_interval: LEASE * total_thread_count / choose_value(random, &[50, 150]),
+            request_interval: LEASE * total_thread_count
+                / choose_value(random, &[50, 50, 50, 150, 150, 150, 150, 800]),
         };
         let clients = Self {
             simulation,

@@ -58,6 +58,8 @@ pub enum FaultKind {
     OneWayPartition,
     /// The target's requests arrive, and its connections are reset before the replies do.
     LostReplies,
+    /// The clients' connections are reset many times, so that reports race with commits, releases and each other.
+    RepeatedResets,
     ClockJump,
     /// A store is drained, and made active again before or after its groups have moved.
     StoreDrain,
@@ -72,7 +74,7 @@ pub enum FaultKind {
 
 impl FaultKind {
     /// A repeated kind is more frequent.
-    const CHOICES: [Self; 20] = [
+    const CHOICES: [Self; 21] = [
         Self::Kill,
         Self::Kill,
         Self::PowerLoss,
@@ -84,6 +86,7 @@ impl FaultKind {
         Self::Partition,
         Self::OneWayPartition,
         Self::LostReplies,
+        Self::RepeatedResets,
         Self::ClockJump,
         Self::StaggeredOutage,
         Self::MergePause,
@@ -251,6 +254,10 @@ impl<'a> FaultInjector<'a> {
             (Isolation | Partition | OneWayPartition | LostReplies, _) => {
                 self.record_fault(fault);
                 self.partition_network(fault, random).await;
+            }
+            (RepeatedResets, _) => {
+                self.record_fault(fault);
+                self.reset_client_connections(duration, random).await;
             }
             (ClockJump, _) => {
                 self.record_fault(fault);

@@ -1,14 +1,32 @@
-//! Partitions and lost replies.
+//! Partitions, lost replies and resets.
+
+use std::time::Duration;
 
 use logmerge_testkit::NodeId;
 use rand::prelude::*;
 use tokio::time::sleep;
 
 use super::{Fault, FaultInjector, FaultKind, Target};
-use crate::Random;
+use crate::clients::Clients;
 use crate::options::choose_value;
+use crate::{LEASE, Random};
 
 impl FaultInjector<'_> {
+    pub(super) async fn reset_client_connections(&self, duration: Duration, random: &mut Random) {
+        let (network, end_time) = (self.cluster.network(), self.scheduler.get_time() + duration);
+        while self.scheduler.get_time() < end_time {
+            let host = Clients::format_host(random.random_range(0..self.clients.get_count()));
+            // One side keeps sending, so the two disagree about several messages at the reset.
+            let (source, destination) = choose_value(random, &[(Some(&*host), None), (None, Some(&*host))]);
+            network.add_partition(source, destination);
+            let max_delay = LEASE / choose_value(random, &[10, 100, 300]);
+            sleep(random.random_range(Duration::ZERO..max_delay)).await;
+            network.reset_connections(&host);
+            network.remove_partition(source, destination);
+            sleep(random.random_range(Duration::ZERO..LEASE / 30)).await;
+        }
+    }
+
     pub(super) async fn partition_network(
         &self,
         Fault { kind, target, duration }: Fault,
