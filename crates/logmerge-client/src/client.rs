@@ -1,6 +1,7 @@
 //! The client's public handle, and what its tasks share.
 
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -219,9 +220,13 @@ impl Client {
         }
     }
 
-    /// The end of the lease, on the environment's monotonic clock.
-    pub fn get_lease_expiry(&self) -> std::time::Duration {
-        self.shared.state.lock().lease_expiry
+    /// Makes each lease expire `margin` early. `observer` gets each expiry, on the environment's monotonic clock, before
+    /// an operation relies on it. It is called under the client's mutex.
+    pub fn set_lease_observer(&self, margin: Duration, observer: impl Fn(Duration) + Send + 'static) {
+        let mut state = self.shared.state.lock();
+        (state.lease_margin, state.lease_observer) = (margin, Box::new(observer));
+        let expiry = state.lease_expiry.saturating_sub(margin);
+        state.set_lease_expiry(expiry);
     }
 
     /// Whether another client has reported `inode` open. A client that holds the inode's lock reports nothing,

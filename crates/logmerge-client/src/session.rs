@@ -254,7 +254,7 @@ async fn run_stream(shared: &Shared, connection: LeaderConnection) -> StreamEnd 
                         relay_search = (!is_relayed).then(|| find_relay(shared, server_index).boxed());
                     }
                     Ok(ServerMessage::Fenced { last_applied_transaction }) => {
-                        state.lease_expiry = Duration::ZERO;
+                        state.set_lease_expiry(Duration::ZERO);
                         return StreamEnd::Fenced { last_applied_transaction };
                     }
                     end @ (Ok(ServerMessage::NotLeader { .. }) | Err(_)) => {

@@ -90,6 +90,9 @@ pub(crate) struct State {
     pub client_id: Option<ClientId>,
     /// On the monotonic clock.
     pub lease_expiry: Duration,
+    /// See [`Client::set_lease_observer`](crate::Client::set_lease_observer).
+    pub lease_margin: Duration,
+    pub lease_observer: Box<dyn Fn(Duration) + Send>,
     pub locks: LockCache,
     pub lock_usage: LockUsage,
     pub loans: Loans,
@@ -142,6 +145,8 @@ impl State {
             retention_counts: BTreeMap::new(),
             client_id: None,
             lease_expiry: Duration::ZERO,
+            lease_margin: Duration::ZERO,
+            lease_observer: Box::new(drop),
             locks: LockCache::default(),
             lock_usage: LockUsage::default(),
             loans: Loans::default(),
@@ -171,6 +176,8 @@ impl State {
         let rejoining = Self {
             listener: self.listener.take(),
             metadata_cache: self.metadata_cache.take(),
+            lease_margin: self.lease_margin,
+            lease_observer: std::mem::replace(&mut self.lease_observer, Box::new(drop)),
             lifecycle: self.lifecycle,
             tick: self.tick,
             time: self.time,
@@ -211,8 +218,13 @@ impl State {
     }
 
     pub fn extend_lease(&mut self, expiry: Duration) {
-        self.lease_expiry = self.lease_expiry.max(expiry);
+        self.set_lease_expiry(self.lease_expiry.max(expiry.saturating_sub(self.lease_margin)));
         self.signals.state_changed.notify_waiters();
+    }
+
+    pub fn set_lease_expiry(&mut self, expiry: Duration) {
+        self.lease_expiry = expiry;
+        (self.lease_observer)(expiry);
     }
 
     pub fn observe_time(&mut self, time: HybridTime) {

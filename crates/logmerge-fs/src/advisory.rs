@@ -104,7 +104,9 @@ impl LockHolders {
         for lock in lost_locks {
             let owner = FileLock::from_message(*lock).owner;
             let holders = by_inode.get(&lock.inode).into_iter().flatten();
-            holders.filter(|holder| holder.owner == owner).for_each(|holder| holder.handle.mark_failed());
+            holders
+                .filter(|holder| holder.owner == owner)
+                .for_each(|holder| holder.handle.record_lost_lock());
         }
     }
 

@@ -78,6 +78,7 @@ impl Drop for FileDescription {
         self.release_locks_in_background();
         if *self.is_page_writer.get_mut() {
             self.shared.client.remove_page_writer(self.inode);
+            self.shared.page_writers.remove_writer(self.inode, &self.status);
         }
         if *self.is_size_watcher.get_mut() {
             self.shared.client.remove_size_watcher(self.inode);
@@ -148,7 +149,7 @@ impl File {
         Self { description: self.description.clone(), caller }
     }
 
-    fn to_file_system(&self) -> FileSystem {
+    pub(crate) fn to_file_system(&self) -> FileSystem {
         FileSystem { shared: self.description.shared.clone(), caller: self.caller }
     }
 
@@ -250,7 +251,7 @@ impl File {
     pub async fn write_bytes(&self, data: Bytes, mode: WriteMode, clear_setid: bool) -> Result<u64> {
         ensure(data.len() <= MAX_ATOMIC_BYTES, libc::EINVAL)?;
         let shared = &self.description.shared;
-        self.check_page_age(mode)?;
+        self.check_writeback(mode)?;
         let is_writeback = matches!(mode, WriteMode::Writeback { .. });
         let write = |operation: &mut Operation<'_>, inode: &mut Inode| {
             let mut data = data.clone();
@@ -264,7 +265,7 @@ impl File {
                     offset.unwrap_or(inode.value.size_bytes)
                 }
                 WriteMode::Writeback { offset, .. } => {
-                    self.check_page_age(mode)?;
+                    self.check_writeback(mode)?;
                     operation.declare_writeback(inode.number);
                     data.truncate(inode.value.size_bytes.saturating_sub(offset) as usize);
                     data = shared.bypassing_writes.update_pages(inode.number, offset, data);
@@ -296,19 +297,6 @@ impl File {
             kernel.invalidate_range(self.inode(), offset..offset + data.len() as u64).await;
         }
         Ok(offset)
-    }
-
-    /// Fails the handle if `mode` is the writeback of pages that were read before a fence.
-    fn check_page_age(&self, mode: WriteMode) -> Result<()> {
-        match mode {
-            WriteMode::Writeback { fence_count, .. }
-                if fence_count != self.to_file_system().fence_count() =>
-            {
-                self.description.status.mark_failed();
-                self.check_usable()
-            }
-            _ => Ok(()),
-        }
     }
 
     /// Like [`FileSystem::set_attributes`], and the handle fails if the change is lost.

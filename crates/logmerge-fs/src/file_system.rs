@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use logmerge_client::{
@@ -18,7 +19,7 @@ use crate::advisory::LockHolders;
 use crate::inode::Inode;
 use crate::losses::{LossTracker, Removal};
 use crate::orphans::Orphans;
-use crate::pages::BypassingWrites;
+use crate::pages::{BypassingWrites, PageWriters};
 use crate::{Error, FileType, Owner, Result};
 
 /// The options of [`FileSystem::connect`].
@@ -95,6 +96,7 @@ pub(crate) struct Shared {
     pub orphans: Orphans,
     pub lock_holders: LockHolders,
     fence_count: AtomicU64,
+    pub page_writers: PageWriters,
     pub bypassing_writes: BypassingWrites,
     kernel: Mutex<Option<Weak<dyn Kernel>>>,
     server_client: OnceLock<ServerClient>,
@@ -112,6 +114,7 @@ impl FileSystem {
             orphans: Orphans::start(client.clone()),
             lock_holders: LockHolders::new(),
             fence_count: AtomicU64::new(0),
+            page_writers: PageWriters::default(),
             bypassing_writes: BypassingWrites::default(),
             kernel: Mutex::new(None),
             server_client: OnceLock::new(),
@@ -178,9 +181,10 @@ impl FileSystem {
         self.shared.client.transport().environment()
     }
 
-    /// The time, on the environment's monotonic clock, after which the [`Kernel`] must not use its caches.
-    pub fn get_lease_expiry(&self) -> std::time::Duration {
-        self.shared.client.get_lease_expiry()
+    /// Makes each lease expire `margin` early, which leaves time to invalidate the caches of the [`Kernel`]. `observer` gets
+    /// each expiry, on the environment's monotonic clock, and must not call this client.
+    pub fn set_lease_observer(&self, margin: Duration, observer: impl Fn(Duration) + Send + 'static) {
+        self.shared.client.set_lease_observer(margin, observer);
     }
 
     /// How often this client has been fenced and has rejoined.

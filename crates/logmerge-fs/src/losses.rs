@@ -152,6 +152,7 @@ pub(crate) struct HandleStatus(Mutex<HandleChanges>);
 #[derive(Default)]
 struct HandleChanges {
     is_failed: bool,
+    has_lost_lock: bool,
     uncommitted: Vec<TransactionHandle>,
 }
 
@@ -168,10 +169,18 @@ impl HandleStatus {
         self.0.lock().is_failed = true;
     }
 
+    pub fn record_lost_lock(&self) {
+        self.0.lock().has_lost_lock = true;
+    }
+
+    pub fn has_lost_lock(&self) -> bool {
+        self.0.lock().has_lost_lock
+    }
+
     pub fn check_usable(&self, inode: InodeNumber) -> Result<()> {
         let changes = self.0.lock();
         let is_lost = |transaction: &TransactionHandle| transaction.get_status() == TransactionStatus::Lost;
-        if changes.is_failed || changes.uncommitted.iter().any(is_lost) {
+        if changes.is_failed || changes.has_lost_lock || changes.uncommitted.iter().any(is_lost) {
             let message =
                 format!("handle lost a change or a lock in a fence; reopen the file (inode={inode})");
             return Err(Error::new(libc::EIO, message));

@@ -3,18 +3,21 @@
 //! A write that bypasses cached pages invalidates them before it returns. A modified one is written back first, and
 //! may have been read before the write. So until the write returns, its bytes replace those of each writeback.
 
+use std::collections::hash_map::Entry;
 use std::ops::Range;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-use logmerge_client::{LockMode, Operation};
+use logmerge_client::{LockMode, Operation, TransactionHandle};
 use logmerge_format::InodeNumber;
+use logmerge_runtime::HashMap;
 use parking_lot::Mutex;
 
 use crate::file_system::Shared;
 use crate::inode::Inode;
-use crate::{File, FileSystem, ReadMode, Result};
+use crate::losses::HandleStatus;
+use crate::{File, FileSystem, ReadMode, Result, WriteMode};
 
 pub(crate) struct BypassingWrite {
     pub inode: InodeNumber,
@@ -48,6 +51,30 @@ impl BypassingWrites {
             }
         }
         pages
+    }
+}
+
+/// The open handles through which a mapping can modify each inode's pages.
+#[derive(Default)]
+pub(crate) struct PageWriters(Mutex<HashMap<InodeNumber, Vec<Arc<HandleStatus>>>>);
+
+impl PageWriters {
+    pub fn remove_writer(&self, inode: InodeNumber, handle: &Arc<HandleStatus>) {
+        if let Entry::Occupied(mut entry) = self.0.lock().entry(inode) {
+            entry.get_mut().retain(|writer| !Arc::ptr_eq(writer, handle));
+            if entry.get().is_empty() {
+                entry.remove();
+            }
+        }
+    }
+
+    /// A writeback does not show whose mapping modified the page. It is refused if that must be a failed handle, or may be
+    /// one that lost an advisory lock.
+    fn refuses_writebacks(&self, inode: InodeNumber) -> bool {
+        self.0.lock().get(&inode).is_some_and(|writers| {
+            writers.iter().all(|writer| writer.check_usable(inode).is_err())
+                || writers.iter().any(|writer| writer.has_lost_lock())
+        })
     }
 }
 
@@ -101,6 +128,30 @@ impl File {
         })
     }
 
+    /// Reports, as after a fence, that writebacks through `files` were discarded. They are handles of one inode.
+    pub fn record_lost_writes(files: impl Iterator<Item = Self>) {
+        if let Some(file) = files.inspect(|file| file.description.status.mark_failed()).last() {
+            file.description.shared.losses.record_change(
+                TransactionHandle::create_lost(),
+                0,
+                || None,
+                &[file.inode()],
+            );
+        }
+    }
+
+    /// Fails the handle if `mode` is a writeback that a fence has invalidated.
+    pub(crate) fn check_writeback(&self, mode: WriteMode) -> Result<()> {
+        let WriteMode::Writeback { fence_count, .. } = mode else { return Ok(()) };
+        if fence_count == self.to_file_system().fence_count()
+            && (fence_count == 0 || !self.description.shared.page_writers.refuses_writebacks(self.inode()))
+        {
+            return Ok(());
+        }
+        Self::record_lost_writes(std::iter::once(self.clone()));
+        self.check_usable()
+    }
+
     /// Declares, once, that cached pages may be modified through this handle. Until it is closed, they are read under
     /// the exclusive lock, because their writeback during a revocation could not wait for that lock.
     pub async fn allow_page_writes(&self) -> Result<()> {
@@ -110,6 +161,8 @@ impl File {
             }
             if !self.description.is_page_writer.swap(true, Ordering::Relaxed) {
                 operation.add_page_writer(self.inode());
+                let mut writers = self.description.shared.page_writers.0.lock();
+                writers.entry(self.inode()).or_default().push(self.description.status.clone());
             }
             Ok(())
         };

@@ -133,7 +133,7 @@ impl MountState {
             last_opened_handles: Mutex::default(),
             buffered_writers: Mutex::default(),
             directories: HandleTable::new(),
-            page_cache: Arc::new(KernelPageCache::new(file_system.environment())),
+            page_cache: Arc::new(KernelPageCache::new(file_system.environment(), watchdog.clone())),
             sizes: Arc::new(KernelSizes::new(watchdog.clone(), lease)),
             watchdog,
             mount_point,
@@ -193,6 +193,7 @@ impl MountState {
 }
 
 /// What one request works with.
+#[derive(Clone)]
 pub struct Context {
     pub state: Arc<MountState>,
     /// Acts for the thread that sent the request.

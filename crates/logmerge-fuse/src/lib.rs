@@ -4,6 +4,7 @@
 //! `page_cache` file contents, `kernel_size` file sizes, and `watchdog` the end of the lease.
 
 mod convert;
+mod core_dumps;
 mod directory_times;
 mod dispatch;
 mod handles;
@@ -28,6 +29,7 @@ mod requests;
 mod stale;
 mod watchdog;
 mod working_directories;
+mod writebacks;
 
 use std::io;
 use std::os::fd::AsFd;
@@ -74,7 +76,8 @@ pub struct Mount {
 }
 
 /// Mounts `file_system` (connected with `Options::for_mount`) and serves it on background threads. A mount made by
-/// root is open to every user; the kernel checks permissions. The program must handle [`WATCHDOG_ARGUMENT`].
+/// root is open to every user; the kernel checks permissions. The program must handle [`WATCHDOG_ARGUMENT`], and no longer
+/// dumps core.
 pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountOptions) -> io::Result<Mount> {
     if options.thread_count == Some(0) {
         return Err(io::Error::new(io::ErrorKind::InvalidInput, "thread_count must be at least 1"));
@@ -109,11 +112,12 @@ pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountO
         io::Result::Ok((session, Vec::with_capacity(REQUEST_BUFFER_BYTES)))
     };
     let (mut session, handshake_memory) = tokio::task::spawn_blocking(start_session).await??;
+    core_dumps::disable_core_dumps();
+    let lease_task = state.publish_lease()?;
     state
         .watchdog
-        .start_process(session.as_fd())
+        .start_process(session.as_fd(), &state.mount_point)
         .map_err(|error| io::Error::new(error.kind(), format!("start watchdog failed: {error}")))?;
-    let lease_task = AbortOnDropHandle::new(tokio::spawn(state.clone().publish_lease()));
     state.page_cache.set_notifier(session.notifier());
     file_system.set_kernel(Arc::<MountState>::downgrade(&state));
     let device = session.as_fd().try_clone_to_owned()?;
@@ -145,15 +149,17 @@ impl Mount {
             result = &mut self.session_result => {
                 result.unwrap_or_else(|_| Err(io::Error::other("the FUSE session thread panicked")))
             }
-            () = shutdown => {
+            signal = self.state.watchdog.failure.run_until_cancelled(shutdown) => {
                 // Unmounting sends SYNCFS, which needs the runtime to make progress.
                 let mut unmounter = self.unmounter.take().expect("only this method takes it");
                 tokio::task::spawn_blocking(move || unmounter.unmount()).await?
+                    .and(signal.ok_or_else(|| io::Error::other("the watchdog could not be restarted")))
             }
         };
         // If the cluster is unreachable, the watchdog takes over at the end of the lease.
         let lease = self.state.file_system.environment().settings.lease;
         let _ = tokio::time::timeout(lease, self.state.create_context().invalidate_open_files()).await;
+        self.state.page_cache.writebacks.wait_for_all_deferred_writes().await;
         self.state.file_system.close().await?;
         result
     }

@@ -4,7 +4,7 @@ use std::collections::hash_map::Entry;
 use std::ffi::OsStr;
 use std::sync::atomic::Ordering;
 
-use fuser::{FallocateFlags, FileHandle, FopenFlags, OpenAccMode, OpenFlags, WriteFlags};
+use fuser::{FallocateFlags, FileHandle, FopenFlags, OpenAccMode, OpenFlags, RequestId, WriteFlags};
 use logmerge_fs::{
     AttributeChanges, Attributes, Bytes, CreateOptions, Error, File, InodeNumber, ReadMode, Result, Sequence,
     WriteMode,
@@ -13,8 +13,10 @@ use rustix::thread::CapabilitySet;
 
 use crate::dispatch::Context;
 use crate::kernel_size::{SizeHandle, UNBOUNDED_BYTES};
+use crate::metadata_cache::EncodedReply;
 use crate::page_cache::MappableHandle;
 use crate::process::{ThreadStatus, wait_until_exiting};
+use crate::writebacks::Writeback;
 
 pub struct OpenFile {
     file: File,
@@ -34,6 +36,25 @@ fn has_flag(flags: OpenFlags, flag: i32) -> bool {
 impl Context {
     pub fn get_file(&self, handle: FileHandle) -> Result<File> {
         self.state.files.inspect(handle, |open_file| open_file.file.with_caller(self.file_system.caller()))
+    }
+
+    /// Returns the file when it has every write that the kernel has had acknowledged.
+    pub async fn get_current_file(&self, handle: FileHandle) -> Result<File> {
+        let file = self.get_file(handle)?;
+        self.state.page_cache.writebacks.wait_for_deferred_writes(file.inode()).await;
+        Ok(file)
+    }
+
+    fn record_fill(&self, inode: InodeNumber, size_handle: &SizeHandle, fence_count: u64) {
+        if self.state.page_cache.record_fill(inode, fence_count) {
+            size_handle.mark_pages_modifiable();
+        }
+    }
+
+    fn record_handle_fill(&self, handle: FileHandle) -> Result<()> {
+        self.state.files.inspect(handle, |OpenFile { file, size_handle, .. }| {
+            self.record_fill(file.inode(), size_handle, self.file_system.fence_count())
+        })
     }
 
     /// `resets_size` is set if the kernel may make the size 0 after the reply.
@@ -72,7 +93,7 @@ impl Context {
         // Two threads that drop a page at once can leave it in a TLB after one of them has returned.
         if file.has_cached_pages() && !has_flag(flags, libc::O_TRUNC) {
             reply_flags.insert(FopenFlags::FOPEN_KEEP_CACHE);
-            state.page_cache.record_fill(file.inode(), fence_count);
+            self.record_fill(file.inode(), &size_handle, fence_count);
         }
         // FLUSH is the only notice that a `close` must release the process's `fcntl` locks.
         reply_flags
@@ -117,19 +138,11 @@ impl Context {
         }
     }
 
-    pub async fn restore_size(&self, file: &File) -> Result<()> {
-        self.synchronize_size(file, file.get_size().await?).await.map(drop)
-    }
-
-    /// Gives the kernel the size of each file that is open for reading.
-    pub async fn restore_sizes(self) {
-        let files = self.state.files.filter_map(|open_file| {
-            Some((open_file.size_handle.clone_if_readable()?, open_file.file.clone()))
-        });
-        for (_size_handle, file) in files {
-            // The next request reports a file that a fence has made unusable.
-            let _ = self.restore_size(&file).await;
-        }
+    /// Returns each handle of the files that have been open for reading.
+    pub fn list_files_with_readers(&self) -> Vec<File> {
+        let mut files = self.state.files.filter_map(|open_file| Some(open_file.file.clone()));
+        files.retain(|file| self.state.sizes.has_had_reader(file.inode()));
+        files
     }
 
     /// Called before the client closes. Makes every later access to a file that is still open fail.
@@ -210,8 +223,11 @@ impl Context {
     /// Releases the `fcntl` locks of `owner`. If that is slow and the caller has been killed, it finishes in the background.
     pub async fn flush_file(&self, handle: FileHandle, owner: logmerge_fs::LockOwner) -> Result<()> {
         let file = self.get_file(handle)?;
-        let mut release =
-            Box::pin(async move { file.close_descriptor(owner).await.and(file.check_usable()) });
+        let writebacks = self.state.page_cache.writebacks.clone();
+        let mut release = Box::pin(async move {
+            writebacks.wait_for_deferred_writes(file.inode()).await;
+            file.close_descriptor(owner).await.and(file.check_usable())
+        });
         let probe_interval = self.file_system.environment().settings.lease / 20;
         tokio::select! {
             biased;
@@ -237,46 +253,69 @@ impl Context {
         open_file.file.unlock_all().await
     }
 
-    pub async fn read_file(
+    pub async fn read_file(&self, handle: FileHandle, offset: u64, length: usize) -> Result<Vec<Bytes>> {
+        self.get_current_file(handle).await?.read_slices(offset, length, ReadMode::Direct).await
+    }
+
+    /// Answers a READ that fills pages, unless it fails.
+    pub async fn fill_pages(
         &self,
+        request_id: RequestId,
         handle: FileHandle,
         offset: u64,
         length: usize,
-        fills_pages: bool,
-    ) -> Result<Vec<Bytes>> {
-        let file = self.get_file(handle)?;
-        if !fills_pages {
-            return file.read_slices(offset, length, ReadMode::Direct).await;
+    ) -> Result<()> {
+        let fill = async {
+            loop {
+                let file = self.get_current_file(handle).await?;
+                if self.state.is_closing.load(Ordering::SeqCst) {
+                    return Err(Error::from_errno(libc::ENOTCONN));
+                }
+                let phase = self.state.watchdog.get_phase();
+                self.state.sizes.record_request(self.thread_id(), file.inode());
+                let mode =
+                    self.state.page_cache.prepare_read(file.inode(), offset..offset + length as u64).await;
+                let slices = self.read_pages(&file, offset, length, mode).await?;
+                self.record_handle_fill(handle)?;
+                if self.try_send_reply(phase, EncodedReply::for_fields(request_id, &[]), &slices) {
+                    return Ok(());
+                }
+            }
+        };
+        if length <= rustix::param::page_size() {
+            return fill.await;
         }
-        if self.state.is_closing.load(Ordering::SeqCst) {
-            return Err(Error::from_errno(libc::ENOTCONN));
-        }
-        self.state.sizes.record_request(self.thread_id(), file.inode());
-        let mode = self.state.page_cache.prepare_read(file.inode(), offset..offset + length as u64).await;
-        let slices = self.read_pages(&file, offset, length, mode).await?;
-        self.state.page_cache.record_fill(file.inode(), self.file_system.fence_count());
-        Ok(slices)
+        // Each locked page blocks a thread of the watchdog. After a failed readahead, the kernel requests one page.
+        self.state.watchdog.run_until_expiry(fill).await.unwrap_or(Err(Error::from_errno(libc::ETIMEDOUT)))
     }
 
+    pub async fn write_pages_back(&self, handle: FileHandle, offset: u64, data: Bytes) -> Result<()> {
+        let (file, page_cache) = (self.get_file(handle)?, &self.state.page_cache);
+        let mode = page_cache.get_writeback_mode(file.inode(), offset, self.file_system.fence_count());
+        page_cache.writebacks.write_or_defer(Writeback { file, data, mode }).await
+    }
+
+    /// Returns the length that was written, unless the request has been answered.
     pub async fn write_file(
         &self,
+        request_id: RequestId,
         handle: FileHandle,
         offset: u64,
         data: Bytes,
         write_flags: WriteFlags,
         flags: OpenFlags,
-    ) -> Result<()> {
-        let (file, page_cache) = (self.get_file(handle)?, &self.state.page_cache);
-        if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
-            let mode = page_cache.get_writeback_mode(file.inode(), offset, self.file_system.fence_count());
-            return file.write_bytes(data, mode, false).await.map(drop);
-        }
+    ) -> Result<Option<u32>> {
+        let (file, page_cache) = (self.get_current_file(handle).await?, &self.state.page_cache);
         self.state.permissions.wait_for_refresh(file.inode()).await;
         let (sizes, length) = (&self.state.sizes, data.len() as u64);
         sizes.wait_for_refresh(file.inode()).await;
         let clear_setid = write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
         let is_append = has_flag(flags, libc::O_APPEND);
-        let true_offset = if self.state.files.inspect(handle, |open_file| open_file.uses_page_cache)? {
+        if is_append {
+            self.check_append_offset(&file, offset).await?;
+        }
+        let uses_page_cache = self.state.files.inspect(handle, |open_file| open_file.uses_page_cache)?;
+        let true_offset = if uses_page_cache {
             let clear_setid = clear_setid || Box::pin(self.must_clear_setid(file.inode())).await?;
             // A page that was read again before this request arrived lacks the data, and may be written back.
             let _writeback_guard = (!is_append).then(|| file.override_writebacks(offset, data.clone()));
@@ -295,7 +334,7 @@ impl Context {
                 // The pages have the data at the wrong offset, and one of them may be locked until the reply.
                 tokio::spawn(page_cache.clone().invalidate_inode(file.inode()));
             }
-            page_cache.record_fill(file.inode(), self.file_system.fence_count());
+            self.record_handle_fill(handle)?;
             true_offset
         } else {
             let mode = if is_append { WriteMode::Append } else { WriteMode::Direct { offset } };
@@ -309,7 +348,18 @@ impl Context {
             self.report_process_loss(Box::pin(file.sync()).await)?;
         }
         self.prepare_extension_reply(&file, offset + length).await;
-        Ok(())
+        // The kernel's size cannot be lowered during a write that extends the file through the page cache.
+        if uses_page_cache || !sizes.has_had_reader(file.inode()) {
+            return Ok(Some(length as u32));
+        }
+        // `fuse_write_out`
+        let encode_reply = || EncodedReply::for_fields(request_id, &[length as u32, 0]);
+        loop {
+            let phase = self.prepare_unlock(file.inode()).await;
+            if self.try_send_reply(phase, encode_reply(), &[]) {
+                return Ok(None);
+            }
+        }
     }
 
     pub async fn allocate_range(
@@ -322,7 +372,7 @@ impl Context {
         if !FallocateFlags::all().contains(mode) {
             return Err(Error::from_errno(libc::EOPNOTSUPP));
         }
-        let file = self.get_file(handle)?;
+        let file = self.get_current_file(handle).await?;
         if mode.intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE) {
             file.punch_hole(offset, length).await?;
         }

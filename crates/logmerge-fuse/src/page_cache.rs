@@ -26,6 +26,8 @@ use tokio::sync::Notify;
 use tokio::time::sleep;
 
 use crate::notifications::run_until_blocked;
+use crate::watchdog::Watchdog;
+use crate::writebacks::Writebacks;
 
 /// 2 ms at the default lease.
 const FILL_DELAYS_PER_LEASE: u32 = 5000;
@@ -54,6 +56,7 @@ struct InodePages {
 
 pub struct KernelPageCache {
     notifier: OnceLock<Notifier>,
+    pub writebacks: Arc<Writebacks>,
     /// Only inodes with a nonzero count.
     inodes: Mutex<HashMap<InodeNumber, InodePages>>,
     write_applied: Notify,
@@ -85,8 +88,9 @@ impl Drop for UpdateGuard<'_> {
 }
 
 impl KernelPageCache {
-    pub fn new(environment: &Environment) -> Self {
+    pub fn new(environment: &Environment, watchdog: Arc<Watchdog>) -> Self {
         Self {
+            writebacks: Arc::new(Writebacks::new(watchdog)),
             notifier: OnceLock::new(),
             inodes: Mutex::default(),
             write_applied: Notify::new(),
@@ -104,6 +108,7 @@ impl KernelPageCache {
     /// A `length` of 0 extends to the end of the file.
     pub async fn run_pass(&self, inode: InodeNumber, offset: u64, length: u64) {
         let _ = tokio::task::spawn_blocking(self.prepare_pass(inode, offset, length)).await;
+        self.writebacks.wait_for_deferred_writes(inode).await;
     }
 
     fn prepare_pass(&self, inode: InodeNumber, offset: u64, length: u64) -> impl FnOnce() + use<> {
@@ -216,10 +221,11 @@ impl KernelPageCache {
         output
     }
 
-    pub fn record_fill(&self, inode: InodeNumber, fence_count: u64) {
-        self.update_pages(inode, |pages| {
-            pages.fill_fence_count = pages.fill_fence_count.or(Some(fence_count))
-        });
+    /// Returns whether a mapping can modify the pages.
+    pub fn record_fill(&self, inode: InodeNumber, fence_count: u64) -> bool {
+        let update =
+            |pages: &mut InodePages| pages.fill_fence_count = pages.fill_fence_count.or(Some(fence_count));
+        self.update_pages(inode, update).mappable_handle_count > 0
     }
 
     pub fn get_writeback_mode(&self, inode: InodeNumber, offset: u64, fence_count: u64) -> WriteMode {

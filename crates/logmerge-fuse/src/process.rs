@@ -46,7 +46,7 @@ pub fn is_checking_permission(thread_id: u32) -> bool {
 pub fn identify_sleep(thread_id: u32) -> Option<u64> {
     let count_sleeps = || ThreadStatus::read(thread_id).parse_field("voluntary_ctxt_switches", 10).next();
     count_sleeps().filter(|count| {
-        ThreadStatistics::read(thread_id).get_field(3) == Some("D")
+        ThreadStatistics::read(thread_id).get_state() == Some("D")
             && !read_short_file(thread_id, "wchan").contains("unmap_mapping")
             && count_sleeps() == Some(*count)
     })
@@ -85,13 +85,18 @@ impl ThreadStatistics {
         self.get_field(39)?.parse().ok()
     }
 
+    /// One letter, as in `proc_pid_stat(5)`.
+    pub fn get_state(&self) -> Option<&str> {
+        self.get_field(3)
+    }
+
     pub fn is_runnable(&self) -> bool {
-        self.get_field(3) == Some("R")
+        self.get_state() == Some("R")
     }
 
     /// Whether a thread of this process is in an uninterruptible sleep, other than for the lock of its memory map.
     pub fn is_waiting_for_page(thread_id: u32) -> bool {
-        Self::read(thread_id).get_field(3) == Some("D") && {
+        Self::read(thread_id).get_state() == Some("D") && {
             let function = read_short_file(thread_id, "wchan");
             !["vma", "mmap", "gup", "user_pages"].iter().any(|part| function.contains(part))
         }
@@ -139,7 +144,7 @@ impl ProgressProbe {
         if cpu_ticks >= *self.first_cpu_ticks.get_or_insert(cpu_ticks) + MIN_PROGRESS_TICKS {
             return true;
         }
-        match statistics.get_field(3) {
+        match statistics.get_state() {
             Some("R") => false,
             Some("D") => {
                 let stack = read_short_file(self.thread_id, "stack");

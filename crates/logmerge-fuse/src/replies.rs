@@ -10,6 +10,7 @@ use fuser::{
 use logmerge_fs::{Attributes, Bytes, DirectoryEntry, FileLock, MAX_NAME_BYTES, SpaceStatus};
 
 use crate::convert::{PAGE_BYTES, to_fuse_attributes, to_fuse_file_type};
+use crate::dispatch::ErrorReply;
 use crate::open::OpenReply;
 
 /// Replies that the kernel may cache are sent by `metadata_cache`.
@@ -23,6 +24,17 @@ pub const MIN_PLUS_ENTRY_BYTES: usize = 160;
 
 pub fn send_empty<T>(reply: ReplyEmpty, _: T) {
     reply.ok();
+}
+
+/// An output of `None` stands for a request that has been answered without `fuser`.
+pub fn send_unless_answered<R: ErrorReply, T>(send: impl FnOnce(R, T)) -> impl FnOnce(R, Option<T>) {
+    |reply, output| match output {
+        Some(output) => send(reply, output),
+        // `fuser` requires a reply, and would log that the kernel refuses it as a duplicate.
+        None => {
+            tracing::dispatcher::with_default(&tracing::Dispatch::none(), || reply.send_error(Errno::EIO))
+        }
+    }
 }
 
 pub fn send_entry(reply: ReplyEntry, attributes: Attributes) {

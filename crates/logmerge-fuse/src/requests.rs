@@ -6,13 +6,15 @@ use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::Path;
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use fuser::*;
 use logmerge_fs::{Bytes, Error, FileLock, InodeNumber, RenameMode, XattrMode};
 use tokio_util::sync::CancellationToken;
 
 use crate::convert::{from_fuse_file_type, to_attribute_changes, to_create_options, to_owner, to_posix_lock};
-use crate::dispatch::{Adapter, SignalPolicy};
+use crate::dispatch::{Adapter, Context, ErrorReply, SignalPolicy};
+use crate::metadata_cache::EncodedReply;
 use crate::own_mount::{ALIAS_DIRECTORY, send_alias_directory};
 use crate::replies::*;
 
@@ -21,6 +23,29 @@ fn to_inode(inode: INodeNo) -> InodeNumber {
 }
 
 impl Adapter {
+    /// For a request whose caller holds the kernel's lock of `inode`.
+    fn respond_under_inode_lock<
+        R: ErrorReply,
+        T: Send,
+        F: Future<Output = logmerge_fs::Result<T>> + Send + 'static,
+    >(
+        &self,
+        request: &Request,
+        inode: INodeNo,
+        reply: R,
+        send: impl FnOnce(R, T) + Send + 'static,
+        operation: impl FnOnce(Context) -> F,
+    ) {
+        self.respond(request, reply, send, |context| {
+            let operation = operation(context.clone());
+            async move {
+                let result = operation.await;
+                context.prepare_unlock(to_inode(inode)).await;
+                result
+            }
+        });
+    }
+
     fn remove_entry(
         &self,
         request: &Request,
@@ -36,6 +61,7 @@ impl Adapter {
                 file_system.remove_entry(to_inode(parent), name, is_directory).await
             };
             let attributes = context.retain_attributes(context.run_removal(remove).await?);
+            context.prepare_unknown_unlocks().await;
             Ok(context.prepare_removal_reply(Some(attributes)).await)
         });
     }
@@ -117,20 +143,16 @@ impl Filesystem for Adapter {
     fn getattr(&self, request: &Request, inode: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
         let (cache, thread_id, request_id) =
             (self.0.metadata_cache.clone(), request.pid(), request.request_id());
-        let send = move |reply, attributes| match handle {
-            // `fuser` requires a reply, and would log that the kernel refuses it as a duplicate.
-            Some(_) => tracing::dispatcher::with_default(&tracing::Dispatch::none(), || {
-                send_attributes(reply, attributes)
-            }),
-            None => cache.send_attributes(thread_id, request_id, reply, &attributes),
-        };
-        self.respond(request, reply, send, |context| async move {
-            let attributes =
-                context.protect_link_count(context.get_attributes(to_inode(inode)).await?, true).await;
-            if let Some(handle) = handle {
-                context.send_exact_size(request_id, &context.get_file(handle)?, &attributes).await?;
+        let send = move |reply, attributes| cache.send_attributes(thread_id, request_id, reply, &attributes);
+        self.respond(request, reply, send_unless_answered(send), |context| async move {
+            let result = context.get_attributes(to_inode(inode)).await;
+            if let (Err(_), Some(handle)) = (&result, handle) {
+                // An open file that was deleted during a fence gives `EIO`, not `ESTALE`.
+                Box::pin(context.get_file(handle)?.get_size()).await?;
             }
-            Ok(attributes)
+            let attributes = context.protect_link_count(result?, true).await;
+            let Some(handle) = handle else { return Ok(Some(attributes)) };
+            context.send_exact_size(request_id, &context.get_file(handle)?, &attributes).await.map(|()| None)
         });
     }
 
@@ -144,7 +166,10 @@ impl Filesystem for Adapter {
         reply: ReplyAttr,
     ) {
         let mut changes = to_attribute_changes(changes, clear_setid);
-        self.respond(request, reply, send_attributes, |context| async move {
+        let request_id = request.request_id();
+        self.respond(request, reply, send_unless_answered(send_attributes), |context| async move {
+            context.state.page_cache.writebacks.wait_for_deferred_writes(to_inode(inode)).await;
+            let phase = context.state.watchdog.get_phase();
             context.check_owner(to_inode(inode), &changes).await?;
             changes.clear_setid |= changes.uid.or(changes.gid).is_some()
                 || changes.size_bytes.is_some()
@@ -172,7 +197,9 @@ impl Filesystem for Adapter {
             } else {
                 context.state.permissions.record_reply(&attributes);
             }
-            Ok(context.retain_attributes(attributes))
+            let encode_reply =
+                |attributes: &_| EncodedReply::for_getattr(request_id, attributes, Duration::ZERO);
+            context.send_assignment(phase, context.retain_attributes(attributes), encode_reply).await
         });
     }
 
@@ -278,19 +305,26 @@ impl Filesystem for Adapter {
             };
             let replaced = context.run_removal(rename).await?;
             context.state.directory_locations.record_rename(from, to, mode == RenameMode::Exchange);
+            context.prepare_unknown_unlocks().await;
             Ok(context.prepare_removal_reply(replaced).await)
         });
     }
 
     fn link(&self, request: &Request, inode: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let name = name.to_owned();
-        self.respond(request, reply, send_entry, |context| async move {
+        let request_id = request.request_id();
+        self.respond(request, reply, send_unless_answered(send_entry), |context| async move {
+            let phase = context.state.watchdog.get_phase();
             let link = context.file_system.link(to_inode(inode), to_inode(parent), name);
             let attributes = context.prepare_attribute_assignment(to_inode(inode), pin!(link), false).await?;
             context.state.permissions.record_reply(&attributes);
             // The kernel always applies this reply, and then discards older ones.
             context.state.permissions.update_min_link_count(attributes.inode, |_| attributes.link_count);
-            Ok(attributes)
+            context
+                .send_assignment(phase, attributes, |attributes| {
+                    EncodedReply::for_lookup(request_id, attributes)
+                })
+                .await
         });
     }
 
@@ -366,17 +400,15 @@ impl Filesystem for Adapter {
         reply: ReplyData,
     ) {
         // Only a direct read names a lock owner.
-        let fills_pages = lock_owner.is_none();
-        if !fills_pages {
-            self.begin_synchronous_request(request);
+        if lock_owner.is_some() {
+            return self.respond(request, reply, send_slices, |context| async move {
+                context.read_file(handle, offset, length as usize).await
+            });
         }
-        self.respond_with_policy(
-            SignalPolicy::AbortIfFatal,
-            request,
-            reply,
-            send_slices,
-            |context| async move { context.read_file(handle, offset, length as usize, fills_pages).await },
-        );
+        let (request_id, send) = (request.request_id(), send_unless_answered(send_slices));
+        self.respond_with_policy(SignalPolicy::AbortIfFatal, request, reply, send, |context| async move {
+            context.fill_pages(request_id, handle, offset, length as usize).await.map(|()| None)
+        });
     }
 
     fn write(
@@ -391,19 +423,22 @@ impl Filesystem for Adapter {
         _: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
-        if !write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
-            self.begin_synchronous_request(request);
-        }
         let (length, data) = (data.len() as u32, Bytes::copy_from_slice(data));
-        self.respond_with_policy(
-            SignalPolicy::AbortIfFatal,
-            request,
-            reply,
-            ReplyWrite::written,
-            |context| async move {
-                context.write_file(handle, offset, data, write_flags, flags).await.map(|()| length)
-            },
-        );
+        let (request_id, send) = (request.request_id(), send_unless_answered(ReplyWrite::written));
+        if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
+            return self.respond_with_policy(
+                SignalPolicy::Ignore,
+                request,
+                reply,
+                send,
+                |context| async move {
+                    context.write_pages_back(handle, offset, data).await.map(|()| Some(length))
+                },
+            );
+        }
+        self.respond(request, reply, send, |context| async move {
+            context.write_file(request_id, handle, offset, data, write_flags, flags).await
+        });
     }
 
     fn flush(&self, request: &Request, _: INodeNo, handle: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
@@ -428,9 +463,16 @@ impl Filesystem for Adapter {
         });
     }
 
-    fn fsync(&self, request: &Request, _: INodeNo, handle: FileHandle, _data_only: bool, reply: ReplyEmpty) {
-        self.respond(request, reply, send_empty, |context| async move {
-            context.report_process_loss(context.get_file(handle)?.sync().await)
+    fn fsync(
+        &self,
+        request: &Request,
+        inode: INodeNo,
+        handle: FileHandle,
+        _data_only: bool,
+        reply: ReplyEmpty,
+    ) {
+        self.respond_under_inode_lock(request, inode, reply, send_empty, |context| async move {
+            context.report_process_loss(context.get_current_file(handle).await?.sync().await)
         });
     }
 
@@ -447,6 +489,7 @@ impl Filesystem for Adapter {
 
     fn syncfs(&self, request: &Request, inode: INodeNo, reply: ReplyEmpty) {
         self.respond(request, reply, send_empty, |context| async move {
+            context.state.page_cache.writebacks.wait_for_all_deferred_writes().await;
             context.report_process_loss(context.file_system.sync_inode(to_inode(inode)).await)
         });
     }
@@ -469,16 +512,16 @@ impl Filesystem for Adapter {
     fn lseek(
         &self,
         request: &Request,
-        _: INodeNo,
+        inode: INodeNo,
         handle: FileHandle,
         offset: u64,
         whence: Whence,
         reply: ReplyLseek,
     ) {
-        self.respond(request, reply, ReplyLseek::offset, |context| async move {
+        self.respond_under_inode_lock(request, inode, reply, ReplyLseek::offset, |context| async move {
             match whence {
-                Whence::Data => context.get_file(handle)?.seek_data(offset).await,
-                Whence::Hole => context.get_file(handle)?.seek_hole(offset).await,
+                Whence::Data => context.get_current_file(handle).await?.seek_data(offset).await,
+                Whence::Hole => context.get_current_file(handle).await?.seek_hole(offset).await,
             }
         });
     }
@@ -557,7 +600,7 @@ impl Filesystem for Adapter {
             _ => return reply.error(Errno::EINVAL),
         };
         let (name, value) = (name.to_owned(), value.to_owned());
-        self.respond(request, reply, send_empty, |context| async move {
+        self.respond_under_inode_lock(request, inode, reply, send_empty, |context| async move {
             context.file_system.set_xattr(to_inode(inode), name, &value, mode).await
         });
     }
@@ -583,8 +626,13 @@ impl Filesystem for Adapter {
     }
 
     fn removexattr(&self, request: &Request, inode: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        if name == crate::watchdog::LOCK_XATTR_NAME {
+            return self.respond(request, reply, send_empty, |context| async move {
+                context.release_inode_lock(to_inode(inode)).await
+            });
+        }
         let name = name.to_owned();
-        self.respond(request, reply, send_empty, |context| async move {
+        self.respond_under_inode_lock(request, inode, reply, send_empty, |context| async move {
             context.file_system.remove_xattr(to_inode(inode), name).await
         });
     }

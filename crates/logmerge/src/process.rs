@@ -3,7 +3,7 @@
 use std::fmt::Display;
 use std::io::{self, Write};
 
-use rustix::process::{DumpableBehavior, Resource, Rlimit, getrlimit, set_dumpable_behavior, setrlimit};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Starts the message of a command that fails.
@@ -25,8 +25,6 @@ pub fn initialize_process(default_log_filter: &str) -> io::Result<()> {
     let print_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         print_panic(panic);
-        // A core dump waits for every thread, so it deadlocks if one is in a request to this process's own mount.
-        let _ = set_dumpable_behavior(DumpableBehavior::NotDumpable);
         std::process::abort();
     }));
 

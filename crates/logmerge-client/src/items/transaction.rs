@@ -38,6 +38,11 @@ impl PartialEq for TransactionHandle {
 impl Eq for TransactionHandle {}
 
 impl TransactionHandle {
+    /// For a change that was lost before it entered a transaction.
+    pub fn create_lost() -> Self {
+        Self(Arc::new(SetOnce::new_with(Some(None))))
+    }
+
     pub fn get_status(&self) -> TransactionStatus {
         match self.0.get() {
             None => TransactionStatus::Pending,

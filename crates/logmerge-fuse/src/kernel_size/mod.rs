@@ -8,8 +8,8 @@
 //! 2. It may be too large. Only an attribute reply lowers it, so a request whose result depends on it first waits for a
 //!    **refresh**, in which a thread of this process repeats `statx` until the size is right.
 //! 3. An idle reader raises the size to [`UNBOUNDED_BYTES`], after which writers do not wait for it. By 2, its next
-//!    access restores the size. The watchdog does the same when the lease ends. Neither applies to a file that is open for
-//!    writing: the kernel takes an append's file position, and checks `RLIMIT_FSIZE`, from its size without a request.
+//!    access restores the size. This does not apply to a file that is open for writing: the kernel takes an append's file
+//!    position from its size without a request. When the lease expires, the watchdog does the same for every reader.
 //!
 //! See `journal/kernel-file-size.md`.
 
@@ -63,8 +63,8 @@ pub struct SizeHandle {
 }
 
 impl SizeHandle {
-    pub fn clone_if_readable(&self) -> Option<Self> {
-        self.reader_slot_index.map(|_| self.sizes.add_handle(&mut self.sizes.lock_table(), self.inode))
+    pub fn mark_pages_modifiable(&self) {
+        self.reader_slot_index.inspect(|slot_index| self.sizes.watchdog.mark_pages_modifiable(*slot_index));
     }
 }
 
@@ -159,6 +159,11 @@ impl KernelSizes {
                 && (open_inode.bounds.min_bytes < open_inode.bounds.max_bytes
                     || open_inode.running_raise_count > 0)
         })
+    }
+
+    /// Whether `inode` is open, and has had a readable handle since it was last closed.
+    pub fn has_had_reader(&self, inode: InodeNumber) -> bool {
+        self.lock_table().open_inodes.get(&inode).is_some_and(|open_inode| open_inode.slot_index.is_some())
     }
 
     /// Changes with each announcement for `inode`, while it is open.

@@ -12,7 +12,7 @@ use std::time::Duration;
 use std::{io, mem, ptr};
 
 use fuser::RequestId;
-use logmerge_fs::Attributes;
+use logmerge_fs::{Attributes, Bytes};
 use rustix::time::{ClockId, clock_gettime};
 use smallvec::SmallVec;
 
@@ -35,15 +35,16 @@ impl<'a> EncodedReply<'a> {
         Self { error, ..self }
     }
 
-    /// Async-signal-safe, and leaves `errno` alone.
-    pub fn write_to(&self, device: BorrowedFd<'_>) -> io::Result<()> {
-        let (length, rest) = self.bytes.split_at(size_of::<u32>());
+    /// Appends `data`. Async-signal-safe if that is empty, and leaves `errno` alone.
+    pub fn write_to(&self, device: BorrowedFd<'_>, data: &[Bytes]) -> io::Result<()> {
+        let to_part = |bytes: &[u8]| libc::iovec { iov_base: bytes.as_ptr() as _, iov_len: bytes.len() };
+        let (length, rest) = self.bytes.split_first_chunk().expect("a reply starts with its length");
+        let length =
+            (u32::from_ne_bytes(*length) + data.iter().map(Bytes::len).sum::<usize>() as u32).to_ne_bytes();
         let (error, rest) = rest.split_at(size_of::<u32>());
-        let parts = [
-            libc::iovec { iov_base: length.as_ptr() as _, iov_len: length.len() },
-            libc::iovec { iov_base: self.error.as_ptr().cast(), iov_len: error.len() },
-            libc::iovec { iov_base: rest.as_ptr() as _, iov_len: rest.len() },
-        ];
+        let error = libc::iovec { iov_base: self.error.as_ptr().cast(), iov_len: error.len() };
+        let mut parts = SmallVec::<[_; 16]>::from_slice(&[to_part(&length), error, to_part(rest)]);
+        parts.extend(data.iter().map(|bytes| to_part(bytes)));
         // SAFETY: the kernel only reads `parts`, which are valid, and `errno` belongs to this thread.
         unsafe {
             let saved_errno = *libc::__errno_location();
@@ -51,6 +52,15 @@ impl<'a> EncodedReply<'a> {
             let errno = libc::__errno_location().replace(saved_errno);
             if is_written { Ok(()) } else { Err(io::Error::from_raw_os_error(errno)) }
         }
+    }
+
+    /// `fuse_out_header` and `fields`
+    pub fn for_fields(request_id: RequestId, fields: &[u32]) -> Self {
+        let length = (size_of::<[u64; 2]>() + size_of_val(fields)) as u32;
+        let mut bytes = SmallVec::from_slice([length, 0].map(u32::to_ne_bytes).as_flattened());
+        bytes.extend_from_slice(&request_id.0.to_ne_bytes());
+        fields.iter().for_each(|field| bytes.extend_from_slice(&field.to_ne_bytes()));
+        Self { bytes, error: &NO_ERROR }
     }
 
     /// `fuse_entry_out`
@@ -106,7 +116,7 @@ extern "C" fn send_fallback(_signal: libc::c_int) {
     // SAFETY: `send_before_deadline`, which this handler has interrupted, clears the pointer before it returns.
     if let Some((device, reply)) = unsafe { fallback.cast::<Fallback<'_>>().as_ref() } {
         // It fails if the thread's own reply came first.
-        let _ = reply.write_to(*device);
+        let _ = reply.write_to(*device, &[]);
     }
 }
 

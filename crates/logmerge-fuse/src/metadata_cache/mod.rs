@@ -31,7 +31,8 @@ use tokio::sync::{Notify, Semaphore, mpsc};
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
-use self::deadline::{EncodedReply, send_before_deadline};
+pub use self::deadline::EncodedReply;
+use self::deadline::send_before_deadline;
 use self::table::{CacheTable, CachedItem, UnconfirmedReply};
 use crate::convert::to_fuse_attributes;
 use crate::open::OpenReply;
@@ -188,17 +189,22 @@ impl KernelMetadataCache {
         error: &AtomicU32,
     ) -> bool {
         let encode_reply = |ttl| EncodedReply::for_getattr(request_id, attributes, ttl).with_error(error);
-        let mut result = Ok(());
+        let mut is_sent = true;
         self.send_with_ttls(
             thread_id,
             || encode_reply(Duration::ZERO),
-            |ttl, _| result = encode_reply(ttl).write_to(self.connection().device.as_fd()),
+            |ttl, _| is_sent = self.try_send_reply(&encode_reply(ttl), &[]),
         );
-        let is_refused = result.is_err_and(|error| error.raw_os_error() == Some(libc::EINVAL));
-        if is_refused {
+        if !is_sent {
             self.confirm_reply(thread_id);
         }
-        !is_refused
+        is_sent
+    }
+
+    /// Returns `false` if the kernel refuses the `error` field of `reply`.
+    pub fn try_send_reply(&self, reply: &EncodedReply<'_>, data: &[logmerge_fs::Bytes]) -> bool {
+        let result = reply.write_to(self.connection().device.as_fd(), data);
+        !result.is_err_and(|error| error.raw_os_error() == Some(libc::EINVAL))
     }
 
     pub fn send_created(

@@ -3,9 +3,10 @@
 use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU32, AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
+use logmerge_fs::InodeNumber;
 use memmap2::MmapRaw;
 use rustix::fs::{MemfdFlags, memfd_create};
 
@@ -19,17 +20,30 @@ pub struct Slot {
     pub inode: AtomicU64,
     /// Whether a handle is open for writing.
     pub has_writer: AtomicBool,
+    /// Whether pages have been cached while a handle allowed a writable mapping.
+    pub has_modifiable_pages: AtomicBool,
     /// The handles that are open for reading.
     pub reader_count: AtomicU32,
+}
+
+impl Slot {
+    pub fn has_reader(&self) -> bool {
+        self.reader_count.load(Ordering::SeqCst) > 0
+    }
 }
 
 #[repr(C)]
 pub struct SharedState {
     pub lease_nanos: AtomicU64,
-    /// The end of the lease, on `CLOCK_BOOTTIME`.
+    pub mount_process_id: AtomicI32,
+    /// The major and minor device numbers of the mount.
+    pub device: [AtomicU32; 2],
+    /// When the client stops using its caches, on `CLOCK_BOOTTIME`.
     pub expiry_nanos: AtomicU64,
     /// Rises before and after each invalidation, so it is odd during one.
     pub phase: AtomicU64,
+    /// The last phase that the mount process has seen.
+    pub acknowledged_phase: AtomicU64,
     reply_errors: [AtomicU32; REPLY_ERROR_COUNT],
     /// No later slot has ever been used.
     pub used_slot_count: AtomicUsize,
@@ -48,6 +62,25 @@ impl SharedState {
         self.get_reply_error(phase).store(0, Ordering::SeqCst);
         self.phase.store(phase, Ordering::SeqCst);
         self.get_reply_error(phase - 1).store(1, Ordering::SeqCst);
+    }
+
+    pub fn get_expiry(&self) -> Duration {
+        Duration::from_nanos(self.expiry_nanos.load(Ordering::SeqCst))
+    }
+
+    pub fn has_expired(&self) -> bool {
+        self.get_expiry() <= super::timer::read_clock()
+    }
+
+    pub fn get_device(&self) -> (u32, u32) {
+        self.device.each_ref().map(|number| number.load(Ordering::SeqCst)).into()
+    }
+
+    pub fn list_used_slots(&self) -> impl Iterator<Item = (InodeNumber, &Slot)> {
+        let slots = self.slots[..self.used_slot_count.load(Ordering::SeqCst)].iter();
+        slots
+            .map(|slot| (InodeNumber(slot.inode.load(Ordering::SeqCst)), slot))
+            .filter(|(inode, _)| inode.0 != 0)
     }
 
     pub fn get_lease(&self) -> Duration {

@@ -1,39 +1,56 @@
 //! A second process that keeps the kernel from serving open files past the lease (I10).
 //!
 //! Mappings and `splice` read cached pages and sizes without a request, and a stopped or dead mount process cannot
-//! invalidate them. So it publishes the end of its lease, and the inodes that are open for reading, in shared memory. When
-//! the lease ends or the mount process exits, the watchdog drops their pages and makes their sizes unbounded, so that every
-//! access needs a request. While the mount process exists, a file that is open for writing keeps its size, from which the
-//! kernel takes the offset of an append. See `journal/kernel-file-size.md`.
+//! invalidate them. So it publishes the **expiry** of its lease, and the inodes that are open for reading, in shared
+//! memory. The expiry precedes the end of the granted lease by a **margin**. Within that margin the watchdog:
+//!
+//! 1. Cancels the replies that the mount process has prepared and that would make the kernel's copy outdated.
+//! 2. Drops the pages. If that needs replies, it resumes a stopped mount process, and kills one that stays unresponsive.
+//! 3. Locks the inodes that are also open for writing.
+//! 4. Makes the sizes unbounded, so that every access needs a request.
+//!
+//! It repeats 2 and 4 when the mount process exits. See `journal/lease-expiry.md`.
 
+mod inode_locks;
 mod memory;
+mod pages;
 mod process;
+mod recovery;
+mod supervisor;
+mod timer;
 
 use std::fs::File;
 use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::os::unix::process::CommandExt;
+use std::path::Path;
 use std::process::Command;
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::{Release, SeqCst};
+use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use logmerge_fs::InodeNumber;
+use logmerge_runtime::HashSet;
 use parking_lot::Mutex;
+use tokio::sync::watch;
 use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
+pub use self::inode_locks::LOCK_XATTR_NAME;
 use self::memory::{SLOT_COUNT, SharedMemory};
 pub use self::process::run_watchdog;
+use self::timer::{ExpiryTimer, read_clock};
 use crate::dispatch::MountState;
 use crate::notifications::POLL_INTERVAL;
+use crate::own_mount::identify_file;
 
 /// The only argument with which [`mount`](crate::mount) runs the current executable, which must then call [`run_watchdog`].
 pub const WATCHDOG_ARGUMENT: &str = "mount-watchdog";
-/// Twice as many as renewals.
-const PUBLICATIONS_PER_LEASE: u32 = 20;
-const RESTART_DELAY: Duration = Duration::from_millis(100);
+const MARGINS_PER_LEASE: u32 = 4;
+/// How often each process reads the other's state after the expiry.
+const POLLS_PER_LEASE: u32 = 200;
 /// `_IOR(229, 0, uint32_t)`
 const FUSE_DEV_IOC_CLONE: rustix::ioctl::Opcode = rustix::ioctl::opcode::read::<u32>(229, 0);
 
@@ -42,6 +59,13 @@ pub struct Watchdog {
     memory_file: File,
     free_slots: Mutex<Vec<usize>>,
     device: OnceLock<File>,
+    is_expired: watch::Sender<bool>,
+    /// The last phase after which every size has been restored.
+    restored_phase: AtomicU64,
+    /// The start time and result of the last [`inode_locks::list_writable_inodes`].
+    writable_inodes: tokio::sync::Mutex<Option<(Instant, HashSet<InodeNumber>)>>,
+    /// Cancelled if the watchdog cannot be restarted.
+    pub failure: CancellationToken,
 }
 
 /// Opens another device of the same connection. The kernel fails the requests that were read from a device when that
@@ -60,11 +84,26 @@ impl Watchdog {
         let memory_file = SharedMemory::create_file()?;
         let memory = SharedMemory::map_file(&memory_file)?;
         memory.lease_nanos.store(lease.as_nanos() as u64, SeqCst);
-        Ok(Self { memory, memory_file, free_slots: Mutex::default(), device: OnceLock::new() })
+        memory.mount_process_id.store(rustix::process::getpid().as_raw_pid(), SeqCst);
+        let (free_slots, device, is_expired, restored_phase, writable_inodes, failure) = Default::default();
+        Ok(Self {
+            memory,
+            memory_file,
+            free_slots,
+            device,
+            is_expired,
+            restored_phase,
+            writable_inodes,
+            failure,
+        })
     }
 
     /// Starts the watchdog, and restarts it if it is killed. It exits after this process or the connection ends.
-    pub fn start_process(&self, session_device: BorrowedFd<'_>) -> io::Result<()> {
+    pub fn start_process(&self, session_device: BorrowedFd<'_>, mount_point: &Path) -> io::Result<()> {
+        let ((major, minor), _) =
+            identify_file(rustix::fs::CWD, mount_point).ok_or(io::ErrorKind::NotConnected)?;
+        self.memory.device[0].store(major, SeqCst);
+        self.memory.device[1].store(minor, SeqCst);
         let device = clone_device(session_device)?;
         let mut command = Command::new("/proc/self/exe");
         command.arg0("logmerge").arg(WATCHDOG_ARGUMENT).current_dir("/");
@@ -72,27 +111,7 @@ impl Watchdog {
         let parent_id = rustix::process::getpid();
         // SAFETY: the function is async-signal-safe.
         unsafe { command.pre_exec(move || process::prepare_process(parent_id)) };
-        let (sender, receiver) = std::sync::mpsc::channel();
-        // The watchdog takes the exit of the thread that started it for the exit of this process.
-        std::thread::Builder::new().name("watchdog-parent".into()).spawn(move || {
-            let run_child = |command: &mut Command| {
-                let mut child = command.spawn()?;
-                sender.send(Ok(())).ok();
-                child.wait()
-            };
-            loop {
-                match run_child(&mut command) {
-                    Ok(status) if status.success() => return,
-                    Ok(status) => tracing::warn!(%status, "the watchdog ended; restarting it"),
-                    Err(error) => match sender.send(Err(error)) {
-                        Ok(()) => return,
-                        Err(unsent) => tracing::error!(result = ?unsent.0, "restart of the watchdog failed"),
-                    },
-                }
-                std::thread::sleep(RESTART_DELAY);
-            }
-        })?;
-        receiver.recv().map_err(io::Error::other)?
+        supervisor::start_supervisor(command, self.memory.get_lease(), self.failure.clone())
     }
 
     /// A device for notifications.
@@ -105,6 +124,7 @@ impl Watchdog {
         let free_index = self.free_slots.lock().pop();
         let index =
             free_index.or_else(|| self.memory.used_slot_count.fetch_update(SeqCst, SeqCst, add_slot).ok())?;
+        self.memory.slots[index].has_modifiable_pages.store(false, Release);
         self.memory.slots[index].inode.store(inode.0, SeqCst);
         Some(index)
     }
@@ -127,6 +147,30 @@ impl Watchdog {
         self.memory.slots[index].has_writer.store(has_writer, SeqCst);
     }
 
+    /// Called before the reply that caches such pages.
+    pub fn mark_pages_modifiable(&self, index: usize) {
+        self.memory.slots[index].has_modifiable_pages.store(true, SeqCst);
+    }
+
+    /// Drops `future`, and returns `None`, if the lease is expired while it waits.
+    pub async fn run_until_expiry<F: Future>(&self, future: F) -> Option<F::Output> {
+        tokio::select! {
+            biased;
+            output = future => Some(output),
+            () = async { _ = self.is_expired.subscribe().wait_for(|is_expired| *is_expired).await } => None,
+        }
+    }
+
+    pub async fn wait_for_lease(&self) {
+        let _ = self.is_expired.subscribe().wait_for(|is_expired| !is_expired).await;
+    }
+
+    fn update_expiry_state(&self) {
+        self.is_expired.send_if_modified(|is_expired| {
+            std::mem::replace(is_expired, self.memory.has_expired()) != *is_expired
+        });
+    }
+
     /// Changes whenever the watchdog may have made sizes unbounded.
     pub fn get_phase(&self) -> u64 {
         self.memory.phase.load(SeqCst)
@@ -141,7 +185,7 @@ impl Watchdog {
     pub async fn wait_until_idle(&self) {
         let mut start_time = None;
         while !self.get_phase().is_multiple_of(2)
-            && start_time.get_or_insert_with(std::time::Instant::now).elapsed() < self.memory.get_lease()
+            && start_time.get_or_insert_with(Instant::now).elapsed() < self.memory.get_lease()
         {
             Box::pin(sleep(POLL_INTERVAL)).await;
         }
@@ -149,20 +193,29 @@ impl Watchdog {
 }
 
 impl MountState {
-    /// Publishes the end of the lease. After each expiry, restores the sizes of the open files.
-    pub async fn publish_lease(self: Arc<Self>) {
-        let (mut handled_phase, mut _restoration) = (0, None);
+    /// Publishes each expiry before the client relies on it. The task restores the sizes after each run of the watchdog.
+    pub fn publish_lease(self: &Arc<Self>) -> io::Result<AbortOnDropHandle<()>> {
+        let (watchdog, lease) = (self.watchdog.clone(), self.watchdog.memory.get_lease());
+        self.file_system.set_lease_observer(lease / MARGINS_PER_LEASE, move |expiry| {
+            // The watchdog runs once for each value, and each fence reports 0.
+            watchdog.memory.expiry_nanos.store(expiry.max(read_clock()).as_nanos() as u64, SeqCst);
+            watchdog.update_expiry_state();
+        });
+        Ok(AbortOnDropHandle::new(tokio::spawn(self.clone().follow_watchdog(ExpiryTimer::new()?))))
+    }
+
+    async fn follow_watchdog(self: Arc<Self>, timer: ExpiryTimer) {
+        let (watchdog, lease) = (&self.watchdog, self.watchdog.memory.get_lease());
+        let (mut handled_counts, mut _restoration) = ((0, 0), None);
         loop {
-            self.watchdog
-                .memory
-                .expiry_nanos
-                .store(self.file_system.get_lease_expiry().as_nanos() as u64, SeqCst);
-            sleep(self.file_system.environment().settings.lease / PUBLICATIONS_PER_LEASE).await;
-            let phase = self.watchdog.get_phase();
-            if std::mem::replace(&mut handled_phase, phase) != phase {
-                _restoration =
-                    Some(AbortOnDropHandle::new(tokio::spawn(self.create_context().restore_sizes())));
+            let _ = tokio::time::timeout(lease / 20, timer.wait_for_expiry(&watchdog.memory)).await;
+            watchdog.update_expiry_state();
+            let counts @ (phase, _) = (watchdog.get_phase(), self.file_system.fence_count());
+            watchdog.memory.acknowledged_phase.store(phase, SeqCst);
+            if std::mem::replace(&mut handled_counts, counts) != counts {
+                _restoration = Some(AbortOnDropHandle::new(tokio::spawn(self.clone().restore_sizes(phase))));
             }
+            sleep(lease / POLLS_PER_LEASE).await;
         }
     }
 }

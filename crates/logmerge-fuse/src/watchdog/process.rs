@@ -1,38 +1,27 @@
 //! The watchdog process. Its standard input is the shared memory, and its standard output is a FUSE device.
 
-use std::io;
-use std::ops::Range;
-use std::os::fd::BorrowedFd;
+use std::io::{self, Write};
+use std::os::fd::{BorrowedFd, OwnedFd};
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::mpsc;
 use std::time::Duration;
 
-use logmerge_fs::InodeNumber;
 use rustix::io::Errno;
-use rustix::process::{Pid, Signal};
-use rustix::time::{ClockId, clock_gettime};
-use tokio::task::JoinSet;
+use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
 
-use super::memory::{SharedMemory, SharedState, Slot};
+use super::inode_locks::lock_inodes;
+use super::memory::{SharedMemory, SharedState};
+use super::pages::{CachedFile, MAX_THREAD_COUNT, PageInvalidation};
+use super::timer::{ExpiryTimer, read_clock};
+use super::{MARGINS_PER_LEASE, POLLS_PER_LEASE};
 use crate::kernel_size::{IDLE_PERIODS_PER_LEASE, UNBOUNDED_BYTES};
-use crate::notifications::{drop_pages, raise_size, run_until_blocked};
+use crate::notifications::{POLL_INTERVAL, raise_size};
 
-// SAFETY: nothing closes the standard output.
-const DEVICE: BorrowedFd<'static> = unsafe { BorrowedFd::borrow_raw(libc::STDOUT_FILENO) };
+// SAFETY: no thread that uses the standard output closes it.
+pub const DEVICE: BorrowedFd<'static> = unsafe { BorrowedFd::borrow_raw(libc::STDOUT_FILENO) };
 const PARENT_EXIT_SIGNAL: Signal = Signal::USR1;
 const FUSE_NOTIFY_RESEND: i32 = 7;
-/// Each locked or modified page blocks one until the mount process answers.
-const MAX_THREAD_COUNT: usize = 8192;
-/// Notifications that are neither finished nor known to be blocked.
-const MAX_RUNNING_NOTIFICATIONS: usize = 128;
-/// The parts into which a range with a locked page is divided.
-const SPLIT_PART_COUNT: u64 = 32;
-
-enum Event {
-    LeaseExpired,
-    ParentExited,
-}
 
 fn build_signal_set(signals: &[Signal]) -> libc::sigset_t {
     // SAFETY: zeros are the empty set, and `sigaddset` only writes to it.
@@ -56,45 +45,52 @@ pub fn prepare_process(parent_id: Pid) -> io::Result<()> {
 /// The main function of the process that [`mount`](crate::mount) starts with [`WATCHDOG_ARGUMENT`](crate::WATCHDOG_ARGUMENT).
 pub fn run_watchdog() -> io::Result<()> {
     rustix::thread::set_name(c"mount-watchdog")?;
+    crate::core_dumps::disable_core_dumps();
     let state: &SharedState = Box::leak(Box::new(SharedMemory::map_file(&io::stdin())?));
     let runtime = tokio::runtime::Builder::new_current_thread()
-        .enable_time()
+        .enable_all()
         .max_blocking_threads(MAX_THREAD_COUNT)
         .build()?;
-    let (expiry_sender, events) = mpsc::sync_channel(0);
-    let exit_sender = expiry_sender.clone();
-    std::thread::spawn(move || report_expiries(state, expiry_sender));
+    let parent_exit = CancellationToken::new();
+    let exit_guard = parent_exit.clone().drop_guard();
     std::thread::spawn(exit_with_connection);
     std::thread::spawn(move || {
         // SAFETY: both pointers are valid.
         unsafe { libc::sigwait(&build_signal_set(&[PARENT_EXIT_SIGNAL]), &mut 0) };
-        std::thread::spawn(fail_requests);
-        exit_sender.send(Event::ParentExited)
+        drop(exit_guard);
+        fail_requests();
     });
-    while let Ok(Event::LeaseExpired) = events.recv() {
-        state.start_invalidation();
-        runtime.block_on(invalidate_open_files(state, false));
-        state.phase.fetch_add(1, SeqCst);
-    }
-    runtime.block_on(invalidate_open_files(state, true));
+    runtime.block_on(parent_exit.run_until_cancelled(handle_expiries(state))).transpose()?;
+    runtime.block_on(invalidate_after_exit(state));
     // Dropping the runtime waits for the blocked notifications, which `fail_requests` ends.
     Ok(())
 }
 
-fn report_expiries(state: &SharedState, events: mpsc::SyncSender<Event>) {
-    // A previous watchdog may have been killed during an invalidation.
-    let mut is_due = !state.phase.load(SeqCst).is_multiple_of(2);
-    let mut reported_expiry = Duration::ZERO;
-    while !is_due || events.send(Event::LeaseExpired).is_ok() {
-        let now =
-            Duration::try_from(clock_gettime(ClockId::Boottime)).expect("a monotonic clock is not negative");
-        let expiry = Duration::from_nanos(state.expiry_nanos.load(SeqCst));
-        is_due = expiry <= now && std::mem::replace(&mut reported_expiry, expiry) != expiry;
-        if !is_due {
-            let wake_time = if expiry > now { expiry } else { now + state.get_lease() / 20 };
-            let wake_time = wake_time.try_into().expect("64 bits of nanoseconds fit a timespec");
-            let _ = rustix::thread::clock_nanosleep_absolute(ClockId::Boottime, &wake_time);
+/// Returns `None` if the mount process has exited.
+fn open_mount_process(state: &SharedState) -> Option<OwnedFd> {
+    let process_id = Pid::from_raw(state.mount_process_id.load(SeqCst))?;
+    pidfd_open(process_id, PidfdFlags::empty())
+        .ok()
+        .filter(|_| rustix::process::getppid() == Some(process_id))
+}
+
+async fn handle_expiries(state: &SharedState) -> io::Result<()> {
+    let (mount_process, timer) = (open_mount_process(state), ExpiryTimer::new()?);
+    let interval = state.get_lease() / POLLS_PER_LEASE;
+    loop {
+        // A previous watchdog may have been killed during an invalidation.
+        if state.phase.load(SeqCst).is_multiple_of(2) {
+            timer.wait_for_expiry(state).await;
         }
+        let expiry = state.get_expiry();
+        state.start_invalidation();
+        let is_renewed = tokio::select! {
+            biased;
+            () = wait_until(interval, || !state.has_expired()) => true,
+            () = invalidate_after_expiry(state, expiry, mount_process.as_ref()) => false,
+        };
+        state.phase.fetch_add(1, SeqCst);
+        wait_until(interval, || is_renewed || state.get_expiry() != expiry).await;
     }
 }
 
@@ -127,63 +123,68 @@ fn fail_requests() {
     }
 }
 
-/// Takes less than the tenth of a lease after which the leader may fence this client.
-async fn invalidate_open_files(state: &'static SharedState, has_parent_exited: bool) {
-    let get_inode = |slot: &Slot| Some(InodeNumber(slot.inode.load(SeqCst))).filter(|inode| inode.0 != 0);
-    let slots = &state.slots[..state.used_slot_count.load(SeqCst)];
-    let files = Vec::from_iter(slots.iter().filter_map(get_inode).map(|inode| (inode, 0..UNBOUNDED_BYTES)));
-    if files.is_empty() {
+fn start_page_invalidation(state: &SharedState) -> PageInvalidation {
+    PageInvalidation::start(state.list_used_slots().map(|(inode, slot)| CachedFile {
+        inode,
+        has_modifiable_pages: slot.has_modifiable_pages.load(SeqCst),
+    }))
+}
+
+fn raise_sizes(state: &SharedState) {
+    for (inode, _) in state.list_used_slots().filter(|(_, slot)| slot.has_reader()) {
+        raise_size(DEVICE, inode, UNBOUNDED_BYTES);
+    }
+}
+
+async fn wait_until(interval: Duration, condition: impl Fn() -> bool) {
+    while !condition() {
+        sleep(interval).await;
+    }
+}
+
+/// Takes less than the margin. `mount_process` is a pidfd.
+async fn invalidate_after_expiry(state: &SharedState, expiry: Duration, mount_process: Option<&OwnedFd>) {
+    let send_signal = |signal| mount_process.map(|process| pidfd_send_signal(process, signal));
+    let margin = state.get_lease() / MARGINS_PER_LEASE;
+    let idle_period = state.get_lease() / IDLE_PERIODS_PER_LEASE;
+    let pages = start_page_invalidation(state);
+    let drop_pages = async {
+        while !pages.is_complete() {
+            sleep(idle_period / 2).await;
+            if pages.needs_replies() {
+                send_signal(Signal::CONT);
+            }
+        }
+    };
+    // `has_writer` is set before `reader_count` rises, so it is loaded second.
+    let slots = state.list_used_slots().filter(|(_, slot)| slot.has_reader() && slot.has_writer.load(SeqCst));
+    let lock_inodes = lock_inodes(state.get_device(), slots.map(|(inode, _)| inode).collect());
+    // A thread that got its reply just before `expiry`, or has just locked an inode, has yet to read the size.
+    let grace_period = sleep((expiry + margin / 2).saturating_sub(read_clock()));
+    let preparation = async { tokio::join!(drop_pages, lock_inodes, grace_period) };
+    let _ = timeout(margin - 2 * idle_period, preparation).await;
+    let is_responsive = state.acknowledged_phase.load(SeqCst) == state.phase.load(SeqCst);
+    if pages.needs_replies() && !(is_responsive && pages.has_free_threads()) {
+        send_signal(Signal::KILL);
+        let _ = writeln!(
+            io::stderr(),
+            "the watchdog killed the mount process, whose pages outlasted its lease (is_responsive={is_responsive})"
+        );
         return;
     }
-    let mut page_task = tokio::spawn(drop_unlocked_pages(files));
-    let is_finished = timeout(state.get_lease() / 20, &mut page_task).await.is_ok();
     // A thread that has just found the last page must not take its padding for data.
-    let idle_period = state.get_lease() / IDLE_PERIODS_PER_LEASE;
-    sleep(if has_parent_exited { idle_period / 10 } else { idle_period }).await;
-    for slot in slots {
-        // `has_writer` is set before `reader_count` rises, so it is loaded second.
-        if let Some(inode) = get_inode(slot)
-            && slot.reader_count.load(SeqCst) > 0
-            && (has_parent_exited || !slot.has_writer.load(SeqCst))
-        {
-            raise_size(DEVICE, inode, UNBOUNDED_BYTES);
-        }
-    }
-    if !is_finished && timeout(state.get_lease() / 4, &mut page_task).await.is_err() {
-        page_task.abort();
-    }
+    sleep(idle_period).await;
+    raise_sizes(state);
 }
 
-/// An invalidation stops at the first page that an unanswered request has locked. Its range is then divided, until each
-/// blocked part is one page.
-async fn drop_unlocked_pages(mut ranges: Vec<(InodeNumber, Range<u64>)>) {
-    let mut notifications = JoinSet::new();
-    loop {
-        while notifications.len() < MAX_RUNNING_NOTIFICATIONS
-            && let Some((inode, Range { start, end })) = ranges.pop()
-        {
-            notifications.spawn(async move {
-                let is_finished =
-                    run_until_blocked(move || drop_pages(DEVICE, inode, start, end - start)).await;
-                (!is_finished).then_some((inode, start..end))
-            });
-        }
-        let Some(result) = notifications.join_next().await else { return };
-        if let Ok(Some((inode, bytes))) = result {
-            ranges.extend(
-                split_range(bytes, rustix::param::page_size() as u64).into_iter().map(|part| (inode, part)),
-            );
-        }
+async fn invalidate_after_exit(state: &SharedState) {
+    if state.list_used_slots().next().is_none() {
+        return;
     }
-}
-
-/// Returns no parts for one page. The parts of a whole file double in length, since its size is unknown.
-fn split_range(Range { mut start, end }: Range<u64>, page_bytes: u64) -> Vec<Range<u64>> {
-    let (length, mut parts) = (end - start, Vec::new());
-    while start < end && length > page_bytes {
-        let part_bytes = if length == UNBOUNDED_BYTES { start } else { length / SPLIT_PART_COUNT };
-        let part_end = end.min(start + part_bytes.max(1).next_multiple_of(page_bytes));
-        parts.push(std::mem::replace(&mut start, part_end)..part_end);
-    }
-    parts
+    let pages = start_page_invalidation(state);
+    let wait_for_pages = |duration| timeout(duration, wait_until(POLL_INTERVAL, || pages.is_complete()));
+    let _ = wait_for_pages(state.get_lease() / 20).await;
+    sleep(state.get_lease() / IDLE_PERIODS_PER_LEASE / 10).await;
+    raise_sizes(state);
+    let _ = wait_for_pages(state.get_lease() / 4).await;
 }

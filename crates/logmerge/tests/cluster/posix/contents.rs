@@ -62,7 +62,7 @@ fn fenced_mount_reports_its_losses_and_overwrites_nothing() {
         run_threads(1, |_| written.write_all_at(b"lost", 0).unwrap());
         fs::create_dir(fenced.join("lost")).unwrap();
 
-        cluster.send_signal("mount-0", Signal::STOP);
+        super::lease_expiry::stop_after_expiry(cluster, "mount-0");
         let contents = fs::read(other.join("written"));
         let write_result = fs::write(other.join("mapped"), "new");
         cluster.send_signal("mount-0", Signal::CONT);

@@ -1,10 +1,12 @@
 //! How a mount reports the changes that it lost in a fence.
 
 use std::fs::{self, File};
+use std::io::{Seek, SeekFrom};
 
 use rustix::process::Signal;
 
 use super::{run_in_each_kernel_mode, run_threads};
+use crate::fixture::wait_until;
 
 #[test]
 fn fsync_reports_a_change_that_an_exited_thread_lost() {
@@ -35,5 +37,35 @@ fn descriptor_fails_after_the_truncation_of_its_open_is_lost() {
         assert_eq!(contents.unwrap(), b"old\n");
         assert_eq!(fs::read(fenced.join("file")).unwrap(), b"old\n");
         assert_eq!(rustix::io::write(&truncated, b"x"), Err(rustix::io::Errno::IO));
+    });
+}
+
+#[test]
+fn mapping_of_a_descriptor_that_lost_its_lock_cannot_overwrite_the_new_holder() {
+    run_in_each_kernel_mode("--set lease=3s", |cluster, [fenced, other, _]| {
+        cluster.run_script("echo old | tee mnt/0/{file,deleted}; sync mnt/0");
+        let [file, other_file] = [fenced, other].map(|mount| super::open_read_write(mount.join("file")));
+        let (mapping, mut deleted) =
+            (super::mappings::Mapping::new(&file), File::open(fenced.join("deleted")).unwrap());
+        file.lock().unwrap();
+        cluster.send_signal("mount-0", Signal::STOP);
+        other_file.lock().unwrap();
+        fs::write(other.join("file"), "new").unwrap();
+        fs::remove_file(other.join("deleted")).unwrap();
+        cluster.send_signal("mount-0", Signal::CONT);
+
+        let reader = File::open(fenced.join("file")).unwrap();
+        assert_eq!(deleted.seek(SeekFrom::End(0)).unwrap_err().raw_os_error(), Some(libc::EIO));
+        // A fault through the failed descriptor needs the page that `reader` has cached.
+        wait_until(|| {
+            super::sizes::read_with_sendfile(&reader, 0, 3).unwrap() == b"new"
+                && mapping.try_write_byte(0, b'x')
+        });
+        drop(mapping);
+        assert_eq!(fs::read(other.join("file")).unwrap(), b"new");
+        assert_eq!(
+            fs::rename(fenced.join("file"), fenced.join("renamed")).unwrap_err().raw_os_error(),
+            Some(libc::EIO)
+        );
     });
 }

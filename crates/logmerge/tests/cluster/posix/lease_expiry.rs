@@ -5,15 +5,50 @@ use std::io::{Seek, SeekFrom, Write};
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 
 use super::mappings::Mapping;
 use super::run_in_each_kernel_mode;
 use super::sizes::read_with_sendfile;
-use crate::fixture::wait_until;
+use crate::fixture::{Cluster, wait_until};
 
 const FILE_BYTES: usize = 8 << 20;
 const LAST_OFFSET: usize = FILE_BYTES - 1;
+
+fn signal_servers(cluster: &Cluster, signal: Signal) {
+    (0..3).for_each(|index| cluster.send_signal(&format!("server-{index}"), signal));
+}
+
+/// Stops the mount `node`, whose lease is at most 4 s, in a way that lets it be fenced although it has modified pages.
+pub fn stop_after_expiry(cluster: &Cluster, node: &str) {
+    signal_servers(cluster, Signal::STOP);
+    std::thread::sleep(Duration::from_millis(4400));
+    cluster.send_signal(node, Signal::STOP);
+    signal_servers(cluster, Signal::CONT);
+}
+
+/// Calls `function` while the process of `node` is stopped, and resumes it in case the call waits.
+fn call_and_resume<T: Send>(cluster: &Cluster, node: &str, function: impl FnOnce() -> T + Send) -> T {
+    std::thread::scope(|scope| {
+        let thread = scope.spawn(function);
+        std::thread::sleep(Duration::from_millis(200));
+        cluster.send_signal(node, Signal::CONT);
+        thread.join().unwrap()
+    })
+}
+
+fn has_exited(process_id: Pid) -> bool {
+    fs::read_to_string(format!("/proc/{process_id}/status"))
+        .map_or(true, |status| status.contains("State:\tZ"))
+}
+
+fn find_watchdog(cluster: &Cluster, node: &str) -> Option<Pid> {
+    let threads = fs::read_dir(format!("/proc/{}/task", cluster.get_process_id(node))).ok()?;
+    let child_ids = String::from_iter(
+        threads.flatten().flat_map(|thread| fs::read_to_string(thread.path().join("children"))),
+    );
+    child_ids.split_whitespace().flat_map(|id| Pid::from_raw(id.parse().unwrap())).find(|id| !has_exited(*id))
+}
 
 /// Sends `signals` to a mount that has cached a file's last page, and then overwrites and extends the file elsewhere.
 /// A read of each of the two bytes, by `sendfile` and through a mapping, must give `expected`.
@@ -21,9 +56,7 @@ fn check_reads_after_signals(signals: &[Signal], expected: Option<u8>) {
     run_in_each_kernel_mode("--set lease=4s", |cluster, [first, second, _]| {
         fs::write(first.join("file"), vec![1; FILE_BYTES]).unwrap();
         let reader = &File::open(second.join("file")).unwrap();
-        let appender = File::options().append(true).open(second.join("file")).unwrap();
-        // A writable descriptor keeps the size bounded unless the mount process exits.
-        let _appender = expected.is_none().then_some(appender);
+        let _appender = File::options().append(true).open(second.join("file")).unwrap();
         let mapping = &Mapping::new_read_only(reader, FILE_BYTES + 1);
         assert_eq!(mapping.try_read_byte(LAST_OFFSET), Some(1));
         let process_id = cluster.get_process_id("mount-1");
@@ -100,7 +133,7 @@ fn stopped_reader_is_fenced_before_an_append_returns_and_later_sees_further_appe
 }
 
 #[test]
-fn append_that_begins_past_the_lease_completes_at_the_true_end() {
+fn append_that_begins_past_the_lease_ends_at_its_true_position() {
     run_in_each_kernel_mode("--set lease=4s", |cluster, [first, second, _]| {
         let mut file = super::open_read_write(second.join("file"));
         rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::APPEND).unwrap();
@@ -113,8 +146,7 @@ fn append_that_begins_past_the_lease_completes_at_the_true_end() {
             std::thread::sleep(Duration::from_millis(100));
             cluster.send_signal("mount-1", Signal::CONT);
         });
-        // The kernel took this position from its size before it sent the request.
-        assert_eq!(file.stream_position().unwrap(), 1);
+        assert_eq!(file.stream_position().unwrap(), 3);
         assert_eq!(read_with_sendfile(&file, 0, 100).unwrap(), b"abc");
         assert_eq!(file.write(b"d").unwrap(), 1);
         assert_eq!(file.stream_position().unwrap(), 4);
@@ -135,13 +167,11 @@ fn append_during_a_server_outage_completes_under_a_file_size_limit() {
             .spawn()
             .unwrap();
         wait_until(|| fs::read(second.join("log")).unwrap() == b"first\n");
-        let signal_servers =
-            |signal| (0..3).for_each(|index| cluster.send_signal(&format!("server-{index}"), signal));
-        signal_servers(Signal::STOP);
+        signal_servers(cluster, Signal::STOP);
         std::thread::sleep(Duration::from_secs(3));
         shell.stdin.take().unwrap().write_all(b"second\n").unwrap();
         std::thread::sleep(Duration::from_millis(500));
-        signal_servers(Signal::CONT);
+        signal_servers(cluster, Signal::CONT);
         let status = shell.wait().unwrap();
         assert!(status.success(), "status={status}");
         assert_eq!(log.stream_position().unwrap(), 13);
@@ -196,5 +226,242 @@ fn mount_that_stops_during_lseek_serves_no_old_or_unbounded_size() {
                 std::thread::sleep(Duration::from_millis(500));
             }
         });
+    });
+}
+
+/// At the expiry, one thread of each file holds the kernel's inode lock, and any other waits for it.
+#[test]
+fn busy_appenders_keep_their_positions_through_outages_and_stops() {
+    run_in_each_kernel_mode("--set lease=2s", |cluster, [mount, ..]| {
+        let open_log =
+            |name| File::options().read(true).append(true).create(true).open(mount.join(name)).unwrap();
+        let files = ["shared", "shared", "shared", "single", "synced", "synced"].map(open_log);
+        let append_count = std::sync::atomic::AtomicU64::new(0);
+        let append_byte = |index: usize, _| {
+            let mut file = &files[index];
+            assert_eq!(file.write(b"x").map_err(|error| error.kind()), Ok(1), "index={index}");
+            append_count.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
+            assert!(file.stream_position().unwrap() < 1 << 30);
+            if index == 4 {
+                file.sync_all().unwrap();
+            }
+        };
+        super::run_with_background(files.len(), append_byte, || {
+            for round in 0..6 {
+                for (signal, delay_millis) in [(Signal::STOP, 2200), (Signal::CONT, 1000)] {
+                    match round % 3 {
+                        0 => signal_servers(cluster, signal),
+                        _ => cluster.send_signal("mount-0", signal),
+                    }
+                    std::thread::sleep(Duration::from_millis(delay_millis));
+                }
+                files[0].sync_all().unwrap();
+            }
+        });
+        let total_bytes: u64 = [0, 3, 4].iter().map(|index| files[*index].metadata().unwrap().len()).sum();
+        assert_eq!(total_bytes, append_count.into_inner());
+    });
+}
+
+const MODIFIED_PAGE_COUNT: usize = 1000;
+
+/// Creates a file whose last page is partial, and stores 1 in the first byte of each page.
+fn modify_pages(path: std::path::PathBuf) -> (File, Mapping) {
+    let file = super::open_read_write(path);
+    file.set_len(MODIFIED_PAGE_COUNT as u64 * 4096 - 100).unwrap();
+    file.sync_all().unwrap();
+    let mapping = Mapping::new(&file);
+    (0..MODIFIED_PAGE_COUNT).for_each(|page_index| mapping.write_byte(page_index * 4096, 1));
+    (file, mapping)
+}
+
+/// Writes 2 to the first byte of the last modified page, and returns its offset.
+fn overwrite_last_page(path: std::path::PathBuf) -> u64 {
+    let offset = (MODIFIED_PAGE_COUNT as u64 - 1) * 4096;
+    File::options().write(true).open(path).unwrap().write_all_at(&[2], offset).unwrap();
+    offset
+}
+
+/// The watchdog resumes the mount, which renews its lease and loses nothing.
+#[test]
+fn stopped_mount_serves_no_old_modified_page() {
+    run_in_each_kernel_mode("--set lease=4s", |cluster, [first, second, _]| {
+        let (file, _mapping) = modify_pages(second.join("file"));
+        cluster.send_signal("mount-1", Signal::STOP);
+        let offset = overwrite_last_page(first.join("file"));
+        assert_eq!(
+            call_and_resume(cluster, "mount-1", || read_with_sendfile(&file, offset, 1)).unwrap(),
+            [2]
+        );
+        assert_eq!(fs::read(first.join("file")).unwrap()[offset as usize - 4096], 1);
+    });
+}
+
+/// `SIGCONT` does not resume a process that a debugger has stopped.
+#[test]
+fn mount_under_a_debugger_is_killed_if_it_has_modified_pages() {
+    let test = |cluster: &Cluster, [first, second, _]: &super::Mounts| {
+        let (file, _mapping) = modify_pages(second.join("file"));
+        let thread_directory = format!("/proc/{}/task", cluster.get_process_id("mount-1"));
+        cluster.send_signal("mount-1", Signal::STOP);
+        // The exit of this thread detaches the traced ones.
+        let results = super::run_threads(1, |_| {
+            for entry in fs::read_dir(&thread_directory).unwrap() {
+                let thread_id: i32 = entry.unwrap().file_name().to_str().unwrap().parse().unwrap();
+                // SAFETY: this request uses no pointer.
+                assert_eq!(unsafe { libc::ptrace(libc::PTRACE_SEIZE, thread_id, 0usize, 0usize) }, 0);
+            }
+            read_with_sendfile(&file, overwrite_last_page(first.join("file")), 1).ok()
+        });
+        let _ = kill_process(cluster.get_process_id("mount-1"), Signal::CONT);
+        assert_eq!(results, [None]);
+        wait_until(|| has_exited(cluster.get_process_id("mount-1")));
+    };
+    super::run_as_root(|| run_in_each_kernel_mode("--set lease=4s", test));
+}
+
+/// The mount cannot tell this outage from a partition in which it is fenced, so `sendfile` must wait.
+#[test]
+fn modified_pages_leave_the_kernel_during_a_server_outage_and_are_written_after_it() {
+    run_in_each_kernel_mode("--set lease=4s --set dirty_limit=1MiB", |cluster, [first, second, _]| {
+        let (file, mapping) = &modify_pages(second.join("file"));
+        signal_servers(cluster, Signal::STOP);
+        std::thread::sleep(Duration::from_millis(4400));
+        std::thread::scope(|scope| {
+            let threads = [0, MODIFIED_PAGE_COUNT as u64 - 1].map(|page_index| {
+                scope.spawn(move || read_with_sendfile(file, page_index * 4096, 4096).unwrap())
+            });
+            scope.spawn(|| mapping.write_byte(4097, 3));
+            scope.spawn(|| file.write_all_at(&[4], 8192).unwrap());
+            std::thread::sleep(Duration::from_millis(200));
+            let has_early_result = threads.iter().any(|thread| thread.is_finished());
+            signal_servers(cluster, Signal::CONT);
+            assert!(!has_early_result);
+            let pages = threads.map(|thread| thread.join().unwrap());
+            assert_eq!(pages.map(|page| (page[0], page.len())), [(1, 4096), (1, 3996)]);
+        });
+        file.sync_all().unwrap();
+        let contents = fs::read(first.join("file")).unwrap();
+        assert_eq!([contents[4097], contents[8192]], [3, 4]);
+        assert_eq!(contents.chunks(4096).filter(|page| page[0] == 1).count(), MODIFIED_PAGE_COUNT - 1);
+    });
+}
+
+#[test]
+fn fence_discards_the_pages_that_were_written_back_past_the_lease() {
+    run_in_each_kernel_mode("--set lease=4s", |cluster, [first, second, _]| {
+        let (file, _mapping) = modify_pages(second.join("file"));
+        let reader = File::open(second.join("file")).unwrap();
+        stop_after_expiry(cluster, "mount-1");
+        let offset = overwrite_last_page(first.join("file"));
+        assert_eq!(
+            call_and_resume(cluster, "mount-1", || read_with_sendfile(&reader, offset, 1)).unwrap(),
+            [2]
+        );
+        assert_eq!([&reader, &file].map(rustix::fs::fsync), [Err(rustix::io::Errno::IO); 2]);
+        assert_eq!(fs::read(first.join("file")).unwrap()[offset as usize], 2);
+    });
+}
+
+/// Unanswered readahead locks more pages than the watchdog has threads, on both sides of the cached page.
+#[test]
+fn cached_page_among_32768_locked_pages_is_dropped() {
+    const OFFSET: u64 = 96 << 20;
+    run_in_each_kernel_mode("--set lease=8s", |cluster, [mount, ..]| {
+        File::create(mount.join("file")).unwrap().set_len(2 * OFFSET).unwrap();
+        let reader = &File::open(mount.join("file")).unwrap();
+        reader.sync_all().unwrap();
+        assert_eq!(read_with_sendfile(reader, OFFSET, 1).unwrap(), [0]);
+        signal_servers(cluster, Signal::STOP);
+        cluster.send_signal("mount-0", Signal::STOP);
+        for offset in (OFFSET - (64 << 20)..OFFSET + (64 << 20)).step_by(128 << 10) {
+            rustix::fs::fadvise(reader, offset, (128 << 10).try_into().ok(), rustix::fs::Advice::WillNeed)
+                .unwrap();
+        }
+        std::thread::sleep(Duration::from_millis(8800));
+        std::thread::scope(|scope| {
+            let thread = scope.spawn(|| assert_eq!(read_with_sendfile(reader, OFFSET, 1).unwrap(), [0]));
+            std::thread::sleep(Duration::from_millis(200));
+            let has_early_result = thread.is_finished();
+            cluster.send_signal("mount-0", Signal::CONT);
+            signal_servers(cluster, Signal::CONT);
+            assert!(!has_early_result);
+        });
+    });
+}
+
+#[test]
+fn watchdog_that_is_killed_or_stopped_is_running_again_at_the_expiry() {
+    run_in_each_kernel_mode("--set lease=2s", |cluster, [first, second, _]| {
+        let writer = File::create(first.join("file")).unwrap();
+        let reader = File::open(second.join("file")).unwrap();
+        for (offset, signal) in [(0, Signal::KILL), (1, Signal::STOP)] {
+            kill_process(find_watchdog(cluster, "mount-1").unwrap(), signal).unwrap();
+            std::thread::sleep(Duration::from_secs(1));
+            cluster.send_signal("mount-1", Signal::STOP);
+            writer.write_all_at(b"a", offset).unwrap();
+            assert_eq!(
+                call_and_resume(cluster, "mount-1", || read_with_sendfile(&reader, offset, 1)).unwrap(),
+                b"a"
+            );
+        }
+    });
+}
+
+#[test]
+fn mount_stops_if_its_watchdog_keeps_failing() {
+    run_in_each_kernel_mode("", |cluster, _| {
+        wait_until(|| {
+            find_watchdog(cluster, "mount-1").map(|process_id| kill_process(process_id, Signal::KILL));
+            has_exited(cluster.get_process_id("mount-1"))
+        });
+        cluster.run_script("grep 'the watchdog could not be restarted' mount-1/log");
+    });
+}
+
+/// A thread of the mount process waits for the writeback of a modified page, and thus for the paused stores.
+#[test]
+fn mount_exits_on_a_signal_that_dumps_core_while_it_waits_for_its_own_request() {
+    // SAFETY: no handler is involved. The nodes would inherit that a shell's background job ignores this signal.
+    unsafe { libc::signal(libc::SIGQUIT, libc::SIG_DFL) };
+    for signal in [Signal::SEGV, Signal::QUIT, Signal::ABORT] {
+        run_in_each_kernel_mode("--set lease=4s --set dirty_limit=64KiB", |cluster, [first, second, _]| {
+            let (file, _mapping) = modify_pages(second.join("file"));
+            let signal_stores =
+                |signal| ["store-0", "store-1"].map(|store| cluster.send_signal(store, signal));
+            signal_stores(Signal::STOP);
+            std::thread::scope(|scope| {
+                scope.spawn(|| fs::metadata(first.join("file")).unwrap());
+                std::thread::sleep(Duration::from_millis(500));
+                cluster.send_signal("mount-1", signal);
+                std::thread::sleep(Duration::from_millis(100));
+                signal_stores(Signal::CONT);
+            });
+            wait_until(|| has_exited(cluster.get_process_id("mount-1")));
+            assert!(read_with_sendfile(&file, 0, 1).is_err());
+        });
+    }
+}
+
+/// The write waits for the inode lock that the watchdog holds.
+#[test]
+fn killed_writer_exits_during_a_server_outage() {
+    run_in_each_kernel_mode("--set lease=2s", |cluster, [mount, ..]| {
+        let mut shell = std::process::Command::new("bash")
+            .args(["-c", "exec 1<>log; echo first; read line; echo second"])
+            .current_dir(mount)
+            .stdin(std::process::Stdio::piped())
+            .spawn()
+            .unwrap();
+        wait_until(|| fs::read(mount.join("log")).is_ok_and(|contents| contents == b"first\n"));
+        signal_servers(cluster, Signal::STOP);
+        std::thread::sleep(Duration::from_secs(3));
+        drop(shell.stdin.take());
+        std::thread::sleep(Duration::from_millis(500));
+        shell.kill().unwrap();
+        wait_until(|| shell.try_wait().unwrap().is_some());
+        signal_servers(cluster, Signal::CONT);
+        assert_eq!(shell.wait().unwrap().code(), None);
+        assert_eq!(cluster.run_script("echo third >> mnt/0/log; cat mnt/1/log"), "first\nthird\n");
     });
 }

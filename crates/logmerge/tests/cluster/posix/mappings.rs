@@ -34,6 +34,18 @@ impl Mapping {
         Some(byte[0])
     }
 
+    /// Returns `false` where a store would raise `SIGBUS`.
+    pub fn try_write_byte(&self, offset: usize, value: u8) -> bool {
+        assert!(offset < self.0.len());
+        let (reader, writer) = std::io::pipe().unwrap();
+        rustix::io::write(writer, &[value]).unwrap();
+        // SAFETY: as in `try_read_byte`.
+        rustix::io::read(reader, unsafe {
+            std::slice::from_raw_parts_mut(self.0.as_mut_ptr().add(offset), 1)
+        })
+        .is_ok()
+    }
+
     fn read_byte(&self, offset: usize) -> u8 {
         assert!(offset < self.0.len());
         // SAFETY: `offset` is within the mapping, and no test shortens a mapped file.

@@ -1,0 +1,104 @@
+//! Writebacks of modified pages, which must not wait for the lease.
+//!
+//! The kernel keeps such a page readable until its writeback is answered. So past the lease the answer comes at once, and
+//! the write is **deferred** until the renewal. Like any uncommitted change, it is lost if the client is fenced first.
+//! Later requests for the file, and the release of its lock, wait for the deferred writes.
+//!
+//! No page is filled past the lease, so the queues hold at most the pages that the kernel had allowed to be dirty (I12).
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use logmerge_fs::{Bytes, File, InodeNumber, Result, WriteMode};
+use logmerge_runtime::HashMap;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::watchdog::Watchdog;
+
+#[derive(Clone)]
+pub struct Writeback {
+    pub file: File,
+    pub data: Bytes,
+    pub mode: WriteMode,
+}
+
+impl Writeback {
+    async fn write_data(&self) -> Result<()> {
+        self.file.write_bytes(self.data.clone(), self.mode, false).await.map(drop)
+    }
+}
+
+pub struct Writebacks {
+    /// The deferred writes, oldest first. No queue is empty.
+    queues: Mutex<HashMap<InodeNumber, VecDeque<Writeback>>>,
+    queue_count: AtomicUsize,
+    queue_removed: Notify,
+    watchdog: Arc<Watchdog>,
+}
+
+impl Writebacks {
+    pub fn new(watchdog: Arc<Watchdog>) -> Self {
+        let (queues, queue_count, queue_removed) = Default::default();
+        Self { queues, queue_count, queue_removed, watchdog }
+    }
+
+    /// Returns when the request may be answered.
+    pub async fn write_or_defer(self: &Arc<Self>, writeback: Writeback) -> Result<()> {
+        let inode = writeback.file.inode();
+        let write = async {
+            self.wait_for_deferred_writes(inode).await;
+            writeback.write_data().await
+        };
+        if let Some(result) = self.watchdog.run_until_expiry(write).await {
+            return result;
+        }
+        let mut queues = self.queues.lock();
+        let create_queue = || {
+            self.queue_count.fetch_add(1, Ordering::SeqCst);
+            tokio::spawn(self.clone().drain_queue(inode));
+            VecDeque::new()
+        };
+        queues.entry(inode).or_insert_with(create_queue).push_back(writeback);
+        Ok(())
+    }
+
+    async fn drain_queue(self: Arc<Self>, inode: InodeNumber) {
+        loop {
+            // A write that starts after a fence fails without requesting the lock.
+            self.watchdog.wait_for_lease().await;
+            let writeback = self.queues.lock()[&inode][0].clone();
+            let Some(result) = self.watchdog.run_until_expiry(writeback.write_data()).await else { continue };
+            let mut queues = self.queues.lock();
+            let queue = queues.get_mut(&inode).expect("only this task removes the queue");
+            if let Err(error) = result {
+                tracing::warn!(%inode, %error, write_count = queue.len(), "deferred writebacks failed");
+                File::record_lost_writes(queue.drain(..).map(|writeback| writeback.file));
+            }
+            queue.pop_front();
+            if queue.is_empty() {
+                queues.remove(&inode);
+                self.queue_count.fetch_sub(1, Ordering::SeqCst);
+                return self.queue_removed.notify_waiters();
+            }
+        }
+    }
+
+    pub async fn wait_for_deferred_writes(&self, inode: InodeNumber) {
+        while self.queue_count.load(Ordering::SeqCst) > 0 {
+            let queue_removed = self.queue_removed.notified();
+            if !self.queues.lock().contains_key(&inode) {
+                return;
+            }
+            queue_removed.await;
+        }
+    }
+
+    pub async fn wait_for_all_deferred_writes(&self) {
+        let inodes = Vec::from_iter(self.queues.lock().keys().copied());
+        for inode in inodes {
+            self.wait_for_deferred_writes(inode).await;
+        }
+    }
+}
