@@ -23,7 +23,7 @@ use openraft::raft::{
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::restart_rule::Activation;
 use crate::storage::{Snapshot, SnapshotFile};
@@ -292,6 +292,24 @@ impl NetSnapshot<Types> for RaftClient {
     }
 }
 
+/// openraft follows each entry with an empty request that only raises the commit index. The next request carries that
+/// index too, so it replaces an empty one that is less than `max_delay` older. A heartbeat ends its stream, and so is
+/// not delayed.
+fn merge_empty_requests(
+    requests: impl Stream<Item = AppendEntriesRequest<Types>> + Unpin,
+    max_delay: Duration,
+) -> impl Stream<Item = AppendEntriesRequest<Types>> {
+    futures::stream::unfold(requests.fuse(), move |mut requests| async move {
+        let (mut request, deadline) = (requests.next().await?, Instant::now() + max_delay);
+        while request.entries.is_empty()
+            && let Ok(Some(next_request)) = timeout_at(deadline, requests.next()).await
+        {
+            request = next_request;
+        }
+        Some((request, requests))
+    })
+}
+
 /// Sends append requests without waiting for the answers to earlier ones.
 struct AppendPipeline<'a, Requests> {
     channel: &'a mut Channel,
@@ -350,7 +368,7 @@ impl NetStreamAppend<Types> for RaftClient {
                     .await
                     .map_err(convert_error::<RPCError<Types>>)?,
                 target: self.target,
-                requests: requests.fuse(),
+                requests: merge_empty_requests(requests, self.peers.timeouts.retry_interval / 5).boxed().fuse(),
                 response_timeout: self.peers.timeouts.election,
             };
             let results = futures::stream::try_unfold(pipeline, |mut pipeline| async move {
@@ -359,5 +377,28 @@ impl NetStreamAppend<Types> for RaftClient {
             });
             Ok(results.boxed())
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::stream;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn empty_request_waits_for_a_successor_but_not_past_its_deadline_or_its_stream() {
+        let max_delay = Duration::from_millis(10);
+        let create_request = |term| AppendEntriesRequest::<Types> {
+            vote: Vote::new(term, RaftId::default()),
+            prev_log_id: None,
+            entries: Vec::new(),
+            leader_commit: None,
+        };
+        for (rest, expected_delay) in [(stream::empty().boxed(), Duration::ZERO), (stream::pending().boxed(), max_delay)] {
+            let (requests, start_time) = (stream::iter([1, 2]).map(create_request).chain(rest), Instant::now());
+            let merged = merge_empty_requests(requests, max_delay).boxed().next().await.unwrap();
+            assert_eq!((merged.vote, start_time.elapsed()), (create_request(2).vote, expected_delay));
+        }
     }
 }
