@@ -3,8 +3,8 @@
 //! An operation **pins** its locks from their grant, or from the start of a load, and revocations wait for pins.
 //!
 //! - No deadlock: an operation holds no pin while it waits for a lock, for credit or for a commit.
-//! - No starvation: each request after the first lists every lock that the operation has needed so far, and is
-//!   sent under its first ticket before the pins end. So the oldest operation loses nothing that it has been granted.
+//! - No starvation: after [`SHORT_REQUEST_COUNT`] requests, each lists every lock that the operation has needed so far, and
+//!   is sent under its first ticket before the pins end. From then on the oldest operation loses nothing that it is granted.
 
 use std::sync::Arc;
 
@@ -42,6 +42,10 @@ pub(crate) enum UnlockedTime {
 }
 
 /// What a blocked operation keeps between calls of its closure. A fence discards it.
+/// The first this many requests of an operation omit the shared locks that it holds. Those are mostly of its path, are
+/// seldom revoked, and would make every request lock the leader's partitions of the topmost directories.
+const SHORT_REQUEST_COUNT: usize = 4;
+
 #[derive(Default)]
 pub(crate) struct OperationContext {
     /// The locks that earlier calls needed.
@@ -51,6 +55,7 @@ pub(crate) struct OperationContext {
     /// The tick since which `locks` are pinned.
     pub pinned_tick: Option<u64>,
     pub ticket: Option<Ticket>,
+    pub grant_count: usize,
     pub unlocked_times: HashMap<InodeNumber, UnlockedTime>,
     pub confirmed_open_inodes: Vec<InodeNumber>,
     /// Loaded data blocks, which the data cache may evict at any time.
@@ -181,6 +186,8 @@ impl<'a> Runner<'a> {
         if context.ticket.is_none() || locks.len() > MAX_REQUEST_LOCKS {
             locks.retain(|(range, mode)| !state.locks.is_held(range, *mode));
             locks.truncate(MAX_REQUEST_LOCKS);
+        } else if context.grant_count < SHORT_REQUEST_COUNT && misses.revocation_time.is_none() {
+            locks.retain(|(range, mode)| *mode != LockMode::Shared || !state.locks.is_held(range, *mode));
         }
         state.request_locks(Some(operation_id), context.ticket, locks).map(Wait::Grant)
     }

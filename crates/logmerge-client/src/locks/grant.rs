@@ -78,6 +78,7 @@ impl State {
 
         if let Some(context) = operation_id.and_then(|id| self.operations.get_mut(&id)) {
             context.ticket = Some(grant.ticket);
+            context.grant_count += 1;
             context.pinned_tick = Some(tick);
             for directory in grant.unlocked_times {
                 context
