@@ -1,5 +1,6 @@
 //! The task that serves one client's stream.
 
+use std::future::poll_fn;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
@@ -170,7 +171,10 @@ impl<'a> Stream<'a> {
         lease: &SharedLease,
         mut outgoing: mpsc::UnboundedReceiver<ServerMessage>,
     ) -> Result<std::convert::Infallible, StreamError> {
+        // Most messages come from other threads, which have locked a partition and would spend a system call on each wake-up.
+        let waker = self.sender.create_paced_waker().await;
         loop {
+            let next_outgoing = poll_fn(|_| outgoing.poll_recv(&mut std::task::Context::from_waker(&waker)));
             tokio::select! {
                 biased;
                 Some(reply) = self.replies.next() => {
@@ -185,7 +189,7 @@ impl<'a> Stream<'a> {
                     }
                     self.apply_held_releases().await?;
                 }
-                message = outgoing.recv() => self.send_message(message.ok_or(StreamError::Superseded)?).await?,
+                message = next_outgoing => self.send_message(message.ok_or(StreamError::Superseded)?).await?,
                 message = receiver.receive(), if self.replies.len() < MAX_PENDING_REPLIES => {
                     self.handle_message(message?, lease).await?;
                 }
