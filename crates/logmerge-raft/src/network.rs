@@ -368,7 +368,9 @@ impl NetStreamAppend<Types> for RaftClient {
                     .await
                     .map_err(convert_error::<RPCError<Types>>)?,
                 target: self.target,
-                requests: merge_empty_requests(requests, self.peers.timeouts.retry_interval / 5).boxed().fuse(),
+                requests: merge_empty_requests(requests, self.peers.timeouts.retry_interval / 5)
+                    .boxed()
+                    .fuse(),
                 response_timeout: self.peers.timeouts.election,
             };
             let results = futures::stream::try_unfold(pipeline, |mut pipeline| async move {
@@ -395,8 +397,11 @@ mod tests {
             entries: Vec::new(),
             leader_commit: None,
         };
-        for (rest, expected_delay) in [(stream::empty().boxed(), Duration::ZERO), (stream::pending().boxed(), max_delay)] {
-            let (requests, start_time) = (stream::iter([1, 2]).map(create_request).chain(rest), Instant::now());
+        for (rest, expected_delay) in
+            [(stream::empty().boxed(), Duration::ZERO), (stream::pending().boxed(), max_delay)]
+        {
+            let (requests, start_time) =
+                (stream::iter([1, 2]).map(create_request).chain(rest), Instant::now());
             let merged = merge_empty_requests(requests, max_delay).boxed().next().await.unwrap();
             assert_eq!((merged.vote, start_time.elapsed()), (create_request(2).vote, expected_delay));
         }

@@ -16,8 +16,8 @@ use smallvec::SmallVec;
 
 use super::holder_set::{HolderSet, LiveHolders, Slot, Slots};
 
-/// One step of one partition's sweep takes about 60 µs.
-const SWEEP_STEP_BOUNDARIES: usize = 512;
+/// One step in each partition takes about half a millisecond in all.
+const SWEEP_STEP_BOUNDARIES: usize = 64;
 
 /// Each set applies from its key up to the next key. Adjacent sets differ, the first is not empty, and the last is.
 type Boundaries = BTreeMap<Key, HolderSet>;
@@ -248,7 +248,7 @@ mod tests {
             assert_eq!(holders.has_conflict(ClientId(1), &get_range(index), LockMode::Exclusive), expected);
         }
 
-        for _ in 0..(2 * RANGE_COUNT).div_ceil(SWEEP_STEP_BOUNDARIES) {
+        for _ in 0..=2 * RANGE_COUNT / SWEEP_STEP_BOUNDARIES {
             let previous_count = holders.count_ranges();
             holders.sweep_stale_entries();
             assert!(previous_count - holders.count_ranges() <= SWEEP_STEP_BOUNDARIES + 1);

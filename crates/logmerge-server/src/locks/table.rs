@@ -99,6 +99,10 @@ impl LockTable {
         Duration::from_nanos(self.time_nanos.load(Ordering::Relaxed))
     }
 
+    pub fn set_time(&self, now: Duration) {
+        self.time_nanos.store(now.as_nanos() as u64, Ordering::Relaxed);
+    }
+
     /// The caller has locked a partition, so the client's stream is not being replaced.
     pub(super) fn send_message(&self, client_id: ClientId, message: ServerMessage) {
         if let Some(stream) = self.streams.read().get(&client_id) {
@@ -331,7 +335,7 @@ impl LockTable {
     /// Advances the table's clock. A request that waits for a silent holder also lists locks that the holder does
     /// not have; it is marked stalled so that those stay available.
     pub fn advance_time(&self, now: Duration) -> LockStatus {
-        self.time_nanos.store(now.as_nanos() as u64, Ordering::Relaxed);
+        self.set_time(now);
         let mut status = LockStatus::default();
         for index in 0..PARTITION_COUNT {
             let mut evaluation = Evaluation::start(self, PartitionSet::for_index(index));

@@ -360,6 +360,8 @@ impl SoftState {
     pub fn start_tick(&mut self, now: Duration) {
         if now > std::mem::replace(&mut self.advanced_at, now) + self.lease_duration / 2 {
             self.clients.values().for_each(|client| client.lease.lock().extend_after_pause(now));
+            // First, so that a revocation that another thread sends meanwhile has the new time.
+            self.locks.set_time(now);
             self.locks.restart_revocation_deadlines(now, |_| true);
         }
     }
