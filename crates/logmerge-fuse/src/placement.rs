@@ -7,6 +7,9 @@
 //! 2. It takes the policy `SCHED_IDLE`. That core then counts as idle, so the reply wakes the caller on it.
 //! 3. The other FUSE threads park, so that the kernel wakes none of them.
 //!
+//! A move costs several requests, and a core that counts as idle attracts other busy threads. So while the caller moves
+//! often, the follower omits steps 1 and 2.
+//!
 //! Any other work on that core starves the follower. A monitor thread therefore ends the arrangement after one
 //! period without progress, or when other callers appear, and starvation doubles the burst that starts the next one.
 //! Its wake-up would move the caller to another core, so a follower that makes progress postpones it.
@@ -34,6 +37,9 @@ const MONITOR_PERIOD: Duration = Duration::from_millis(3);
 const CORE_CHECK_PERIOD: Duration = Duration::from_millis(1);
 /// That period grows to this length while the caller stays.
 const MAX_CORE_CHECK_PERIOD: Duration = Duration::from_millis(12);
+/// The follower moves at most once in this time on average, and at most `MAX_CONSECUTIVE_MOVES` times at once.
+const MOVE_INTERVAL: Duration = Duration::from_millis(16);
+const MAX_CONSECUTIVE_MOVES: u32 = 3;
 /// A longer time between two requests ends a burst.
 const MAX_REQUEST_INTERVAL: Duration = Duration::from_millis(8);
 const MIN_BURST_REQUESTS: u32 = 32;
@@ -66,6 +72,9 @@ struct Burst {
     required_count: u32,
     core_check_time: Instant,
     core_change_time: Instant,
+    /// When the moves so far would have ended, at one per `MOVE_INTERVAL`.
+    moves_end_time: Instant,
+    /// The core to which the follower is pinned.
     core: Option<usize>,
 }
 
@@ -109,6 +118,7 @@ impl ThreadPlacement {
                 required_count: MIN_BURST_REQUESTS,
                 core_check_time: Instant::now(),
                 core_change_time: Instant::now(),
+                moves_end_time: Instant::now(),
                 core: None,
             }),
             follower: AtomicI32::new(0),
@@ -176,21 +186,35 @@ impl ThreadPlacement {
         // A late check then wastes at most a 16th of the time for which the caller has stayed.
         burst.core_check_time =
             now + ((now - burst.core_change_time) / 16).clamp(CORE_CHECK_PERIOD, MAX_CORE_CHECK_PERIOD);
+        if burst.core.is_none() && now < burst.moves_end_time {
+            return;
+        }
         let core = ThreadStatistics::read(burst.caller_id).get_core();
         let Some(core) = core.filter(|core| *core < CpuSet::MAX_CPU && self.allowed_cores.is_set(*core))
         else {
             return;
         };
-        let previous_core = burst.core.replace(core);
-        if previous_core != Some(core) {
-            (burst.core_change_time, burst.core_check_time) = (now, now + CORE_CHECK_PERIOD);
-            let mut cores = CpuSet::new();
-            cores.set(core);
-            let _ = sched_setaffinity(None, &cores);
+        if burst.core == Some(core) {
+            return;
         }
-        if previous_core.is_none() {
+        burst.moves_end_time = burst.moves_end_time.max(now) + MOVE_INTERVAL;
+        if burst.moves_end_time > now + MOVE_INTERVAL * MAX_CONSECUTIVE_MOVES {
+            burst.core = None;
+            return self.unpin_thread(gettid());
+        }
+        (burst.core_change_time, burst.core_check_time) = (now, now + CORE_CHECK_PERIOD);
+        let mut cores = CpuSet::new();
+        cores.set(core);
+        let _ = sched_setaffinity(None, &cores);
+        if burst.core.replace(core).is_none() {
             let _ = set_policy(gettid(), libc::SCHED_IDLE);
         }
+    }
+
+    fn unpin_thread(&self, thread: Pid) {
+        // Both fail if the thread has exited.
+        let _ = set_policy(thread, libc::SCHED_OTHER);
+        let _ = sched_setaffinity(Some(thread), &self.allowed_cores);
     }
 
     /// Called by a FUSE thread before it reads the next request. Blocks while another thread follows.
@@ -220,15 +244,10 @@ impl ThreadPlacement {
                 break false;
             }
         };
-        let restore_follower = || {
-            // Both fail if the thread has exited.
-            let _ = set_policy(follower, libc::SCHED_OTHER);
-            let _ = sched_setaffinity(Some(follower), &self.allowed_cores);
-        };
 
         let mut burst = loop {
             let burst = self.burst.try_lock();
-            restore_follower();
+            self.unpin_thread(follower);
             match burst {
                 Some(burst) => break burst,
                 None => thread::sleep(MONITOR_PERIOD / 30),
@@ -239,7 +258,7 @@ impl ThreadPlacement {
             let mut other_cores = self.allowed_cores;
             other_cores.unset(core);
             let _ = sched_setaffinity(Some(follower), &other_cores);
-            restore_follower();
+            self.unpin_thread(follower);
         }
         let required_count = if total_count.saturating_add(burst.followed_count) < BREAK_EVEN_REQUESTS {
             burst.required_count * 2
