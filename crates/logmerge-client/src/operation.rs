@@ -379,6 +379,9 @@ impl<'a> Operation<'a> {
 
     pub(crate) fn buffer_write(&mut self, key: Key, value: Option<Bytes>, ctime: Option<HybridTime>) {
         assert!(key.as_bytes().len() < MAX_KEY_BYTES, "key is too long (key={key})");
+        if self.writes.is_empty() {
+            self.writes = std::mem::take(&mut self.state.items.spare_writes);
+        }
         self.writes.insert(key, Change { value, ctime, uses_delete_credit: self.uses_delete_credit });
     }
 
@@ -393,7 +396,8 @@ impl<'a> Operation<'a> {
 
     /// Makes the operation take effect. `cost` must be available.
     pub(crate) fn apply_effects(self, cost: Credit) {
-        let Self { shared, state, writes, opened_inodes, cached_inodes, allocated_inode_count, .. } = self;
+        let Self { shared, state, mut writes, opened_inodes, cached_inodes, allocated_inode_count, .. } =
+            self;
         opened_inodes.into_iter().for_each(|inode| state.open_inodes.open_inode(inode));
         cached_inodes.into_iter().for_each(|inode| state.open_inodes.mark_pages_cached(inode));
         if allocated_inode_count > 0 {
@@ -415,9 +419,10 @@ impl<'a> Operation<'a> {
                 state.offer_name(caller_id, &entry_key, inode);
             }
         }
-        for (key, change) in writes {
+        while let Some((key, change)) = writes.pop_first() {
             state.items.apply_change(key, change, &mut state.credit.available, shared.settings(), state.tick);
         }
+        state.items.spare_writes = writes;
         if state.items.open.first_write_time.is_none() {
             state.items.open.first_write_time = Some(state.get_monotonic_time());
             state.signals.commit_needed.notify_one();

@@ -13,9 +13,18 @@ pub const CHUNK_BYTES: usize = 128 << 10;
 const NANOSECONDS_PER_SECOND: u64 = 1_000_000_000;
 
 /// A value whose encoding is its packed in-memory layout.
-pub trait FixedValue: FromBytes + IntoBytes + Immutable + Sized {
+pub trait FixedValue: FromBytes + IntoBytes + Immutable + Copy + Send + 'static {
     fn encode(&self) -> Bytes {
-        Bytes::copy_from_slice(self.as_bytes())
+        /// Shares one allocation with the reference count, which a `Vec` would get at its first clone.
+        struct Owner<T>(T);
+
+        impl<T: FixedValue> AsRef<[u8]> for Owner<T> {
+            fn as_ref(&self) -> &[u8] {
+                self.0.as_bytes()
+            }
+        }
+
+        Bytes::from_owner(Owner(*self))
     }
 
     fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
@@ -106,7 +115,7 @@ pub struct DirectoryTimeValue {
     pub mtime: Timestamp,
 }
 
-#[derive(FromBytes, IntoBytes, Immutable)]
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
 #[repr(C, packed)]
 struct ExtentValue {
     segment_id: u64,

@@ -8,7 +8,6 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::task::Waker;
 
 use fuser::{Errno, FileHandle, Request, RequestId};
 use logmerge_fs::{Caller, Directory, Error, FileSystem, InodeNumber, Result};
@@ -19,6 +18,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::MountOptions;
 use crate::directory_times::DirectoryTimePolicy;
+use crate::future_slots::poll_once;
 use crate::handles::HandleTable;
 use crate::kernel_size::KernelSizes;
 use crate::link_counts::PendingRemovals;
@@ -250,13 +250,13 @@ impl Adapter {
         let caller = Caller { id: thread_id, uid: request.uid().unwrap_or(u32::MAX) };
         let context = Context { state: state.clone(), file_system: state.file_system.with_caller(caller) };
         let _runtime_guard = state.runtime.enter();
-        let mut future = Box::pin(operation(context));
-        if let std::task::Poll::Ready(result) =
-            poll_woken_futures(|| future.as_mut().poll(&mut std::task::Context::from_waker(Waker::noop())))
-        {
-            finish(state, result);
-            return state.finish_dispatch();
-        }
+        let future = match poll_woken_futures(|| poll_once(|| operation(context))) {
+            Ok(result) => {
+                finish(state, result);
+                return state.finish_dispatch();
+            }
+            Err(future) => future,
+        };
 
         state.deferred_counter.inc();
         let abort_token = CancellationToken::new();

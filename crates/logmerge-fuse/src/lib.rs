@@ -7,6 +7,7 @@ mod convert;
 mod core_dumps;
 mod directory_times;
 mod dispatch;
+mod future_slots;
 mod handles;
 mod kernel;
 mod kernel_size;

@@ -63,6 +63,8 @@ pub(crate) struct Items {
     pub frozen: VecDeque<Arc<FrozenTransaction>>,
     committed: CommittedCache,
     pub views: ViewCache,
+    /// Empty. Keeps the allocation of an operation's writes for the next one.
+    pub spare_writes: Changes,
 }
 
 impl Items {
@@ -74,6 +76,7 @@ impl Items {
             frozen: VecDeque::new(),
             committed: CommittedCache::new(capacity_bytes - view_bytes),
             views: ViewCache::new(view_bytes),
+            spare_writes: Changes::new(),
         }
     }
 
