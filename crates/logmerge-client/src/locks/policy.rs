@@ -35,6 +35,8 @@ const RELEASE_STEPS_PER_RANGE: usize = 32;
 pub(crate) struct LockUsage {
     /// For this period and the previous one: the inodes that were used, and whether they were written.
     used_inodes: [BTreeMap<InodeNumber, bool>; 2],
+    /// The entries of `used_inodes[0]` that were updated last, usually of a file and its directory.
+    last_uses: [Option<(InodeNumber, bool)>; 2],
     /// For this period and the previous one: the names that were granted alone and exclusively.
     single_names: [Vec<Key>; 2],
     /// The single names that are kept after their commit.
@@ -56,10 +58,21 @@ pub(crate) struct LockUsage {
 
 impl LockUsage {
     pub fn record_use(&mut self, inode: InodeNumber, mode: LockMode) {
+        let is_write = mode != LockMode::Shared;
+        if self
+            .last_uses
+            .iter()
+            .flatten()
+            .any(|&(used, is_written)| used == inode && (is_written || !is_write))
+        {
+            return;
+        }
         if self.used_inodes[0].len() >= MAX_TRACKED_INODES {
             self.start_period();
         }
-        *self.used_inodes[0].entry(inode).or_default() |= mode != LockMode::Shared;
+        let is_written = self.used_inodes[0].entry(inode).or_default();
+        *is_written |= is_write;
+        self.last_uses = [Some((inode, *is_written)), self.last_uses[0]];
     }
 
     pub fn record_grant(&mut self, range: &KeyRange, mode: LockMode) {
@@ -70,6 +83,7 @@ impl LockUsage {
 
     fn start_period(&mut self) {
         self.used_inodes[1] = std::mem::take(&mut self.used_inodes[0]);
+        self.last_uses = [None; 2];
         self.missed_inodes = HashMap::default();
         self.group_miss_counts = HashMap::default();
         self.period_count += 1;

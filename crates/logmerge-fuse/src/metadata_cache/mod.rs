@@ -413,8 +413,11 @@ impl MetadataCache for KernelMetadataCache {
 
     fn record_writes(&self, keys: &mut dyn Iterator<Item = &Key>) {
         let mut table = self.table.lock();
+        let has_unconfirmed_replies = !table.replies.is_empty();
+        let may_be_outdated =
+            |kind| kind == KeyKind::Inode || kind == KeyKind::DirectoryTime && has_unconfirmed_replies;
         // The kernel updates the names that its own requests change.
-        for key in keys.filter(|key| matches!(key.kind(), Some(KeyKind::Inode | KeyKind::DirectoryTime))) {
+        for key in keys.filter(|key| key.kind().is_some_and(may_be_outdated)) {
             let Some(item) = table.items.get(key).copied() else { continue };
             // It also invalidates the times of their directories, but an unconfirmed reply could restore those.
             if item.reply_count > 0 || key.kind() == Some(KeyKind::Inode) {

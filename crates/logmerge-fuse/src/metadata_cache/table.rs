@@ -55,6 +55,10 @@ pub struct CacheTable {
     last_reply_id: u64,
 }
 
+fn iter_distinct([first, second]: [InodeNumber; 2]) -> impl Iterator<Item = InodeNumber> {
+    [first].into_iter().chain((second != first).then_some(second))
+}
+
 impl CacheTable {
     pub fn accepts_items(&self, keys: &[Key]) -> bool {
         self.items.len() + self.replies.len() + self.suspensions.len() < MAX_ITEM_COUNT
@@ -83,10 +87,12 @@ impl CacheTable {
 
     pub fn record_name(&mut self, key: &Key, inodes: [InodeNumber; 2]) {
         if self.items.contains_key(key) && self.inodes_by_name.get(key) != Some(&inodes) {
-            for old_inode in self.inodes_by_name.insert(key.clone(), inodes).into_iter().flatten() {
+            for old_inode in
+                self.inodes_by_name.insert(key.clone(), inodes).into_iter().flat_map(iter_distinct)
+            {
                 self.names_by_inode.remove(&(old_inode, key.clone()));
             }
-            self.names_by_inode.extend(inodes.map(|inode| (inode, key.clone())));
+            self.names_by_inode.extend(iter_distinct(inodes).map(|inode| (inode, key.clone())));
         }
     }
 
@@ -134,7 +140,7 @@ impl CacheTable {
         self.removal_time = now;
         self.items.retain(|_, item| item.is_cached(now) || item.is_invalidating);
         for (key, inodes) in self.inodes_by_name.extract_if(|key, _| !self.items.contains_key(key)) {
-            inodes.into_iter().for_each(|inode| _ = self.names_by_inode.remove(&(inode, key.clone())));
+            iter_distinct(inodes).for_each(|inode| _ = self.names_by_inode.remove(&(inode, key.clone())));
         }
         self.suspensions.retain(|_, expiry| *expiry > now);
     }
