@@ -58,6 +58,8 @@ implement_error_reply! {
 pub enum SignalPolicy {
     /// A fatal signal drops the request. Programs do not expect `EINTR` from a disk file system.
     AbortIfFatal,
+    /// The same for a caller that holds the kernel's lock of this inode. The reply waits for [`Context::delay_unlock`].
+    AbortAndUnlockIfFatal(InodeNumber),
     /// Like `AbortIfFatal`. Any other signal cancels the token, and the request decides how to end.
     Notify(CancellationToken),
     Ignore,
@@ -180,7 +182,7 @@ impl MountState {
         let pending_requests = self.pending_requests.lock();
         let Some(request) = pending_requests.get(&request_id) else { return Ok(()) };
         match &request.policy {
-            SignalPolicy::AbortIfFatal => {}
+            SignalPolicy::AbortIfFatal | SignalPolicy::AbortAndUnlockIfFatal(_) => {}
             SignalPolicy::Notify(token) => token.cancel(),
             SignalPolicy::Ignore => return Ok(()),
         }
@@ -260,7 +262,8 @@ impl Adapter {
 
         state.deferred_counter.inc();
         let abort_token = CancellationToken::new();
-        let pending_request = PendingRequest { thread_id, policy, abort_token: abort_token.clone() };
+        let pending_request =
+            PendingRequest { thread_id, policy: policy.clone(), abort_token: abort_token.clone() };
         state.pending_requests.lock().insert(request_id, pending_request);
         let state = state.clone();
         spawn_when_woken(async move {
@@ -269,6 +272,11 @@ impl Adapter {
                 result = future => result,
                 () = abort_token.cancelled() => Err(Error::from_errno(libc::EINTR)),
             };
+            if let SignalPolicy::AbortAndUnlockIfFatal(inode) = policy
+                && abort_token.is_cancelled()
+            {
+                Box::pin(state.create_context().delay_unlock(inode)).await;
+            }
             finish(&state, result);
             state.pending_requests.lock().remove(&request_id);
         });

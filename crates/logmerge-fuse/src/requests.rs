@@ -36,7 +36,30 @@ impl Adapter {
         send: impl FnOnce(R, T) + Send + 'static,
         operation: impl FnOnce(Context) -> F,
     ) {
-        self.respond(request, reply, send, |context| {
+        self.begin_synchronous_request(request);
+        self.respond_with_policy(
+            SignalPolicy::AbortAndUnlockIfFatal(to_inode(inode)),
+            request,
+            reply,
+            send,
+            operation,
+        );
+    }
+
+    /// Like `respond_under_inode_lock`, for an `operation` that leaves the kernel's size alone.
+    fn respond_with_restored_size<
+        R: ErrorReply,
+        T: Send,
+        F: Future<Output = logmerge_fs::Result<T>> + Send + 'static,
+    >(
+        &self,
+        request: &Request,
+        inode: INodeNo,
+        reply: R,
+        send: impl FnOnce(R, T) + Send + 'static,
+        operation: impl FnOnce(Context) -> F,
+    ) {
+        self.respond_under_inode_lock(request, inode, reply, send, |context| {
             let operation = operation(context.clone());
             async move {
                 let result = operation.await;
@@ -167,40 +190,46 @@ impl Filesystem for Adapter {
     ) {
         let mut changes = to_attribute_changes(changes, clear_setid);
         let request_id = request.request_id();
-        self.respond(request, reply, send_unless_answered(send_attributes), |context| async move {
-            context.state.page_cache.writebacks.wait_for_deferred_writes(to_inode(inode)).await;
-            let phase = context.state.watchdog.get_phase();
-            context.check_owner(to_inode(inode), &changes).await?;
-            changes.clear_setid |= changes.uid.or(changes.gid).is_some()
-                || changes.size_bytes.is_some()
-                    && Box::pin(context.must_clear_setid(to_inode(inode))).await?;
-            let file = match handle {
-                Some(handle) => Some(context.get_file(handle)?),
-                None if changes.size_bytes == Some(0) => context.take_truncating_file(to_inode(inode)),
-                None => None,
-            };
-            let set_attributes = async {
-                match &file {
-                    Some(file) => file.set_attributes(changes).await,
-                    None => context.file_system.set_attributes(to_inode(inode), changes).await,
+        self.respond_under_inode_lock(
+            request,
+            inode,
+            reply,
+            send_unless_answered(send_attributes),
+            |context| async move {
+                context.state.page_cache.writebacks.wait_for_deferred_writes(to_inode(inode)).await;
+                let phase = context.state.watchdog.get_phase();
+                context.check_owner(to_inode(inode), &changes).await?;
+                changes.clear_setid |= changes.uid.or(changes.gid).is_some()
+                    || changes.size_bytes.is_some()
+                        && Box::pin(context.must_clear_setid(to_inode(inode))).await?;
+                let file = match handle {
+                    Some(handle) => Some(context.get_file(handle)?),
+                    None if changes.size_bytes == Some(0) => context.take_truncating_file(to_inode(inode)),
+                    None => None,
+                };
+                let set_attributes = async {
+                    match &file {
+                        Some(file) => file.set_attributes(changes).await,
+                        None => context.file_system.set_attributes(to_inode(inode), changes).await,
+                    }
+                };
+                let attributes = context
+                    .prepare_attribute_assignment(
+                        to_inode(inode),
+                        pin!(set_attributes),
+                        changes.size_bytes.is_some(),
+                    )
+                    .await?;
+                if changes.permissions.or(changes.uid).or(changes.gid).is_some() {
+                    context.state.permissions.record_local_change(&attributes);
+                } else {
+                    context.state.permissions.record_reply(&attributes);
                 }
-            };
-            let attributes = context
-                .prepare_attribute_assignment(
-                    to_inode(inode),
-                    pin!(set_attributes),
-                    changes.size_bytes.is_some(),
-                )
-                .await?;
-            if changes.permissions.or(changes.uid).or(changes.gid).is_some() {
-                context.state.permissions.record_local_change(&attributes);
-            } else {
-                context.state.permissions.record_reply(&attributes);
-            }
-            let encode_reply =
-                |attributes: &_| EncodedReply::for_getattr(request_id, attributes, Duration::ZERO);
-            context.send_assignment(phase, context.retain_attributes(attributes), encode_reply).await
-        });
+                let encode_reply =
+                    |attributes: &_| EncodedReply::for_getattr(request_id, attributes, Duration::ZERO);
+                context.send_assignment(phase, context.retain_attributes(attributes), encode_reply).await
+            },
+        );
     }
 
     fn readlink(&self, request: &Request, inode: INodeNo, reply: ReplyData) {
@@ -313,19 +342,26 @@ impl Filesystem for Adapter {
     fn link(&self, request: &Request, inode: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let name = name.to_owned();
         let request_id = request.request_id();
-        self.respond(request, reply, send_unless_answered(send_entry), |context| async move {
-            let phase = context.state.watchdog.get_phase();
-            let link = context.file_system.link(to_inode(inode), to_inode(parent), name);
-            let attributes = context.prepare_attribute_assignment(to_inode(inode), pin!(link), false).await?;
-            context.state.permissions.record_reply(&attributes);
-            // The kernel always applies this reply, and then discards older ones.
-            context.state.permissions.update_min_link_count(attributes.inode, |_| attributes.link_count);
-            context
-                .send_assignment(phase, attributes, |attributes| {
-                    EncodedReply::for_lookup(request_id, attributes)
-                })
-                .await
-        });
+        self.respond_under_inode_lock(
+            request,
+            inode,
+            reply,
+            send_unless_answered(send_entry),
+            |context| async move {
+                let phase = context.state.watchdog.get_phase();
+                let link = context.file_system.link(to_inode(inode), to_inode(parent), name);
+                let attributes =
+                    context.prepare_attribute_assignment(to_inode(inode), pin!(link), false).await?;
+                context.state.permissions.record_reply(&attributes);
+                // The kernel always applies this reply, and then discards older ones.
+                context.state.permissions.update_min_link_count(attributes.inode, |_| attributes.link_count);
+                context
+                    .send_assignment(phase, attributes, |attributes| {
+                        EncodedReply::for_lookup(request_id, attributes)
+                    })
+                    .await
+            },
+        );
     }
 
     fn open(
@@ -414,7 +450,7 @@ impl Filesystem for Adapter {
     fn write(
         &self,
         request: &Request,
-        _: INodeNo,
+        inode: INodeNo,
         handle: FileHandle,
         offset: u64,
         data: &[u8],
@@ -436,7 +472,7 @@ impl Filesystem for Adapter {
                 },
             );
         }
-        self.respond(request, reply, send, |context| async move {
+        self.respond_under_inode_lock(request, inode, reply, send, |context| async move {
             context.write_file(request_id, handle, offset, data, write_flags, flags).await
         });
     }
@@ -471,7 +507,7 @@ impl Filesystem for Adapter {
         _data_only: bool,
         reply: ReplyEmpty,
     ) {
-        self.respond_under_inode_lock(request, inode, reply, send_empty, |context| async move {
+        self.respond_with_restored_size(request, inode, reply, send_empty, |context| async move {
             context.report_process_loss(context.get_current_file(handle).await?.sync().await)
         });
     }
@@ -497,14 +533,14 @@ impl Filesystem for Adapter {
     fn fallocate(
         &self,
         request: &Request,
-        _: INodeNo,
+        inode: INodeNo,
         handle: FileHandle,
         offset: u64,
         length: u64,
         mode: FallocateFlags,
         reply: ReplyEmpty,
     ) {
-        self.respond(request, reply, send_empty, |context| async move {
+        self.respond_under_inode_lock(request, inode, reply, send_empty, |context| async move {
             context.allocate_range(handle, offset, length, mode).await
         });
     }
@@ -518,7 +554,7 @@ impl Filesystem for Adapter {
         whence: Whence,
         reply: ReplyLseek,
     ) {
-        self.respond_under_inode_lock(request, inode, reply, ReplyLseek::offset, |context| async move {
+        self.respond_with_restored_size(request, inode, reply, ReplyLseek::offset, |context| async move {
             match whence {
                 Whence::Data => context.get_current_file(handle).await?.seek_data(offset).await,
                 Whence::Hole => context.get_current_file(handle).await?.seek_hole(offset).await,
@@ -600,7 +636,7 @@ impl Filesystem for Adapter {
             _ => return reply.error(Errno::EINVAL),
         };
         let (name, value) = (name.to_owned(), value.to_owned());
-        self.respond_under_inode_lock(request, inode, reply, send_empty, |context| async move {
+        self.respond_with_restored_size(request, inode, reply, send_empty, |context| async move {
             context.file_system.set_xattr(to_inode(inode), name, &value, mode).await
         });
     }
@@ -628,11 +664,12 @@ impl Filesystem for Adapter {
     fn removexattr(&self, request: &Request, inode: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         if name == crate::watchdog::LOCK_XATTR_NAME {
             return self.respond(request, reply, send_empty, |context| async move {
-                context.release_inode_lock(to_inode(inode)).await
+                context.delay_unlock(to_inode(inode)).await;
+                Err::<(), _>(Error::from_errno(libc::EOPNOTSUPP))
             });
         }
         let name = name.to_owned();
-        self.respond_under_inode_lock(request, inode, reply, send_empty, |context| async move {
+        self.respond_with_restored_size(request, inode, reply, send_empty, |context| async move {
             context.file_system.remove_xattr(to_inode(inode), name).await
         });
     }

@@ -74,7 +74,7 @@ impl Context {
         }
     }
 
-    /// Answers a GETATTR whose caller then uses the kernel's size. The watchdog leaves that size unchanged for at least 1/40
+    /// Answers a GETATTR whose caller then uses the kernel's size. The watchdog leaves that size unchanged for at least 1/8
     /// of the lease after the reply, wherever this process is stopped.
     pub async fn send_exact_size(
         &self,

@@ -76,14 +76,13 @@ impl Context {
         phase
     }
 
-    /// Handles the request of [`hold_inode_lock`]. No signal ends a wait for that lock, so it is also released when no
-    /// process can append any more.
-    pub async fn release_inode_lock(&self, inode: InodeNumber) -> Result<()> {
+    /// Like [`Self::prepare_unlock`], but also returns when no process can append any more. No signal ends a wait for the
+    /// kernel's lock, so killed writers could not exit otherwise.
+    pub async fn delay_unlock(&self, inode: InodeNumber) {
         tokio::select! {
             _ = self.prepare_unlock(inode) => {}
             () = self.state.wait_for_writers(inode) => {}
         }
-        Err(Error::from_errno(libc::EOPNOTSUPP))
     }
 
     /// Like [`Self::prepare_unlock`], for a request that does not name the inodes that its caller has locked.

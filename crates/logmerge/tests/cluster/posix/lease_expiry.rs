@@ -366,7 +366,7 @@ fn fence_discards_the_pages_that_were_written_back_past_the_lease() {
 /// Unanswered readahead locks more pages than the watchdog has threads, on both sides of the cached page.
 #[test]
 fn cached_page_among_32768_locked_pages_is_dropped() {
-    const OFFSET: u64 = 96 << 20;
+    const OFFSET: u64 = (72 << 20) + 21 * 4096;
     run_in_each_kernel_mode("--set lease=8s", |cluster, [mount, ..]| {
         File::create(mount.join("file")).unwrap().set_len(2 * OFFSET).unwrap();
         let reader = &File::open(mount.join("file")).unwrap();
@@ -424,7 +424,7 @@ fn mount_stops_if_its_watchdog_keeps_failing() {
 fn mount_exits_on_a_signal_that_dumps_core_while_it_waits_for_its_own_request() {
     // SAFETY: no handler is involved. The nodes would inherit that a shell's background job ignores this signal.
     unsafe { libc::signal(libc::SIGQUIT, libc::SIG_DFL) };
-    for signal in [Signal::SEGV, Signal::QUIT, Signal::ABORT] {
+    for signal in [Signal::ABORT, Signal::QUIT, Signal::SEGV] {
         run_in_each_kernel_mode("--set lease=4s --set dirty_limit=64KiB", |cluster, [first, second, _]| {
             let (file, _mapping) = modify_pages(second.join("file"));
             let signal_stores =
@@ -463,5 +463,72 @@ fn killed_writer_exits_during_a_server_outage() {
         signal_servers(cluster, Signal::CONT);
         assert_eq!(shell.wait().unwrap().code(), None);
         assert_eq!(cluster.run_script("echo third >> mnt/0/log; cat mnt/1/log"), "first\nthird\n");
+    });
+}
+
+/// The first append holds the inode lock, and the second waits for it ahead of the watchdog.
+#[test]
+fn append_completes_after_an_outage_in_which_the_previous_appender_is_killed() {
+    run_in_each_kernel_mode("--set lease=4s", |cluster, [first, second, _]| {
+        let open_log =
+            || File::options().read(true).append(true).create(true).open(first.join("log")).unwrap();
+        let mut log = open_log();
+        let mut shell = std::process::Command::new("bash")
+            .args(["-c", "echo first; read line; echo killed"])
+            .stdin(std::process::Stdio::piped())
+            .stdout(open_log())
+            .spawn()
+            .unwrap();
+        wait_until(|| fs::read(second.join("log")).unwrap() == b"first\n");
+        signal_servers(cluster, Signal::STOP);
+        drop(shell.stdin.take());
+        std::thread::sleep(Duration::from_millis(500));
+        std::thread::scope(|scope| {
+            scope.spawn(|| assert_eq!(log.write(b"second\n").unwrap(), 7));
+            std::thread::sleep(Duration::from_secs(4));
+            shell.kill().unwrap();
+            std::thread::sleep(Duration::from_secs(1));
+            signal_servers(cluster, Signal::CONT);
+        });
+        shell.wait().unwrap();
+        assert_eq!(log.stream_position().unwrap(), 13);
+    });
+}
+
+/// Some stops come between the lease check of a READ or SETATTR and its reply.
+#[test]
+fn reply_that_a_stop_has_delayed_restores_no_old_page_or_size() {
+    const FILE_COUNT: usize = 16;
+    run_in_each_kernel_mode("--set lease=2s", |cluster, [first, second, _]| {
+        let names: [_; FILE_COUNT] = std::array::from_fn(|index| index.to_string());
+        let writers = names.each_ref().map(|name| File::create(first.join(name)).unwrap());
+        writers.iter().for_each(|writer| writer.set_len(4096).unwrap());
+        let readers = names.each_ref().map(|name| File::open(second.join(name)).unwrap());
+        let send_request = |index: usize, _| match index % 2 {
+            0 => {
+                rustix::fs::fadvise(&readers[index], 0, None, rustix::fs::Advice::DontNeed).unwrap();
+                read_with_sendfile(&readers[index], 0, 1).unwrap();
+            }
+            _ => readers[index].set_modified(std::time::UNIX_EPOCH).unwrap(),
+        };
+        super::run_with_background(FILE_COUNT, send_request, || {
+            for round in 1..=super::get_round_count(500) / 100 {
+                std::thread::sleep(Duration::from_millis(300));
+                cluster.send_signal("mount-1", Signal::STOP);
+                let expected = vec![round as u8; 4096 + round];
+                writers.iter().for_each(|writer| writer.write_all_at(&expected, 0).unwrap());
+                let check_file = |index: usize| {
+                    for _ in 0..20 {
+                        let contents = read_with_sendfile(&readers[index], 0, 8192).unwrap();
+                        assert!(
+                            contents == expected,
+                            "round={round}, index={index}, length={}",
+                            contents.len()
+                        );
+                    }
+                };
+                call_and_resume(cluster, "mount-1", || super::run_threads(FILE_COUNT, check_file));
+            }
+        });
     });
 }
