@@ -18,10 +18,14 @@ use crate::loader::Load;
 use crate::locks::{get_required_range, get_required_scan_range, iter_protected_ranges, parse_item_key};
 use crate::runner::{MAX_REQUEST_LOCKS, OperationContext, UnlockedTime};
 use crate::state::State;
-use crate::{Blocked, TransactionHandle};
+use crate::{Blocked, TransactionHandle, ViewReader};
 
 /// A miss on any chunk but a file's first loads the extents of this many chunks.
 const CHUNK_LOAD_COUNT: usize = 1024;
+/// A miss on one of many names with a common prefix loads this many of them.
+const NAME_LOAD_COUNT: usize = 1024;
+/// That load reads every log tree of the directory, so it is not made from this many on.
+const NAME_LOAD_TREE_LIMIT: usize = 256;
 /// The fewest items that a miss in a scan loads.
 const MIN_SCAN_LOAD_COUNT: usize = 256;
 
@@ -302,6 +306,9 @@ impl<'a> Operation<'a> {
             let keys = KeyRange::new(key.clone(), KeyRange::for_kind(fields.inode, fields.kind).end);
             return Err(self.request_range_load(keys, CHUNK_LOAD_COUNT));
         }
+        if let Some(names) = self.find_names_to_load(key) {
+            return Err(self.request_range_load(names, NAME_LOAD_COUNT));
+        }
         Ok(self.load_item(key)?.map(|bytes| Value { bytes, is_committed: true }))
     }
 
@@ -310,6 +317,21 @@ impl<'a> Operation<'a> {
         self.shared.load_from_cached_nodes(self.state, key).ok_or_else(|| {
             self.request_load(|state| Load::Item(key.clone(), state.get_view_slot(&get_required_range(key))))
         })
+    }
+
+    /// The names from `key` to the end of a prefix in use, if each of them would otherwise need a request for its view.
+    fn find_names_to_load(&mut self, key: &Key) -> Option<KeyRange> {
+        self.context.as_ref().filter(|_| key.kind() == Some(KeyKind::DirectoryEntry))?;
+        let State { items, locks, lock_usage, .. } = &mut *self.state;
+        let reader =
+            ViewReader::new(&self.shared.nodes, items.views.get(&get_required_range(key))?.view.get()?);
+        if !reader.needs_name_view(key)
+            || reader.has_name_trees(parse_item_key(key).inode, NAME_LOAD_TREE_LIMIT)
+        {
+            return None;
+        }
+        let prefix_end = lock_usage.missed_names.record_miss(key)?.end;
+        Some(locks.extend_readable_range(&get_required_range(key), &KeyRange::new(key.clone(), prefix_end)))
     }
 
     pub(crate) fn scan_values(

@@ -4,6 +4,7 @@ mod cache;
 mod early_release;
 mod grant;
 mod loans;
+mod name_prefixes;
 mod policy;
 mod ranges;
 mod release;

@@ -8,6 +8,7 @@ use logmerge_format::{InodeGroup, InodeNumber, Key, KeyFields, KeyKind, KeyRange
 use logmerge_rpc::messages::{LockMode, Revocation};
 use logmerge_runtime::HashMap;
 
+use super::name_prefixes::MissedNames;
 use super::{get_spanned_inodes, is_single_name, parse_item_key};
 use crate::items::Changes;
 use crate::state::State;
@@ -50,6 +51,8 @@ pub(crate) struct LockUsage {
     missed_inodes: HashMap<u64, u64>,
     /// The number of those misses in each group.
     group_miss_counts: HashMap<InodeGroup, u32>,
+    /// The names that lacked a lock, or a view of their own.
+    pub missed_names: MissedNames,
     /// For each directory, the number of its absent names that were revoked in this period.
     revoked_absent_names: HashMap<InodeNumber, u32>,
     /// Where the search for excess locks resumes.
@@ -137,6 +140,11 @@ impl State {
             return KeyRange::for_aligned_inodes(inode, REGION_INODE_COUNT);
         }
         match kind {
+            KeyKind::DirectoryEntry if is_single_name(required) => self
+                .lock_usage
+                .missed_names
+                .record_miss(&required.start)
+                .unwrap_or_else(|| get_directory_range(inode)),
             KeyKind::DirectoryEntry => get_directory_range(inode),
             KeyKind::DirectoryTime if mode != LockMode::Shared => get_directory_range(inode),
             KeyKind::Inode if self.locks.is_held(required, mode) => KeyRange::for_inodes(inode, inode),

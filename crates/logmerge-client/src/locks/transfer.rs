@@ -47,6 +47,8 @@ pub(crate) struct TransferHistory {
     revoked_names: HashMap<(InodeNumber, ClientId), RevokedName>,
     /// For this period and the previous one: the new directories whose files were offered to each client with their names.
     offered_directories: [HashSet<(InodeNumber, ClientId)>; 2],
+    /// For this period and the previous one: the clients that were offered all names of a prefix, and need their files next.
+    prefix_recipients: [HashSet<ClientId>; 2],
     /// The directory and the requester of the last revoked single name, and how often in succession they were these.
     consecutive_revocations: ((InodeNumber, ClientId), u32),
     /// For idle files and for recently used ones. A score rises if over half of the lookups are followed by a
@@ -58,6 +60,7 @@ impl TransferHistory {
     pub fn start_period(&mut self) {
         self.revoked_names = HashMap::default();
         self.offered_directories[1] = std::mem::take(&mut self.offered_directories[0]);
+        self.prefix_recipients[1] = std::mem::take(&mut self.prefix_recipients[0]);
     }
 
     /// Returns the number of consecutive revocations by `requester` in `directory`.
@@ -98,13 +101,13 @@ impl State {
         let mode = retained.unwrap_or(LockMode::Exclusive);
         let mut offers = match required.start.parse_fields() {
             Some(KeyFields { inode, kind: KeyKind::DirectoryEntry, .. }) if is_single_name(required) => {
-                self.choose_name_offers(inode, required, mode, *requester)
+                self.choose_name_offers(inode, required, desired, mode, *requester)
             }
             Some(KeyFields { kind: KeyKind::DirectoryEntry, .. }) if requester.is_some() => {
                 self.find_child_offers(required, mode)
             }
             Some(KeyFields { inode, kind: KeyKind::Inode, .. }) => {
-                self.choose_inode_offers(inode, desired, mode)
+                self.choose_inode_offers(inode, desired, mode, *requester)
             }
             _ => Vec::new(),
         };
@@ -125,10 +128,12 @@ impl State {
         &mut self,
         directory: InodeNumber,
         name: &KeyRange,
+        desired: &KeyRange,
         mut mode: LockMode,
         requester: Option<ClientId>,
     ) -> Vec<Offer> {
-        let (names, mut offers) = (KeyRange::for_kind(directory, KeyKind::DirectoryEntry), Vec::new());
+        let names = KeyRange::for_kind(directory, KeyKind::DirectoryEntry);
+        let (names, mut offers) = (names.intersect(desired).unwrap_or(names), Vec::new());
         // A reader that kept the rest of a directory would get a revocation for every name that changes in it.
         // Names that it holds one by one conflict with nobody, and stay.
         let adjacent_mode = self.locks.get_mode(&name.end);
@@ -167,6 +172,7 @@ impl State {
         if is_reader || is_moving && adjacent_mode.is_some() {
             offers.extend(self.find_child_offers(&names, mode));
             offers.insert(0, (names.clone(), mode));
+            self.transfer_history.prefix_recipients[0].extend((names == *desired).then_some(requester));
         }
         if adjacent_mode.is_none()
             && self.transfer_history.record_single_name_revocation(directory, requester)
@@ -217,6 +223,7 @@ impl State {
         required_inode: InodeNumber,
         desired: &KeyRange,
         mode: LockMode,
+        requester: Option<ClientId>,
     ) -> Vec<Offer> {
         // A scan desires whole groups, also where it reads one key.
         let is_scan = *desired == KeyRange::for_group(required_inode.group());
@@ -227,7 +234,10 @@ impl State {
         let (first, last) =
             get_spanned_inodes(&bounds.intersect(desired).unwrap_or(desired.clone())).into_inner();
         let inodes = (first.0..=last.0).map(InodeNumber);
+        let mut periods = self.transfer_history.prefix_recipients.iter();
+        let has_prefix = requester.is_some_and(|id| periods.any(|recipients| recipients.contains(&id)));
         let is_idle = |inode| match mode {
+            _ if has_prefix && !self.is_cached_directory(inode) => true,
             LockMode::Shared => !self.lock_usage.is_recently_written(inode),
             _ => !self.lock_usage.is_recently_used(inode..=inode),
         };

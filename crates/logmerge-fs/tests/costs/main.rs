@@ -273,27 +273,37 @@ async fn first_walk_stays_within_its_costs() {
     costs.assert_at_most(&[("client_lock_requests", 1.3)]);
 }
 
-/// Like `mdtest -N 1` in one directory.
-#[tokio::test(start_paused = true)]
-async fn phased_handoff_stays_within_its_costs() {
-    const FILE_COUNT: u64 = 500;
+/// Like `mdtest -N 1` in one directory. `limits` are those of the leader's messages for each file, by phase.
+async fn run_phased_handoff(format_name: impl Fn(usize, u64) -> String, limits: [f64; 4]) {
+    const FILE_COUNT: u64 = 1000;
     let harness = &Harness::start(["shared".to_owned()]).await;
-    for (offset, (phase, request_limit)) in
-        [("create", 1.2), ("stat", 0.2), ("unlink", 0.9)].into_iter().enumerate()
-    {
+    for (offset, phase) in ["create", "stat", "open", "unlink"].into_iter().enumerate() {
         let run_phase = async |creator: usize, _| {
             let mount = harness.get_mount((creator + offset) % *CLIENT_COUNT);
-            for path in (0..FILE_COUNT).map(|index| format!("shared/file.{creator}.{index}")) {
+            for path in (0..FILE_COUNT).map(|index| format!("shared/{}", format_name(creator, index))) {
                 match phase {
                     "create" => harness.time_call(phase, mount.write_file(&path, 0)).await,
                     "stat" => assert!(harness.time_call(phase, mount.is_present(&path)).await),
+                    "open" => harness.time_call(phase, mount.check_file(&path, 0)).await,
                     _ => harness.time_call(phase, mount.remove_entry(&path, false)).await,
                 }
             }
+            mount.file_system.commit().await.unwrap();
         };
         let costs = harness.measure_units(phase, 1, Duration::ZERO, FILE_COUNT, run_phase).await;
-        costs.assert_at_most(&[("client_lock_requests", request_limit)]);
+        costs.assert_at_most(&[("session_messages", limits[offset])]);
     }
+    assert_eq!(harness.get_mount(0).list_directory("shared").await, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn phased_handoff_stays_within_its_costs() {
+    run_phased_handoff(|creator, index| format!("file.{creator}.{index}"), [0.03, 0.2, 0.15, 0.1]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn phased_handoff_of_interleaved_names_stays_within_its_costs() {
+    run_phased_handoff(|creator, index| format!("file.{index}.{creator}"), [1.1, 0.2, 0.2, 0.8]).await;
 }
 
 #[tokio::test(start_paused = true)]

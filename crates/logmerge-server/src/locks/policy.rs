@@ -44,7 +44,15 @@ impl GrantPolicy<'_> {
             let is_one_name = kind == KeyKind::DirectoryEntry
                 && !suffix.is_empty()
                 && required.end == required.start.to_successor();
-            return if is_one_name { upgrade_if_free() } else { (required.clone(), *mode) };
+            if !is_one_name {
+                return (required.clone(), *mode);
+            }
+            // A client that uses many names with one prefix desires only those.
+            let is_prefix = desired.start > KeyRange::for_kind(inode, kind).start;
+            let prefix_mode = [LockMode::Exclusive, *mode]
+                .into_iter()
+                .find(|mode| is_prefix && self.is_free(desired, *mode));
+            return prefix_mode.map_or_else(upgrade_if_free, |mode| (desired.clone(), mode));
         }
         if *mode == LockMode::ConcurrentWrite {
             // A single writer can then read the time that it wrote.
