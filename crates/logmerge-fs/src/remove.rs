@@ -61,7 +61,7 @@ impl FileSystem {
         ensure(entry.is_directory() == expects_directory, type_errno)?;
         if entry.is_directory() {
             operation.declare_read(&Key::for_inode(entry.inode), LockMode::Exclusive);
-            operation.declare_lock(&Key::for_directory_time(entry.inode), LockMode::Exclusive);
+            operation.declare_read(&Key::for_directory_time(entry.inode), LockMode::Exclusive);
             let children = KeyRange::for_kind(entry.inode, KeyKind::DirectoryEntry);
             ensure(operation.scan(&children, LockMode::Shared, 1)?.is_empty(), libc::ENOTEMPTY)?;
         }

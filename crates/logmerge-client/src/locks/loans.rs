@@ -97,11 +97,11 @@ impl State {
 
     /// A name returns together with its inode. Otherwise their next reader would request them one after the other.
     fn should_reclaim(&self, range: &KeyRange) -> bool {
-        self.locks.get_mode(&range.end) == Some(LockMode::Exclusive)
-            || self.locks.is_next_to_exclusive_range(range)
-            || self.get_cached_entry(&range.start).is_some_and(|entry| {
-                is_single_name(range)
-                    && self.locks.is_next_to_exclusive_range(&get_child_range(&entry, LockMode::Shared))
+        let entry = self.get_cached_entry(&range.start).filter(|_| is_single_name(range));
+        self.locks.is_next_to_exclusive_range(range)
+            || entry.is_some_and(|entry| {
+                self.locks.get_mode(&range.end) == Some(LockMode::Exclusive)
+                    || self.locks.is_next_to_exclusive_range(&get_child_range(&entry, LockMode::Shared))
             })
     }
 

@@ -124,6 +124,10 @@ fn get_directory_range(directory: InodeNumber) -> KeyRange {
 pub(crate) fn get_view_bounds(required: &KeyRange) -> KeyRange {
     match parse_item_key(&required.start) {
         KeyFields { inode, kind: KeyKind::Inode, .. } => get_block_range(inode),
+        // `rmdir` reads both.
+        KeyFields { inode, kind: KeyKind::DirectoryTime | KeyKind::DirectoryEntry, .. } => {
+            get_directory_range(inode)
+        }
         KeyFields { inode, kind, .. } => KeyRange::for_kind(inode, kind),
     }
 }

@@ -25,7 +25,7 @@ pub(super) const DIRECTORY_FILE_TYPE: u8 = 4;
 const CONSECUTIVE_NAME_THRESHOLD: u32 = 8;
 const MAX_OFFERED_NAMES: usize = 64;
 /// Files that are offered exclusively for each that is offered shared, while all are changed after their lookup.
-const UPGRADE_SCORE_STEP: u32 = 16;
+const UPGRADE_SCORE_STEP: u32 = 64;
 
 /// A lock range and the mode that the requester is to get.
 pub(super) type Offer = (KeyRange, LockMode);

@@ -59,6 +59,7 @@ async fn churn_stays_within_its_costs() {
     costs.assert_at_most(&[
         ("leader_packets", 3.0),
         ("client_lock_requests", 0.57),
+        ("first_lookup", 17.0),
         ("client_commits", 0.2),
         ("store_read_blocks", 1.0),
     ]);
@@ -113,7 +114,11 @@ async fn long_lived_churn_stays_within_its_costs() {
     };
     let interval = FILE_INTERVAL * (FILE_COUNT / THREAD_COUNT) as u32;
     let costs = harness.measure_units("long-lived churn", 40, interval, FILE_COUNT, run_directory).await;
-    costs.assert_at_most(&[("client_lock_requests", 0.64), ("client_revocations", 0.33)]);
+    costs.assert_at_most(&[
+        ("client_lock_requests", 0.63),
+        ("client_revocations", 0.33),
+        ("client_view_requests", 0.06),
+    ]);
 }
 
 #[tokio::test(start_paused = true)]
