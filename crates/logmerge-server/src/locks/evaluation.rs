@@ -138,6 +138,10 @@ impl<'a> Evaluation<'a> {
                 request,
                 &mut self.current_offer,
             );
+            if let Some(offer) = self.current_offer.as_mut().filter(|offer| offer.requester == client_id) {
+                // With this grant the requester may change the offered items before it receives them.
+                offer.transfers.iter_mut().for_each(|transfer| transfer.contents.clear());
+            }
             return self.unblocked.remove_blocker(std::mem::take(&mut *waiter.dependents.lock()));
         }
         for (lock_index, lock) in request.locks.iter().enumerate() {

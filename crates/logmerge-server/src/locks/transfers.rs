@@ -3,7 +3,8 @@
 //! A transfer's contents were committed and current when its client released them, and an item changes only under
 //! a writable lock. So they are still current in two cases:
 //!
-//! 1. While the partitions of that release stay locked, if the range can be granted. Nothing is released meanwhile.
+//! 1. While the partitions of that release stay locked, if the range can be granted and the requester has had no other
+//!    grant. Nothing is released meanwhile.
 //! 2. Later, if the range has been locked shared ever since. `Holders::has_tag` tells.
 
 use std::sync::Arc;

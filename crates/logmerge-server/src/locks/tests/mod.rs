@@ -327,3 +327,23 @@ fn queued_reports_take_effect_with_their_releases_and_without_their_conflicts() 
         assert_eq!(holders, Vec::from_iter((name == "held").then_some(1)), "name={name}");
     }
 }
+
+#[test]
+fn offered_contents_do_not_follow_another_grant_of_their_keys() {
+    let table = &mut create_table();
+    request_locks(table, 0, None, vec![specify_name("a", Exclusive)]);
+    let name = KeyRange::for_key(Key::for_entry(DIRECTORY, b"a"));
+    let names = KeyRange::for_kind(DIRECTORY, KeyKind::DirectoryEntry);
+    let revocation = request_locks(table, 1, Some(9), vec![specify_exact(names.clone(), Exclusive)])
+        .revocations
+        .remove(0)
+        .1;
+    request_locks(table, 1, Some(1), vec![specify_exact(name, Exclusive)]);
+    let mut release = create_release(Some(revocation.revocation_id), 1, names.clone(), None);
+    let contents = vec![ItemRange { keys: names.clone(), items: Vec::new() }];
+    release.transfers.push(Transfer { range: names, mode: Exclusive, contents });
+    table.release_locks(ClientId(0), release);
+    let events = take_events(table);
+    assert_eq!(events.get_granted_clients(), [1, 1]);
+    assert_eq!(events.grants[1].1.transfers[0].contents, []);
+}
