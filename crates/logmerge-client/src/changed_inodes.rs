@@ -6,7 +6,6 @@ use std::sync::Arc;
 use logmerge_format::{InodeGroup, InodeNumber};
 use logmerge_rpc::messages::{ClientMessage, InodeChange, InodeSet, RequestId};
 use rangemap::RangeInclusiveSet;
-use tokio::time::timeout;
 
 use crate::client::Shared;
 use crate::state::State;
@@ -57,6 +56,16 @@ impl Operation<'_> {
 impl Client {
     pub fn list_open_inodes(&self) -> Vec<InodeNumber> {
         self.shared.state.lock().open_inodes.to_vec()
+    }
+
+    pub fn is_announcing_directory_change(&self) -> bool {
+        self.shared
+            .state
+            .lock()
+            .changed_inodes
+            .announcements
+            .iter()
+            .any(|(_, change)| !change.is_regular_file)
     }
 
     /// Returns when the other clients' listeners have handled `changes`, or have timed out.
@@ -113,22 +122,12 @@ pub(crate) async fn forward_changed_inodes(shared: Arc<Shared>) {
             let changed = &mut shared.state.lock().changed_inodes;
             (std::mem::take(&mut changed.unhandled), changed.notification_tick)
         };
-        let mut handler = std::pin::pin!(async {
-            if let Some(listener) = shared.get_listener() {
-                listener.handle_changed_inodes(inodes).await;
-            }
-        });
-        let mut is_finished = false;
-        while !is_finished {
-            is_finished = timeout(shared.settings().lease / 100, &mut handler).await.is_ok();
-            let mut state = shared.state.lock();
-            let changed = &mut state.changed_inodes;
-            // The listener may need a directory's kernel lock, which a rename or `chown` on this node holds until the next round.
-            if (is_finished || changed.announcements.iter().any(|(_, change)| !change.is_regular_file))
-                && changed.notification_tick.take_if(|tick| Some(*tick) == notification_tick).is_some()
-            {
-                state.send(&ClientMessage::ChangesHandled);
-            }
+        if let Some(listener) = shared.get_listener() {
+            listener.handle_changed_inodes(inodes).await;
+        }
+        let mut state = shared.state.lock();
+        if state.changed_inodes.notification_tick.take_if(|tick| Some(*tick) == notification_tick).is_some() {
+            state.send(&ClientMessage::ChangesHandled);
         }
     }
 }

@@ -104,6 +104,12 @@ impl FileSystem {
         self.shared.client.list_open_inodes()
     }
 
+    /// Whether a rename or `chown` of a directory waits for other clients. That wait may last until the running
+    /// [`Kernel::update_inodes`](crate::Kernel::update_inodes) has returned.
+    pub fn is_announcing_directory_change(&self) -> bool {
+        self.shared.client.is_announcing_directory_change()
+    }
+
     /// `stat`.
     pub async fn get_attributes(&self, inode: InodeNumber) -> Result<Attributes> {
         self.run(|operation| Inode::load(operation, inode, LockMode::Shared)?.read_attributes(operation))

@@ -65,12 +65,17 @@ impl FileSystem {
     pub async fn open_directory(&self, inode: InodeNumber) -> Result<Directory> {
         let attributes =
             self.run(|operation| Ok(Inode::load_directory(operation, inode)?.to_attributes())).await?;
-        Ok(Directory {
+        Ok(self.open_known_directory(attributes))
+    }
+
+    /// Opens the directory that a lookup has returned, also if it has been removed since.
+    pub fn open_known_directory(&self, attributes: Attributes) -> Directory {
+        Directory {
             file_system: self.clone(),
             attributes,
             cursors: Mutex::new(Cursors::new(TEMPORARY_DIRECTORY)),
             readahead: Mutex::default(),
-        })
+        }
     }
 
     /// Returns the path of `directory`, relative to the root. Lists the parent of each ancestor whose name

@@ -39,6 +39,11 @@ pub enum WriteMode {
     },
     /// At the end of the file, which is determined under the exclusive lock.
     Append,
+    /// Like `Direct`, but fails with `EAGAIN` unless `offset` is the end of the file.
+    AppendAt {
+        /// The expected size of the file.
+        offset: u64,
+    },
     /// The page cache keeps the data.
     WriteThrough {
         /// `None` is the end of the file.
@@ -258,6 +263,9 @@ impl File {
             let offset = match mode {
                 WriteMode::Direct { offset } => offset,
                 WriteMode::Append => inode.value.size_bytes,
+                WriteMode::AppendAt { offset } => {
+                    ensure(offset == inode.value.size_bytes, libc::EAGAIN).map(|()| offset)?
+                }
                 WriteMode::WriteThrough { offset, adds_pages } => {
                     if adds_pages {
                         operation.mark_pages_cached(inode.number);
@@ -274,7 +282,7 @@ impl File {
             };
             let mut bypassing_write = None;
             if !data.is_empty() {
-                if matches!(mode, WriteMode::Direct { .. } | WriteMode::Append)
+                if matches!(mode, WriteMode::Direct { .. } | WriteMode::Append | WriteMode::AppendAt { .. })
                     && operation.has_cached_pages(inode.number)
                 {
                     let write = BypassingWrite { inode: inode.number, offset, data: data.clone() };

@@ -14,21 +14,23 @@ use crate::{Attributes, FileSystem, Result};
 impl FileSystem {
     /// Removes a name that is not a directory. A file stays usable while any client has it open.
     pub async fn unlink(&self, parent: InodeNumber, name: impl AsRef<OsStr>) -> Result<()> {
-        self.remove_entry(parent, name.as_ref(), false).await.map(drop)
+        self.remove_entry(parent, name.as_ref(), false, None).await.map(drop)
     }
 
     /// Removes an empty directory.
     pub async fn rmdir(&self, parent: InodeNumber, name: impl AsRef<OsStr>) -> Result<()> {
-        self.remove_entry(parent, name.as_ref(), true).await.map(drop)
+        self.remove_entry(parent, name.as_ref(), true, None).await.map(drop)
     }
 
     /// [`rmdir`](Self::rmdir) if `is_directory`, otherwise [`unlink`](Self::unlink). Returns the attributes after
-    /// the removal, as [`lookup_for_walk`](Self::lookup_for_walk) reports them.
+    /// the removal, as [`lookup_for_walk`](Self::lookup_for_walk) reports them. Fails with `EBUSY` if
+    /// `expected_directory` has another name by now.
     pub async fn remove_entry(
         &self,
         parent: InodeNumber,
         name: &OsStr,
         is_directory: bool,
+        expected_directory: Option<InodeNumber>,
     ) -> Result<Attributes> {
         let key = Entry::build_key(parent, name)?;
         let remove = |operation: &mut Operation<'_>| {
@@ -39,6 +41,7 @@ impl FileSystem {
             if self.shared.losses.is_removal_guarded(self.caller.id, None) {
                 return Ok(Removal::Guarded { source: None });
             }
+            check_expected_directory(operation, expected_directory, Some(entry))?;
             let removed = self.unlink_inode(operation, &directory, entry, is_directory)?;
             operation.delete(key.clone())?;
             operation.touch_directory(parent)?;
@@ -75,5 +78,17 @@ impl FileSystem {
     pub(crate) fn check_sticky_bit(&self, directory: &Inode, child: &Inode) -> Result<()> {
         let is_exempt = [0, directory.value.uid, child.value.uid].contains(&self.caller.uid);
         ensure(directory.value.mode & libc::S_ISVTX == 0 || is_exempt, libc::EPERM)
+    }
+}
+
+/// Fails with `EBUSY` if the directory `expected` still exists and `entry` does not name it.
+pub(crate) fn check_expected_directory(
+    operation: &mut Operation<'_>,
+    expected: Option<InodeNumber>,
+    entry: Option<Entry>,
+) -> Result<()> {
+    match expected.filter(|expected| entry.is_none_or(|entry| entry.inode != *expected)) {
+        Some(moved) => ensure(Inode::find(operation, moved, LockMode::Shared)?.is_none(), libc::EBUSY),
+        None => Ok(()),
     }
 }

@@ -14,6 +14,7 @@ use logmerge_runtime::HashSet;
 use crate::error::ensure;
 use crate::inode::{Entry, Inode};
 use crate::losses::Removal;
+use crate::remove::check_expected_directory;
 use crate::{Attributes, FileSystem, RenameMode, Result};
 
 /// Whether `entry`, a child of `entry_parent`, is `directory` or one of its ancestors.
@@ -46,10 +47,11 @@ impl FileSystem {
         new_name: impl AsRef<OsStr>,
         mode: RenameMode,
     ) -> Result<()> {
-        self.rename_entry(parent, name.as_ref(), new_parent, new_name.as_ref(), mode).await.map(drop)
+        self.rename_entry(parent, name.as_ref(), new_parent, new_name.as_ref(), mode, None).await.map(drop)
     }
 
     /// Like [`rename`](Self::rename). Returns the attributes of the inode that it replaced, after the removal.
+    /// Fails with `EBUSY` if `expected_directory`, which was at `new_name`, has another name by now.
     pub async fn rename_entry(
         &self,
         parent: InodeNumber,
@@ -57,6 +59,7 @@ impl FileSystem {
         new_parent: InodeNumber,
         new_name: &OsStr,
         mode: RenameMode,
+        expected_directory: Option<InodeNumber>,
     ) -> Result<Option<Attributes>> {
         let source_key = Entry::build_key(parent, name)?;
         let target_key = Entry::build_key(new_parent, new_name)?;
@@ -70,6 +73,7 @@ impl FileSystem {
             let target = Entry::find(operation, &target_key, LockMode::Exclusive)?;
             ensure(mode != RenameMode::NoReplace || target.is_none(), libc::EEXIST)?;
             ensure(mode != RenameMode::Exchange || target.is_some(), libc::ENOENT)?;
+            check_expected_directory(operation, expected_directory, target)?;
             if target == Some(source) {
                 return Ok(Removal::Done((None, [None; 2])));
             }

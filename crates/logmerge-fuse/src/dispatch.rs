@@ -31,6 +31,7 @@ use crate::permission_refresh::KernelPermissions;
 use crate::placement::ThreadPlacement;
 use crate::process::{ProcessIds, ThreadStatus};
 use crate::request_barrier::RequestBarrier;
+use crate::resolved_names::ResolvedNames;
 use crate::stale::{RetainedAttributes, Retries};
 use crate::watchdog::Watchdog;
 
@@ -93,6 +94,7 @@ pub struct MountState {
     pub mount_point: PathBuf,
     pub own_threads: OwnThreads,
     pub directory_locations: DirectoryLocations,
+    pub resolved_names: ResolvedNames,
     pub request_barrier: Arc<RequestBarrier>,
     pub retries: Arc<Retries>,
     pub retained_attributes: RetainedAttributes,
@@ -141,6 +143,7 @@ impl MountState {
             mount_point,
             own_threads: OwnThreads::default(),
             directory_locations: DirectoryLocations::default(),
+            resolved_names: ResolvedNames::default(),
             request_barrier: Arc::default(),
             retries: Arc::default(),
             retained_attributes: RetainedAttributes::default(),

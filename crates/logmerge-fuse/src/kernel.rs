@@ -40,8 +40,9 @@ impl Kernel for MountState {
     }
 
     async fn update_inodes(self: Arc<Self>, changed: InodeSet) {
-        let directories = self.update_directory_paths(changed.clone()).await;
-        self.create_context().update_owners(changed, directories).await;
+        let directories = self.list_used_directories(changed.clone()).await;
+        self.create_context().update_owners(changed, &directories).await;
+        self.update_directory_paths(directories).await;
     }
 
     fn get_process_id(&self, caller_id: u32) -> Option<u32> {

@@ -27,6 +27,7 @@ mod process;
 mod replies;
 mod request_barrier;
 mod requests;
+mod resolved_names;
 mod stale;
 mod watchdog;
 mod working_directories;

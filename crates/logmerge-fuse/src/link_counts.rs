@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use logmerge_format::Key;
-use logmerge_fs::{Attributes, InodeNumber};
+use logmerge_fs::{Attributes, FileType, InodeNumber};
 use logmerge_runtime::HashMap;
 use parking_lot::RwLock;
 use rustix::fs::{AtFlags, StatxFlags};
@@ -26,6 +26,7 @@ use crate::dispatch::{Context, MountState};
 use crate::notifications::POLL_INTERVAL;
 use crate::own_mount::read_status;
 use crate::process::ProgressProbe;
+use crate::resolved_names::ResolvedName;
 
 /// Also precedes the first probe, since a caller outside the mount's PID namespace cannot be probed.
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
@@ -78,8 +79,22 @@ fn raise_link_count(descriptor: BorrowedFd<'_>, deadline: Instant) -> io::Result
 }
 
 impl Context {
-    /// Call it before answering a request that removed a name. `attributes` are those after the removal.
-    pub async fn prepare_removal_reply(&self, attributes: Option<Attributes>) -> Option<RemovalGuard> {
+    /// Call it before answering a request that removed a name, under which the kernel has `resolved`. `removed` is the inode
+    /// that had the name, after the removal.
+    pub async fn prepare_removal_reply(
+        &self,
+        resolved: ResolvedName,
+        removed: Option<Attributes>,
+    ) -> Option<RemovalGuard> {
+        let attributes = match resolved {
+            ResolvedName::File(inode) if removed.is_none_or(|removed| removed.inode != inode) => {
+                Box::pin(self.file_system.get_attributes(inode)).await.ok()
+            }
+            _ => removed,
+        };
+        if let Some(directory) = attributes.filter(|attributes| attributes.file_type == FileType::Directory) {
+            self.state.directory_locations.record_removal(directory.inode);
+        }
         let inode = attributes.filter(|attributes| attributes.link_count > 0)?.inode;
         let (state, thread_id, start_time) = (&self.state, self.thread_id(), Instant::now());
         state.pending_removals.0.write().insert(inode, start_time);
@@ -98,13 +113,14 @@ impl Context {
     /// Returns the attributes to reply with. `is_discardable` is false for CREATE, whose reply the kernel always applies.
     pub async fn protect_link_count(&self, mut attributes: Attributes, is_discardable: bool) -> Attributes {
         let MountState { pending_removals, own_threads, metadata_cache, .. } = &*self.state;
-        if !pending_removals.0.read().contains_key(&attributes.inode) {
-            return attributes;
-        }
-        if is_discardable && !own_threads.contains(self.thread_id()) {
+        let is_pending = pending_removals.0.read().contains_key(&attributes.inode);
+        if is_discardable
+            && (is_pending || self.state.may_reply_drop_pages(attributes.inode))
+            && !own_threads.contains(self.thread_id())
+        {
             Box::pin(self.wait_for_own_threads(attributes.inode)).await;
             metadata_cache.invalidate_attributes(&Key::for_inode(attributes.inode));
-        } else {
+        } else if is_pending {
             // Withdraws this request's offered items, so its reply has no TTL.
             metadata_cache.confirm_reply(self.thread_id());
             // `raise_link_count` must also end if another node has since removed the last link.

@@ -7,14 +7,17 @@
 
 use std::ffi::{OsStr, OsString};
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use logmerge_fs::InodeNumber;
+use fuser::Generation;
+use logmerge_fs::{Attributes, FileType, InodeNumber};
 use logmerge_runtime::{HashMap, HashSet};
 use parking_lot::Mutex;
 use rustix::io::Errno;
 
 use crate::own_mount::run_without_descriptors;
+use crate::replies::GENERATION;
 
 /// At this count, the half that was looked up least recently is evicted (I12).
 const MAX_DIRECTORY_COUNT: usize = 1 << 17;
@@ -34,6 +37,8 @@ pub enum Revalidation {
     Succeeds,
     /// The reply to the thread's previous LOOKUP has made the kernel unhash this directory.
     FollowsFailure(InodeNumber),
+    /// The kernel unhashes the directory that it has under that name.
+    Fails,
     Other,
 }
 
@@ -42,6 +47,10 @@ struct References {
     /// The kernel can drop some references and keep the dentry.
     lookup_count: u64,
     last_lookup_number: u64,
+    /// The kernel marks a removed directory as dead. If a fence discards the removal, it needs a new generation.
+    removal_count: u64,
+    /// The kernel may still have the dentry under a previous parent.
+    is_moving: bool,
 }
 
 #[derive(Default)]
@@ -58,6 +67,8 @@ struct Dentries {
     unhashed_by_thread: HashMap<u32, InodeNumber>,
     /// The moved directory that each thread has looked up since its last GETATTR.
     moved_by_thread: HashMap<u32, InodeNumber>,
+    /// The threads of `move_dentry`.
+    mover_ids: HashSet<u32>,
 }
 
 fn insert_transient<K: Eq + std::hash::Hash, V>(table: &mut HashMap<K, V>, key: K, value: V) {
@@ -89,7 +100,9 @@ impl Dentries {
             .map(|(directory, references)| (references.last_lookup_number, *directory))
             .collect();
         for (_, directory) in directories.select_nth_unstable(MAX_DIRECTORY_COUNT / 2).0 {
-            self.references.remove(directory);
+            if self.references[directory].removal_count == 0 {
+                self.references.remove(directory);
+            }
             self.remove_directory(*directory);
         }
     }
@@ -114,10 +127,10 @@ impl Dentries {
 
 /// Where the kernel believes each directory to be.
 #[derive(Default)]
-pub struct DirectoryLocations(Mutex<Dentries>);
+pub struct DirectoryLocations(Arc<Mutex<Dentries>>);
 
 impl DirectoryLocations {
-    /// Returns whether the kernel has the directory under another parent.
+    /// Returns whether the kernel may have the directory under another parent.
     pub fn record_lookup(
         &self,
         thread_id: u32,
@@ -132,26 +145,48 @@ impl DirectoryLocations {
         dentries.last_lookup_number += 1;
         let last_lookup_number = dentries.last_lookup_number;
         let references = dentries.references.entry(directory).or_default();
-        *references = References { lookup_count: references.lookup_count + 1, last_lookup_number };
-        let location = (parent, name.to_owned());
-        if dentries.directories.get(&location) == Some(&directory) {
-            return false;
+        *references =
+            References { lookup_count: references.lookup_count + 1, last_lookup_number, ..*references };
+        let (location, mut is_moving) = ((parent, name.to_owned()), references.is_moving);
+        if dentries.directories.get(&location) != Some(&directory) {
+            if let Some(old_location) = dentries.remove_directory(directory) {
+                is_moving |= old_location.0 != parent;
+                insert_transient(&mut dentries.former_directories, old_location, (directory, Instant::now()));
+            }
+            dentries.insert_directory(directory, location);
         }
-        let old_location = dentries.remove_directory(directory);
-        dentries.insert_directory(directory, location);
-        let Some(old_location) = old_location else { return false };
-        let has_moved = old_location.0 != parent;
-        if has_moved {
+        if is_moving {
+            dentries.references.entry(directory).and_modify(|references| references.is_moving = true);
             insert_transient(&mut dentries.moved_by_thread, thread_id, directory);
         }
-        insert_transient(&mut dentries.former_directories, old_location, (directory, Instant::now()));
-        has_moved
+        is_moving
     }
 
     /// Called at a GETATTR of `inode`. Returns the path, within the mount, of a dentry that may not have moved.
     pub fn take_moved_path(&self, thread_id: u32, inode: InodeNumber) -> Option<PathBuf> {
-        let directory = self.0.lock().moved_by_thread.remove(&thread_id).filter(|moved| *moved != inode)?;
-        self.get_relative_path(InodeNumber::ROOT, directory)
+        let mut dentries = self.0.lock();
+        let directory = dentries.moved_by_thread.remove(&thread_id)?;
+        if directory == inode {
+            dentries.references.get_mut(&directory)?.is_moving = false;
+        }
+        let needs_move = directory != inode && !dentries.mover_ids.contains(&thread_id);
+        drop(dentries);
+        needs_move.then(|| self.get_relative_path(InodeNumber::ROOT, directory))?
+    }
+
+    pub fn record_removal(&self, directory: InodeNumber) {
+        self.0.lock().references.entry(directory).and_modify(|references| references.removal_count += 1);
+    }
+
+    pub fn get_generation(&self, attributes: &Attributes) -> Generation {
+        if attributes.file_type != FileType::Directory {
+            return GENERATION;
+        }
+        self.0
+            .lock()
+            .references
+            .get(&attributes.inode)
+            .map_or(GENERATION, |references| Generation(references.removal_count))
     }
 
     /// Returns the path from `start` to `target` in the kernel's cache. It is empty if they are equal.
@@ -184,6 +219,7 @@ impl DirectoryLocations {
         if let Some(directory) = dentries.unhashed_by_thread.remove(&thread_id) {
             return Revalidation::FollowsFailure(directory);
         }
+        let is_cached = dentries.directories.contains_key(&location);
         let failed_directory = match dentries.directories.get(&location) {
             Some(directory) if found_inode == Some(*directory) => return Revalidation::Succeeds,
             Some(&directory) => {
@@ -200,7 +236,7 @@ impl DirectoryLocations {
         if let Some(directory) = failed_directory {
             insert_transient(&mut dentries.unhashed_by_thread, thread_id, directory);
         }
-        Revalidation::Other
+        if is_cached { Revalidation::Fails } else { Revalidation::Other }
     }
 
     pub fn get_location(&self, directory: InodeNumber) -> Option<Location> {
@@ -247,21 +283,27 @@ impl DirectoryLocations {
             dentries.remove_directory(inode);
         }
     }
-}
 
-/// Looks up `path`, which is on this process's own mount, until the kernel has moved its dentry.
-pub async fn move_dentry(path: PathBuf, timeout: Duration) -> Result<(), Errno> {
-    let deadline = Instant::now() + timeout;
-    let lookup = tokio::spawn(run_without_descriptors(move || {
-        loop {
-            match rustix::fs::lstat(&path) {
-                Err(Errno::STALE) if Instant::now() < deadline => std::thread::sleep(LOOKUP_RETRY_INTERVAL),
-                result => return result.map(drop),
-            }
-        }
-    }));
-    let Ok(Ok(Some(result))) = tokio::time::timeout(timeout, lookup).await else {
-        return Err(Errno::TIMEDOUT);
-    };
-    result
+    /// Looks up `path`, which is on this process's own mount, until the kernel has moved its dentry.
+    pub async fn move_dentry(&self, path: PathBuf, timeout: Duration) -> Result<(), Errno> {
+        let (dentries, deadline) = (self.0.clone(), Instant::now() + timeout);
+        let lookup = tokio::spawn(run_without_descriptors(move || {
+            let thread_id = rustix::thread::gettid().as_raw_pid() as u32;
+            dentries.lock().mover_ids.insert(thread_id);
+            let result = loop {
+                match rustix::fs::lstat(&path) {
+                    Err(Errno::STALE) if Instant::now() < deadline => {
+                        std::thread::sleep(LOOKUP_RETRY_INTERVAL)
+                    }
+                    result => break result.map(drop),
+                }
+            };
+            dentries.lock().mover_ids.remove(&thread_id);
+            result
+        }));
+        let Ok(Ok(Some(result))) = tokio::time::timeout(timeout, lookup).await else {
+            return Err(Errno::TIMEDOUT);
+        };
+        result
+    }
 }

@@ -11,7 +11,7 @@ use rustix::thread::CapabilitySet;
 
 use crate::convert::to_create_options;
 use crate::dispatch::Context;
-use crate::moved_directories::{Revalidation, move_dentry};
+use crate::moved_directories::Revalidation;
 use crate::process::ThreadStatus;
 
 impl Context {
@@ -27,10 +27,20 @@ impl Context {
         if let Revalidation::FollowsFailure(directory) = revalidation {
             Box::pin(self.restore_dentry(directory)).await;
         }
+        let found = result.as_ref().ok().map(|(attributes, _)| attributes);
+        self.state.resolved_names.record_lookup(
+            self.thread_id(),
+            (parent, name),
+            found,
+            revalidation == Revalidation::Fails,
+        );
         let (attributes, file) = result?;
         self.prepare_attribute_reply(&attributes).await;
         if let Some(file) = file {
             self.state.retries.pin_file(self.thread_id(), file);
+        } else if is_retrying {
+            // A directory cannot be kept open, so the rest of the retry may have to use these attributes.
+            self.retain_attributes(Attributes { link_count: 0, ..attributes });
         }
         // A walk to a directory would wait for the lookup that creates its dentry.
         let is_reachable =
@@ -53,7 +63,10 @@ impl Context {
     pub async fn get_attributes(&self, inode: InodeNumber) -> Result<Attributes> {
         if let Some(path) = self.state.directory_locations.take_moved_path(self.thread_id(), inode) {
             let timeout = self.file_system.environment().settings.lease / 4;
-            let _ = Box::pin(move_dentry(self.state.mount_point.join(path), timeout)).await;
+            let _ = Box::pin(
+                self.state.directory_locations.move_dentry(self.state.mount_point.join(path), timeout),
+            )
+            .await;
         }
         let find_open_directory = || {
             self.state.directories.find_map(|directory| {
@@ -78,6 +91,26 @@ impl Context {
             }
             result => result,
         }
+    }
+
+    /// Runs a SETATTR that has no handle.
+    pub async fn set_attributes(&self, inode: InodeNumber, changes: AttributeChanges) -> Result<Attributes> {
+        // `lower_size_after_reply` must not change the ctime.
+        if self.state.own_threads.contains(self.thread_id()) {
+            return self.file_system.get_attributes(inode).await;
+        }
+        self.file_system
+            .set_attributes(inode, changes)
+            .await
+            .or_else(|error| self.find_removed_directory(inode, error))
+    }
+
+    /// Returns the retained attributes of `inode` if `error` says that it is a removed directory, and otherwise `error`.
+    pub fn find_removed_directory(&self, inode: InodeNumber, error: Error) -> Result<Attributes> {
+        let attributes = self.state.retained_attributes.get_attributes(inode);
+        attributes
+            .filter(|attributes| attributes.file_type == FileType::Directory && error.errno() == libc::ESTALE)
+            .ok_or(error)
     }
 
     /// Repeats the kernel's check that the caller may make `changes`. The kernel uses its copy of the owner without a
@@ -106,11 +139,21 @@ impl Context {
         remove: impl Fn(logmerge_fs::FileSystem) -> F,
     ) -> Result<T> {
         let is_exempt = || ThreadStatus::read(self.thread_id()).has_capability(CapabilitySet::FOWNER);
-        match remove(self.file_system.clone()).await {
-            Err(error) if error.errno() == libc::EPERM && is_exempt() => {}
-            result => return result,
+        let mut result = remove(self.file_system.clone()).await;
+        if result.as_ref().is_err_and(|error| error.errno() == libc::EPERM && is_exempt()) {
+            result =
+                remove(self.file_system.with_caller(Caller { uid: 0, ..self.file_system.caller() })).await;
         }
-        remove(self.file_system.with_caller(Caller { uid: 0, ..self.file_system.caller() })).await
+        let retries = &self.state.retries;
+        match result.as_ref().map_err(Error::errno) {
+            // The kernel's directory has moved, so it must look the name up again.
+            Err(libc::EBUSY) if !retries.is_retrying(self.thread_id()) => {
+                return Err(Error::from_errno(libc::ESTALE));
+            }
+            Err(libc::ESTALE) => {}
+            _ => retries.finish_retry(self.thread_id()),
+        }
+        result
     }
 
     /// A file that inherits a group that its creator is not in must not be setgid. Before Linux 6.0 the kernel

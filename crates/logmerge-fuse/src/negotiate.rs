@@ -4,7 +4,7 @@ use std::io;
 use std::sync::atomic::Ordering;
 
 use fuser::{InitFlags, KernelConfig};
-use logmerge_fs::MAX_ATOMIC_BYTES;
+use logmerge_fs::{InodeNumber, MAX_ATOMIC_BYTES};
 
 use crate::dispatch::MountState;
 
@@ -13,6 +13,12 @@ use crate::dispatch::MountState;
 const MAX_BACKGROUND_REQUESTS: u16 = 4096;
 
 impl MountState {
+    /// With `FUSE_AUTO_INVAL_DATA`, a thread that applies a new mtime drops the file's pages. It flushes TLBs last, and
+    /// another invalidation of the same page does not wait for that. So such a reply must be discarded.
+    pub fn may_reply_drop_pages(&self, inode: InodeNumber) -> bool {
+        !self.has_direct_io_mmap.load(Ordering::Relaxed) && self.sizes.has_new_mtime(inode)
+    }
+
     pub fn negotiate_features(&self, config: &mut KernelConfig) -> io::Result<()> {
         // `FUSE_ATOMIC_O_TRUNC` is off: after OPEN, the kernel can still refuse the truncation, as with `ETXTBSY`.
         let mut features = InitFlags::FUSE_FLOCK_LOCKS

@@ -329,7 +329,6 @@ impl Context {
             };
             let write = page_cache.write_through(file.inode(), offset..offset + length, write);
             let true_offset = Box::pin(self.run_buffered_write(file.inode(), offset + length, write)).await?;
-            sizes.drop_zeroed_pages(file.inode(), offset).await;
             if true_offset != offset {
                 // The pages have the data at the wrong offset, and one of them may be locked until the reply.
                 tokio::spawn(page_cache.clone().invalidate_inode(file.inode()));
@@ -337,11 +336,12 @@ impl Context {
             self.record_handle_fill(handle)?;
             true_offset
         } else {
-            let mode = if is_append { WriteMode::Append } else { WriteMode::Direct { offset } };
-            file.write_bytes(data, mode, clear_setid).await?
+            self.write_directly(&file, offset, data, is_append, clear_setid).await?
         };
         if true_offset > offset {
             self.raise_size(file.inode(), true_offset + length).await;
+        } else if true_offset < offset {
+            Box::pin(self.lower_size_after_reply(file.inode())).await;
         }
         // The kernel sends no FSYNC for a direct write. `O_SYNC` includes the bit of `O_DSYNC`.
         if has_flag(flags, libc::O_DSYNC) {

@@ -10,12 +10,12 @@ use crate::dispatch::Context;
 
 impl Context {
     /// `directories` are the working directories and open directories that may be at or below one of `changed`.
-    pub async fn update_owners(&self, changed: InodeSet, directories: HashSet<InodeNumber>) {
+    pub async fn update_owners(&self, changed: InodeSet, directories: &HashSet<InodeNumber>) {
         let mut inodes = HashSet::from_iter([InodeNumber::ROOT]);
         inodes.extend(self.file_system.list_open_inodes());
         inodes.extend(self.state.retained_attributes.list_fifos());
         for directory in directories {
-            inodes.extend(self.state.directory_locations.list_ancestors(directory));
+            inodes.extend(self.state.directory_locations.list_ancestors(*directory));
         }
         if let InodeSet::Listed(listed) = changed {
             inodes = listed.into_iter().filter(|inode| inodes.contains(inode)).collect();

@@ -17,6 +17,7 @@ use crate::dispatch::{Adapter, Context, ErrorReply, SignalPolicy};
 use crate::metadata_cache::EncodedReply;
 use crate::own_mount::{ALIAS_DIRECTORY, send_alias_directory};
 use crate::replies::*;
+use crate::resolved_names::ResolvedName;
 
 fn to_inode(inode: INodeNo) -> InodeNumber {
     InodeNumber(inode.0)
@@ -80,12 +81,14 @@ impl Adapter {
         let name = name.to_owned();
         self.respond(request, reply, send_empty, |context| async move {
             let name = &name;
+            let resolved =
+                context.state.resolved_names.resolve_name(context.thread_id(), (to_inode(parent), name));
             let remove = |file_system: logmerge_fs::FileSystem| async move {
-                file_system.remove_entry(to_inode(parent), name, is_directory).await
+                file_system.remove_entry(to_inode(parent), name, is_directory, resolved.get_directory()).await
             };
             let attributes = context.retain_attributes(context.run_removal(remove).await?);
             context.prepare_unknown_unlocks().await;
-            Ok(context.prepare_removal_reply(Some(attributes)).await)
+            Ok(context.prepare_removal_reply(resolved, Some(attributes)).await)
         });
     }
 
@@ -126,9 +129,11 @@ impl Filesystem for Adapter {
             return send_alias_directory(reply);
         }
         let name = name.to_owned();
-        let (cache, thread_id, request_id) =
-            (self.0.metadata_cache.clone(), request.pid(), request.request_id());
-        let send = move |reply, attributes| cache.send_entry(thread_id, request_id, reply, &attributes);
+        let (state, thread_id, request_id) = (self.0.clone(), request.pid(), request.request_id());
+        let send = move |reply, attributes| {
+            let generation = state.directory_locations.get_generation(&attributes);
+            state.metadata_cache.send_entry(thread_id, request_id, reply, &attributes, generation)
+        };
         self.respond(request, reply, send, |context| async move {
             Ok(context.protect_link_count(context.lookup_entry(to_inode(parent), &name).await?, true).await)
         });
@@ -210,7 +215,7 @@ impl Filesystem for Adapter {
                 let set_attributes = async {
                     match &file {
                         Some(file) => file.set_attributes(changes).await,
-                        None => context.file_system.set_attributes(to_inode(inode), changes).await,
+                        None => context.set_attributes(to_inode(inode), changes).await,
                     }
                 };
                 let attributes = context
@@ -329,13 +334,24 @@ impl Filesystem for Adapter {
         let (from, to) = ((to_inode(parent), name.to_owned()), (to_inode(new_parent), new_name.to_owned()));
         self.respond(request, reply, send_empty, |context| async move {
             let ((parent, name), (new_parent, new_name)) = (&from, &to);
+            let names = &context.state.resolved_names;
+            let [source, target] =
+                [&from, &to].map(|(parent, name)| names.resolve_name(context.thread_id(), (*parent, name)));
+            let (removed, exchanged) = match mode {
+                RenameMode::Exchange => (ResolvedName::Absent, target),
+                _ => (target, ResolvedName::Absent),
+            };
             let rename = |file_system: logmerge_fs::FileSystem| async move {
-                file_system.rename_entry(*parent, name, *new_parent, new_name, mode).await
+                file_system
+                    .rename_entry(*parent, name, *new_parent, new_name, mode, removed.get_directory())
+                    .await
             };
             let replaced = context.run_removal(rename).await?;
+            names.record_cached_name((*parent, name), exchanged);
+            names.record_cached_name((*new_parent, new_name), source);
             context.state.directory_locations.record_rename(from, to, mode == RenameMode::Exchange);
             context.prepare_unknown_unlocks().await;
-            Ok(context.prepare_removal_reply(replaced).await)
+            Ok(context.prepare_removal_reply(removed, replaced).await)
         });
     }
 
@@ -400,6 +416,10 @@ impl Filesystem for Adapter {
             let options = context.build_file_options(to_inode(parent), mode, owner).await?;
             let created = context.create_file(to_inode(parent), &name, options, flags, clear_setid).await?;
             context.state.permissions.record_reply(&created.0);
+            context
+                .state
+                .resolved_names
+                .record_cached_name((to_inode(parent), &name), ResolvedName::File(created.0.inode));
             Ok((context.protect_link_count(created.0, false).await, created.1))
         });
     }
@@ -564,7 +584,10 @@ impl Filesystem for Adapter {
 
     fn opendir(&self, request: &Request, inode: INodeNo, _: OpenFlags, reply: ReplyOpen) {
         self.respond(request, reply, send_opened, |context| async move {
-            let directory = context.file_system.open_directory(to_inode(inode)).await?;
+            let directory = context.file_system.open_directory(to_inode(inode)).await.or_else(|error| {
+                let attributes = context.find_removed_directory(to_inode(inode), error);
+                attributes.map(|attributes| context.file_system.open_known_directory(attributes))
+            })?;
             context.refresh_permissions(&directory.initial_attributes(), true).await;
             Ok((context.state.directories.insert(Arc::new(directory)), FopenFlags::empty()))
         });

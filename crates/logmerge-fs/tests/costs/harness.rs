@@ -87,7 +87,7 @@ impl Mount {
 
     pub async fn remove_entry(&self, path: &str, is_directory: bool) {
         let (parent, name, _) = self.walk_path(path).await;
-        self.file_system.remove_entry(parent, name.as_ref(), is_directory).await.unwrap();
+        self.file_system.remove_entry(parent, name.as_ref(), is_directory, None).await.unwrap();
     }
 
     pub async fn list_directory(&self, path: &str) -> Vec<String> {

@@ -13,6 +13,7 @@
 //!
 //! See `journal/kernel-file-size.md`.
 
+mod appends;
 mod assignment;
 mod padding;
 mod refresh;
@@ -31,7 +32,7 @@ use tokio::sync::Notify;
 
 use self::retention::CallerRetentions;
 use self::table::{OpenInode, SizeTable, UnappliedReply};
-use crate::notifications::{POLL_INTERVAL, drop_pages, raise_size, run_until_blocked};
+use crate::notifications::{POLL_INTERVAL, raise_size, run_until_blocked};
 use crate::process::ProgressProbe;
 use crate::watchdog::Watchdog;
 
@@ -153,7 +154,10 @@ impl KernelSizes {
         }
         let mut table = self.lock_table();
         table.record_request(thread_id, attributes.inode);
-        table.get_bounds(attributes.inode).add_size(attributes.size_bytes);
+        let bounds = table.get_bounds(attributes.inode);
+        bounds.add_size(attributes.size_bytes);
+        bounds.has_new_mtime |=
+            bounds.mtime.replace(attributes.mtime).is_some_and(|mtime| mtime != attributes.mtime);
         table.open_inodes.get(&attributes.inode).is_some_and(|open_inode| {
             open_inode.slot_index.is_some()
                 && (open_inode.bounds.min_bytes < open_inode.bounds.max_bytes
@@ -199,30 +203,23 @@ impl KernelSizes {
         table.unapplied_replies.remove(&thread_id);
         let open_inode = table.get_open_inode(inode);
         let is_readable = open_inode.slot_index.is_some();
-        open_inode.bounds.raise_size(end_offset);
-        open_inode.bounds.recent_min_bytes = open_inode.bounds.min_bytes;
+        let bounds = &mut open_inode.bounds;
+        let min_append_offset = bounds.min_append_offset.min(bounds.max_bytes).max(end_offset);
+        bounds.raise_size(end_offset);
+        (bounds.min_append_offset, bounds.has_new_mtime) = (min_append_offset, true);
         if is_readable {
             self.add_unapplied_reply(&mut table, thread_id, inode, self.lease / 8).is_extension = true;
         }
         is_readable
     }
 
-    /// Called for a WRITE through the page cache. The kernel has zeroed its pages from a size that it read earlier up to
-    /// `offset`, where another node may have appended meanwhile.
-    pub async fn drop_zeroed_pages(&self, inode: InodeNumber, offset: u64) {
-        let start_offset = match self.lock_table().get_open_inode(inode) {
-            open if open.has_read_pages && open.announcement_count > 0 => open.bounds.recent_min_bytes,
-            _ => return,
-        };
-        if start_offset < offset {
-            // Leaves the FUSE thread, whose scheduling policy a new thread would inherit.
-            tokio::task::yield_now().await;
-            let (watchdog, length) = (self.watchdog.clone(), offset - start_offset);
-            Box::pin(run_until_blocked(move || {
-                drop_pages(watchdog.device().as_fd(), inode, start_offset, length)
-            }))
-            .await;
-        }
+    /// Whether `inode` has been open for reading, and the kernel may have another mtime than the last reply.
+    pub fn has_new_mtime(&self, inode: InodeNumber) -> bool {
+        let table = self.lock_table();
+        table
+            .open_inodes
+            .get(&inode)
+            .is_some_and(|open| open.slot_index.is_some() && open.bounds.has_new_mtime)
     }
 
     /// Called at the start of a READ that fills pages.

@@ -168,6 +168,7 @@ impl Context {
             let kernel_bytes = self.read_updated_size(inode, &lock).await.unwrap_or_else(|error| {
                 // The mount is detached. The reply to the current request still lowers the size, unless it is discarded.
                 tracing::warn!(%inode, %error, "size refresh failed");
+                sizes.lock_table().get_bounds(inode).has_new_mtime = false;
                 0
             });
             size_bytes = file.get_size().await?;

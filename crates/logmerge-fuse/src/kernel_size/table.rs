@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use logmerge_fs::InodeNumber;
+use logmerge_fs::{InodeNumber, Timestamp};
 use logmerge_runtime::HashMap;
 
 /// Closed files in each of two generations (I12). A file in neither has no request that could overlap another, so the
@@ -18,13 +18,26 @@ pub struct SizeBounds {
     pub max_bytes: u64,
     /// The largest size that was added since the last refresh started.
     pub recent_max_bytes: u64,
-    /// The smallest size since the last write or allocation.
-    pub recent_min_bytes: u64,
+    /// These two contain every size that the next append may have read.
+    pub min_append_offset: u64,
+    pub max_append_offset: u64,
+    /// That of the last attribute reply.
+    pub mtime: Option<Timestamp>,
+    /// Whether the kernel may have an earlier one.
+    pub has_new_mtime: bool,
 }
 
 impl Default for SizeBounds {
     fn default() -> Self {
-        Self { min_bytes: u64::MAX, max_bytes: 0, recent_max_bytes: 0, recent_min_bytes: u64::MAX }
+        Self {
+            min_bytes: u64::MAX,
+            max_bytes: 0,
+            recent_max_bytes: 0,
+            min_append_offset: u64::MAX,
+            max_append_offset: 0,
+            mtime: None,
+            has_new_mtime: false,
+        }
     }
 }
 
@@ -32,7 +45,8 @@ impl SizeBounds {
     /// The kernel may set this size.
     pub fn add_size(&mut self, size_bytes: u64) {
         self.min_bytes = self.min_bytes.min(size_bytes);
-        self.recent_min_bytes = self.recent_min_bytes.min(size_bytes);
+        self.min_append_offset = self.min_append_offset.min(size_bytes);
+        self.max_append_offset = self.max_append_offset.max(size_bytes);
         self.max_bytes = self.max_bytes.max(size_bytes);
         self.recent_max_bytes = self.recent_max_bytes.max(size_bytes);
     }
@@ -62,6 +76,7 @@ pub struct OpenInode {
     pub idle_announcement_count: u32,
     pub idle_start_time: Option<Instant>,
     pub is_refreshing: bool,
+    pub has_queued_setattr: bool,
     pub has_read_pages: bool,
 }
 

@@ -64,8 +64,8 @@ impl<'a> EncodedReply<'a> {
     }
 
     /// `fuse_entry_out`
-    pub fn for_lookup(request_id: RequestId, attributes: &Attributes) -> Self {
-        Self::encode(request_id, &[attributes.inode.0, 0, 0, 0, 0], attributes, &[])
+    pub fn for_lookup(request_id: RequestId, attributes: &Attributes, generation: u64) -> Self {
+        Self::encode(request_id, &[attributes.inode.0, generation, 0, 0, 0], attributes, &[])
     }
 
     /// `fuse_entry_out` and `fuse_open_out`

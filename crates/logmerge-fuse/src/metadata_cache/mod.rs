@@ -162,10 +162,11 @@ impl KernelMetadataCache {
         request_id: RequestId,
         reply: ReplyEntry,
         attributes: &Attributes,
+        generation: fuser::Generation,
     ) {
-        let fallback = || EncodedReply::for_lookup(request_id, attributes);
+        let fallback = || EncodedReply::for_lookup(request_id, attributes, generation.0);
         self.send_with_ttls(thread_id, fallback, |attribute_ttl, entry_ttl| {
-            reply.entry_with_ttls(&attribute_ttl, &entry_ttl, &to_fuse_attributes(attributes), GENERATION)
+            reply.entry_with_ttls(&attribute_ttl, &entry_ttl, &to_fuse_attributes(attributes), generation)
         });
     }
 

@@ -69,3 +69,17 @@ fn mapping_of_a_descriptor_that_lost_its_lock_cannot_overwrite_the_new_holder() 
         );
     });
 }
+
+#[test]
+fn open_directory_is_usable_by_name_after_its_removal_is_lost() {
+    run_in_each_kernel_mode("--set lease=3s --set commit_interval=1h", |cluster, [fenced, other, _]| {
+        cluster.run_script("mkdir mnt/0/directory; sync mnt/0");
+        let _directory = File::open(fenced.join("directory")).unwrap();
+        fs::remove_dir(fenced.join("directory")).unwrap();
+        cluster.send_signal("mount-0", Signal::STOP);
+        let result = fs::write(other.join("directory/file"), "data");
+        cluster.send_signal("mount-0", Signal::CONT);
+        result.unwrap();
+        assert_eq!(cluster.run_script("cd mnt/0/directory; touch new; ls; cat file"), "file\nnew\ndata");
+    });
+}

@@ -85,27 +85,41 @@ fn mappings_on_several_nodes_lose_no_store() {
     });
 }
 
-/// With the page cache, an `fstat` that finds a new mtime drops the pages, and the next fault can overtake a WRITE. The
-/// check walks the page tables, because the kernel flushes TLBs only at the end of each concurrent invalidation.
+/// With the page cache, an `fstat` that applies a new mtime drops the pages, and the next fault can overtake a WRITE.
 #[test]
 fn mapping_shows_a_write_that_races_a_page_fault() {
     run_in_each_kernel_mode("", |_, [mount, ..]| {
         fs::write(mount.join("file"), [0; 8192]).unwrap();
         let file = open_read_write(mount.join("file"));
         let mapping = Mapping::new(&file);
-        let memory = File::open("/proc/self/mem").unwrap();
         let refill_page = |index, _| match index {
             0 | 1 => assert_eq!(File::open(mount.join("file")).unwrap().metadata().unwrap().len(), 8192),
             _ => drop(mapping.read_byte(0)),
         };
         run_with_background(4, refill_page, || {
-            for round in 0..get_round_count(3000) {
+            for round in 0..get_round_count(10_000) {
                 file.write_all_at(&vec![round as u8; [1, 4096, 4097][round % 3]], 0).unwrap();
-                let mut byte = [0];
-                memory.read_exact_at(&mut byte, mapping.0.as_ptr() as u64).unwrap();
-                assert_eq!(byte, [round as u8], "round={round}");
+                assert_eq!(mapping.read_byte(0), round as u8, "round={round}");
             }
         });
+    });
+}
+
+/// A thread that drops a page flushes TLBs last, and a concurrent invalidation does not wait for that.
+#[test]
+fn stat_open_and_read_after_a_write_drop_no_mapped_page() {
+    run_in_each_kernel_mode("", |_, [mount, ..]| {
+        fs::write(mount.join("file"), [0; 8192]).unwrap();
+        let file = open_read_write(mount.join("file"));
+        let (mapping, page_map) = (Mapping::new(&file), File::open("/proc/self/pagemap").unwrap());
+        for round in 0..20 {
+            mapping.read_byte(0);
+            file.write_all_at(&[round], 4096).unwrap();
+            assert_eq!(fs::read(mount.join("file")).unwrap()[4096], round);
+            let mut entry = [0; 8];
+            page_map.read_exact_at(&mut entry, mapping.0.as_ptr() as u64 / 4096 * 8).unwrap();
+            assert_eq!(u64::from_ne_bytes(entry) >> 63, 1, "the page is not present (round={round})");
+        }
     });
 }
 

@@ -81,6 +81,19 @@ fn run_with_background(
     });
 }
 
+/// Calls `remove` while another thread exchanges `paths`, with a delay that depends on `round`.
+fn race_with_exchange(round: usize, paths: [PathBuf; 2], remove: impl Fn() + Sync) {
+    use rustix::fs::{CWD, RenameFlags, renameat_with};
+    run_threads(2, |index| {
+        std::thread::sleep(std::time::Duration::from_micros((round * [7919, 613][index] % 2000) as u64));
+        if index == 0 {
+            return remove();
+        }
+        let result = renameat_with(CWD, &paths[0], CWD, &paths[1], RenameFlags::EXCHANGE);
+        assert!(matches!(result, Ok(()) | Err(rustix::io::Errno::NOENT)), "round={round}, result={result:?}");
+    });
+}
+
 /// The rounds of a race: `default_count`, unless `LOGMERGE_RACE_ROUNDS` is set.
 fn get_round_count(default_count: usize) -> usize {
     std::env::var("LOGMERGE_RACE_ROUNDS").map_or(default_count, |count| count.parse().unwrap())

@@ -63,6 +63,25 @@ fn new_owner_can_change_an_inode_that_was_already_open() {
     });
 }
 
+/// Each of two nodes moves a directory that the other has open, so their path updates wait for their own renames.
+#[test]
+fn new_owner_can_change_an_open_file_while_its_node_renames_directories() {
+    run_as_root(|| {
+        run_in_each_kernel_mode("--set lease=30s", |cluster, mounts| {
+            cluster.run_script("mkdir -p mnt/2/{0/{0,1},1}; touch mnt/2/file");
+            let _directories =
+                [0, 1].map(|index| File::open(mounts[index].join(format!("0/{index}"))).unwrap());
+            let move_directory = |index: usize, round: usize| {
+                let [from, to] = [round, round + 1]
+                    .map(|parent| mounts[index].join(format!("{}/{}", parent % 2, 1 - index)));
+                fs::rename(from, to).unwrap();
+            };
+            let file = File::open(mounts[0].join("file")).unwrap();
+            run_with_background(2, move_directory, || check_owner_changes(&mounts[2].join("file"), &file));
+        })
+    });
+}
+
 #[test]
 fn new_owner_can_change_a_directory_that_it_reaches_without_a_lookup() {
     run_as_root(|| {

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use rustix::io::ReadWriteFlags;
 
 use super::mappings::Mapping;
 use super::{
@@ -427,6 +428,43 @@ fn write_only_descriptor_appends_at_its_reported_position_under_a_file_lock() {
                 file.set_len(0).unwrap();
             }
             file.unlock().unwrap();
+        }
+    });
+}
+
+#[test]
+fn append_flags_of_pwritev2_apply_after_a_remote_append() {
+    run_in_each_kernel_mode("", |_, [first, second, _]| {
+        let local = File::create(first.join("file")).unwrap();
+        let remote = File::options().append(true).open(second.join("file")).unwrap();
+        let write = |file: &File, text: &str, flags| {
+            rustix::io::pwritev2(file, &[std::io::IoSlice::new(text.as_bytes())], 1, flags)
+        };
+        for _ in 0..2 {
+            (&remote).write_all(b"remote").unwrap();
+            write(&local, "local", ReadWriteFlags::APPEND).unwrap();
+        }
+        assert_eq!(fs::read_to_string(second.join("file")).unwrap(), "remotelocal".repeat(2));
+        // `RWF_NOAPPEND` needs Linux 6.9.
+        if write(&remote, "E", ReadWriteFlags::from_bits_retain(0x20)) != Err(rustix::io::Errno::OPNOTSUPP) {
+            assert_eq!(fs::read_to_string(first.join("file")).unwrap(), "rEmotelocalremotelocal");
+        }
+    });
+}
+
+/// The kernel also checks `RLIMIT_FSIZE` against the file position.
+#[test]
+fn position_of_continuous_appends_recovers_from_a_remote_truncation() {
+    run_in_each_kernel_mode("", |_, [first, second, _]| {
+        let mut log = File::options().create(true).append(true).open(first.join("log")).unwrap();
+        for _ in 0..5 {
+            log.write_all(&[1; 1000]).unwrap();
+            File::create(second.join("log")).unwrap();
+            let mut size = 0;
+            crate::fixture::wait_until(|| {
+                size += (0..100).map(|_| log.write(&[1]).unwrap() as u64).sum::<u64>();
+                log.stream_position().unwrap() == size
+            });
         }
     });
 }

@@ -96,3 +96,56 @@ fn nodes_that_move_each_others_working_directories_do_not_deadlock() {
         });
     });
 }
+
+/// The kernel marks the directory that it looked up as dead, although the name now belongs to another.
+#[test]
+fn directory_that_another_node_moves_away_during_an_rmdir_stays_usable() {
+    run_in_each_kernel_mode("", |_, [local, remote, _]| {
+        for round in 0..super::get_round_count(100) {
+            let [name, other] = ["name", "other"].map(|prefix| format!("{prefix}{round}"));
+            [&name, &other].iter().for_each(|name| fs::create_dir(remote.join(name)).unwrap());
+            let _directory = File::open(local.join(&name)).unwrap();
+            super::race_with_exchange(round, [&name, &other].map(|name| remote.join(name)), || {
+                fs::remove_dir(local.join(&name)).unwrap()
+            });
+            fs::write(local.join(other).join("file"), "").unwrap();
+        }
+    });
+}
+
+/// The kernel moves a dentry only if it gets the mount's rename mutex without waiting.
+#[test]
+fn moved_directory_is_found_by_several_threads_during_unrelated_renames() {
+    run_in_each_kernel_mode("", |cluster, [local, remote, _]| {
+        cluster.run_script("mkdir -p mnt/0/{0/moved,1,a,b}; touch mnt/0/{0/moved,a}/file");
+        let rename_file = |_, round: usize| {
+            let [from, to] = [round, round + 1].map(|index| local.join(["a/file", "b/file"][index % 2]));
+            fs::rename(from, to).unwrap();
+        };
+        run_with_background(1, rename_file, || {
+            for round in 0..super::get_round_count(40) {
+                let [from, to] = [round, round + 1].map(|index| format!("{}/moved", index % 2));
+                fs::rename(remote.join(from), remote.join(&to)).unwrap();
+                run_threads(3, |_| File::open(local.join(&to).join("file")).unwrap());
+            }
+        });
+    });
+}
+
+#[test]
+fn directory_under_atomic_replacement_always_opens() {
+    run_in_each_kernel_mode("", |_, [local, remote, _]| {
+        let replace_directory = |_, _| {
+            fs::create_dir(remote.join("new")).unwrap();
+            fs::rename(remote.join("new"), remote.join("name")).unwrap();
+        };
+        replace_directory(0, 0);
+        run_with_background(1, replace_directory, || {
+            for _ in 0..super::get_round_count(50) {
+                let path = local.join("name");
+                fs::set_permissions(&path, path.metadata().unwrap().permissions()).unwrap();
+                File::open(path).unwrap();
+            }
+        });
+    });
+}
