@@ -4,9 +4,10 @@ use std::ffi::OsStr;
 
 use fuser::FileHandle;
 use logmerge_fs::{
-    AttributeChanges, Attributes, Caller, CreateOptions, DirectoryEntry, Error, FileType, InodeNumber,
-    Result, TimeChange,
+    AttributeChanges, Attributes, Caller, CreateOptions, Directory, DirectoryEntry, Error, FileType,
+    InodeNumber, Result, TimeChange,
 };
+use logmerge_runtime::HashSet;
 use rustix::thread::CapabilitySet;
 
 use crate::convert::to_create_options;
@@ -41,6 +42,14 @@ impl Context {
         } else if is_retrying {
             // A directory cannot be kept open, so the rest of the retry may have to use these attributes.
             self.retain_attributes(Attributes { link_count: 0, ..attributes });
+        }
+        if attributes.file_type == FileType::Directory
+            && revalidation != Revalidation::Succeeds
+            && self.state.directory_locations.list_ancestors(parent).contains(&attributes.inode)
+        {
+            // The kernel refuses, with `ELOOP`, to move a dentry below itself.
+            self.state.metadata_cache.confirm_reply(self.thread_id());
+            Box::pin(self.state.update_directory_paths(HashSet::from_iter([parent]))).await;
         }
         // A walk to a directory would wait for the lookup that creates its dentry.
         let is_reachable =
@@ -105,8 +114,18 @@ impl Context {
             .or_else(|error| self.find_removed_directory(inode, error))
     }
 
+    pub async fn open_directory(&self, inode: InodeNumber) -> Result<Directory> {
+        match self.file_system.open_directory(inode).await {
+            Err(error) if error.errno() == libc::ENOENT => {
+                let attributes = self.find_removed_directory(inode, Error::from_errno(libc::ESTALE))?;
+                Ok(self.file_system.open_known_directory(attributes))
+            }
+            result => result,
+        }
+    }
+
     /// Returns the retained attributes of `inode` if `error` says that it is a removed directory, and otherwise `error`.
-    pub fn find_removed_directory(&self, inode: InodeNumber, error: Error) -> Result<Attributes> {
+    fn find_removed_directory(&self, inode: InodeNumber, error: Error) -> Result<Attributes> {
         let attributes = self.state.retained_attributes.get_attributes(inode);
         attributes
             .filter(|attributes| attributes.file_type == FileType::Directory && error.errno() == libc::ESTALE)

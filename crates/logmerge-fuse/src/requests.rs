@@ -584,10 +584,7 @@ impl Filesystem for Adapter {
 
     fn opendir(&self, request: &Request, inode: INodeNo, _: OpenFlags, reply: ReplyOpen) {
         self.respond(request, reply, send_opened, |context| async move {
-            let directory = context.file_system.open_directory(to_inode(inode)).await.or_else(|error| {
-                let attributes = context.find_removed_directory(to_inode(inode), error);
-                attributes.map(|attributes| context.file_system.open_known_directory(attributes))
-            })?;
+            let directory = context.open_directory(to_inode(inode)).await?;
             context.refresh_permissions(&directory.initial_attributes(), true).await;
             Ok((context.state.directories.insert(Arc::new(directory)), FopenFlags::empty()))
         });

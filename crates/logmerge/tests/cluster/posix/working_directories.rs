@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use rustix::fs::AtFlags;
+use rustix::fs::{AtFlags, Mode, OFlags};
 use rustix::process::Signal;
 use rustix::thread::UnshareFlags;
 
@@ -147,5 +147,16 @@ fn directory_under_atomic_replacement_always_opens() {
                 File::open(path).unwrap();
             }
         });
+    });
+}
+
+/// A mount does not learn of an `O_PATH` descriptor, so no notification moves its dentry.
+#[test]
+fn former_ancestor_is_found_below_a_path_descriptor() {
+    run_in_each_kernel_mode("", |cluster, [local, ..]| {
+        cluster.run_script("mkdir -p mnt/0/a/b/c");
+        let directory = rustix::fs::open(local.join("a/b/c"), OFlags::PATH, Mode::empty()).unwrap();
+        cluster.run_script("cd mnt/1; mv a/b b; mv a b/c/a");
+        rustix::fs::statat(directory, "a", AtFlags::empty()).unwrap();
     });
 }
