@@ -160,7 +160,7 @@ impl MountState {
 
     /// A context for work that no request has started.
     pub fn create_context(self: &Arc<Self>) -> Context {
-        Context { state: self.clone(), file_system: self.file_system.clone() }
+        Context { state: self.clone(), file_system: self.file_system.clone(), request_id: RequestId(0) }
     }
 
     fn finish_dispatch(&self) {
@@ -203,6 +203,7 @@ pub struct Context {
     pub state: Arc<MountState>,
     /// Acts for the thread that sent the request.
     pub file_system: FileSystem,
+    pub request_id: RequestId,
 }
 
 impl Context {
@@ -249,11 +250,12 @@ impl Adapter {
                 Ok(output) => send(reply, output),
                 Err(error) => reply.send_error(state.convert_error(&error, thread_id)),
             }
-            state.sizes.record_sent_reply(thread_id);
+            state.sizes.record_sent_reply(thread_id, request_id);
         };
         state.request_counter.inc();
         let caller = Caller { id: thread_id, uid: request.uid().unwrap_or(u32::MAX) };
-        let context = Context { state: state.clone(), file_system: state.file_system.with_caller(caller) };
+        let context =
+            Context { state: state.clone(), file_system: state.file_system.with_caller(caller), request_id };
         let _runtime_guard = state.runtime.enter();
         let future = match poll_woken_futures(|| poll_once(|| operation(context))) {
             Ok(result) => {

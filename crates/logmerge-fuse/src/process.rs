@@ -149,7 +149,10 @@ impl ProgressProbe {
             Some("D") => {
                 let stack = read_short_file(self.thread_id, "stack");
                 let function = read_short_file(self.thread_id, "wchan");
-                !stack.is_empty() && !stack.contains("fuse_")
+                // The stack is cut short if the thread has woken meanwhile.
+                !stack.is_empty()
+                    && !stack.contains("fuse_")
+                    && stack == read_short_file(self.thread_id, "stack")
                     || !self.includes_page_waits
                         && PAGE_WAIT_FUNCTIONS.iter().any(|name| function.contains(name))
             }

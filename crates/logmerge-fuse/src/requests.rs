@@ -373,7 +373,7 @@ impl Filesystem for Adapter {
                 context.state.permissions.update_min_link_count(attributes.inode, |_| attributes.link_count);
                 context
                     .send_assignment(phase, attributes, |attributes| {
-                        EncodedReply::for_lookup(request_id, attributes)
+                        EncodedReply::for_lookup(request_id, attributes, GENERATION.0)
                     })
                     .await
             },

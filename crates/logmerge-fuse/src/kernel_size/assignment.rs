@@ -21,7 +21,7 @@ impl Context {
             return false;
         }
         table.get_bounds(inode).add_size(assigned_bytes);
-        sizes.add_unapplied_reply(&mut table, self.thread_id(), inode, sizes.lease / 8);
+        sizes.add_unapplied_reply(&mut table, self, inode, sizes.lease / 8);
         if size_bytes > assigned_bytes {
             sizes.start_raise(&mut table, inode, size_bytes);
         }
@@ -64,7 +64,7 @@ impl Context {
         };
         sizes.lock_table().record_request(thread_id, inode);
         if (is_truncation || sizes.lock_table().get_bounds(inode).max_bytes > attributes.size_bytes)
-            && may_race_reads()
+            && sizes.has_had_reader(inode)
             && let Some(file) = self.find_usable_file(inode)
         {
             let _ = Box::pin(self.retain_lock_for_caller(&file)).await;

@@ -25,13 +25,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
-use fuser::{OpenAccMode, OpenFlags};
+use fuser::{OpenAccMode, OpenFlags, RequestId};
 use logmerge_fs::{Attributes, Error, FileType, InodeNumber, Result, SizeRaise};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
 use self::retention::CallerRetentions;
 use self::table::{OpenInode, SizeTable, UnappliedReply};
+use crate::dispatch::Context;
 use crate::notifications::{POLL_INTERVAL, raise_size, run_until_blocked};
 use crate::process::ProgressProbe;
 use crate::watchdog::Watchdog;
@@ -178,29 +179,29 @@ impl KernelSizes {
     fn add_unapplied_reply<'a>(
         &self,
         table: &'a mut SizeTable,
-        thread_id: u32,
+        context: &Context,
         inode: InodeNumber,
         timeout: Duration,
     ) -> &'a mut UnappliedReply {
         self.has_unsent_replies.store(true, Ordering::Relaxed);
-        table.add_unapplied_reply(thread_id, inode, Instant::now() + timeout)
+        table.add_unapplied_reply(context.thread_id(), context.request_id, inode, Instant::now() + timeout)
     }
 
-    /// Called after each reply is written.
-    pub fn record_sent_reply(&self, thread_id: u32) {
-        self.caller_retentions.record_sent_reply(thread_id);
+    /// Called after each reply is written, by when the thread may have sent its next request.
+    pub fn record_sent_reply(&self, thread_id: u32, request_id: RequestId) {
+        self.caller_retentions.record_sent_reply(request_id);
         if self.has_unsent_replies.load(Ordering::Relaxed) {
             let replies = &mut self.lock_table().unapplied_replies;
-            replies.entry(thread_id).and_modify(|reply| reply.is_sent = true);
+            replies.entry(thread_id).and_modify(|reply| reply.is_sent |= reply.request_id == request_id);
             self.has_unsent_replies.store(replies.values().any(|reply| !reply.is_sent), Ordering::Relaxed);
         }
     }
 
     /// Records a write or an allocation that, for the kernel, ends at `end_offset`. Returns whether the file has been
     /// open for reading.
-    fn record_extension(&self, thread_id: u32, inode: InodeNumber, end_offset: u64) -> bool {
+    fn record_extension(&self, context: &Context, inode: InodeNumber, end_offset: u64) -> bool {
         let mut table = self.lock_table();
-        table.unapplied_replies.remove(&thread_id);
+        table.unapplied_replies.remove(&context.thread_id());
         let open_inode = table.get_open_inode(inode);
         let is_readable = open_inode.slot_index.is_some();
         let bounds = &mut open_inode.bounds;
@@ -208,7 +209,7 @@ impl KernelSizes {
         bounds.raise_size(end_offset);
         (bounds.min_append_offset, bounds.has_new_mtime) = (min_append_offset, true);
         if is_readable {
-            self.add_unapplied_reply(&mut table, thread_id, inode, self.lease / 8).is_extension = true;
+            self.add_unapplied_reply(&mut table, context, inode, self.lease / 8).is_extension = true;
         }
         is_readable
     }

@@ -42,7 +42,7 @@ impl Context {
     /// Called last before the reply to a write or an allocation, after which the kernel's size is at least `end_offset`.
     /// The file is shorter if another node has truncated it since, or before an append.
     pub async fn prepare_extension_reply(&self, file: &File, end_offset: u64) {
-        if self.state.sizes.record_extension(self.thread_id(), file.inode(), end_offset)
+        if self.state.sizes.record_extension(self, file.inode(), end_offset)
             && file.has_cached_pages()
             && let Ok(size_bytes) = Box::pin(file.get_size()).await
             && size_bytes < end_offset

@@ -117,12 +117,7 @@ impl Context {
         let mut table = sizes.lock_table();
         let is_exact = table.get_bounds(inode).max_bytes <= size_bytes;
         if is_exact {
-            sizes.add_unapplied_reply(
-                &mut table,
-                self.thread_id(),
-                inode,
-                sizes.lease / SHORT_WAITS_PER_LEASE,
-            );
+            sizes.add_unapplied_reply(&mut table, self, inode, sizes.lease / SHORT_WAITS_PER_LEASE);
         }
         is_exact
     }

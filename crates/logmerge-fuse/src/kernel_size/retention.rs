@@ -9,6 +9,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use fuser::RequestId;
 use logmerge_fs::{File, InodeNumber, Result, RetainedLock};
 use logmerge_runtime::HashMap;
 use parking_lot::Mutex;
@@ -32,9 +33,9 @@ pub(super) struct Retention {
 
 /// Lasts until the thread has left its system call, or until the timeout.
 struct CallerRetention {
-    thread_id: u32,
-    /// Odd while a request of the system call is unanswered.
-    request_phase: u64,
+    /// The last request of the system call.
+    request_id: RequestId,
+    is_answered: bool,
     _lock: RetainedLock,
     probe_task: AbortOnDropHandle<()>,
 }
@@ -48,18 +49,16 @@ pub(super) struct CallerRetentions {
 }
 
 impl CallerRetentions {
-    pub fn record_sent_reply(&self, thread_id: u32) {
+    pub fn record_sent_reply(&self, request_id: RequestId) {
         if self.has_entries.load(Ordering::Relaxed) {
-            for retention in
-                self.by_inode.lock().values_mut().filter(|retention| retention.thread_id == thread_id)
-            {
-                retention.request_phase = retention.request_phase.next_multiple_of(2);
+            for retention in self.by_inode.lock().values_mut() {
+                retention.is_answered |= retention.request_id == request_id;
             }
         }
     }
 
-    fn get_request_phase(&self, inode: InodeNumber) -> Option<u64> {
-        Some(self.by_inode.lock().get(&inode)?.request_phase)
+    fn get_answered_request(&self, inode: InodeNumber) -> Option<RequestId> {
+        Some(self.by_inode.lock().get(&inode).filter(|retention| retention.is_answered)?.request_id)
     }
 
     fn remove_if(
@@ -76,18 +75,16 @@ impl CallerRetentions {
 
 impl MountState {
     async fn wait_for_caller(&self, thread_id: u32, inode: InodeNumber) {
-        let get_phase = || self.sizes.caller_retentions.get_request_phase(inode);
+        let get_request = || self.sizes.caller_retentions.get_answered_request(inode);
         loop {
             sleep(POLL_INTERVAL).await;
-            let phase = get_phase();
-            if phase.is_some_and(|phase| !phase.is_multiple_of(2)) {
-                continue;
-            }
+            let request_id @ Some(_) = get_request() else { continue };
+            let probe = ProgressProbe::for_truncation(thread_id);
             tokio::select! {
-                () = ProgressProbe::for_truncation(thread_id).wait_while(POLL_INTERVAL, || get_phase() == phase) => {}
+                () = probe.wait_while(POLL_INTERVAL, || get_request() == request_id) => {}
                 () = self.detect_unrelated_sleep(thread_id, inode) => {}
             }
-            if get_phase() == phase {
+            if get_request() == request_id {
                 return;
             }
         }
@@ -138,8 +135,10 @@ impl Context {
                 .caller_retentions
                 .remove_if(inode, |retention| retention.probe_task.abort_handle().id() == tokio::task::id());
         }));
-        let _previous =
-            by_inode.insert(inode, CallerRetention { thread_id, request_phase: 1, _lock, probe_task });
+        let _previous = by_inode.insert(
+            inode,
+            CallerRetention { request_id: self.request_id, is_answered: false, _lock, probe_task },
+        );
         retentions.has_entries.store(true, Ordering::Relaxed);
         drop(by_inode);
         Ok(())
@@ -159,9 +158,9 @@ impl Context {
         end_offset: u64,
         write: F,
     ) -> F::Output {
-        let (sizes, thread_id) = (&self.state.sizes, self.thread_id());
+        let sizes = &self.state.sizes;
         if let Some(retention) = sizes.caller_retentions.by_inode.lock().get_mut(&inode) {
-            (retention.thread_id, retention.request_phase) = (thread_id, retention.request_phase | 1);
+            (retention.request_id, retention.is_answered) = (self.request_id, false);
         }
         // The kernel divides a write at page boundaries, and reads no page past its size.
         let may_wait_for_page = end_offset.is_multiple_of(rustix::param::page_size() as u64)

@@ -2,6 +2,7 @@
 
 use std::time::Instant;
 
+use fuser::RequestId;
 use logmerge_fs::{InodeNumber, Timestamp};
 use logmerge_runtime::HashMap;
 
@@ -86,6 +87,7 @@ pub struct UnappliedReply {
     pub inode: InodeNumber,
     /// The end of any wait for the caller.
     pub deadline: Instant,
+    pub request_id: RequestId,
     pub is_sent: bool,
     /// The reply only raises the size, so only a refresh waits for it.
     pub is_extension: bool,
@@ -146,6 +148,7 @@ impl SizeTable {
     pub fn add_unapplied_reply(
         &mut self,
         thread_id: u32,
+        request_id: RequestId,
         inode: InodeNumber,
         deadline: Instant,
     ) -> &mut UnappliedReply {
@@ -153,7 +156,7 @@ impl SizeTable {
             let now = Instant::now();
             self.unapplied_replies.retain(|_, reply| reply.deadline > now);
         }
-        let reply = UnappliedReply { inode, deadline, is_sent: false, is_extension: false };
+        let reply = UnappliedReply { inode, deadline, request_id, is_sent: false, is_extension: false };
         self.unapplied_replies.entry(thread_id).insert_entry(reply).into_mut()
     }
 
