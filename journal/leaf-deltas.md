@@ -12,7 +12,7 @@ At one delete per 5,000 items a round, nearly every delete is alone in its leaf,
 | Option | |
 |---|---|
 | Rewrite the leaf | Measured below |
-| Sorted delta runs in their own blocks, under the parent | Not built. A cold lookup reads every run, a splice that splits or joins parents must split the runs, and the main tree holds delete markers. The parent is still rewritten, to reference the new run |
+| Sorted delta runs in their own blocks, under the parent | [Built later](merge-trade-offs.md#delta-runs-in-their-own-blocks). A cold lookup reads every run, a splice that splits or joins parents must split the runs, and the main tree holds delete markers. The parent is still rewritten, to reference the new run |
 | A sorted buffer of keys inside the parent | Not built. At about 22 bytes a delete, rewritten each round, we estimated 1,800 bytes at best |
 | **Edits by item index, in each leaf's entry in the parent** | Chosen. About 9 bytes a delete. An edit moves with its leaf, so the splice only had to learn that a root has no delta. Item counts stay exact |
 

@@ -189,7 +189,75 @@ The real codec gives 13.91 and 30.89 on those items, so **the target is still mi
 to 17.7 bytes. In two alternating pairs on a loaded host, encoding an aged file rose from 101 and 151 ns to 207 and 213, and decoding
 from 83 and 115 ns to 143 and 150. Leaves of the earlier encoding no longer decode.
 
+## Packed columns
+
+A third attempt at the 2x target. We dumped both trees of series `mass-delete` again. The model gives 13.98 and 30.94 bytes per existing
+file, where the cluster had 14.02 and 31.00.
+
+| Share | Before | After |
+|---|---|---|
+| mtime and atime | 8.91 | 8.91 |
+| Digits of directory names | 0.73 | 7.30 |
+| ctime of files and directories | 2.25 | 4.45 |
+| Other keys: each leaf's first use of a name, template indexes, lengths, inode gaps | 0.95 | 3.42 |
+| Directory times | 0.16 | 2.56 |
+| Item headers | 0.30 | 1.40 |
+| Sample numbers | 0.18 | 1.22 |
+| Entries' inode numbers | 0.17 | 1.13 |
+| Leaf headers and parents | 0.20 | 0.30 |
+| Attributes | 0.13 | 0.25 |
+
+We looked for something that need not be stored, and found nothing:
+
+- Sequences cost nothing. Merging sets them to 0, and that of a directory time is its ctime.
+- Leaves are 99.4% full. Folding every pending delta saves at most 0.04 bytes.
+- A directory's time is that of its last random unlink, so neither its inode nor its neighbours predict its low 33 bits.
+- That item hides the ctime and mtime of the directory's inode. But both equal its atime, which `stat` reports, and are stored once.
+
+So the redesign replaced varints with bit-packed columns (`docs/format.md`), and then predicted the structure:
+
+| Variant in the model, each added to the previous | Before | After | Ratio | Kept |
+|---|---|---|---|---|
+| Unchanged | 13.98 | 30.94 | 2.21 | |
+| Hashes as deltas; their inode offsets packed, with a common divisor | 13.84 | 29.78 | 2.15 | Yes |
+| Directory times packed | 13.81 | 29.50 | 2.14 | Yes |
+| Sample numbers packed, without a header bit | 13.78 | 29.18 | 2.12 | Yes |
+| ctimes packed | 13.22 | 28.04 | 2.12 | Yes |
+| **mtimes and atimes packed** | **11.93** | **26.77** | **2.24** | Yes |
+| A directory's inode number as a packed gap from the previous directory's | 11.94 | 26.66 | 2.23 | No |
+| A new template stored without its number, as a suffix of an earlier one | 12.01 | 26.21 | 2.18 | No |
+| Template indexes packed | 12.05 | 26.03 | 2.16 | No |
+| Headers predicted from the previous header and the named inodes | 12.05 | 25.70 | 2.13 | No |
+| ctime predicted from the inode gap | 12.06 | 25.48 | 2.11 | No |
+| All of these, but mtimes and atimes as varints | 13.35 | 26.74 | 2.00 | No |
+
+The first five rejected variants save 5% after the deletes, for five more mechanisms and 1% more bytes before. The last one comes to the
+target only by making both trees 1.3 bytes larger. Any gain that both trees share raises the ratio, and we took those gains.
+
+On a cluster, commit 4845a26 gives **12.1 and 27.2 bytes: 13% and 12% less, and still 2.2x**. It exceeds the model because its variable
+width code is centred on a median, so that one modified file does not widen every ctime of its leaf. With real names and mtimes
+(`cp -a --attributes-only /usr/share /usr/include` through a mount, 182,343 items), the tree fell from 2.21 to 1.60 MB.
+
+Each cell below is the old codec, then the new. Times are each leaf's best of nine, in the best of twelve alternating runs on a loaded
+host. Decoding includes the checksum.
+
+| Per file | Bytes | Encode, ns | Decode, ns |
+|---|---|---|---|
+| Before the deletes, a ninth of the leaves | 13.95 / 12.07 | 130 / 139 | 82 / 71 |
+| After the deletes | 30.96 / 27.18 | 355 / 303 | 202 / 174 |
+| Leaves of 50 items, as in a log tree | 23.7 / 22.7 | 400 / 426 | 160 / 158 |
+| Leaves of 8 items | 41.7 / 43.2 | 168 / 303 | 150 / 192 |
+
+So a very small leaf takes about 0.5 µs longer to encode. Cold lookups in `bench backlog` did not change beyond the range of three runs.
+
+Wrong turns:
+
+- Run-length encoding of the headers made both trees 0.1 bytes larger. zstd had already found the runs.
+- The first decoder seemed 15% slower. We replaced the heap of named inodes with a bitmap, built keys in the leaf's buffer and checked their
+  order in one pass, with little effect on the dense tree. The profile then showed cache misses on the block, which a real reader has just
+  checksummed. So the separate gains of those three changes are not known.
+- A byte for each empty column failed the overhead limit for leaves of inline data. One byte now lists the columns that exist.
+
 ## Not tried
 
-- Bit-packed time deltas. The three varints are about 10 of the 15.8 bytes, so any further gain is there.
 - zstd -1 for log leaves only. At 4 KiB it halves the decode time of Pipeline, and the format already allows it.

@@ -41,7 +41,31 @@ Small set-up. `scan` read 6,647 to 6,715 bytes in all four, but ran before any d
 | Half | 957 | 4,005 | 1,802 | 4,894 | 23,636 |
 
 Half would save 12% of the stores' output, but deleted files could then keep half of a full file system's space.
-[leaf-deltas.md](leaf-deltas.md) says why the deltas are inside the parent. Runs in their own blocks were not built.
+
+### Delta runs in their own blocks
+
+[Leaf deltas](leaf-deltas.md) were chosen over runs by argument alone. Commit 21c3dec has runs, behind
+`LOGMERGE_EXPERIMENT=runs,MAX_RUN_COUNT,MAX_PERCENT`, and the next commit removes them. A task writes its input as a small tree under the
+parent and reads no leaf. It joins runs of similar size, and rewrites the leaves when the runs exceed that percentage of their item bytes.
+Readers fetch the runs and the leaf concurrently. `fsck` and the item count ignore runs; the benchmarks found no wrong answer.
+
+We measured that change on commit bb8595c, once for each row, with `scripts/measure-costs --items 2M`, and `leaf_delta_edits=0` for the
+runs. The order was 150 rounds of `scattered-delete` as warm-up, 320 measured rounds, `scan` with the deltas or runs pending, and `churn`.
+Figures are bytes per operation.
+
+| Variant | `scattered-delete`: merge written | Merge read | `scan`, 16 MiB of caches: store output | 2 MiB | `churn`: merge written | Merge read |
+|---|---|---|---|---|---|---|
+| Always rewrite | 3,395 | 3,485 | 4,076 | 7,317 | 3,606 | 4,415 |
+| **Leaf deltas** | 1,072 | 3,907 | 4,320 | 8,532 | 2,873 | 4,582 |
+| One run, up to 1% | 1,717 | 1,817 | 4,927 | 9,227 | 3,672 | 4,492 |
+| Four runs, up to 3% | 715 | 798 | 5,733 | 11,001 | 3,704 | 4,531 |
+| Four runs, up to 12% | 519 | 574 | 7,669 | 15,722 | 3,474 | 4,282 |
+
+By calculation, 320 rounds are three cycles at 3% and less than one at 12%. `scan` saw one point of each cycle.
+
+We had expected runs to lose everywhere, since the parent is still rewritten. They win on scattered deletes: at 3% they write a third less
+than leaf deltas and read a fifth as much. But a cold lookup reads a third more, and on `churn` they write as much as plain rewriting,
+probably because new files fill the runs at once. Leaf deltas stay: `churn` is the main job, and they already meet the goal for deletes.
 
 ## The inline data threshold
 
