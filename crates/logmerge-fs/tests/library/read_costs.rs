@@ -128,3 +128,24 @@ async fn scan_locks_a_merged_group_whole_and_returns_it_to_the_first_writer() {
         assert_eq!(reader.read(format_path(index)).await.unwrap(), b"new");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn lookups_of_adjacent_inodes_fetch_several_leaves_in_each_request() {
+    let (cluster, [creator, reader]) = start_cluster().await;
+    let (directory, mut inodes) = (creator.create_dir("directory").await.unwrap(), Vec::new());
+    for index in 0..10_000 {
+        inodes.push(
+            creator.mknod(directory, index.to_string(), FileType::Regular, 0, 0o644).await.unwrap().inode,
+        );
+    }
+    creator.close().await.unwrap();
+    cluster.merge_and_wait().await;
+    let read_inodes = async {
+        for inode in inodes {
+            assert_eq!(reader.get_attributes(inode).await.unwrap().permissions, 0o644);
+        }
+    };
+    let ((), _, request_count) = count_reads(&reader, read_inodes).await;
+    // The inodes fill about 30 leaves.
+    assert!(request_count <= 12, "request_count={request_count}");
+}

@@ -74,7 +74,7 @@ impl BlockClient {
             started_refresh_count: AtomicU64::new(0),
             background_writes: Mutex::default(),
             replica_seed: environment.random.generate_u64(),
-            block_reads: register("block_reads", "Blocks requested from stores"),
+            block_reads: register("block_reads", "Blocks requested from stores, except leaf readahead"),
             hedged_reads: register("block_hedged_reads", "Reads repeated because a replica was slow"),
             skipped_writes: register(
                 "block_skipped_writes",
