@@ -32,8 +32,26 @@ In a profile after the first change, waking and switching threads took a third o
 one runtime thread to send the request, and another to poll the new task. `inline_poll.rs` removes both: the FUSE thread polls the connection's writer
 itself, and the task is spawned only by the answer.
 
+## Leaf readahead and restarts
+
+One mount on 10 million items, per operation of `scan`. The counts are from its metrics; the machine was too busy for timings.
+
+| | Store requests, first 5,500 operations | Store requests, later | FUSE requests that wait for one, later |
+|---|---|---|---|
+| bb8595c | 1.45 | 0.90 | 0.75 |
+| c515f95 | 0.79 | 0.70 | 0.57 |
+
+- A directory's descendants follow it in inode order. So the lookup of an inode now fetches up to four following leaves, and 16 KiB, in the same request. A lookup of
+  a name does not, since its neighbours in a large shared directory are unrelated.
+- The encoded cache grew from 32 to 40 MiB at the expense of the decoded one. Its estimated number of blocks assumed 128 KiB each, and now assumes 2 KiB.
+- An operation loads 5.3 items, mostly from a leaf that it has just decoded, and each load restarted it. It now reads decoded nodes without a restart.
+
+Together these raised `scan` on 24 mounts from 16,000 to 17,200 operations/s, in one run each. They were not timed separately. The larger gain, to 20,700, came from
+[thread placement](fuse-thread-placement.md#why-24-callers-keep-moving).
+
 ## What remains
 
-- A tree far larger than the caches costs two leaf reads per lookup, as the directory above the task directory is no longer cached.
+- An operation is 5.3 FUSE requests, and most of them wake two cores. A TTL of seconds during a scan would save about one, but would lengthen the
+  [stale period after a suspend](kernel-metadata-cache.md#remaining-limits) and the longest wait of a revocation.
 - `ls -l` sends a LOOKUP per name, which is 7% of the time of `scan`. READDIRPLUS replies with a TTL would save that. They were not built: each name would
   have to be tracked as an unconfirmed reply.

@@ -54,7 +54,45 @@ run). Both periods now grow with the time for which nothing has changed, up to 1
 A trace of `sched_migrate_task` with unpinned callers showed 30,000 migrations a second. 98% happened in the wake-up by a reply, so the load balancer, which
 was the next guess, is not the cause.
 
-## What remains
+## Why 24 callers keep moving
 
-In a profile of one pinned pair on Linux 7.3, context switches took 49% of the samples, the rest of the kernel 28%, and the daemon's own code 19%,
-spread over allocation (2.4%) and B-tree map searches (2.5%). The client's cached path was therefore left as it is: the number of requests decides.
+The first model was too optimistic: its caller returns to user space after waking the server, is preempted there, and so often never sleeps. A second model
+sends real FUSE requests, and counts moves. Three runs of 0.8 s with 24 pairs:
+
+| Server | µs per request | Moves of a caller away from its server |
+|---|---|---|
+| Default scheduling | 63 to 72 | |
+| Follower, no other threads | 27 to 28 | 320 to 780 |
+| Follower, and a thread that wakes 20 times a second | 29 to 43 | 3,500 to 16,700 |
+| The same, and a monitor every 3 ms | 35 to 44 | 8,700 to 18,600 |
+| The same, with pinned callers | 20 to 21 | 0 |
+
+With one pair on 32 idle cores, 6 to 8 in 10 wake-ups of the monitor moved the caller. So this scheduler prefers a core that runs a `SCHED_IDLE` thread
+to a halted one, and any thread that wakes displaces a caller. At least a third of the displaced callers landed on another pair's core, where the
+process repeats. `sched_vcpu_pack` is 9 on another kernel of the same vendor, so it may be a set of flags and not the percentage guessed above.
+
+The real daemon on 24 mounts, in single runs of 4 s. The last four rows are from another machine.
+
+| Variant | `private` files/s | `scan` operations/s |
+|---|---|---|
+| a3120ed | 17,300 | 16,000 |
+| A follower that makes progress postpones the monitor's timer, and the sweep of expired items runs less often (909b224, kept). `scan` also has the changes of [cold-reads.md](cold-reads.md) | 16,000 | 17,200 |
+| That, and `sched_yield` before each request | 14,800 | |
+| That, and a core check every 250 µs | 12,800 | |
+| That, and one runtime thread | 31,000 | |
+| That, with all three | 12,000 | 11,600 |
+| That, but the follower is never pinned; the other FUSE threads still park | 24,600 | 22,400 |
+| **The follower is unpinned while it would move more than once in 16 ms (1a8c2c6, kept)** | 23,800 | 20,700 |
+| The same with 64 ms | 24,900 | |
+| 16 ms, and one runtime thread | 24,600 | 22,200 |
+| 64 ms, and one runtime thread | 24,100 | |
+
+So with 24 callers, following cost more than it gained, and the limit on moves recovers that loss and no more. The 31,000 suggests that a stable
+arrangement exists, but no other run reached it. One runtime thread was rejected because a sequential write fell from 546 to 411 MB/s.
+
+Tried only in the models:
+
+- Narrowing the caller's affinity for the duration of each reply keeps 99% of the requests on one core. It was rejected: it races with `taskset`, and the restored
+  mask would keep the caller and its children from using cores that its cpuset gains later.
+- A `SCHED_IDLE` server that stays on a core of its own takes 43 to 76 µs where default scheduling takes 78 to 89, because the caller often returns to it. Mounts
+  cannot agree on distinct cores.

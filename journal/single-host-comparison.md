@@ -93,6 +93,29 @@ operations take 21%, in which no function exceeds 3%, and the runtime thread, wh
 The five waits beyond the in-memory file system's six are FLUSH, two GETATTR of the parent that only older kernels send, and the LOOKUP of the directory and
 of the file at the delete. A TTL of seconds would remove those lookups in these runs, but not at the real lifetimes of 5 to 180 s.
 
+### CPU time of a pinned file
+
+Variants ran at the same time on different mounts of one 24-mount run, which removes the drift of the machine. At 9d13591 a file took 319 µs: 98 in the caller,
+101 in the FUSE thread's system calls, 101 in its own code, 15 in commits and 3 in merges. There were 26 context switches. In a profile, no data structure of that
+thread exceeds an eighth of its own code's time.
+
+| Variant, on 3 to 12 mounts each | Files/s against the same run's unchanged mounts |
+|---|---|
+| a3120ed, before the FUSE thread removed expired items itself instead of a runtime thread | -6% |
+| Reused allocations and fewer table searches (69a1ac3 and ea1eab4, kept) | +1% |
+| No merge worker in the mount | +1% |
+| Huge pages for the heap | -1% |
+| The allocator returns no memory | -2% |
+| `--local-posix-locks`, which removes FLUSH | -2% |
+| The allocator of glibc | -3% |
+| `SCHED_BATCH`, with 23 context switches | -4% |
+| `SCHED_FIFO` | -10% |
+
+Removing FLUSH cannot cost time, so differences of 2 to 4% are within the noise. Wrong guess: that the number of requests alone decides.
+
+The example sends the 8 requests of the target's definition: 6 for which the caller waits, RELEASE and FORGET. It gets there with TTLs of an hour, no
+`default_permissions` and no FLUSH. No way was found to remove one of our other five without weakening coherence, permission checks or `fcntl` locks.
+
 ## mdtest
 
 One run of `mdtest -F -n 1000` at 4bbb544, with 24 ranks on 24 mounts of the 32-core development host (Linux 7.3). It lasts under a second per phase and
