@@ -41,11 +41,11 @@ pub(crate) enum UnlockedTime {
     Read(Option<Bytes>),
 }
 
-/// What a blocked operation keeps between calls of its closure. A fence discards it.
 /// The first this many requests of an operation omit the shared locks that it holds. Those are mostly of its path, are
 /// seldom revoked, and would make every request lock the leader's partitions of the topmost directories.
 const SHORT_REQUEST_COUNT: usize = 4;
 
+/// What a blocked operation keeps between calls of its closure. A fence discards it.
 #[derive(Default)]
 pub(crate) struct OperationContext {
     /// The locks that earlier calls needed.

@@ -303,7 +303,7 @@ pub enum ClientMessage {
     RenewLease {
         sent_at: Duration,
     },
-    /// Lists the locks that an operation lacks and, under a ticket, also those that it holds.
+    /// Lists the locks that an operation lacks and, under a ticket, also those that it holds and must not lose.
     /// They are granted together, and the
     /// client pins nothing while it waits, so requests cannot deadlock. An operation that turns out to need
     /// more sends a larger request under its ticket before it unpins, so the oldest operation always finishes.

@@ -137,6 +137,8 @@ impl Partitions {
 
     /// Returns `None` if the partition stays locked and `may_block` is false.
     fn lock_index(&self, index: usize, may_block: bool) -> Option<MutexGuard<'_, Partition>> {
+        #[cfg(test)]
+        super::tests::inject_delay();
         let mutex = &self.mutexes[index];
         mutex.try_lock().or_else(|| {
             let start_time = Instant::now();

@@ -83,6 +83,8 @@ impl LockStream {
 
     /// Drops `message` if the stream has ended.
     pub(super) fn send_message(&self, message: ServerMessage) {
+        #[cfg(test)]
+        super::tests::inject_delay();
         if let Some(outgoing) = self.outgoing.upgrade() {
             let _ = outgoing.send(message);
         }

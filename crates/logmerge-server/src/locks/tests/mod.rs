@@ -13,6 +13,7 @@ use logmerge_rpc::messages::{
 use logmerge_runtime::{Metrics, Settings};
 use tokio::sync::mpsc;
 
+pub(super) use self::model::inject_delay;
 use super::contention::CONTENDED_WRITER_CHANGES;
 use super::{AdvisoryTable, LockRequest, LockStream, LockTable};
 
@@ -149,6 +150,15 @@ fn reader_does_not_pass_a_waiting_writer() {
     let events = answer_revocations(&mut table, writer);
     assert_eq!(events.get_granted_clients(), [2]);
     assert_eq!(answer_revocations(&mut table, events).get_granted_clients(), [3]);
+}
+
+#[test]
+fn waiting_request_of_a_closed_stream_is_not_granted() {
+    let mut table = create_table();
+    request_locks(&mut table, 1, None, vec![specify_file(Shared)]);
+    let writer = request_locks(&mut table, 2, None, vec![specify_file(Exclusive)]);
+    table.get_stream(2).close();
+    assert!(answer_revocations(&mut table, writer).grants.is_empty());
 }
 
 #[test]

@@ -17,6 +17,7 @@ use logmerge_runtime::{Metrics, Settings};
 use rand::prelude::*;
 
 use super::{TestStream, create_release};
+use crate::locks::partition::PartitionSet;
 use crate::locks::{LockRequest, LockStream, LockTable, PARTITION_COUNT};
 
 /// The first and the last share a partition.
@@ -24,6 +25,17 @@ const GROUPS: [u64; 5] = [1, 2, 3, 63, 1 + PARTITION_COUNT as u64];
 const GROUP_CELL_COUNT: usize = 4;
 const CELL_COUNT: usize = GROUPS.len() * GROUP_CELL_COUNT;
 const CLIENT_COUNT: usize = 6;
+
+thread_local! {
+    static HAS_DELAYS: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
+}
+
+/// Called before a partition is locked or a message is sent. Without it, threads hardly ever interleave there.
+pub(in crate::locks) fn inject_delay() {
+    if HAS_DELAYS.get() && rand::random_bool(0.1) {
+        std::thread::sleep(Duration::from_micros(if rand::random_bool(0.05) { 5_000 } else { 1 }));
+    }
+}
 
 fn get_cell_range(first: usize, last: usize) -> KeyRange {
     let get_inode = |cell| {
@@ -40,6 +52,10 @@ fn generate_lock(random: &mut StdRng) -> LockSpec {
     let first_cell = random.random_range(0..GROUPS.len()) * GROUP_CELL_COUNT;
     let mut bounds: [usize; 4] =
         std::array::from_fn(|_| first_cell + random.random_range(0..GROUP_CELL_COUNT));
+    // Wide requests wait for each other, so that only one thread at a time would grant.
+    if random.random_bool(0.8) {
+        bounds = [bounds[0]; 4];
+    }
     bounds.sort();
     LockSpec {
         required: get_cell_range(bounds[1], bounds[2]),
@@ -108,6 +124,14 @@ impl Model {
         }
     }
 
+    fn deliver_stale_message(&self) {
+        if let Ok(mut stale_messages) = self.stale_messages.try_lock()
+            && let Some((stream, message)) = stale_messages.pop_front()
+        {
+            self.deliver_message(&stream, message);
+        }
+    }
+
     /// Delivers messages until none is left, with no tick or reconnection that could hide a lost wake-up. Returns the
     /// number of transfers whose contents were checked.
     fn check_completion(&self, mut clients: [Client; CLIENT_COUNT]) -> usize {
@@ -172,13 +196,12 @@ impl Client<'_> {
         self.sent.push_back(Message::Release(release));
     }
 
-    /// Also offers a random cell, if the client may read it.
+    /// Also offers some of the cells that the client may read.
     fn answer_revocation(&mut self, Revocation { revocation_id, desired, retained, .. }: Revocation) {
         let mut release = create_release(Some(revocation_id), self.grant_count, desired, retained);
-        let cell = self.random.random_range(0..CELL_COUNT);
-        if self.get_mode(cell).is_some_and(|mode| mode.includes(Shared)) {
-            let (range, retained) =
-                (get_cell_range(cell, cell), self.random.random_bool(0.7).then_some(Shared));
+        let readable = self.list_locks().into_iter().filter(|(_, mode)| mode.includes(Shared));
+        for (range, _) in readable.filter(|_| self.random.random_bool(0.5)).collect::<Vec<_>>() {
+            let retained = self.random.random_bool(0.5).then_some(Shared);
             let contents = self.build_contents(&range);
             release.ranges.push((range.clone(), retained));
             release.transfers.push(Transfer { range, mode: retained.unwrap_or(Exclusive), contents });
@@ -197,6 +220,7 @@ impl Client<'_> {
         for (range, mode) in grant.locks.into_iter().chain(transferred) {
             self.update_modes(&range, |held| Some(held.map_or(mode, |held| held.union(mode))));
         }
+        self.check_held_locks();
     }
 
     fn receive_message(&mut self) {
@@ -213,9 +237,25 @@ impl Client<'_> {
         }
     }
 
+    /// A lock that the table has lost shows here before another client gets it.
+    fn check_held_locks(&self) {
+        let had_delays = HAS_DELAYS.replace(false);
+        for (range, mode) in self.list_locks() {
+            let mut partitions = self.model.table.partitions.lock_set(PartitionSet::default());
+            let holders = &partitions.try_add_range(&range).unwrap().holders;
+            assert!(holders.is_held(ClientId(self.index as u64), &range, mode), "seed={}", self.model.seed);
+        }
+        HAS_DELAYS.set(had_delays);
+    }
+
+    fn list_locks(&self) -> Vec<(KeyRange, LockMode)> {
+        (0..CELL_COUNT).filter_map(|cell| Some((get_cell_range(cell, cell), self.get_mode(cell)?))).collect()
+    }
+
     fn send_request(&mut self) {
-        let locks =
-            Vec::from_iter((0..self.random.random_range(1..4)).map(|_| generate_lock(&mut self.random)));
+        let locks = Vec::from_iter(
+            (0..[1, 1, 1, 1, 2, 3][self.random.random_range(0..6)]).map(|_| generate_lock(&mut self.random)),
+        );
         let ticket = self.random.random_bool(0.3).then(|| self.random.random_range(0..1000));
         self.unanswered_count += 1;
         self.sent.push_back(match self.random.random_bool(0.1) {
@@ -224,34 +264,31 @@ impl Client<'_> {
         });
     }
 
-    fn reconnect(&mut self) {
+    fn reconnect(&mut self, report_delay: Duration) {
         let old_stream = std::mem::replace(&mut self.stream, TestStream::new(ClientId(self.index as u64)));
         let stale = self.sent.drain(..).map(|message| (old_stream.lock_stream.clone(), message));
         self.model.stale_messages.lock().unwrap().extend(stale);
         (self.grant_count, self.unanswered_count) = (0, 0);
-        let locks =
-            (0..CELL_COUNT).filter_map(|cell| Some((get_cell_range(cell, cell), self.get_mode(cell)?)));
-        let report = ClientReport { locks: locks.collect(), ..ClientReport::default() };
+        let report = ClientReport { locks: self.list_locks(), ..ClientReport::default() };
+        std::thread::sleep(report_delay);
         self.model.table.replace_client(&self.stream.lock_stream, report);
     }
 
     fn run_step(&mut self) {
         let model = self.model;
-        match self.random.random_range(0..400) {
+        let choice = self.random.random_range(0..400);
+        // Reconnections and ticks lock every partition, and would get nearly all delays.
+        let had_delays = HAS_DELAYS.replace(HAS_DELAYS.get() && choice < 395);
+        match choice {
             0..150 => self.receive_message(),
             150..310 => self.deliver_message(),
             310..370 if self.unanswered_count < 3 => self.send_request(),
             370..385 => {
-                let range = generate_lock(&mut self.random).required;
+                let range = KeyRange::for_group(InodeGroup(*GROUPS.choose(&mut self.random).unwrap()));
                 self.send_release(create_release(None, self.grant_count, range, None));
             }
-            385..395 => {
-                let mut stale_messages = model.stale_messages.lock().unwrap();
-                if let Some((stream, message)) = stale_messages.pop_front() {
-                    model.deliver_message(&stream, message);
-                }
-            }
-            395..397 => self.reconnect(),
+            385..395 => model.deliver_stale_message(),
+            395..397 => self.reconnect(Duration::from_micros(had_delays.into())),
             397..400 => {
                 let now = Duration::from_millis(model.time_millis.fetch_add(300, Ordering::Relaxed));
                 assert_eq!(model.table.advance_time(now).report_conflicts, [].into(), "seed={}", model.seed);
@@ -277,16 +314,25 @@ fn delayed_messages_never_give_conflicting_locks_and_every_request_is_granted() 
 fn concurrent_threads_never_give_conflicting_locks_and_every_request_is_granted() {
     let run_seed = |seed| {
         let (model, step_count) = (Model::new(seed), AtomicUsize::new(0));
-        let (mut clients, barrier) = (model.connect_clients(), std::sync::Barrier::new(CLIENT_COUNT));
+        let mut clients = model.connect_clients();
         std::thread::scope(|scope| {
+            scope.spawn(|| {
+                HAS_DELAYS.set(true);
+                while step_count.fetch_add(1, Ordering::Relaxed) < 10_000 {
+                    model.deliver_stale_message();
+                    std::thread::sleep(Duration::from_micros(1));
+                }
+            });
             for client in &mut clients {
                 scope.spawn(|| {
-                    barrier.wait();
-                    while step_count.fetch_add(1, Ordering::Relaxed) < 50_000 {
+                    while step_count.fetch_add(1, Ordering::Relaxed) < 10_000 {
+                        HAS_DELAYS.set(true);
                         client.run_step();
-                        // On a busy machine one thread would otherwise take all steps.
-                        if client.sent.is_empty() && client.stream.receiver.is_empty() {
-                            std::thread::yield_now();
+                        if client.sent.is_empty()
+                            && client.stream.receiver.is_empty()
+                            && rand::random_bool(0.1)
+                        {
+                            std::thread::sleep(Duration::from_micros(1));
                         }
                     }
                 });
@@ -294,5 +340,7 @@ fn concurrent_threads_never_give_conflicting_locks_and_every_request_is_granted(
         });
         model.check_completion(clients)
     };
-    assert!(list_test_seeds(0..100).map(run_seed).sum::<usize>() > 0);
+    for seeds in Vec::from_iter(list_test_seeds(0..200)).chunks(8) {
+        std::thread::scope(|scope| seeds.iter().for_each(|seed| drop(scope.spawn(|| run_seed(*seed)))));
+    }
 }
