@@ -95,6 +95,8 @@ keeps an outdated size". Inferred: the write sets `FUSE_I_SIZE_UNSTABLE` and wai
 
 ## The watchdog
 
+This is the first design. [Its successor](lease-expiry.md) covers writable files and modified pages.
+
 A stopped process cannot invalidate anything, so a second process does. It adds 1.5 MiB of anonymous memory; its RSS of 7.5 MiB is mostly the shared binary.
 
 - `invalidate_inode_pages2_range` stops at the first page that an unanswered READ has locked, and later pages stay cached. So a blocked range is divided
@@ -110,7 +112,7 @@ refuses `ERESTARTSYS`.
 | Keep the size once a handle has had `O_APPEND` | The first version. `fcntl` adds `O_APPEND` without a request, the flag outlived the handle, and the size was not restored after the rejoin |
 | Raise it, and fail the append with `EINTR` | The second version. C stdio does not repeat the call: in a mere server outage, `echo`, `grep` and `tee -a` wrote 99, 19 and 18 of 100 lines |
 | Raise it, and complete the append | The position becomes 2^63, which any `tell` that calls `lseek(SEEK_CUR)` returns. Under a finite `RLIMIT_FSIZE` the kernel raises `SIGXFSZ` before it sends a request. Both need only a server outage |
-| **Keep the size while a writable handle is open** | Kept. Appends wait and complete. `sendfile` and mappings can get a false end of file, but only between a fence and the rejoin, and only if another node extends the file. The position after an append that began then omits that extension. Idle readers already follow this rule |
+| Keep the size while a writable handle is open | The third version, 8629738. Appends wait and complete. `sendfile` and mappings can get a false end of file, but only between a fence and the rejoin, and only if another node extends the file. The position after an append that began then omits that extension. Idle readers already follow this rule |
 
 The watchdog used to skip a file during an `lseek(SEEK_END)`, whose caller would return the unbounded size. A mount that stopped there kept the old size for the
 whole outage, in 10 of 72 attempts. Now the watchdog raises it regardless, and the mount repeats the synchronization if the watchdog has run meanwhile.

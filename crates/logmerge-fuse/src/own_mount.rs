@@ -71,7 +71,9 @@ pub async fn run_without_descriptors<T: Send + 'static>(
         (unsafe { libc::syscall(libc::SYS_close_range, 3u32, u32::MAX, libc::CLOSE_RANGE_UNSHARE) } == 0)
             .then(system_calls)
     };
-    tokio::task::spawn_blocking(move || std::thread::spawn(run_thread).join()).await.ok()?.ok()?
+    tokio::task::spawn_blocking(move || std::thread::Builder::new().spawn(run_thread).ok()?.join().ok()?)
+        .await
+        .ok()?
 }
 
 pub fn send_alias_directory(reply: ReplyEntry) {

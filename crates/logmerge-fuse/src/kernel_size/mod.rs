@@ -124,7 +124,11 @@ impl KernelSizes {
 
     fn publish_writers(&self, open_inode: &OpenInode) {
         if let Some(slot_index) = open_inode.slot_index {
-            self.watchdog.set_has_writer(slot_index, open_inode.writable_handle_count > 0);
+            self.watchdog.set_writers(
+                slot_index,
+                open_inode.writable_handle_count > 0,
+                open_inode.has_had_appender,
+            );
         }
     }
 
@@ -138,6 +142,7 @@ impl KernelSizes {
         handle.is_writable = flags.acc_mode() != OpenAccMode::O_RDONLY;
         let open_inode = table.get_open_inode(inode);
         open_inode.writable_handle_count += u32::from(handle.is_writable);
+        open_inode.has_had_appender |= flags.0 & libc::O_APPEND != 0;
         open_inode.slot_index = slot_index;
         self.publish_writers(open_inode);
         handle.reader_slot_index = slot_index.filter(|_| flags.acc_mode() != OpenAccMode::O_WRONLY);

@@ -69,6 +69,7 @@ pub struct OpenInode {
     pub bounds: SizeBounds,
     pub handle_count: u32,
     pub writable_handle_count: u32,
+    pub has_had_appender: bool,
     /// The watchdog's slot, from the first readable handle on.
     pub slot_index: Option<usize>,
     pub running_raise_count: u32,

@@ -9,18 +9,22 @@ use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering::SeqCst;
 
 use logmerge_fs::InodeNumber;
 use logmerge_runtime::HashSet;
 use parking_lot::Mutex;
 use rustix::fs::{CWD, Mode, OFlags};
 
+use super::memory::SharedState;
 use crate::notifications::POLL_INTERVAL;
 use crate::own_mount::{identify_file, run_without_descriptors};
 use crate::process::ThreadStatus;
 
 /// The kernel checks no permission for this namespace, and no inode can have such an xattr.
 pub const LOCK_XATTR_NAME: &str = "system.logmerge.lock";
+/// Each takes a thread (I12).
+const MAX_LOCKED_INODE_COUNT: usize = 1024;
 const MAX_SEARCH_THREAD_COUNT: usize = 64;
 
 /// Holds the kernel's lock of the inode of `descriptor` until the mount process has restored its size.
@@ -62,6 +66,14 @@ impl Search {
             .take_while(|_| !self.missing_inodes.lock().is_empty())
             .for_each(|path| _ = self.lock_if_missing(&path));
     }
+}
+
+/// `fcntl` can add `O_APPEND` to any writable handle, but those that are known to have it come first.
+pub fn choose_locked_inodes(state: &SharedState) -> HashSet<InodeNumber> {
+    // `has_writer` is set before `reader_count` rises, so it is loaded second.
+    let slots = state.list_used_slots().filter(|(_, slot)| slot.has_reader() && slot.has_writer.load(SeqCst));
+    let (appended, others): (Vec<_>, Vec<_>) = slots.partition(|(_, slot)| slot.has_appender.load(SeqCst));
+    appended.into_iter().chain(others).take(MAX_LOCKED_INODE_COUNT).map(|(inode, _)| inode).collect()
 }
 
 /// Starts a thread in [`hold_inode_lock`] for each of `inodes` that a visible process has open.

@@ -20,6 +20,8 @@ pub struct Slot {
     pub inode: AtomicU64,
     /// Whether a handle is open for writing.
     pub has_writer: AtomicBool,
+    /// Whether a handle has been opened with `O_APPEND`.
+    pub has_appender: AtomicBool,
     /// Whether pages have been cached while a handle allowed a writable mapping.
     pub has_modifiable_pages: AtomicBool,
     /// The handles that are open for reading.

@@ -143,7 +143,8 @@ impl Watchdog {
     }
 
     /// Takes effect after the next [`Self::wait_until_idle`].
-    pub fn set_has_writer(&self, index: usize, has_writer: bool) {
+    pub fn set_writers(&self, index: usize, has_writer: bool, has_appender: bool) {
+        self.memory.slots[index].has_appender.store(has_appender, Release);
         self.memory.slots[index].has_writer.store(has_writer, SeqCst);
     }
 

@@ -63,7 +63,7 @@ impl PageInvalidation {
         Self { task: AbortOnDropHandle::new(task), blocked_counts }
     }
 
-    fn count_blocked_notifications(&self) -> usize {
+    pub fn count_blocked_notifications(&self) -> usize {
         self.blocked_counts.iter().map(|count| count.load(SeqCst)).sum()
     }
 
@@ -77,8 +77,12 @@ impl PageInvalidation {
         self.count_blocked_notifications() + MAX_RUNNING_NOTIFICATIONS < MAX_THREAD_COUNT
     }
 
+    pub fn has_reached_every_page(&self) -> bool {
+        self.task.is_finished()
+    }
+
     pub fn is_complete(&self) -> bool {
-        self.task.is_finished() && !self.needs_replies()
+        self.has_reached_every_page() && !self.needs_replies()
     }
 }
 

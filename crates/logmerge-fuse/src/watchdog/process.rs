@@ -10,7 +10,7 @@ use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use super::inode_locks::lock_inodes;
+use super::inode_locks::{choose_locked_inodes, lock_inodes};
 use super::memory::{SharedMemory, SharedState};
 use super::pages::{CachedFile, MAX_THREAD_COUNT, PageInvalidation};
 use super::timer::{ExpiryTimer, read_clock};
@@ -58,7 +58,8 @@ pub fn run_watchdog() -> io::Result<()> {
         // SAFETY: both pointers are valid.
         unsafe { libc::sigwait(&build_signal_set(&[PARENT_EXIT_SIGNAL]), &mut 0) };
         drop(exit_guard);
-        fail_requests();
+        std::thread::spawn(fail_requests);
+        resend_requests(state.get_lease() / POLLS_PER_LEASE);
     });
     runtime.block_on(parent_exit.run_until_cancelled(handle_expiries(state))).transpose()?;
     runtime.block_on(invalidate_after_exit(state));
@@ -104,14 +105,20 @@ fn exit_with_connection() {
     std::process::exit(0);
 }
 
+fn send_header(code: i32, request_id: &[u8]) -> rustix::io::Result<usize> {
+    rustix::io::write(DEVICE, &[&16u32.to_ne_bytes(), &code.to_ne_bytes(), request_id].concat())
+}
+
+/// A thread of the mount process that waits for a locked page keeps its device open, and with it the request that has
+/// locked the page. From Linux 6.9 on, this queues such requests again. A dying thread can read them once more.
+fn resend_requests(interval: Duration) {
+    while send_header(FUSE_NOTIFY_RESEND, &[0; 8]).is_ok() {
+        std::thread::sleep(interval);
+    }
+}
+
 /// Answers every request with `ENOTCONN`, as the kernel does once the last device is closed.
 fn fail_requests() {
-    let send_header = |code: i32, request_id: &[u8]| {
-        rustix::io::write(DEVICE, &[&16u32.to_ne_bytes(), &code.to_ne_bytes(), request_id].concat())
-    };
-    // A thread of the mount process that waits for a locked page keeps its device open, and with it the request that has
-    // locked the page. From Linux 6.9 on, this queues such requests again.
-    let _ = send_header(FUSE_NOTIFY_RESEND, &[0; 8]);
     let mut request = vec![0; crate::REQUEST_BUFFER_BYTES];
     loop {
         match rustix::io::read(DEVICE, &mut request[..]) {
@@ -156,9 +163,7 @@ async fn invalidate_after_expiry(state: &SharedState, expiry: Duration, mount_pr
             }
         }
     };
-    // `has_writer` is set before `reader_count` rises, so it is loaded second.
-    let slots = state.list_used_slots().filter(|(_, slot)| slot.has_reader() && slot.has_writer.load(SeqCst));
-    let lock_inodes = lock_inodes(state.get_device(), slots.map(|(inode, _)| inode).collect());
+    let lock_inodes = lock_inodes(state.get_device(), choose_locked_inodes(state));
     // A thread that got its reply just before `expiry`, or has just locked an inode, has yet to read the size.
     let grace_period = sleep((expiry + margin / 2).saturating_sub(read_clock()));
     let preparation = async { tokio::join!(drop_pages, lock_inodes, grace_period) };
@@ -182,9 +187,17 @@ async fn invalidate_after_exit(state: &SharedState) {
         return;
     }
     let pages = start_page_invalidation(state);
-    let wait_for_pages = |duration| timeout(duration, wait_until(POLL_INTERVAL, || pages.is_complete()));
-    let _ = wait_for_pages(state.get_lease() / 20).await;
+    let _ = timeout(state.get_lease() / 20, wait_until(POLL_INTERVAL, || pages.is_complete())).await;
     sleep(state.get_lease() / IDLE_PERIODS_PER_LEASE / 10).await;
     raise_sizes(state);
-    let _ = wait_for_pages(state.get_lease() / 4).await;
+    let _ =
+        timeout(state.get_lease() / 4, wait_until(POLL_INTERVAL, || pages.has_reached_every_page())).await;
+    // Without `resend_requests`, only an abort ends the requests that block notifications. Those keep the file system
+    // mounted, so if one remains, the device number was not reused when the file was opened.
+    let abort_path = format!("/sys/fs/fuse/connections/{}/abort", state.get_device().1);
+    if let Ok(mut abort_file) = std::fs::File::options().write(true).open(abort_path)
+        && pages.count_blocked_notifications() > 0
+    {
+        let _ = abort_file.write_all(b"1");
+    }
 }

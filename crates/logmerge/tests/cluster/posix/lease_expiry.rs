@@ -275,6 +275,11 @@ fn modify_pages(path: std::path::PathBuf) -> (File, Mapping) {
     (file, mapping)
 }
 
+/// Called once a fault has begun. Before it, the child of a parallel test may close its copy of the descriptor, which writes the pages back.
+fn repeat_last_store(mapping: &Mapping) {
+    mapping.try_write_byte((MODIFIED_PAGE_COUNT - 1) * 4096, 1);
+}
+
 /// Writes 2 to the first byte of the last modified page, and returns its offset.
 fn overwrite_last_page(path: std::path::PathBuf) -> u64 {
     let offset = (MODIFIED_PAGE_COUNT as u64 - 1) * 4096;
@@ -286,8 +291,9 @@ fn overwrite_last_page(path: std::path::PathBuf) -> u64 {
 #[test]
 fn stopped_mount_serves_no_old_modified_page() {
     run_in_each_kernel_mode("--set lease=4s", |cluster, [first, second, _]| {
-        let (file, _mapping) = modify_pages(second.join("file"));
+        let (file, mapping) = modify_pages(second.join("file"));
         cluster.send_signal("mount-1", Signal::STOP);
+        repeat_last_store(&mapping);
         let offset = overwrite_last_page(first.join("file"));
         assert_eq!(
             call_and_resume(cluster, "mount-1", || read_with_sendfile(&file, offset, 1)).unwrap(),
@@ -301,7 +307,7 @@ fn stopped_mount_serves_no_old_modified_page() {
 #[test]
 fn mount_under_a_debugger_is_killed_if_it_has_modified_pages() {
     let test = |cluster: &Cluster, [first, second, _]: &super::Mounts| {
-        let (file, _mapping) = modify_pages(second.join("file"));
+        let (file, mapping) = modify_pages(second.join("file"));
         let thread_directory = format!("/proc/{}/task", cluster.get_process_id("mount-1"));
         cluster.send_signal("mount-1", Signal::STOP);
         // The exit of this thread detaches the traced ones.
@@ -311,6 +317,7 @@ fn mount_under_a_debugger_is_killed_if_it_has_modified_pages() {
                 // SAFETY: this request uses no pointer.
                 assert_eq!(unsafe { libc::ptrace(libc::PTRACE_SEIZE, thread_id, 0usize, 0usize) }, 0);
             }
+            repeat_last_store(&mapping);
             read_with_sendfile(&file, overwrite_last_page(first.join("file")), 1).ok()
         });
         let _ = kill_process(cluster.get_process_id("mount-1"), Signal::CONT);
@@ -350,8 +357,10 @@ fn modified_pages_leave_the_kernel_during_a_server_outage_and_are_written_after_
 #[test]
 fn fence_discards_the_pages_that_were_written_back_past_the_lease() {
     run_in_each_kernel_mode("--set lease=4s", |cluster, [first, second, _]| {
-        let (file, _mapping) = modify_pages(second.join("file"));
+        let (file, mapping) = modify_pages(second.join("file"));
         let reader = File::open(second.join("file")).unwrap();
+        signal_servers(cluster, Signal::STOP);
+        repeat_last_store(&mapping);
         stop_after_expiry(cluster, "mount-1");
         let offset = overwrite_last_page(first.join("file"));
         assert_eq!(
@@ -530,5 +539,33 @@ fn reply_that_a_stop_has_delayed_restores_no_old_page_or_size() {
                 call_and_resume(cluster, "mount-1", || super::run_threads(FILE_COUNT, check_file));
             }
         });
+    });
+}
+
+#[test]
+fn watchdog_locks_a_limited_number_of_files_and_prefers_those_with_an_appender() {
+    run_in_each_kernel_mode("--set lease=4s", |cluster, [mount, ..]| {
+        let mut shell = std::process::Command::new("bash")
+            .args([
+                "-c",
+                "ulimit -n 2048; for name in {1..1500}; do exec {descriptor}<>$name; done; read line",
+            ])
+            .current_dir(mount)
+            .stdin(std::process::Stdio::piped())
+            .spawn()
+            .unwrap();
+        wait_until(|| mount.join("1500").exists());
+        let mut log = File::options().read(true).append(true).create(true).open(mount.join("log")).unwrap();
+        signal_servers(cluster, Signal::STOP);
+        std::thread::sleep(Duration::from_millis(4400));
+        let thread_directory = format!("/proc/{}/task", find_watchdog(cluster, "mount-0").unwrap());
+        let thread_count = fs::read_dir(thread_directory).unwrap().count();
+        std::thread::scope(|scope| {
+            scope.spawn(|| assert_eq!(log.write(b"x").unwrap(), 1));
+            std::thread::sleep(Duration::from_millis(200));
+            signal_servers(cluster, Signal::CONT);
+        });
+        shell.wait().unwrap();
+        assert!((1024..1300).contains(&thread_count), "thread_count={thread_count}");
     });
 }
