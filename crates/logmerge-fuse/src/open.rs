@@ -349,17 +349,12 @@ impl Context {
         }
         self.prepare_extension_reply(&file, offset + length).await;
         // The kernel's size cannot be lowered during a write that extends the file through the page cache.
-        if uses_page_cache || !sizes.has_had_reader(file.inode()) {
+        if uses_page_cache {
             return Ok(Some(length as u32));
         }
         // `fuse_write_out`
-        let encode_reply = || EncodedReply::for_fields(request_id, &[length as u32, 0]);
-        loop {
-            let phase = self.prepare_unlock(file.inode()).await;
-            if self.try_send_reply(phase, encode_reply(), &[]) {
-                return Ok(None);
-            }
-        }
+        let fields = [length as u32, 0];
+        Ok(self.send_with_restored_size(request_id, file.inode(), &fields).await.map(|()| length as u32))
     }
 
     pub async fn allocate_range(

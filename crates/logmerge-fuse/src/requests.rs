@@ -48,24 +48,19 @@ impl Adapter {
     }
 
     /// Like `respond_under_inode_lock`, for an `operation` that leaves the kernel's size alone.
-    fn respond_with_restored_size<
-        R: ErrorReply,
-        T: Send,
-        F: Future<Output = logmerge_fs::Result<T>> + Send + 'static,
-    >(
+    fn respond_with_restored_size<F: Future<Output = logmerge_fs::Result<()>> + Send + 'static>(
         &self,
         request: &Request,
         inode: INodeNo,
-        reply: R,
-        send: impl FnOnce(R, T) + Send + 'static,
+        reply: ReplyEmpty,
         operation: impl FnOnce(Context) -> F,
     ) {
-        self.respond_under_inode_lock(request, inode, reply, send, |context| {
+        let request_id = request.request_id();
+        self.respond_under_inode_lock(request, inode, reply, send_unless_answered(send_empty), |context| {
             let operation = operation(context.clone());
             async move {
-                let result = operation.await;
-                context.prepare_unlock(to_inode(inode)).await;
-                result
+                operation.await?;
+                Ok(context.send_with_restored_size(request_id, to_inode(inode), &[]).await)
             }
         });
     }
@@ -527,7 +522,7 @@ impl Filesystem for Adapter {
         _data_only: bool,
         reply: ReplyEmpty,
     ) {
-        self.respond_with_restored_size(request, inode, reply, send_empty, |context| async move {
+        self.respond_with_restored_size(request, inode, reply, |context| async move {
             context.report_process_loss(context.get_current_file(handle).await?.sync().await)
         });
     }
@@ -574,11 +569,14 @@ impl Filesystem for Adapter {
         whence: Whence,
         reply: ReplyLseek,
     ) {
-        self.respond_with_restored_size(request, inode, reply, ReplyLseek::offset, |context| async move {
-            match whence {
-                Whence::Data => context.get_current_file(handle).await?.seek_data(offset).await,
-                Whence::Hole => context.get_current_file(handle).await?.seek_hole(offset).await,
-            }
+        self.respond_under_inode_lock(request, inode, reply, ReplyLseek::offset, |context| async move {
+            let file = context.get_current_file(handle).await?;
+            let result = match whence {
+                Whence::Data => file.seek_data(offset).await,
+                Whence::Hole => file.seek_hole(offset).await,
+            };
+            context.prepare_unlock(file.inode()).await;
+            result
         });
     }
 
@@ -656,7 +654,7 @@ impl Filesystem for Adapter {
             _ => return reply.error(Errno::EINVAL),
         };
         let (name, value) = (name.to_owned(), value.to_owned());
-        self.respond_with_restored_size(request, inode, reply, send_empty, |context| async move {
+        self.respond_with_restored_size(request, inode, reply, |context| async move {
             context.file_system.set_xattr(to_inode(inode), name, &value, mode).await
         });
     }
@@ -683,13 +681,13 @@ impl Filesystem for Adapter {
 
     fn removexattr(&self, request: &Request, inode: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         if name == crate::watchdog::LOCK_XATTR_NAME {
-            return self.respond(request, reply, send_empty, |context| async move {
+            return self.respond_under_inode_lock(request, inode, reply, send_empty, |context| async move {
                 context.delay_unlock(to_inode(inode)).await;
                 Err::<(), _>(Error::from_errno(libc::EOPNOTSUPP))
             });
         }
         let name = name.to_owned();
-        self.respond_with_restored_size(request, inode, reply, send_empty, |context| async move {
+        self.respond_with_restored_size(request, inode, reply, |context| async move {
             context.file_system.remove_xattr(to_inode(inode), name).await
         });
     }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
+use fuser::RequestId;
 use futures::StreamExt;
 use logmerge_fs::{Attributes, Bytes, Error, File, InodeNumber, Result};
 use tokio::time::{sleep, timeout};
@@ -105,6 +106,22 @@ impl Context {
     pub fn try_send_reply(&self, phase: u64, reply: EncodedReply<'_>, data: &[Bytes]) -> bool {
         let reply = reply.with_error(self.state.watchdog.get_reply_error(phase));
         self.state.metadata_cache.try_send_reply(&reply, data)
+    }
+
+    /// Answers with `fields` after [`Self::prepare_unlock`]. Returns `Some` if the reply is still to be sent.
+    pub async fn send_with_restored_size(
+        &self,
+        request_id: RequestId,
+        inode: InodeNumber,
+        fields: &[u32],
+    ) -> Option<()> {
+        while self.state.sizes.has_had_reader(inode) {
+            let phase = self.prepare_unlock(inode).await;
+            if self.try_send_reply(phase, EncodedReply::for_fields(request_id, fields), &[]) {
+                return None;
+            }
+        }
+        Some(())
     }
 
     /// Answers a SETATTR or LINK, whose size the kernel would assign even over the watchdog's raise. `attributes` were read

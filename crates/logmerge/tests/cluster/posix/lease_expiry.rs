@@ -44,9 +44,11 @@ fn has_exited(process_id: Pid) -> bool {
 
 fn find_watchdog(cluster: &Cluster, node: &str) -> Option<Pid> {
     let threads = fs::read_dir(format!("/proc/{}/task", cluster.get_process_id(node))).ok()?;
-    let child_ids = String::from_iter(
-        threads.flatten().flat_map(|thread| fs::read_to_string(thread.path().join("children"))),
-    );
+    let parent_thread = threads
+        .flatten()
+        .map(|thread| thread.path())
+        .find(|path| fs::read(path.join("comm")).is_ok_and(|name| name == b"watchdog-parent\n"))?;
+    let child_ids = fs::read_to_string(parent_thread.join("children")).ok()?;
     child_ids.split_whitespace().flat_map(|id| Pid::from_raw(id.parse().unwrap())).find(|id| !has_exited(*id))
 }
 
