@@ -30,6 +30,13 @@ Tests that restart a mount remove the mount point in that case, which detaches t
 
 A request that is queued when the watchdog exits fails with `ECONNABORTED`. Only `ENOTCONN` was taken for a dead process.
 
+## `EIO` from a write whose mount was killed (`faults run --seed 1023`, fbf39c7)
+
+No mount had logged the error. The run overlapped an exhaustion of the machine's thread ids, which was the first suspect. But in the history the
+`EIO` returned within 25 µs of other threads' `ECONNABORTED`, at the exit of the killed mount's watchdog. The watchdog reads the unanswered requests
+in order to fail them, and its buffer had no pages yet. A page fault fails in an exiting process, and the kernel ends a request that it cannot copy with `EIO`.
+The watchdog now fills the buffer first. SIGKILL can have the same effect on a request that the mount process itself is reading into a new page; that was not observed.
+
 ## SIGSTOP is asynchronous
 
 Two fence tests found a change that should have been lost. The suspect was the commit that a path walk starts early, but in neither test

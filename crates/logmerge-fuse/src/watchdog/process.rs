@@ -119,7 +119,9 @@ fn resend_requests(interval: Duration) {
 
 /// Answers every request with `ENOTCONN`, as the kernel does once the last device is closed.
 fn fail_requests() {
-    let mut request = vec![0; crate::REQUEST_BUFFER_BYTES];
+    // Not zeros, so that the pages are mapped. A page fault fails while this process exits, and the kernel then ends the
+    // request with `EIO`.
+    let mut request = vec![1; crate::REQUEST_BUFFER_BYTES];
     loop {
         match rustix::io::read(DEVICE, &mut request[..]) {
             // The kernel refuses the reply to a request that takes none.

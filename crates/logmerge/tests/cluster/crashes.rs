@@ -1,6 +1,9 @@
 //! Processes that are killed or paused under load.
 
+use std::fs::File;
+use std::io::{ErrorKind, Write};
 use std::path::PathBuf;
+use std::time::Duration;
 
 use rustix::process::Signal;
 
@@ -91,4 +94,38 @@ fn service_continues_when_a_store_is_paused() {
 #[test]
 fn service_continues_when_a_worker_is_killed() {
     check_service_continues(Signal::KILL, |_| "worker-0".into());
+}
+
+/// The watchdog's exit must interrupt the copy of a request to expose a wrong error, so the test needs many kills.
+#[test]
+fn writes_to_a_killed_mount_fail_with_a_connection_error() {
+    const MOUNT_COUNT: usize = 12;
+    let cluster = Cluster::start(&format!("--mounts {MOUNT_COUNT} --set lease=2s --set dirty_limit=1MiB"));
+    let signal_servers =
+        |signal| (0..3).for_each(|index| cluster.send_signal(&format!("server-{index}"), signal));
+    let contents = &vec![1; 1 << 20];
+    for _ in 0..4 {
+        let files = Vec::from_iter((0..MOUNT_COUNT * 4).map(|index| {
+            File::create(cluster.get_path(format!("mnt/{}/{index}", index % MOUNT_COUNT))).unwrap()
+        }));
+        signal_servers(Signal::STOP);
+        std::thread::scope(|scope| {
+            for mut file in files {
+                scope.spawn(move || {
+                    let error =
+                        std::iter::repeat_with(|| file.write_all(contents)).find_map(Result::err).unwrap();
+                    assert!(
+                        matches!(error.kind(), ErrorKind::NotConnected | ErrorKind::ConnectionAborted),
+                        "{error}"
+                    );
+                });
+            }
+            for index in 0..MOUNT_COUNT {
+                std::thread::sleep(Duration::from_millis(30));
+                cluster.send_signal(&format!("mount-{index}"), Signal::KILL);
+            }
+        });
+        signal_servers(Signal::CONT);
+        cluster.restart_nodes(&[]);
+    }
 }
