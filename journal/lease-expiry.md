@@ -78,6 +78,7 @@ dumpable flag. Clearing it at startup would keep the mount's user from attaching
 
 That thread also keeps the session's device open after a kill. One `FUSE_NOTIFY_RESEND` left it blocked once in about 30 exits. Inferred: a dying FUSE thread read the request
 again. The watchdog now repeats it, and finally aborts the connection. With the resend disabled, as before Linux 6.9, the abort alone passes the three tests of a dying mount.
+Once, just after the host had run out of thread ids, such a thread outlived the watchdog. So the watchdog now also waits for the exit of the last one.
 
 ## What no FUSE daemon can close
 

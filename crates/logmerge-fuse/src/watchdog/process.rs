@@ -1,7 +1,7 @@
 //! The watchdog process. Its standard input is the shared memory, and its standard output is a FUSE device.
 
 use std::io::{self, Write};
-use std::os::fd::{BorrowedFd, OwnedFd};
+use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
@@ -51,6 +51,7 @@ pub fn run_watchdog() -> io::Result<()> {
         .enable_all()
         .max_blocking_threads(MAX_THREAD_COUNT)
         .build()?;
+    let mount_process = open_mount_process(state);
     let parent_exit = CancellationToken::new();
     let exit_guard = parent_exit.clone().drop_guard();
     std::thread::spawn(exit_with_connection);
@@ -58,11 +59,24 @@ pub fn run_watchdog() -> io::Result<()> {
         // SAFETY: both pointers are valid.
         unsafe { libc::sigwait(&build_signal_set(&[PARENT_EXIT_SIGNAL]), &mut 0) };
         drop(exit_guard);
-        std::thread::spawn(fail_requests);
-        resend_requests(state.get_lease() / POLLS_PER_LEASE);
+        let _ = std::thread::Builder::new().spawn(|| resend_requests(state.get_lease() / POLLS_PER_LEASE));
+        fail_requests();
     });
-    runtime.block_on(parent_exit.run_until_cancelled(handle_expiries(state))).transpose()?;
+    runtime
+        .block_on(parent_exit.run_until_cancelled(handle_expiries(state, mount_process.as_ref())))
+        .transpose()?;
     runtime.block_on(invalidate_after_exit(state));
+    // The last thread of the mount process may still come to wait for a request.
+    if let Some(descriptor) = mount_process {
+        // SAFETY: the pointer is to one valid entry.
+        unsafe {
+            libc::poll(
+                &mut libc::pollfd { fd: descriptor.as_raw_fd(), events: libc::POLLIN, revents: 0 },
+                1,
+                -1,
+            )
+        };
+    }
     // Dropping the runtime waits for the blocked notifications, which `fail_requests` ends.
     Ok(())
 }
@@ -75,8 +89,8 @@ fn open_mount_process(state: &SharedState) -> Option<OwnedFd> {
         .filter(|_| rustix::process::getppid() == Some(process_id))
 }
 
-async fn handle_expiries(state: &SharedState) -> io::Result<()> {
-    let (mount_process, timer) = (open_mount_process(state), ExpiryTimer::new()?);
+async fn handle_expiries(state: &SharedState, mount_process: Option<&OwnedFd>) -> io::Result<()> {
+    let timer = ExpiryTimer::new()?;
     let interval = state.get_lease() / POLLS_PER_LEASE;
     loop {
         // A previous watchdog may have been killed during an invalidation.
@@ -88,7 +102,7 @@ async fn handle_expiries(state: &SharedState) -> io::Result<()> {
         let is_renewed = tokio::select! {
             biased;
             () = wait_until(interval, || !state.has_expired()) => true,
-            () = invalidate_after_expiry(state, expiry, mount_process.as_ref()) => false,
+            () = invalidate_after_expiry(state, expiry, mount_process) => false,
         };
         state.phase.fetch_add(1, SeqCst);
         wait_until(interval, || is_renewed || state.get_expiry() != expiry).await;
