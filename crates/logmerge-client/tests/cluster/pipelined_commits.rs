@@ -90,3 +90,46 @@ async fn fenced_writer_learns_which_records_applied() {
     };
     assert!(take_files_during_fault("client_fences", isolate_writer).await >= 2);
 }
+
+#[tokio::test(start_paused = true)]
+async fn item_of_the_first_record_can_be_taken_while_the_second_is_outstanding() {
+    for delay_millis in 0..24 {
+        let (cluster, [writer, other]) = start_cluster(Settings::default()).await;
+        let [key, second_key] =
+            [create_inode(&writer).await, create_inode(&writer).await].map(Key::for_inode);
+        writer.commit().await.unwrap();
+        put_item(&other, &create_name("credit"), "value").await;
+        cluster.network().set_latency(Duration::from_millis(5)..=Duration::from_millis(5));
+        let commit_item = async |key, delay_millis| {
+            sleep(Duration::from_millis(delay_millis)).await;
+            put_item(&writer, key, "written").await;
+            writer.commit().await.unwrap()
+        };
+        let (first, second, ()) = tokio::join!(commit_item(&key, 0), commit_item(&second_key, 11), async {
+            sleep(Duration::from_millis(delay_millis)).await;
+            put_item(&other, &key, "newer").await;
+        });
+        assert!(first < second);
+        assert_eq!(get_counter(&writer, "client_pipelined_commits"), 1);
+        assert_eq!(get_item(&writer, &key).await.unwrap(), "newer");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn transaction_that_is_empty_or_replaces_a_pending_extent_waits_for_the_outcome() {
+    let (cluster, [writer]) = start_cluster(Settings::default()).await;
+    let inode = create_inode(&writer).await;
+    writer.commit().await.unwrap();
+    cluster.network().set_latency(Duration::from_millis(5)..=Duration::from_millis(5));
+    // Chunk 1 is absent, so deleting it changes nothing.
+    for chunk_index in [1, 0] {
+        run_operation(&writer, |operation| operation.write_chunk(inode, 0, CONTENTS)).await;
+        let (first, second) = tokio::join!(writer.commit(), async {
+            sleep(Duration::from_millis(12)).await;
+            run_operation(&writer, |operation| operation.delete(Key::for_data(inode, chunk_index))).await;
+            writer.commit().await
+        });
+        assert!(first.unwrap() <= second.unwrap());
+    }
+    assert_no_leaked_blocks(&cluster).await;
+}
