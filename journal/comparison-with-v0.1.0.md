@@ -117,3 +117,18 @@ The p99 of the first lookup fell from 17.4 to 10.0 ms on 24 mounts, and from 692
 Peak `churn` on one host has probably regressed since d887a0c, which ran 3.4 and 8.8 times as fast as v0.1.0. Its medians are 13% and 19% lower now, while
 those of v0.1.0 are 8 to 9% higher. The two series differ in their time scale, and the two commits have not run alternately, so neither the regression
 nor a cause is established.
+
+## That regression
+
+Two series of three alternating runs followed, on the same kind of machine, at `opt-level = 2` without LTO. Each run used a new cluster without mounts, and
+`bench churn --clients 600 --time-scale 0.05 --warmup 9s --duration 10s --keep`. None had a wrong answer or an error.
+
+| Series | Commit | Files/s | First lookup p99, ms | Virtual CPU wait, s |
+|---|---|---|---|---|
+| 1 | d887a0c | 31,040, 38,060, 38,837 | 113, 85, 84 | 40, 13, 1 |
+| 1 | bb8595c | 27,081, 32,326, 34,700 | 99, 89, 84 | 57, 2, 0 |
+| 2 | d887a0c | 37,177, 38,751, 41,243 | 94, 91, 79 | 7, 5, 1 |
+| 2 | 3a5a282 | 34,038, 41,036, 42,232 | 73, 60, 60 | 26, 1, 1 |
+
+bb8595c was 11 to 15% slower in each pair, though the ranges overlap. The walk offers of f3a76ec had been suspected, but they [save messages](lock-messages.md). Each follower's one relay thread
+used 17.2 to 17.5 s of CPU in 19 s, whereas d887a0c had relayed on all its threads. 3a5a282 has several relay threads, lock partitions and fewer messages, which were not timed apart. It is level with d887a0c.

@@ -25,4 +25,4 @@ synced after each phase. Other tests shared the host at times; mdtest alone give
 | CephFS | shared | 3 | 1,498 | 1,900 | 11,633 | 1,002 | 16 |
 
 Removal in the shared directory loses to MooseFS: it still costs 0.76 lock requests a file ([first-lookup.md](first-lookup.md)). Before names were offered in batches,
-one run on an overloaded host lost there in every phase.
+one run on an overloaded host lost there in every phase. [name-prefixes.md](name-prefixes.md) has the later fix.
