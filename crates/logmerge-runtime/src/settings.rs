@@ -25,6 +25,8 @@ pub struct Settings {
     pub lock_cache_ranges: usize,
     /// Consecutive shared grants on merged keys after which a client requests whole inode groups.
     pub scan_grants: u32,
+    /// Unmerged names of a directory above which a view lists only its trees.
+    pub view_names: usize,
     /// Largest chunk of file data that is stored in its item.
     pub inline_data_limit: ByteSize,
     /// Bytes written to a log tree at which its client starts a new one.
@@ -97,6 +99,7 @@ impl Default for Settings {
             block_cache_size: ByteSize::mib(64),
             lock_cache_ranges: 16_384,
             scan_grants: 24,
+            view_names: 4096,
             inline_data_limit: ByteSize::kib(4),
             log_tree_limit: ByteSize::mib(64),
 
@@ -152,6 +155,7 @@ impl Settings {
             leaf_delta_edits: 0..=64,
             lock_cache_ranges: 16..=1 << 24,
             scan_grants: 1..=1_000_000_000,
+            view_names: 1..=4096,
             scrub_rate: kib(0)..=gib(64),
             scrub_interval: millis(10)..=365 * 24 * hour,
             repair_rate: kib(64)..=gib(64),

@@ -127,7 +127,15 @@ impl Workload {
             [build_range(random.random_range(1..=self.tree_count), random.random_range(0..FILES_PER_TREE))]
         }));
         let ((), duration) = measure_time(|| {
-            ranges.iter().for_each(|range| assert!(!self.state.build_view(range).log_roots.is_empty()))
+            ranges.iter().for_each(|range| {
+                assert!(
+                    !self
+                        .state
+                        .build_view(range, logmerge_runtime::Settings::default().view_names)
+                        .log_roots
+                        .is_empty()
+                )
+            })
         });
         duration / VIEW_COUNT
     }

@@ -43,6 +43,7 @@ pub(crate) fn generate_options(seed: u64, random: &mut Random) -> ClusterOptions
         backlog_hard_trees,
         raft_log_size: choose_size(random, &[4 << 10, 32 << 10, 64 << 20]),
         scan_grants: choose_value(random, &[1, 24]),
+        view_names: choose_value(random, &[2, 4096]),
         ..Settings::default()
     };
     settings.validate().expect("each choice is in its range");

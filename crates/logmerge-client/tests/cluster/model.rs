@@ -259,6 +259,7 @@ async fn compare_with_model(seed: u64, has_faults: bool) {
         item_cache_size: ByteSize(choose(&[0, 8 << 10, 1 << 20])),
         block_cache_size: ByteSize(choose(&[0, 1 << 20])),
         lock_cache_ranges: choose(&[0, 1000]) as usize,
+        view_names: choose(&[2, 4096]) as usize,
         direct_session_limit: 0,
         relay_sessions: seed % 4 == 3,
         inline_data_limit: ByteSize(30),

@@ -1,7 +1,6 @@
 //! Reads through views.
 
 use logmerge_format::{CHUNK_BYTES, KeyKind, KeyRange};
-use logmerge_rpc::messages::MAX_VIEW_NAMES;
 use logmerge_runtime::ByteSize;
 use tokio::time::timeout;
 
@@ -56,7 +55,7 @@ async fn view_whose_blocks_are_freed_is_replaced() {
 
 #[tokio::test(start_paused = true)]
 async fn lookup_reads_only_the_newest_tree_that_holds_its_name() {
-    for names_per_tree in [1, MAX_VIEW_NAMES / 20] {
+    for names_per_tree in [1, Settings::default().view_names / 20] {
         let (cluster, [writer, reader]) = start_cluster(Settings::default()).await;
         cluster.set_merge_paused(true).await;
         for tree_index in 0..40 {

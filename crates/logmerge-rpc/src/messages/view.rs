@@ -3,9 +3,6 @@
 use logmerge_format::{InodeNumber, InodeRun, Item, NameFingerprint, NodeRef, Sequence};
 use serde::{Deserialize, Serialize};
 
-/// A view lists at most this many names of one directory.
-pub const MAX_VIEW_NAMES: usize = 4096;
-
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct View {
     /// The Raft index of the snapshot.
@@ -33,7 +30,7 @@ pub struct LogSource {
 pub enum DirectorySources {
     /// Sorted by fingerprint. For a range of one name, only that name's fingerprint is listed.
     Names(Vec<(NameFingerprint, LogSource)>),
-    /// The directory has more than [`MAX_VIEW_NAMES`] unmerged names; these are the indexes of all its trees.
+    /// The directory has more than `view_names` unmerged names; these are the indexes of all its trees.
     /// A scan reads them all. A lookup asks for a view of its one name instead.
     Trees(Vec<u32>),
 }

@@ -70,11 +70,11 @@ pub(super) async fn serve_stream(
 
 /// Adds what a grant needs from the replicated state. Every commit of the ranges' previous holders was applied
 /// before their releases arrived, so any later snapshot is valid.
-fn complete_grant(grant: &mut Grant, state: &ClusterState) {
+fn complete_grant(grant: &mut Grant, state: &ClusterState, max_name_count: usize) {
     let times =
         grant.unlocked_times.iter().map(|directory| KeyRange::for_kind(*directory, KeyKind::DirectoryTime));
     let ranges: Vec<_> = grant.locks.iter().map(|(range, _)| range.clone()).chain(times).collect();
-    grant.view = state.build_view(&ranges);
+    grant.view = state.build_view(&ranges, max_name_count);
     grant.max_sequence = state.max_sequence();
     grant.time = grant.time.max(state.max_time());
 }
@@ -220,8 +220,9 @@ impl<'a> Stream<'a> {
             let sizes = &self.context.state.lock().sizes;
             grant.watched_elsewhere = sizes.filter_watched(self.id.client_id, &grant.open_elsewhere);
         }
-        let build_message = |state: &ClusterState| {
-            complete_grant(&mut grant, state);
+        let max_name_count = self.context.environment.settings.view_names;
+        let build_message = move |state: &ClusterState| {
+            complete_grant(&mut grant, state, max_name_count);
             ServerMessage::Grant(grant)
         };
         let message = self.context.leadership.read_async(build_message).await;
@@ -333,7 +334,9 @@ impl<'a> Stream<'a> {
                 });
             }
             ClientMessage::GetView { request_id, range } => {
-                let view = Box::new(context.leadership.read_async(|state| state.build_view(&[range])).await);
+                let max_name_count = context.environment.settings.view_names;
+                let build_view = move |state: &ClusterState| state.build_view(&[range], max_name_count);
+                let view = Box::new(context.leadership.read_async(build_view).await);
                 self.sender.send(&ServerMessage::View { request_id, view })?;
             }
             ClientMessage::RequestCredit { kind, required_bytes, desired_bytes } => {

@@ -191,12 +191,12 @@ impl ClusterState {
         PlacementPlanner::new(&self.placement, required_capacity_bytes)
     }
 
-    /// Returns the view of the lock ranges `ranges`, which may overlap.
-    pub fn build_view(&self, ranges: &[KeyRange]) -> View {
+    /// Returns the view of the lock ranges `ranges`, which may overlap. It lists at most `max_name_count` names of a directory.
+    pub fn build_view(&self, ranges: &[KeyRange], max_name_count: usize) -> View {
         View {
             applied_index: self.applied_index,
             main_root: self.main_root,
-            ..self.log_index.build_view(ranges, |tree_id| self.trees.by_id[&tree_id].root)
+            ..self.log_index.build_view(ranges, max_name_count, |tree_id| self.trees.by_id[&tree_id].root)
         }
     }
 }

@@ -3,13 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use logmerge_format::{IndexUnit, InodeGroup, InodeRun, KeyKind, KeyRange, NodeRef, SegmentId};
-use logmerge_rpc::messages::{DirectorySources, LogSource, MAX_VIEW_NAMES, View};
+use logmerge_rpc::messages::{DirectorySources, LogSource, View};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
-use super::view::MAX_SCANNED_NAMES;
+use super::view::SCANNED_NAMES_FACTOR;
 use super::*;
 use crate::state::tests::{build_root, copy_through_snapshot};
+
+const MAX_VIEW_NAMES: usize = 4096;
 
 /// The highest sequence of each unit in each tree.
 type Sources = BTreeMap<(IndexUnit, u64), Sequence>;
@@ -53,7 +55,7 @@ impl Fixture {
 
     /// The segment id of each root is its tree id.
     fn build_view(&self, ranges: &[KeyRange]) -> View {
-        self.index.build_view(ranges, |tree_id| build_root(SegmentId(tree_id.0), 0))
+        self.index.build_view(ranges, MAX_VIEW_NAMES, |tree_id| build_root(SegmentId(tree_id.0), 0))
     }
 
     fn check_view(&self, ranges: &[KeyRange]) {
@@ -297,7 +299,10 @@ fn group_view_lists_a_bounded_number_of_names_and_every_directory() {
     let view = fixture.build_view(&[KeyRange::for_group(InodeGroup(0))]);
     let by_tree_count =
         view.directories.iter().filter(|(_, sources)| *sources == DirectorySources::Trees(vec![0])).count();
-    assert_eq!((view.directories.len(), by_tree_count), (100, 100 - MAX_SCANNED_NAMES / 1000));
+    assert_eq!(
+        (view.directories.len(), by_tree_count),
+        (100, 100 - SCANNED_NAMES_FACTOR * MAX_VIEW_NAMES / 1000)
+    );
 }
 
 #[test]

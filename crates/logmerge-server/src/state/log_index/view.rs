@@ -3,15 +3,15 @@
 use logmerge_format::{
     InodeNumber, InodeRun, Key, KeyKind, KeyRange, NameFingerprint, NodeRef, TreeId, compute_fingerprint,
 };
-use logmerge_rpc::messages::{DirectorySources, LogSource, MAX_VIEW_NAMES, View};
+use logmerge_rpc::messages::{DirectorySources, LogSource, View};
 use logmerge_runtime::HashMap;
 
 use super::table::Row;
 use super::{DIRECTORIES, INODES, LogIndex, NAMES};
 
-/// The number of name rows, dead ones included, that one view scans for whole directories. The remaining
-/// directories are listed by their trees.
-pub(super) const MAX_SCANNED_NAMES: usize = 8 * MAX_VIEW_NAMES;
+/// The number of name rows, dead ones included, that one view scans for whole directories, as a multiple of
+/// `max_name_count`. The remaining directories are listed by their trees.
+pub(super) const SCANNED_NAMES_FACTOR: usize = 8;
 
 /// The first and last of consecutive inode numbers.
 type InodeSpan = (u64, u64);
@@ -96,9 +96,9 @@ impl<F: Fn(TreeId) -> NodeRef> ViewBuilder<'_, F> {
         }
     }
 
-    fn add_directories(&mut self, spans: &[InodeSpan]) {
+    fn add_directories(&mut self, spans: &[InodeSpan], max_name_count: usize) {
         let index = self.index;
-        let mut remaining_name_count = MAX_SCANNED_NAMES;
+        let mut remaining_name_count = SCANNED_NAMES_FACTOR * max_name_count;
         let mut name_rows = Vec::new();
         let directory_rows: Vec<Row> = index.scan_live_rows(DIRECTORIES, spans).collect();
         for tree_rows in directory_rows.chunk_by(|row, next_row| row.inode == next_row.inode) {
@@ -111,7 +111,7 @@ impl<F: Fn(TreeId) -> NodeRef> ViewBuilder<'_, F> {
                     .all(|row| {
                         name_rows.extend(index.is_live(&row).then_some(row));
                         remaining_name_count -= 1;
-                        remaining_name_count > 0 && name_rows.len() <= MAX_VIEW_NAMES
+                        remaining_name_count > 0 && name_rows.len() <= max_name_count
                     });
             let sources = if is_complete {
                 self.add_name_sources(name_rows.iter().copied())
@@ -173,7 +173,12 @@ impl LogIndex {
     }
 
     /// Returns the log trees' part of the view of the lock ranges `ranges`, which may overlap.
-    pub fn build_view(&self, ranges: &[KeyRange], get_root: impl Fn(TreeId) -> NodeRef) -> View {
+    pub fn build_view(
+        &self,
+        ranges: &[KeyRange],
+        max_name_count: usize,
+        get_root: impl Fn(TreeId) -> NodeRef,
+    ) -> View {
         let (mut inode_spans, mut directory_spans, mut time_spans) = (Vec::new(), Vec::new(), Vec::new());
         let mut single_names = Vec::new();
         for range in ranges {
@@ -190,7 +195,7 @@ impl LogIndex {
         let mut builder =
             ViewBuilder { index: self, get_root, root_indexes: HashMap::default(), view: View::default() };
         builder.add_inodes(&merge_overlapping_spans(inode_spans));
-        builder.add_directories(&merge_overlapping_spans(directory_spans));
+        builder.add_directories(&merge_overlapping_spans(directory_spans), max_name_count);
         builder.add_single_names(single_names);
         builder.add_directory_times(&merge_overlapping_spans(time_spans));
         builder.view

@@ -36,7 +36,7 @@ fn commit_and_view_costs_are_logarithmic_up_to_100_000_trees_and_the_backlog_ret
         (1..=CUT_COUNT).map(|cut_number| commit_trees(&mut state, cut_number)).collect();
     assert_eq!(state.get_backlog_status().trees, CLIENT_COUNT * CUT_COUNT);
     assert!(commit_bytes.iter().all(|&bytes| bytes < 2 * commit_bytes[4]), "commit_bytes={commit_bytes:?}");
-    let view = state.build_view(&[KeyRange::for_key(create_shared_name(80, ClientId(7)))]);
+    let view = state.build_view(&[KeyRange::for_key(create_shared_name(80, ClientId(7)))], 1);
     assert_eq!(view.log_roots.len(), 1);
 
     state.retire_cuts(CUT_COUNT);

@@ -43,7 +43,7 @@ fn assert_deduplicated(state: &mut ClusterState, record: Box<CommitRecord>, expe
 }
 
 fn list_view_roots(state: &ClusterState) -> Vec<NodeRef> {
-    state.build_view(&[KeyRange::for_attributes(InodeNumber::ROOT)]).log_roots
+    state.build_view(&[KeyRange::for_attributes(InodeNumber::ROOT)], 1).log_roots
 }
 
 #[test]
