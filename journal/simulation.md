@@ -91,3 +91,12 @@ At 3d4ab72 the disks of all three replicas of one block failed at once. A store 
 client does not retry a block that is corrupt everywhere, so the read returned `EIO`. The same answer made the stores report the block as lost, which
 fails `merge wait`. A store now answers `Unreadable`, and readers and peers treat that like a store that is down. The cost: a reader of a block
 whose sectors are permanently unreadable on every replica waits until those disks are replaced.
+
+## Coverage by counters
+
+The runner now sums every counter of every process. A profile showed no cheap speed-up: the largest entry was the allocator, at 5%.
+
+| Gap | Evidence | Change |
+|---|---|---|
+| Streams seldom broke during a commit, which seed 7929 needed | 17 streams and 31 early releases a seed | `RepeatedResets`, and saturated clients in one seed of eight. With both forced, 85 streams and 117 early releases a seed |
+| No view listed a directory by its trees, so names were never loaded by prefix | The client's model test made 2,430 prefix requests and no such load; the limit was a constant 4,096 names | The setting `view_names`, which is 2 in half of the seeds. The model test's default seeds make 85 such loads |
