@@ -76,6 +76,7 @@ impl<S: StateMachine> RequestHandler<'_, S> {
         let raft = &node.raft;
         Ok(match request {
             RaftRequest::Append(request) => {
+                *self.shared.last_append_time.lock() = tokio::time::Instant::now();
                 Response::Append(raft.append_entries(request).await?.map_err(Into::into))
             }
             RaftRequest::PreVote(request) => Response::Vote(raft.pre_vote(request).await?),

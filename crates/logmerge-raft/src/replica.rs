@@ -62,6 +62,8 @@ pub(crate) struct Shared<S: StateMachine> {
     incarnation: Mutex<Option<Arc<Incarnation<S>>>>,
     leadership: Mutex<Option<Leadership<S>>>,
     leadership_started: Notify,
+    /// When an entry or a heartbeat last arrived.
+    pub last_append_time: Mutex<Instant>,
     /// The server indexes that the operator has declared lost, and when that declaration expires.
     lost_servers: Mutex<(Vec<u32>, Instant)>,
     failure: SetOnce<ReplicaError>,
@@ -242,6 +244,7 @@ impl<S: StateMachine> Replica<S> {
             incarnation: Mutex::new(None),
             leadership: Mutex::new(None),
             leadership_started: Notify::new(),
+            last_append_time: Mutex::new(Instant::now()),
             lost_servers: Mutex::new((Vec::new(), Instant::now())),
             failure: SetOnce::new(),
             stop_requested: CancellationToken::new(),
@@ -272,6 +275,11 @@ impl<S: StateMachine> Replica<S> {
     pub fn get_leader_hint(&self) -> Option<u32> {
         let metrics = self.0.shared.get_incarnation()?.get_node()?.raft.metrics();
         metrics.borrow_watched().current_leader.map(|id| id.server_index)
+    }
+
+    /// Whether no leader has sent this server an entry or a heartbeat for a leader lease.
+    pub fn is_leader_silent(&self) -> bool {
+        self.0.shared.last_append_time.lock().elapsed() > self.0.shared.peers.timeouts.leader_lease
     }
 
     /// Returns the current term of this server as leader, or waits for the next one. Cancel-safe.

@@ -147,6 +147,22 @@ async fn clients_of_an_isolated_relay_reconnect_without_a_fence() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn clients_leave_a_relay_that_is_cut_off_only_from_the_servers() {
+    let (cluster, clients) =
+        start_cluster::<12>(Settings { direct_session_limit: 0, ..Settings::default() }).await;
+    let leader = cluster.wait_for_leader().await;
+    let relay = (0..3).map(NodeId::Server).find(|node| *node != leader).unwrap();
+    for server in (0..3).map(NodeId::Server).filter(|node| *node != relay) {
+        cluster.network().partition_hosts(&relay.to_host(), &server.to_host());
+    }
+    let writes = clients
+        .iter()
+        .enumerate()
+        .map(async |(index, client)| put_item(client, &create_name(index), "value").await);
+    timeout(Settings::default().lease / 5, futures::future::join_all(writes)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn relayed_clients_commit_as_soon_as_a_silent_leader_is_replaced() {
     let (cluster, clients) =
         start_cluster::<12>(Settings { direct_session_limit: 0, ..Settings::default() }).await;
