@@ -51,9 +51,27 @@ can use about four cores on `churn`, and one on `shared-directory`. Splitting a 
 
 A thread that is preempted with a partition locked stops the others. On a host with a load average of 400, waits were half of the time in the table.
 
+## Result
+
+The same series, against a build that also has pipelined commits, 10% fewer messages per file and the changes below. Only the first pair of runs had a quiet host.
+
+| | One lock thread (be1e1ba) | 2b58730 |
+|---|---|---|
+| Wait of the virtual processors for the host's, s | 0.4, 83, 157 | 0.3, 240, 201 |
+| At 30,000 files/s: first lookup p50, ms | 19.8, 21.2, 36.7 | 12.5, 30.4, 30.1 |
+| p99, ms | 71, 93, 71 | 23, 75, 67 |
+| Cores for sessions and locks | 1.32, 1.29, 1.36 | 1.78, 1.84, 1.84 |
+| Peak, files/s | 50,200, 39,500, 43,500 | 55,800, 37,300, 41,400 |
+| At the peak: the lock thread; the mean session thread | 93%, 75%, 76% | 44%, 33%, 36% |
+| Wait for partitions at the peak, s/s | | 0.20, 0.37, 0.27 |
+
+**Three times the capacity was not shown.** At the quiet peak the other 24 cores were 94% busy, so the load generator was the limit. The leader handled 70,000 messages a second with its
+session threads and the thread that applies commands about half busy, which suggests about twice the old capacity. The price is a third more CPU for sessions and locks.
+
 ## Other changes
 
 - A follower relayed on one thread, which saturated with three servers. It now has one thread and connection for each of its share of `session_threads`.
+- A relay that was cut off only from the servers kept sending heartbeats, and one of its clients was once fenced. It now stops them when Raft hears no leader.
 - openraft follows each entry with an empty request that raises the commit index, so seven servers exchanged 24 packets per entry. The next entry now replaces that request.
 
 The batching intervals and the relay hop are unchanged. Halving `relay_packet_interval` should save 0.5 ms per round trip to the leader, for 12,000 more packets a second.
