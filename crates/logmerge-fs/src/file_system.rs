@@ -59,10 +59,10 @@ pub struct Caller {
 #[async_trait]
 pub trait Kernel: Send + Sync {
     /// Writes back and drops the pages of `inodes`. Their locks are released when this returns.
-    async fn invalidate_pages(&self, inodes: Vec<InodeNumber>);
+    async fn invalidate_pages(self: Arc<Self>, inodes: Vec<InodeNumber>);
 
     /// Writes back and drops the pages of `bytes` that were read before the call.
-    async fn invalidate_range(&self, inode: InodeNumber, bytes: std::ops::Range<u64>);
+    async fn invalidate_range(self: Arc<Self>, inode: InodeNumber, bytes: std::ops::Range<u64>);
 
     /// Another client has extended a file that is [watched](crate::File::watch_size). Called under the client's mutex.
     fn raise_size(self: Arc<Self>, inode: InodeNumber, size_bytes: u64) -> crate::SizeRaise;

@@ -10,9 +10,16 @@ use crate::dispatch::MountState;
 
 #[async_trait]
 impl Kernel for MountState {
-    async fn invalidate_pages(&self, inodes: Vec<InodeNumber>) {
+    async fn invalidate_pages(self: Arc<Self>, inodes: Vec<InodeNumber>) {
         for inode in inodes {
-            self.page_cache.clone().invalidate_inode(inode).await;
+            let invalidation = async {
+                self.page_cache.run_passes(inode).await;
+                // Otherwise the lease has ended, and the barrier's requests would wait.
+                if self.file_system.has_pending_revocation(inode) {
+                    self.wait_for_tlb_flushes(inode, 0).await;
+                }
+            };
+            self.page_cache.clone().delay_fills_during(inode, invalidation).await;
         }
     }
 
@@ -25,10 +32,11 @@ impl Kernel for MountState {
         })
     }
 
-    async fn invalidate_range(&self, inode: InodeNumber, bytes: Range<u64>) {
+    async fn invalidate_range(self: Arc<Self>, inode: InodeNumber, bytes: Range<u64>) {
         // Leaves the FUSE thread, whose scheduling policy a new thread would inherit.
         tokio::task::yield_now().await;
         self.page_cache.run_pass(inode, bytes.start, bytes.end - bytes.start).await;
+        self.wait_for_tlb_flushes(inode, bytes.start).await;
     }
 
     async fn deliver_closes(&self, has_closed_descriptor: bool) {

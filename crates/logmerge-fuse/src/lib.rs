@@ -29,6 +29,7 @@ mod request_barrier;
 mod requests;
 mod resolved_names;
 mod stale;
+mod tlb_barrier;
 mod watchdog;
 mod working_directories;
 mod writebacks;

@@ -114,7 +114,12 @@ impl Context {
     pub async fn protect_link_count(&self, mut attributes: Attributes, is_discardable: bool) -> Attributes {
         let MountState { pending_removals, own_threads, metadata_cache, .. } = &*self.state;
         let is_pending = pending_removals.0.read().contains_key(&attributes.inode);
-        if is_discardable
+        if own_threads
+            .get_use(self.thread_id())
+            .is_some_and(|usage| usage.inode == attributes.inode && !usage.is_refresh)
+        {
+            metadata_cache.invalidate_attributes(&Key::for_inode(attributes.inode));
+        } else if is_discardable
             && (is_pending || self.state.may_reply_drop_pages(attributes.inode))
             && !own_threads.contains(self.thread_id())
         {
@@ -132,7 +137,7 @@ impl Context {
     /// Frequent invalidations would make the kernel discard every reply to a refresh of the count, size or permissions.
     async fn wait_for_own_threads(&self, inode: InodeNumber) {
         let deadline = Instant::now() + MAX_INVALIDATION_DELAY;
-        while self.state.own_threads.uses_inode(inode) && Instant::now() < deadline {
+        while self.state.own_threads.is_refreshing(inode) && Instant::now() < deadline {
             // No revocation may wait for this request's offered items.
             self.state.metadata_cache.confirm_reply(self.thread_id());
             tokio::time::sleep(POLL_INTERVAL).await;

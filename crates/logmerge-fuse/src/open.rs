@@ -12,7 +12,7 @@ use logmerge_fs::{
 use rustix::thread::CapabilitySet;
 
 use crate::dispatch::Context;
-use crate::kernel_size::{SizeHandle, UNBOUNDED_BYTES};
+use crate::kernel_size::{IDLE_PERIODS_PER_LEASE, SizeHandle, UNBOUNDED_BYTES};
 use crate::metadata_cache::EncodedReply;
 use crate::page_cache::MappableHandle;
 use crate::process::{ThreadStatus, wait_until_exiting};
@@ -149,6 +149,10 @@ impl Context {
     pub async fn invalidate_open_files(self) {
         self.state.is_closing.store(true, Ordering::SeqCst);
         let inodes = self.state.files.filter_map(|open_file| Some(open_file.file.inode()));
+        if !inodes.is_empty() {
+            // Lets the caller of an answered `lseek` read the size.
+            tokio::time::sleep(self.file_system.environment().settings.lease / IDLE_PERIODS_PER_LEASE).await;
+        }
         for inode in logmerge_runtime::HashSet::from_iter(inodes) {
             self.state.page_cache.clone().invalidate_inode(inode).await;
             self.state.sizes.apply_announcement(inode, UNBOUNDED_BYTES).await;
@@ -156,6 +160,10 @@ impl Context {
     }
 
     pub async fn open_file(&self, inode: InodeNumber, flags: OpenFlags) -> Result<OpenReply> {
+        // `tlb_barrier` needs no valid handle, and its `open` and `mmap` must drop no page.
+        if self.state.own_threads.contains(self.thread_id()) {
+            return Ok((FileHandle(0), FopenFlags::FOPEN_KEEP_CACHE));
+        }
         let file = self.file_system.open(inode).await?;
         // A `chown` since the lookup has not notified this node.
         self.refresh_permissions(&self.file_system.get_attributes(inode).await?, true).await;
@@ -272,7 +280,7 @@ impl Context {
                     return Err(Error::from_errno(libc::ENOTCONN));
                 }
                 let phase = self.state.watchdog.get_phase();
-                self.state.sizes.record_request(self.thread_id(), file.inode());
+                self.state.sizes.record_fill(self.thread_id(), file.inode(), offset + length as u64);
                 let mode =
                     self.state.page_cache.prepare_read(file.inode(), offset..offset + length as u64).await;
                 let slices = self.read_pages(&file, offset, length, mode).await?;

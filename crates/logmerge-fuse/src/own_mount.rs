@@ -33,17 +33,29 @@ pub const ALIAS_DIRECTORY: InodeNumber = InodeNumber(2);
 const ALIAS_DIRECTORY_NAME: &[u8] = &[b'@'; MAX_NAME_BYTES + 1];
 const ALIAS_DIRECTORY_TTL: Duration = Duration::from_secs(u32::MAX as u64);
 
-/// The threads in [`MountState::with_kernel_inode`], each with the inode that its alias names.
+#[derive(Clone, Copy)]
+pub struct InodeUse {
+    /// The inode that the thread's alias names.
+    pub inode: InodeNumber,
+    /// Whether the kernel is to apply the attributes in the replies to the thread.
+    pub is_refresh: bool,
+}
+
+/// The threads in [`MountState::use_kernel_inode`].
 #[derive(Default)]
-pub struct OwnThreads(RwLock<HashMap<u32, Option<InodeNumber>>>);
+pub struct OwnThreads(RwLock<HashMap<u32, Option<InodeUse>>>);
 
 impl OwnThreads {
     pub fn contains(&self, thread_id: u32) -> bool {
         self.0.read().contains_key(&thread_id)
     }
 
-    pub fn uses_inode(&self, inode: InodeNumber) -> bool {
-        self.0.read().values().any(|used_inode| *used_inode == Some(inode))
+    pub fn get_use(&self, thread_id: u32) -> Option<InodeUse> {
+        *self.0.read().get(&thread_id)?
+    }
+
+    pub fn is_refreshing(&self, inode: InodeNumber) -> bool {
+        self.0.read().values().flatten().any(|usage| usage.inode == inode && usage.is_refresh)
     }
 }
 
@@ -122,8 +134,17 @@ impl MountState {
         caller_id: u32,
         use_inode: impl FnOnce(BorrowedFd<'_>) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
+        self.use_kernel_inode(InodeUse { inode, is_refresh: true }, caller_id, use_inode).await
+    }
+
+    pub async fn use_kernel_inode<T: Send + 'static>(
+        self: &Arc<Self>,
+        usage @ InodeUse { inode, .. }: InodeUse,
+        caller_id: u32,
+        use_inode: impl FnOnce(BorrowedFd<'_>) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
         let run_thread = move |state: &Self, thread_id| {
-            state.own_threads.0.write().insert(thread_id, Some(inode));
+            state.own_threads.0.write().insert(thread_id, Some(usage));
             let result = state
                 .open_inode(inode, thread_id, caller_id)
                 .and_then(|descriptor| use_inode(descriptor.as_fd()));
@@ -201,7 +222,7 @@ impl Context {
     pub async fn lookup_cached_entry(&self, parent: InodeNumber, name: &OsStr) -> Result<Attributes> {
         let (locations, is_alias) = (&self.state.directory_locations, parent == ALIAS_DIRECTORY);
         let inode = match is_alias {
-            true => self.state.own_threads.0.read().get(&self.thread_id()).copied().flatten(),
+            true => self.state.own_threads.get_use(self.thread_id()).map(|usage| usage.inode),
             false => locations.get_directory(parent, name),
         };
         let attributes = self.get_attributes(inode.ok_or(Error::from_errno(libc::ENOENT))?).await?;

@@ -235,7 +235,20 @@ impl KernelPageCache {
     }
 
     pub async fn invalidate_inode(self: Arc<Self>, inode: InodeNumber) {
+        self.clone().delay_fills_during(inode, self.run_passes(inode)).await
+    }
+
+    /// `invalidation` must call [`Self::run_passes`].
+    pub async fn delay_fills_during(self: Arc<Self>, inode: InodeNumber, invalidation: impl Future) {
         self.update_pages(inode, |pages| pages.invalidation_count += 1);
+        invalidation.await;
+        tokio::spawn(async move {
+            sleep(self.fill_delay).await;
+            self.update_pages(inode, |pages| pages.invalidation_count -= 1);
+        });
+    }
+
+    pub async fn run_passes(&self, inode: InodeNumber) {
         loop {
             let before = self.update_pages(inode, |pages| {
                 pages.started_pass_count += 1;
@@ -253,9 +266,5 @@ impl KernelPageCache {
             self.update_pages(inode, |pages| pages.repeated_pass_count += 1);
         }
         self.update_pages(inode, |pages| (pages.fill_fence_count, pages.repeated_pass_count) = (None, 0));
-        tokio::spawn(async move {
-            sleep(self.fill_delay).await;
-            self.update_pages(inode, |pages| pages.invalidation_count -= 1);
-        });
     }
 }

@@ -60,7 +60,7 @@ impl Context {
                 .lock_table()
                 .open_inodes
                 .get(&inode)
-                .is_some_and(|open| open.has_read_pages || open.announcement_count > 0)
+                .is_some_and(|open| open.fill_end_offset > 0 || open.announcement_count > 0)
         };
         sizes.lock_table().record_request(thread_id, inode);
         if (is_truncation || sizes.lock_table().get_bounds(inode).max_bytes > attributes.size_bytes)

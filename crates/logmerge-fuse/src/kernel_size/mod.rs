@@ -228,11 +228,18 @@ impl KernelSizes {
             .is_some_and(|open| open.slot_index.is_some() && open.bounds.has_new_mtime)
     }
 
-    /// Called at the start of a READ that fills pages.
-    pub fn record_request(&self, thread_id: u32, inode: InodeNumber) {
+    /// Called at the start of a READ or WRITE that fills pages up to `end_offset`.
+    pub fn record_fill(&self, thread_id: u32, inode: InodeNumber, end_offset: u64) {
         let mut table = self.lock_table();
         table.record_request(thread_id, inode);
-        table.get_open_inode(inode).has_read_pages = true;
+        let fill_end_offset = &mut table.get_open_inode(inode).fill_end_offset;
+        *fill_end_offset =
+            end_offset.next_multiple_of(rustix::param::page_size() as u64).max(*fill_end_offset);
+    }
+
+    /// Whether a page at or after `offset` has been filled since `inode` was opened.
+    pub fn has_filled_pages(&self, inode: InodeNumber, offset: u64) -> bool {
+        self.lock_table().open_inodes.get(&inode).is_some_and(|open| offset < open.fill_end_offset)
     }
 
     /// Starts the raise that another node's extension of the file waits for.

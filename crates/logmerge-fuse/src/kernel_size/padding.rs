@@ -90,7 +90,7 @@ impl Context {
                 return Ok(slices);
             }
             included_ranges.extend(ranges);
-            sizes.record_request(self.thread_id(), inode);
+            sizes.record_fill(self.thread_id(), inode, end_offset);
         }
     }
 }

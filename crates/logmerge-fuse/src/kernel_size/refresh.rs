@@ -104,6 +104,9 @@ impl Context {
                 self.state.metadata_cache.confirm_reply(self.thread_id());
             }
             self.lower_size(file, size_bytes).await?;
+            if self.state.is_closing.load(Ordering::SeqCst) {
+                return Err(Error::from_errno(libc::ENOTCONN));
+            }
             if sizes.watchdog.get_phase() == phase {
                 return Ok(phase);
             }
@@ -160,12 +163,15 @@ impl Context {
             };
             sizes.wait_until(start_attempt).await;
             sizes.wait_for_replies(|reply| reply.inode == inode).await;
-            let kernel_bytes = self.read_updated_size(inode, &lock).await.unwrap_or_else(|error| {
-                // The mount is detached. The reply to the current request still lowers the size, unless it is discarded.
+            let kernel_bytes = self.read_updated_size(inode, &lock).await.or_else(|error| {
                 tracing::warn!(%inode, %error, "size refresh failed");
+                if sizes.may_be_unbounded(inode) {
+                    return Err(Error::from_errno(libc::ENOTCONN));
+                }
+                // No path reaches the inode. The reply to the current request still lowers the size, unless it is discarded.
                 sizes.lock_table().get_bounds(inode).has_new_mtime = false;
-                0
-            });
+                Ok(0)
+            })?;
             size_bytes = file.get_size().await?;
             let mut table = sizes.lock_table();
             let bounds = table.get_bounds(inode);

@@ -162,6 +162,7 @@ impl Context {
         if let Some(retention) = sizes.caller_retentions.by_inode.lock().get_mut(&inode) {
             (retention.request_id, retention.is_answered) = (self.request_id, false);
         }
+        sizes.record_fill(self.thread_id(), inode, end_offset);
         // The kernel divides a write at page boundaries, and reads no page past its size.
         let may_wait_for_page = end_offset.is_multiple_of(rustix::param::page_size() as u64)
             && end_offset < sizes.get_max_bytes(inode);

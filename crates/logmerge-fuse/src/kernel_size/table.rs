@@ -79,7 +79,8 @@ pub struct OpenInode {
     pub idle_start_time: Option<Instant>,
     pub is_refreshing: bool,
     pub has_queued_setattr: bool,
-    pub has_read_pages: bool,
+    /// The end of the last page that a READ or WRITE has filled.
+    pub fill_end_offset: u64,
 }
 
 /// The size of `inode` must not change until the caller has processed this reply.

@@ -1,5 +1,6 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use memmap2::{MmapOptions, MmapRaw};
@@ -119,6 +120,40 @@ fn stat_open_and_read_after_a_write_drop_no_mapped_page() {
             let mut entry = [0; 8];
             page_map.read_exact_at(&mut entry, mapping.0.as_ptr() as u64 / 4096 * 8).unwrap();
             assert_eq!(u64::from_ne_bytes(entry) >> 63, 1, "the page is not present (round={round})");
+        }
+    });
+}
+
+/// With direct I/O, each `mmap` unmaps the file's pages without a request, and flushes TLBs after the last.
+#[test]
+fn mapping_shows_a_write_that_races_another_mmap() {
+    const FILE_BYTES: usize = 32 << 20;
+    run_in_each_kernel_mode("", |_, [mount, ..]| {
+        let file = open_read_write(mount.join("file"));
+        file.set_len(FILE_BYTES as u64).unwrap();
+        let mapping = Mapping::new_read_only(&file, FILE_BYTES);
+        for round in 1..=get_round_count(100) {
+            (0..FILE_BYTES).step_by(4096).for_each(|offset| _ = mapping.read_byte(offset));
+            let step = AtomicUsize::new(0);
+            // The threads spin, since a context switch could flush the TLB.
+            run_threads(3, |index| {
+                let wait_for_step = |expected| {
+                    while step.load(Ordering::SeqCst) < expected {
+                        mapping.read_byte(0);
+                    }
+                };
+                wait_for_step(index);
+                step.fetch_add(1, Ordering::SeqCst);
+                match index {
+                    0 => wait_for_step(4),
+                    1 => return drop(Mapping::new_read_only(&file, 1)),
+                    _ => file
+                        .write_all_at(&[round as u8], 0)
+                        .map(|()| step.store(4, Ordering::SeqCst))
+                        .unwrap(),
+                }
+                assert_eq!(mapping.read_byte(0), round as u8, "round={round}");
+            });
         }
     });
 }

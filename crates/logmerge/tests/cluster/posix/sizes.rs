@@ -468,3 +468,19 @@ fn position_of_continuous_appends_recovers_from_a_remote_truncation() {
         }
     });
 }
+
+#[test]
+fn seek_to_the_end_during_the_termination_of_its_mount_is_exact_or_fails() {
+    run_in_each_kernel_mode("", |cluster, [first, second, _]| {
+        let names = (0..40).map(|index| index.to_string());
+        names.clone().for_each(|name| fs::write(second.join(name), [1; 100]).unwrap());
+        let files = Vec::from_iter(names.map(|name| File::open(first.join(name)).unwrap()));
+        super::run_threads(4, |index| {
+            if index == 3 {
+                return cluster.send_signal("mount-0", rustix::process::Signal::TERM);
+            }
+            let get_size = |mut file: &File| file.seek(SeekFrom::End(0)).ok();
+            while files.iter().filter_map(get_size).inspect(|size| assert_eq!(*size, 100)).count() > 0 {}
+        });
+    });
+}
