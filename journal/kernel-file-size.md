@@ -73,8 +73,7 @@ that page, and `sendfile` returned its padding in 35 of 8,232 calls.
 | Make the reply wait for the write | Rejected from the source: the write waits for a locked page, whose READ may wait for a refresh, which needs a GETATTR reply |
 | **The request that has the new size drops the page first** | Kept. It cannot drop a locked page, so a short READ registers its reply, which the drop waits for, and then reads again if a running write has changed its padding |
 
-Then 0 of 96,861 calls had zeros, and in legacy mode 0 of 151,552 calls of `read` and `sendfile`. Open: this workload had a call of over 2 s before the change, and has
-some in 5 of those 24 runs of 12 s. The cause was not investigated.
+Then 0 of 96,861 calls had zeros, and in legacy mode 0 of 151,552 calls of `read` and `sendfile`.
 
 ## Wait cycles
 
@@ -87,11 +86,55 @@ cycles, each ended by a timeout of an eighth or a quarter of the lease.
 | An unsent LOOKUP reply with a TTL | Its refresh, which needed the exclusive lock | Such a reply gets no TTL |
 | A SETATTR caller, since a sleep within FUSE counted as its truncation | A page or inode lock in its next call, on another mount of the host | A sleep that outlasts an invalidation of the file is not its truncation |
 
-Then none of 1,580 calls took over 1 s. Open: about 1% of rounds still wait 0.5 s for the exclusive lock, when both nodes request it. The wait matches the
-leader's `stall_timeout`, and its cause was not found.
+Then none of 1,580 calls took over 1 s. About 1% of rounds still waited 0.5 s, the leader's `stall_timeout`, and some took over 2 s. Six threads on two mounts then ran
+random calls, and their kernel stacks were read in each round that exceeded 0.45 s.
 
-Also open, in legacy mode: with `pwrite` past the end during remote truncations, about half of the 15 s runs have a stall of over 2 s, and the mount logs "the kernel
-keeps an outdated size". Inferred: the write sets `FUSE_I_SIZE_UNSTABLE` and waits for a page whose READ waits for a refresh. No call failed.
+| Cycle | Found by | Change |
+|---|---|---|
+| A direct write waited for a page, whose READ waited for a refresh. Each GETATTR of the refresh dropped that write's padding, which discarded its own reply. The blocked notifications used up the 512 threads of the blocking pool, and the mount hung for good | Stacks | A repeated attempt first raises the size, after which there is no padding to drop |
+| Legacy mode: an extending write had set `FUSE_I_SIZE_UNSTABLE` and waited for a page, whose READ waited for a refresh. A `read` failed with `EIO` after a whole lease | Stacks | See below |
+| A release waited for a page, whose READ waited for a refresh, which a local truncation blocked with the same flag. Its lock request was queued behind the release until `stall_timeout` | Reading | A READ takes its data, and so delays a release, only once the kernel's size is not too large |
+| An operation waited for its own queued request, although another grant had brought the lock during the invalidation | Reading | Such operations are resumed whenever a revocation is examined |
+
+A refresh used to keep the lock by marking pages as cached, which made the release wait for every locked page. The client now has **retentions**, which delay a
+revocation without an invalidation. A refresh takes one before it starts any thread, so its threads no longer use the table of open inodes
+([the panic of seed 706](intermittent-failures.md)).
+
+| For the extending write | Outcome |
+|---|---|
+| Answer the READ regardless | Rejected: the reader gets zeros up to the kernel's size |
+| Fail the READ | Rejected: the kernel repeats only readahead. The error of the following synchronous READ reaches the caller |
+| Lower the size by SETATTR | Impossible: the writer holds the inode's lock |
+| Make a truncation wait until other nodes have lowered their sizes | Rejected: they need the lock for that, whose release waits for a READ, which waits for the truncation |
+| **Make the size exact, and retain the lock, before the write starts** | Kept. The write's only earlier request is the GETXATTR of `file_remove_privs`, which `FUSE_HANDLE_KILLPRIV_V2` suppresses. So legacy mode uses version 1, and pays one request for each write through the page cache. It also replaces the dropping of pages after a write past the end |
+
+The first version ended a retention early if the reply to the caller's previous request was recorded late, and the two new tests each stalled once, at a load average of 800.
+Replies are now identified by request id.
+
+Reading the reply to a write found a wrong answer, which `append_that_overlaps_a_remote_truncation_exposes_no_padding` reproduced in legacy mode. The kernel raises its size to
+its own offset plus the length, over the padding of a page that was read after a remote truncation. That page is now dropped first, and a refresh waits for the writer.
+
+| Timeout | Then |
+|---|---|
+| A refresh, a quarter of the lease | `EIO` |
+| A write's wait for a refresh, 50 ms | The refresh repeats its attempt |
+| A raise's wait for the reader of the last page, 50 ms | The padding race below |
+| The wait for a caller to apply a size, an eighth of the lease; a retention, half of it | Zeros are possible, if that thread had no CPU time. Waiting longer ends in a fence, which does not stop the thread either |
+
+## The offset of an append
+
+`generic_write_checks` sets the offset from `i_size`, and checks `RLIMIT_FSIZE`, before `fuse_direct_write_iter` sends any request. `fuse_write_out` returns only a length, and
+`fuse_direct_io` adds that to the offset. So no daemon can make the position include an append that completes between that read of `i_size` and the WRITE.
+
+| For earlier appends and a write-only descriptor | Outcome |
+|---|---|
+| Announce sizes to it | Possible, and rejected. With 600 nodes on one log, each append costs 1,200 messages at the leader, and one dead node stops all of them until its fence |
+| **Make the size exact at `open`, after a file lock, and after each append** | Kept. A position is meaningful only if the writers exclude each other, and with a file lock it is then exact |
+
+A size that is too large cannot be lowered by `statx` under continuous appends, since each reply restores it. A `chown` that changes nothing takes the inode's lock between two of them.
+
+WRITE carries the descriptor's flags (`fuse_write_flags`), so `RWF_APPEND` overwrote another node's append. If a write's offset may be the kernel's size and is not the
+true one, the mount now reads the call's arguments from `/proc`. Those of `io_uring` and AIO are not there.
 
 ## The watchdog
 
@@ -129,11 +172,24 @@ What it cannot do:
 
 ## Races in the kernel
 
-- **A stale TLB entry.** After a mismatch, a read of `/proc/self/mem` gave the new byte and a later load still gave the old one. Inferred: one thread has cleared
-  the page table entry and not yet flushed, while another finds the page unmapped, drops it and returns. With two threads opening the file and two faulting, this
-  happened in 0 of 192,848 writes in the default mode and in 4 of 146,643 in legacy mode, where no other kind of mismatch remained. There, each reply with a new
-  mtime drops the pages. Turning off `FUSE_AUTO_INVAL_DATA` would end that, but a plain `read` past the lease would then depend on the watchdog.
-- **Padding.** A cached read takes a reference to the last page and then reads `i_size`. If the page is dropped and the size raised in between, it returns zeros. A raise
-  waits for the thread that last read that page, but a thread that found it cached is unknown. Not observed.
+The functions named in this file were read in Linux 6.12, and those of the padding race, `FIONREAD` and the append offset also in 6.1. The source of 5.14 was not available.
+
+- **A stale TLB entry: closed.** `unmap_mapping_pages` clears page table entries first and flushes last. Meanwhile `invalidate_inode_pages2_range` on another thread finds the page unmapped, drops it
+  and returns. In legacy mode, each reply with a new mtime started such a thread: 4 of 146,643 writes were missed. Wrong guess: that the default mode was safe in practice. With `mmap` of a
+  file that had 32 MiB mapped, it missed 20 of 339.
+
+  | Option | Outcome |
+  |---|---|
+  | Turn off `FUSE_AUTO_INVAL_DATA` | Rejected: a plain `read` past the lease would depend on the watchdog, and `mmap` would remain |
+  | **Make the kernel discard a reply with a new mtime** | Kept for legacy mode. Each `read` of a file that has changed while open costs a GETATTR, but a write no longer drops all pages |
+  | **Map the file after each invalidation** | Kept: 0 of 1,201. That takes `i_mmap_rwsem` exclusively, which the unmapping thread holds until its flush. A write to a mapped page rose from 1.1 to 7.3 ms, in single runs at a load average of over 150 |
+  | Keep one mapping, and split it with `mprotect` | Not built. It would take microseconds, but keep the mount busy after the last `close` |
+
+  The first barrier stalled in legacy mode: its own LOOKUP applied a new mtime and waited for a page. Its replies are now discarded too. It is skipped if the mount may not read the file.
+- **Padding: open.** `filemap_read` and `filemap_splice_read` take a reference to the last page and then read `i_size`, without checking that the page is still cached. If it is dropped and the
+  size raised in between, they return its zeros. An invalidation ignores references, a store cannot reach a dropped page, and a thread that finds the page cached sends no request. So no
+  daemon can know of it. A raise waits only for the thread that last read that page. Not observed.
+- **`FIONREAD`.** `do_vfs_ioctl` returns `i_size` minus the position without calling the file system. Only announcing every change to every reader would make it exact. That slows the appends to a file
+  with an idle reader tenfold on loopback (see above), and for truncations it forms the cycle above.
 - **`O_TRUNC`** sets the size to 0 a second time, under the inode's lock and without a request. A raise is lost if it comes while the caller waits for that lock, until
   the next announcement or attribute reply. Not observed, and gone with `FUSE_ATOMIC_O_TRUNC` ([intermittent failures](intermittent-failures.md)).

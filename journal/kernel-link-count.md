@@ -23,5 +23,16 @@ minimum over the replies since the last LINK, and shares the table of `permissio
 
 - For at least 50 ms after such a removal, each `stat` of that file is a request. Sixteen `fstat` loops beside three linking processes
   fell from 2.4 million to 53,000 calls a second.
-- If another node replaces a name between the kernel's lookup and the UNLINK, the kernel decrements the count of the previous file, which
-  the request does not identify. That count is too low until the next reply for that file. This follows from the source, and was not reproduced.
+
+## A name that changes between the lookup and the removal
+
+The kernel updates the inode that it looked up, which the request does not identify. With a remote `RENAME_EXCHANGE` in between, a file that still had a name got a count of 0
+in the third round, and `vfs_rmdir` marked a surviving directory as dead, after which every create in it failed with `ENOENT`.
+
+| Option | Outcome |
+|---|---|
+| Remember the last inode of each name | Rejected: another thread's revalidation overwrites it while the remover holds the old dentry |
+| `ESTALE` on any mismatch | Rejected for files: the kernel retries once, and the retry can lose too |
+| **Remember it by thread and name, and by name alone if the reply may have a TTL** | Kept. A file gets the protection above. Nothing clears `S_DEAD`, so a directory gets `ESTALE`, and `EBUSY` if the retry loses too |
+
+A directory whose removal a fence discards is dead too. Its next LOOKUP has a new generation, for which the kernel creates another inode.

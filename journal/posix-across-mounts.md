@@ -48,7 +48,13 @@ it waits, so two nodes that rename at once would wait for each other.
 - Kept: the rename waits for a round of notifications. A mount that has the directory cached scans `/proc/*/cwd` and its open directories, and
   looks up the new paths. An overflowing batch, a missed round and a new stream each make it check all of them.
 
-The cycle is a proof that no daemon can be exact in that case. A mount with its own rename pending answers after 100 ms and finishes afterwards.
+`__d_unalias` needs `s_vfs_rename_mutex` and the old parent's lock, and `lock_rename` holds both until the reply. So once both renames are applied, one must return before
+the other node's dentry has moved. A mount with its own rename pending therefore answers when a move has taken 100 ms, and finishes afterwards. Failing one rename with `ESTALE`
+and holding a cluster-wide lock through its retry could avoid that case. It was not built: it serializes the renames of shared directories, and `fchown` has no retry.
+
+That early answer used to cover changes of owners too, which need no kernel lock. They are now applied first, and always before the answer.
+
+Only the first thread that looked up a moved directory had its failed move repeated, so other threads got `ESTALE`. A directory now counts as moving until a GETATTR shows the move.
 
 The first version notified all clients, which by its pacing allows one thread 10 renames a second at 600 clients. Now the leader notifies only
 those that have locked something in the directory's inode group, and a client announces nothing for an inode whose lock it has never released.
@@ -56,7 +62,8 @@ Such a rename costs 0 round trips, one without recipients 1, and any other 2.
 
 `ENOENT` comes from `d_invalidate` after a failed revalidation of the old name, even if the dentry has moved meanwhile. Only `EINTR` and `ENOMEM` avoid
 it, and they reach the caller. The kernel then always sends a second LOOKUP, during which the mount restores the dentry. Without that step,
-`getcwd_recovers_from_lookups_that_race_a_remote_rename` never recovered.
+`getcwd_recovers_from_lookups_that_race_a_remote_rename` never recovered. No daemon can remove the interval in between: a lookup that starts after a third node has seen the rename must
+fail, `fuse_dentry_revalidate` then reports the dentry as invalid, and `getcwd` tests `d_unlinked` without a request.
 
 A first attempt sent a thread's result through a Tokio channel after the thread had closed its descriptors, and the wake-up panicked with `EBADF`.
 
