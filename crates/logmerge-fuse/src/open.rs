@@ -162,7 +162,7 @@ impl Context {
     pub async fn open_file(&self, inode: InodeNumber, flags: OpenFlags) -> Result<OpenReply> {
         // `tlb_barrier` needs no valid handle, and its `open` and `mmap` must drop no page.
         if self.state.own_threads.contains(self.thread_id()) {
-            return Ok((FileHandle(0), FopenFlags::FOPEN_KEEP_CACHE));
+            return Ok((FileHandle(0), FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH));
         }
         let file = self.file_system.open(inode).await?;
         // A `chown` since the lookup has not notified this node.
@@ -380,6 +380,7 @@ impl Context {
             file.punch_hole(offset, length).await?;
         }
         if !mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE) {
+            self.state.sizes.end_caller_retention(file.inode());
             file.extend_to(offset.saturating_add(length)).await?;
             self.prepare_extension_reply(&file, offset + length).await;
         }

@@ -154,6 +154,7 @@ impl Context {
         let count_refreshes = || self.state.permissions.started_refresh_count.load(Ordering::SeqCst);
         let (refresh_count, announcement_count) =
             (count_refreshes(), self.state.sizes.count_announcements(inode));
+        self.state.sizes.end_caller_retention(inode);
         let mut attributes = change.await?;
         self.prepare_setattr_reply(&mut attributes, announcement_count, is_truncation).await;
         if count_refreshes() != refresh_count {

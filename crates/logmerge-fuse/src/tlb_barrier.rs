@@ -6,7 +6,7 @@
 //! a mapping takes that lock exclusively. See `journal/kernel-file-size.md`.
 
 use std::io;
-use std::os::fd::{AsRawFd, BorrowedFd};
+use std::os::fd::{AsRawFd, BorrowedFd, IntoRawFd};
 use std::sync::Arc;
 
 use logmerge_fs::InodeNumber;
@@ -16,7 +16,8 @@ use crate::own_mount::InodeUse;
 
 fn map_and_unmap(descriptor: BorrowedFd<'_>) -> io::Result<()> {
     let file = std::fs::File::open(format!("/proc/thread-self/fd/{}", descriptor.as_raw_fd()))?;
-    memmap2::MmapOptions::new().len(1).map_raw_read_only(&file).map(drop)
+    // The thread's exit closes the file. Before Linux 5.16 that waits for the inode's lock, which a write holds.
+    memmap2::MmapOptions::new().len(1).map_raw_read_only(file.into_raw_fd()).map(drop)
 }
 
 impl MountState {

@@ -40,6 +40,7 @@ impl Context {
         has_append_flag: bool,
         clear_setid: bool,
     ) -> Result<u64> {
+        self.state.sizes.end_caller_retention(file.inode());
         let SizeBounds { min_append_offset, max_append_offset, .. } =
             *self.state.sizes.lock_table().get_bounds(file.inode());
         let may_append =

@@ -283,6 +283,7 @@ impl KernelSizes {
         inode: InodeNumber,
         size_bytes: u64,
     ) -> tokio::task::JoinHandle<()> {
+        let size_bytes = self.caller_retentions.limit_size(inode, size_bytes);
         let handle = self.add_handle(table, inode);
         let open_inode = table.get_open_inode(inode);
         open_inode.running_raise_count += 1;

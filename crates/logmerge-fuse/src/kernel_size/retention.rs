@@ -8,6 +8,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Instant;
 
 use fuser::RequestId;
 use logmerge_fs::{File, InodeNumber, Result, RetainedLock};
@@ -17,12 +18,15 @@ use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::{KernelSizes, UNBOUNDED_BYTES};
 use crate::dispatch::{Context, MountState};
 use crate::notifications::POLL_INTERVAL;
 use crate::process::{ProgressProbe, identify_sleep};
 
 /// A client that leaves a revocation unanswered for a whole lease is fenced.
 const RETENTION_TIMEOUTS_PER_LEASE: u32 = 2;
+/// How long a caller waits for a release before it retains the lock again: 250 ms by default.
+const RELEASE_WAITS_PER_LEASE: u32 = 40;
 
 /// Retains a lock until the last clone is dropped, or until the timeout.
 #[derive(Clone)]
@@ -36,6 +40,8 @@ struct CallerRetention {
     /// The last request of the system call.
     request_id: RequestId,
     is_answered: bool,
+    /// The size of the file after the caller's last request.
+    size_bytes: Option<u64>,
     _lock: RetainedLock,
     probe_task: AbortOnDropHandle<()>,
 }
@@ -57,6 +63,15 @@ impl CallerRetentions {
         }
     }
 
+    /// Limits a raise to the current size of a retained file. While the caller is in its system call, the kernel may not let
+    /// a refresh undo a raise to an earlier, larger size.
+    pub fn limit_size(&self, inode: InodeNumber, size_bytes: u64) -> u64 {
+        let current_bytes = self.by_inode.lock().get(&inode).and_then(|retention| retention.size_bytes);
+        current_bytes
+            .filter(|_| size_bytes < UNBOUNDED_BYTES)
+            .map_or(size_bytes, |current| current.min(size_bytes))
+    }
+
     fn get_answered_request(&self, inode: InodeNumber) -> Option<RequestId> {
         Some(self.by_inode.lock().get(&inode).filter(|retention| retention.is_answered)?.request_id)
     }
@@ -70,6 +85,15 @@ impl CallerRetentions {
         let retention = by_inode.get(&inode).is_some_and(predicate).then(|| by_inode.remove(&inode))?;
         self.has_entries.store(!by_inode.is_empty(), Ordering::Relaxed);
         retention
+    }
+}
+
+impl KernelSizes {
+    /// Called before a request whose sender holds the kernel's lock of `inode` changes its size.
+    pub fn end_caller_retention(&self, inode: InodeNumber) {
+        if self.caller_retentions.has_entries.load(Ordering::Relaxed) {
+            self.caller_retentions.remove_if(inode, |_| true);
+        }
     }
 }
 
@@ -122,10 +146,27 @@ impl Context {
 
     /// Locks `file` until the sender of this request, which holds the kernel's lock of the inode, has left its system call.
     pub(super) async fn retain_lock_for_caller(&self, file: &File) -> Result<()> {
+        let (sizes, inode) = (&self.state.sizes, file.inode());
+        sizes.end_caller_retention(inode);
+        self.add_caller_retention(file, file.retain_lock().await?);
+        let size_bytes = Some(file.get_size().await?);
+        sizes
+            .caller_retentions
+            .by_inode
+            .lock()
+            .entry(inode)
+            .and_modify(|retention| retention.size_bytes = size_bytes);
+        sizes
+            .wait_until(|table| {
+                table.open_inodes.get(&inode).is_none_or(|open| open.running_raise_count == 0)
+            })
+            .await;
+        Ok(())
+    }
+
+    fn add_caller_retention(&self, file: &File, _lock: RetainedLock) {
         let (state, inode, thread_id) = (self.state.clone(), file.inode(), self.thread_id());
         let retentions = &self.state.sizes.caller_retentions;
-        retentions.remove_if(inode, |_| true);
-        let _lock = file.retain_lock().await?;
         let mut by_inode = retentions.by_inode.lock();
         let probe_task = AbortOnDropHandle::new(tokio::spawn(async move {
             let max_duration = state.sizes.lease / RETENTION_TIMEOUTS_PER_LEASE;
@@ -137,15 +178,25 @@ impl Context {
         }));
         let _previous = by_inode.insert(
             inode,
-            CallerRetention { request_id: self.request_id, is_answered: false, _lock, probe_task },
+            CallerRetention {
+                request_id: self.request_id,
+                is_answered: false,
+                size_bytes: None,
+                _lock,
+                probe_task,
+            },
         );
         retentions.has_entries.store(true, Ordering::Relaxed);
         drop(by_inode);
-        Ok(())
     }
 
     /// Called for a GETXATTR of the capabilities of `inode`, which may start a write through the page cache.
     pub async fn prepare_buffered_write(&self, inode: InodeNumber) -> Result<()> {
+        // Overlapping retentions would otherwise postpone a release. A truncation starts with this request too.
+        let deadline = Instant::now() + self.state.sizes.lease / RELEASE_WAITS_PER_LEASE;
+        while self.file_system.has_pending_revocation(inode) && Instant::now() < deadline {
+            sleep(POLL_INTERVAL).await;
+        }
         let Some(file) = self.find_buffered_writer(inode) else { return Ok(()) };
         self.retain_lock_for_caller(&file).await?;
         self.restore_size(&file).await
@@ -161,6 +212,7 @@ impl Context {
         let sizes = &self.state.sizes;
         if let Some(retention) = sizes.caller_retentions.by_inode.lock().get_mut(&inode) {
             (retention.request_id, retention.is_answered) = (self.request_id, false);
+            retention.size_bytes = retention.size_bytes.map(|size_bytes| size_bytes.max(end_offset));
         }
         sizes.record_fill(self.thread_id(), inode, end_offset);
         // The kernel divides a write at page boundaries, and reads no page past its size.
