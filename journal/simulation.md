@@ -100,3 +100,9 @@ The runner now sums every counter of every process. A profile showed no cheap sp
 |---|---|---|
 | Streams seldom broke during a commit, which seed 7929 needed | 17 streams and 31 early releases a seed | `RepeatedResets`, and saturated clients in one seed of eight. With both forced, 85 streams and 117 early releases a seed |
 | No view listed a directory by its trees, so names were never loaded by prefix | The client's model test made 2,430 prefix requests and no such load; the limit was a constant 4,096 names | The setting `view_names`, which is 2 in half of the seeds. The model test's default seeds make 85 such loads |
+
+## Seed 17794: a fixed timeout for an unbounded backlog
+
+The saturated clients, 30 leases of load and paused merging left 1,200 trees to one worker with a 1 KiB window. It had spliced 31 of 36 tasks, at a steady
+rate, when the 30 leases for the final merge ended. The check was wrong, not the merge. While over 400 trees remain, a random seed now requires a splice or
+a retirement every 30 leases. The limits for the rest of the backlog and for the whole seed are unchanged.

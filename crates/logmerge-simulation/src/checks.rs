@@ -6,7 +6,7 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use logmerge_check::fsck::{FsckOptions, FsckTotals, check_cluster};
 use logmerge_fs::{FileSystem, FileType, Options};
 use logmerge_rpc::Role;
-use logmerge_rpc::messages::{StoreMembership, StoreStatus};
+use logmerge_rpc::messages::{ClusterStatus, StoreMembership, StoreStatus};
 use logmerge_testkit::{NodeId, TestCluster};
 use tokio::time::sleep;
 
@@ -39,6 +39,23 @@ pub async fn remove_contents(client: &FileSystem, directory: &Path) -> logmerge_
         client.remove_dir(path).await
     });
     futures::stream::iter(removals).buffer_unordered(8).try_collect().await
+}
+
+/// One worker with a 1 KiB window reads one block per round trip, so no fixed timeout covers every backlog. Above
+/// `MAX_TIMED_TREES`, the timeout therefore applies to each splice.
+pub(crate) async fn drain_large_backlog(cluster: &TestCluster) {
+    const MAX_TIMED_TREES: u64 = 400;
+    let get_progress = |status: &ClusterStatus| {
+        (
+            status.merge.retired_cut_number,
+            status.merge.progress.round.as_ref().map(|round| round.spliced_tasks),
+        )
+    };
+    let mut status = cluster.get_status().await;
+    while status.backlog.trees > MAX_TIMED_TREES {
+        let progress = get_progress(&status);
+        status = cluster.wait_for_status(|status| get_progress(status) > progress).await;
+    }
 }
 
 /// Runs `fsck` and deletes every file. The backlog must then drain, and each store must drop every block but the

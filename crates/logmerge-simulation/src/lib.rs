@@ -139,6 +139,7 @@ pub fn run_seed(seed: u64) -> SeedReport {
         if has_corruption {
             scrub_end.await;
         }
+        checks::drain_large_backlog(cluster).await;
         assert_clean_and_reclaimable(cluster).await;
 
         let status = cluster.get_status().await;
