@@ -68,6 +68,10 @@ The same series, against a build that also has pipelined commits, 10% fewer mess
 **Three times the capacity was not shown.** At the quiet peak the other 24 cores were 94% busy, so the load generator was the limit. The leader handled 70,000 messages a second with its
 session threads and the thread that applies commands about half busy, which suggests about twice the old capacity. The price is a third more CPU for sessions and locks.
 
+Parallel lock recovery has **no measured gain**. The leader was killed under 600 library clients in four runs of each build, at load averages of 87 to 270 and with only 23,000 to 50,000 ranges.
+No run had a wrong answer or a fence. Recovery took 0.5 to 1.3 s at bb8595c and 0.7 to 1.2 s at a3684fd. The rates were 2,400 to 7,500 and 2,900 to 3,900 files/s, so the partitions may be
+slower on a host that is this overloaded.
+
 ## Other changes
 
 - A follower relayed on one thread, which saturated with three servers. It now has one thread and connection for each of its share of `session_threads`.
