@@ -23,7 +23,8 @@ impl State {
         locks.sort_by(|first, second| first.0.cmp(&second.0));
         tracing::trace!(missing = ?Vec::from_iter(locks.iter().filter(|lock| !self.locks.is_held(&lock.0, lock.1))), "requesting locks");
         let to_spec = |(required, mode)| LockSpec {
-            desired: (self.choose_scan_range(&required, mode))
+            desired: (self.choose_prefix_range(&required))
+                .or_else(|| self.choose_scan_range(&required, mode))
                 .unwrap_or_else(|| self.choose_desired_range(&required, mode)),
             required,
             mode,

@@ -133,6 +133,12 @@ pub(crate) fn get_view_bounds(required: &KeyRange) -> KeyRange {
 }
 
 impl State {
+    /// Takes precedence over a scan, whose group is not free while other clients hold many names of the directory.
+    pub(super) fn choose_prefix_range(&mut self, required: &KeyRange) -> Option<KeyRange> {
+        let is_name = required.start.kind() == Some(KeyKind::DirectoryEntry) && is_single_name(required);
+        is_name.then(|| self.lock_usage.missed_names.record_miss(&required.start))?
+    }
+
     pub(super) fn choose_desired_range(&mut self, required: &KeyRange, mode: LockMode) -> KeyRange {
         if let Some(unallocated) = self.free_inodes.iter_ranges().find(|range| range.contains_range(required))
         {
@@ -144,11 +150,6 @@ impl State {
             return KeyRange::for_aligned_inodes(inode, REGION_INODE_COUNT);
         }
         match kind {
-            KeyKind::DirectoryEntry if is_single_name(required) => self
-                .lock_usage
-                .missed_names
-                .record_miss(&required.start)
-                .unwrap_or_else(|| get_directory_range(inode)),
             KeyKind::DirectoryEntry => get_directory_range(inode),
             KeyKind::DirectoryTime if mode != LockMode::Shared => get_directory_range(inode),
             KeyKind::Inode if self.locks.is_held(required, mode) => KeyRange::for_inodes(inode, inode),

@@ -312,6 +312,27 @@ async fn phased_handoff_of_interleaved_names_stays_within_its_costs() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn merged_prefix_beside_a_writer_is_locked_as_one_range() {
+    const FILE_COUNT: u64 = 1000;
+    let harness = &Harness::start(["shared".to_owned()]).await;
+    let format_path = |creator: usize, index| format!("shared/file.{creator}.{index}");
+    for (creator, index) in (0..FILE_COUNT).flat_map(|index| [(1, index), (2, index)]) {
+        harness.get_mount(creator).write_file(&format_path(creator, index), 0).await;
+    }
+    harness.get_mount(1).file_system.close().await.unwrap();
+    sleep(Duration::from_secs(30)).await;
+    let look_up_files = async |client_index: usize, _| {
+        for index in (0..FILE_COUNT).filter(|_| client_index == 3) {
+            assert!(harness.get_mount(client_index).is_present(&format_path(1, index)).await);
+        }
+    };
+    let costs = harness
+        .measure_units("merged prefix", 1, Duration::ZERO, FILE_COUNT / *CLIENT_COUNT as u64, look_up_files)
+        .await;
+    costs.assert_at_most(&[("client_lock_requests", 0.1)]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn listing_under_writers_takes_few_snapshots() {
     let harness = &Harness::start(["shared".to_owned()]).await;
     let mut expected_paths = Vec::from_iter((0..9000).map(|index| format!("shared/{index:04}")));
