@@ -90,32 +90,32 @@ impl Node {
         let (mut is_idle, mut commit_time) = (false, Instant::now());
         loop {
             tokio::select! {
-                            biased;
-                            message = leader_receiver.receive() => {
-                                if let Ok(ServerMessage::Committed { .. }) = message {
-                                    commit_seconds.record_duration(commit_time.elapsed());
-                                }
-                                if message.as_ref().is_ok_and(ServerMessage::is_deferrable) {
-                                    client_sender.send_deferred(&message?)?;
-                                } else {
-                                    is_idle = false;
-                                    client_sender.send(&message?)?;
-                                }
-                            }
-                            message = client_receiver.receive() => {
-                                if let Ok(ClientMessage::Commit { .. }) = message {
-                                    commit_time = Instant::now();
-                                }
-                                leader_sender.send(&message?)?;
-                            }
-                            _ = heartbeat_timer.tick() => {
-            // Without heartbeats, the clients of a relay that is cut off from the leader look for another route.
-            if is_idle && !self.replica.is_leader_silent() {
-                                    client_sender.send(&ServerMessage::RelayHeartbeat)?;
-                                }
-                                is_idle = !is_idle;
-                            }
-                        }
+                biased;
+                message = leader_receiver.receive() => {
+                    if let Ok(ServerMessage::Committed { .. }) = message {
+                        commit_seconds.record_duration(commit_time.elapsed());
+                    }
+                    if message.as_ref().is_ok_and(ServerMessage::is_deferrable) {
+                        client_sender.send_deferred(&message?)?;
+                    } else {
+                        is_idle = false;
+                        client_sender.send(&message?)?;
+                    }
+                }
+                message = client_receiver.receive() => {
+                    if let Ok(ClientMessage::Commit { .. }) = message {
+                        commit_time = Instant::now();
+                    }
+                    leader_sender.send(&message?)?;
+                }
+                _ = heartbeat_timer.tick() => {
+                    // Without heartbeats, the clients of a relay that is cut off from the leader look for another route.
+                    if is_idle && !self.replica.is_leader_silent() {
+                        client_sender.send(&ServerMessage::RelayHeartbeat)?;
+                    }
+                    is_idle = !is_idle;
+                }
+            }
         }
     }
 
