@@ -284,7 +284,10 @@ impl Client<'_> {
             150..310 => self.deliver_message(),
             310..370 if self.unanswered_count < 3 => self.send_request(),
             370..385 => {
-                let range = KeyRange::for_group(InodeGroup(*GROUPS.choose(&mut self.random).unwrap()));
+                let mut range = generate_lock(&mut self.random).required;
+                if self.random.random() {
+                    range = KeyRange::for_group(range.start.group());
+                }
                 self.send_release(create_release(None, self.grant_count, range, None));
             }
             385..395 => model.deliver_stale_message(),
@@ -340,7 +343,12 @@ fn concurrent_threads_never_give_conflicting_locks_and_every_request_is_granted(
         });
         model.check_completion(clients)
     };
+    let mut checked_transfer_count = 0;
     for seeds in Vec::from_iter(list_test_seeds(0..200)).chunks(8) {
-        std::thread::scope(|scope| seeds.iter().for_each(|seed| drop(scope.spawn(|| run_seed(*seed)))));
+        std::thread::scope(|scope| {
+            let runs = Vec::from_iter(seeds.iter().map(|seed| scope.spawn(|| run_seed(*seed))));
+            checked_transfer_count += runs.into_iter().map(|run| run.join().unwrap()).sum::<usize>();
+        });
     }
+    assert!(checked_transfer_count > 0);
 }
