@@ -116,6 +116,25 @@ Removing FLUSH cannot cost time, so differences of 2 to 4% are within the noise.
 The example sends the 8 requests of the target's definition: 6 for which the caller waits, RELEASE and FORGET. It gets there with TTLs of an hour, no
 `default_permissions` and no FLUSH. No way was found to remove one of our other five without weakening coherence, permission checks or `fcntl` locks.
 
+## Third series: commit 269b5ba
+
+Only `private` and `scan`, by the same method. Each round ran MooseFS, CephFS, logmerge and the example, in that order, and no run was discarded. During the
+last two, the virtual CPUs waited 204, 167 and 25 s for the host; during the peers, 35, 29 and 6 s.
+
+| Rounds 1, 2, 3 | logmerge | Reference | Ratios |
+|---|---|---|---|
+| `private`, against CephFS | 23,417, 22,082, 24,467 | 416, 2,440, 2,436 | 56, 9.1, 10.0 |
+| The same, against MooseFS | | 1,433, 1,712, 1,667 | 16.3, 12.9, 14.7 |
+| `private`, pinned, against in-memory | 55,379, 56,533, 61,009 | 159,643, 156,520, 160,592 | 34.7%, 36.1%, 38.0% |
+| The same without the last commit (`started_files_per_second`) | 61,835, 58,029, 68,007 | 159,683, 156,549, 160,623 | 38.7%, 37.1%, 42.3% |
+| `scan`, against MooseFS | 19,463, 18,202, 22,444 | 9,238, 8,495, 9,432 | 2.11, 2.14, 2.38 |
+
+- **`private` misses both of its targets**, with medians of 9.6x and 35%. Neither is better than in the second series, which ran on another machine. The gain of
+  the [limit on moves](fuse-thread-placement.md#why-24-callers-keep-moving), seen in runs of 4 s, is therefore not confirmed at this length.
+- In rounds 1 and 3 the pinned run ended 1.15 s after its last create was due, and in round 2 after 0.26 s. That time includes the last commit. The cause of the
+  difference was not investigated.
+- Only the slow CephFS run deleted as many files as it created.
+
 ## mdtest
 
 One run of `mdtest -F -n 1000` at 4bbb544, with 24 ranks on 24 mounts of the 32-core development host (Linux 7.3). It lasts under a second per phase and
