@@ -2,7 +2,7 @@
 
 The auditor, a model, wrote none of the system. The recorder and checker were throwaway Python scripts that share no code with `logmerge faults`.
 Everything ran on real mounts of `cluster up`, on one overloaded 32-core host with Linux 7.3. The [second audit](#second-audit) gives the
-present state of these findings.
+state of these findings, and the [third](#third-audit) is the latest.
 
 ## Promises and checks
 
@@ -212,4 +212,109 @@ The fault runs found F1, F10 and F11. The others came from reading the code, or 
 | | Listings in the model test; deadlines in the relay tests; `getcwd` without polling | Stricter |
 
 After this audit, the discarded writebacks were fixed: a writeback of current pages no longer checks its handle, which the kernel picks among all mapped
-ones. The audit's reproduction passes with that change. The audit itself has not been repeated on it.
+ones. The audit's reproduction passes with that change. It caused G1 below.
+
+## Third audit
+
+A third model, which wrote no product code, used a new recorder and checker. Sixteen processes ran on four mounts, in private network and PID
+namespaces, at a load average of 100 to 800. It also ran 116 targeted scenarios, each with and without `--legacy-kernel`. The lease was 3 s,
+except in one history with the defaults.
+
+### Promises and checks
+
+| Source | Promise | Check |
+|---|---|---|
+| P1, P2, P6 | Visible at once, and the last change wins. Lost only in a fence, and never after `fsync` or after another node saw it or a later change | Every read and listing of contents, symlinks, bytes, mapped bytes, sizes, owners, times, xattrs, directory names, and names that are created and deleted once. One process of each mount starts each read on a new thread, so reads also begin late in an outage |
+| P3, P4 | A merge applies once; no early free | The same, with cuts every 50 ms to 10 s; the order of the events; a read of everything before and after a kill of all nodes; `fsck --read-data` |
+| P5 | The hard limit and a full file system drop nothing | The backlog stays within 12 trees of a limit of 40. Files acknowledged before `ENOSPC` survive a leader and store kill |
+| semantics | Appends, exclusive creates, file locks, orphans, no directory cycle | Each record once and in order; one winner; one holder; unchanged content; a renamed tree keeps its nodes |
+| semantics | The mounts behave as one local file system | Random file, name and range lock calls on three mounts, compared with a local file system; races on one page, size, name or permission |
+| semantics | A fence reports its losses, and other descriptors keep working | 12 kinds of change with 4 kinds of report. Handles, mappings, locks and appends across 3 kinds of fence and 4 of outage |
+| guarantees | A fault costs only time; errors and fences have causes | 24 kinds of kill, pause, eviction, one-way or two-way partition, and old or empty disk, up to three at once |
+| operations | Clients work during every repair | Under load: add, drain, remove, activate, move and automatically replace a store; move a server; `recover`; a rolling restart; SIGTERM to a mount |
+
+Not checked: loss of unsynced writes, corruption, clock jumps, unprivileged mounts, a real older kernel, more than four clients, and the figures.
+The times of fences come from the servers' logs. The checker detected each of 17 mutations of a real history.
+
+| Commit | Faults | Requests | Violations in the histories | Scenarios passed |
+|---|---|---|---|---|
+| bb8595c | 390 | 363,114 | 1 (F2), 5 (G4), 1 (G11) | 161 of 208 |
+| e5f2f97, with lock partitions | 168 | 168,903 | 4 (F2), 7 (G4) | 160 of 208 |
+| 9d13591, with pipelined commits | 134 | 135,671 | One run aborted | 165 of 208 |
+| 015c357, with the new watchdog | 187 | 190,778 | 1 each of G11, G15 and G17 | 206 of 226 |
+| 3a5a282, with prefix locks | 154 | 152,711 | 1 each of G11 and G15 | 222 of 232 |
+| a02d7ab | 68 | 83,757 | 1 (G11), G19; two runs aborted | 225 of 232 |
+| a3684fd | 274 | 371,215 | 0 | 223 of 232 |
+| 0ef1a7e | 143 | 205,210 | 0 | 225 of 232 (G8, G9, G18, G20) |
+
+One aborted run had no leader for 12 s after a restart of all servers, and in two a mount did not commit for 39 s. The inferred cause is
+CPU starvation: all audited processes shared one scheduler autogroup. From a3684fd on, each node has its own, as with `cluster up`, and the workload's mean
+delays are 30 and 40 ms instead of 4 and 20 ms. That is a change after a failure. The timeouts stayed, the request rate rose, and no later run aborted.
+Another run at 015c357 was discarded, because G14 exhausted the host's thread ids.
+
+Four expectations of the scenarios were corrected. `link` of a name that is being replaced fails with `ENOENT` on ext4 too. An idle, paused holder of an
+orphan can be fenced. SIGTERM in an outage waits for the last commit. After 0ef1a7e, the scenario of G9 expects only local exclusion.
+
+### Findings
+
+No history lost a committed change or restored a deleted one. G1 and G6 overwrote committed data in targeted scenarios. F2 passes since 015c357.
+
+| | Finding | State at 0ef1a7e |
+|---|---|---|
+| G1 | A mapping whose descriptor had lost its `flock` in a fence overwrote the next holder's data | Fixed in 015c357 |
+| G2 | After a fence discarded a modified page, `rename` of the file succeeded | Fixed in 015c357 |
+| G3 | That page was returned by `read` after the rejoin in legacy mode, and gave a read-only descriptor `EIO` in the default mode | Fixed in 015c357 |
+| G4 | In legacy mode, an open file that was deleted during a fence gave `ESTALE` instead of `EIO` | Fixed in 015c357 |
+| G5 | After a fence discarded the `rmdir` of an open or working directory, that node saw it as empty | Fixed by 6414691 |
+| G6 | `RWF_APPEND` overwrote another node's append, and `RWF_NOAPPEND` appended | Fixed by 6414691, except for `io_uring` and AIO |
+| G7 | After remote truncations, an appender under `RLIMIT_FSIZE` got a false `EFBIG` | Fixed by 6414691 |
+| G8 | While another node keeps renaming over an empty directory, `stat`, `open`, `chmod`, `utimensat` and `setxattr` fail with `ENOENT` | **Open**: up to 22% of `chmod` calls and 66% of `setxattr` calls |
+| G9 | `flock` of a directory excludes no other node | Documented |
+| G10 | In an outage, SIGKILL did not end a process that held or awaited a file lock | Fixed in 3b5e2c6 |
+| G11 | During local renames, a path through a directory that another node had moved gave `ESTALE` in 17 of 37 rounds | Fixed by 6414691. **Open** for directory renames that race on several nodes: about 1 call in 4,000 |
+| G12 | A mount in its own PID namespace cannot tell its callers apart, and reports no losses to most of them | Documented |
+| G13 | After two directories changed places in an outage, a lookup gave `ELOOP` | Fixed in ee4d4c2 |
+| G14 | The watchdog started one thread for each writable file, and mounts panicked when no thread could start | Limited in e80e5a8. Retested with only 300 files |
+| G15 | After SIGTERM, `lseek(SEEK_END)` returned a size near 2^63 | Fixed by 75e912e |
+| G16 | F7 in legacy mode: `sendfile` failed with `EIO`, and once the mount was fenced, without a fault | Fixed by 75e912e; one run since |
+| G17 | A mount was fenced when a follower, inferred to be its relay, was cut off from the leader | Changed in 6ef82fb; seen once |
+| G18 | With 15,000 open files, or 12,000 modified pages, the watchdog finished after the fence, and `sendfile` used an old size or page | **Open** |
+| G19 | In a server outage, the watchdog killed two mounts that only lacked CPU time | **Open** |
+| G20 | In legacy mode, `truncate` of a file that was being replaced failed with `ENOENT` | **Open**; seen once |
+| G21 | In a run with server outages, `sendfile` missed the last byte of a size that another node had read. Inferred: a local append had not yet returned | **Open**; seen once |
+| G22 | After a remote `chown` or `rename` had returned, the new owner's `fchmod` failed twice, and `..` was once the old parent. Inferred: the wait ends after a tenth of the lease | **Open**, and documented |
+
+### The remaining exceptions
+
+These judge the documents at 0ef1a7e from the kernel's source.
+
+| Exception | Can a FUSE daemon close it? | Does it break a promise under the timing assumptions? |
+|---|---|---|
+| A frozen or late watchdog | No. A load from a mapping runs no kernel code, and `filemap_splice_read` reads no clock. Only fencing by power-off would | No, it is an assumption. But the work grows with the open files, and the assumption gives no capacity (G18) |
+| `lseek(SEEK_END)` of a thread without CPU time | Probably. `fuse_file_llseek` holds the inode's lock, which the watchdog takes only for writable files. Waiting for it would delay the raise instead | No, it is an assumption |
+| Zeros past the old end, if a reader is preempted | Not fully. The reader holds a dropped page and then reads `i_size`. Storing the appended bytes in the cached page would narrow it | **Yes**, P1 and P6. No assumption bounds that preemption |
+| `EINTR` or `SIGXFSZ` from an append after an outage | Not together with F2. `generic_write_checks` and the readers use one `i_size` | No. The call has no effect |
+| The position after an append | Only by announcing sizes to every writer, and not for overlapping appends | No for the data. The position is an outdated size |
+| `RWF_APPEND` through `io_uring` or AIO | For completed appends, by the same announcements. `fuse_write_flags` omits the flag, so not for overlapping ones | **Yes**, P1: it overwrites committed data without a fault |
+| `FIONREAD`, `AT_STATX_DONT_SYNC` | Only by announcing truncations too | P6 for `FIONREAD`. The flag asks for a cached answer |
+| `getcwd`, `..` and ownership on an unresponsive mount | Within the lease, by waiting longer. Not past it, nor for holders that it cannot see | **Yes**, P6 (G22) |
+| Stores while a descriptor that lost its lock is open | No. A writeback does not identify the mapping | No. The writeback fails |
+| Locks on directories, FIFOs, sockets, `inotify` | No. They send no request; `fuse_dir_operations` has no lock method | No |
+| Callers outside the mount's PID namespace | It cannot identify them, since their requests have pid 0. It could refuse them | P6 for `getcwd` and `ENOENT`, and losses go unreported |
+| `ENOENT` for a directory that is being replaced; `O_PATH` descriptors | Yes, by keeping a removed inode until FORGET | The atomicity of `rename` (G8) |
+| Directory times under several writers | Yes, with a revocation of each writer | No. P6 excludes it |
+
+### Changes to the tests
+
+These are the changed tests from bb8595c to 0ef1a7e. Added tests are not listed.
+
+| Commit | Change | Judgment |
+|---|---|---|
+| 8ce6ddd | The lock model has more clients, transfers and threads | Stricter |
+| 4dfc9be | The threaded model gets delays, and 10,000 steps in 200 seeds instead of 50,000 in 100 | **Weaker** in two ways: it did not assert that a transfer was checked, and voluntary releases were only whole groups. Both were restored afterward |
+| 015c357 | The test of a fenced mount's losses stops it after a server outage | Sound: the watchdog now continues a stopped mount with modified pages. The assertions are unchanged |
+| 015c357 | The stopped-mount test keeps its appender; an append past the lease ends at position 3 | Stricter: it undoes 8629738 |
+| By 6414691 | The race of a write and a page fault loads from the mapping, in 10,000 rounds | Stricter: it undoes 4d11817 |
+| fbf39c7 | The simulation draws connection resets and saturated clients | More coverage, but each seed now runs differently |
+| 0ef1a7e | Above 400 trees, the final merge needs a splice every 30 leases, instead of finishing in 30 | **Looser** in time for those seeds, and changed after a failure. It still detects a stall, and no check of contents changed |
+| | Limits of bytes and messages; the handoff test counts all messages instead of lock requests | Stricter or equal |
