@@ -106,3 +106,7 @@ The runner now sums every counter of every process. A profile showed no cheap sp
 The saturated clients, 30 leases of load and paused merging left 1,200 trees to one worker with a 1 KiB window. It had spliced 31 of 36 tasks, at a steady
 rate, when the 30 leases for the final merge ended. The check was wrong, not the merge. While over 400 trees remain, a random seed now requires a splice or
 a retirement every 30 leases. The limits for the rest of the backlog and for the whole seed are unchanged.
+
+That was the only failure in 9,300 seeds on successive commits from bb8595c to 0ef1a7e, and in 1,950 more with forced fault kinds and request rates. Two further
+batches of 300 are not counted, because the machine ran out of thread ids during them. At 0ef1a7e a seed costs 0.98 CPU-seconds on the overloaded host, and 6% of
+its commits are pipelined.
