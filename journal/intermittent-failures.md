@@ -51,4 +51,4 @@ adding its own handle. It now adds the handle first.
 
 The panic became a hang because `abort` starts a core dump, which waits for every thread before any descriptor is closed. One thread was
 in an uninterruptible LOOKUP on the process's own mount. The panic hook now clears the dumpable flag. Other signals that dump core
-(SIGSEGV, SIGQUIT, an abort without a panic) can still deadlock in this way. Neither change has a regression test.
+(SIGSEGV, SIGQUIT, an abort without a panic) can still deadlock in this way. `size_refresh_may_outlive_the_last_descriptor` closes files during such refreshes.

@@ -52,6 +52,9 @@ it waits, so two nodes that rename at once would wait for each other.
 the other node's dentry has moved. A mount with its own rename pending therefore answers when a move has taken 100 ms, and finishes afterwards. Failing one rename with `ESTALE`
 and holding a cluster-wide lock through its retry could avoid that case. It was not built: it serializes the renames of shared directories, and `fchown` has no retry.
 
+A round used to end after a tenth of the lease, which a loaded mount exceeded, and skipped a mount again while it caught up. It now waits while the mount renews its lease. Waiting
+for a silent mount's fence would stop every such rename in the cluster, and its kernel would still answer `getcwd`.
+
 That early answer used to cover changes of owners too, which need no kernel lock. They are now applied first, and always before the answer.
 
 Only the first thread that looked up a moved directory had its failed move repeated, so other threads got `ESTALE`. A directory now counts as moving until a GETATTR shows the move.

@@ -58,14 +58,8 @@ impl Client {
         self.shared.state.lock().open_inodes.to_vec()
     }
 
-    pub fn is_announcing_directory_change(&self) -> bool {
-        self.shared
-            .state
-            .lock()
-            .changed_inodes
-            .announcements
-            .iter()
-            .any(|(_, change)| !change.is_regular_file)
+    pub fn is_announcing_change(&self) -> bool {
+        !self.shared.state.lock().changed_inodes.announcements.is_empty()
     }
 
     /// Returns when the other clients' listeners have handled `changes`, or have timed out.

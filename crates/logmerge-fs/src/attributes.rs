@@ -104,10 +104,10 @@ impl FileSystem {
         self.shared.client.list_open_inodes()
     }
 
-    /// Whether a rename or `chown` of a directory waits for other clients. That wait may last until the running
+    /// Whether a rename or `chown` waits for other clients. That wait may last until the running
     /// [`Kernel::update_inodes`](crate::Kernel::update_inodes) has returned.
-    pub fn is_announcing_directory_change(&self) -> bool {
-        self.shared.client.is_announcing_directory_change()
+    pub fn is_announcing_change(&self) -> bool {
+        self.shared.client.is_announcing_change()
     }
 
     /// `stat`.

@@ -39,10 +39,8 @@ impl Context {
         self.prepare_attribute_reply(&attributes).await;
         if let Some(file) = file {
             self.state.retries.pin_file(self.thread_id(), file);
-        } else if is_retrying {
-            // A directory cannot be kept open, so the rest of the retry may have to use these attributes.
-            self.retain_attributes(Attributes { link_count: 0, ..attributes });
         }
+        self.state.retries.record_directory(&attributes);
         if attributes.file_type == FileType::Directory
             && revalidation != Revalidation::Succeeds
             && self.state.directory_locations.list_ancestors(parent).contains(&attributes.inode)
@@ -67,6 +65,13 @@ impl Context {
     pub fn retain_attributes(&self, attributes: Attributes) -> Attributes {
         self.state.retained_attributes.record_attributes(&attributes);
         attributes
+    }
+
+    fn get_retained_attributes(&self, inode: InodeNumber) -> Option<Attributes> {
+        self.state
+            .retained_attributes
+            .get_attributes(inode)
+            .or_else(|| self.state.retries.get_directory(inode))
     }
 
     pub async fn get_attributes(&self, inode: InodeNumber) -> Result<Attributes> {
@@ -96,7 +101,7 @@ impl Context {
         }
         match result.map(|(attributes, _)| attributes) {
             Err(error) if error.errno() == libc::ESTALE => {
-                self.state.retained_attributes.get_attributes(inode).or_else(find_open_directory).ok_or(error)
+                self.get_retained_attributes(inode).or_else(find_open_directory).ok_or(error)
             }
             result => result,
         }
@@ -126,7 +131,7 @@ impl Context {
 
     /// Returns the retained attributes of `inode` if `error` says that it is a removed directory, and otherwise `error`.
     fn find_removed_directory(&self, inode: InodeNumber, error: Error) -> Result<Attributes> {
-        let attributes = self.state.retained_attributes.get_attributes(inode);
+        let attributes = self.get_retained_attributes(inode);
         attributes
             .filter(|attributes| attributes.file_type == FileType::Directory && error.errno() == libc::ESTALE)
             .ok_or(error)

@@ -13,7 +13,9 @@ use logmerge_runtime::HashMap;
 use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;
 
-/// Limit of each of the two tables (I12).
+use crate::moved_directories::insert_transient;
+
+/// Limit of each table (I12).
 const MAX_ENTRY_COUNT: usize = 1 << 16;
 
 struct Retry {
@@ -27,6 +29,8 @@ struct Retry {
 pub struct Retries {
     is_active: AtomicBool,
     by_thread: Mutex<HashMap<u32, Retry>>,
+    /// The directories that were looked up during a retry. They cannot be kept open, and any thread's lookup can cache a name.
+    directories: Mutex<HashMap<InodeNumber, Attributes>>,
 }
 
 impl Retries {
@@ -56,6 +60,20 @@ impl Retries {
         if let Some(retry) = self.by_thread.lock().get_mut(&thread_id) {
             retry.pinned_file = Some(file);
         }
+    }
+
+    pub fn record_directory(&self, attributes: &Attributes) {
+        if attributes.file_type == FileType::Directory && self.is_active.load(Ordering::Acquire) {
+            insert_transient(
+                &mut self.directories.lock(),
+                attributes.inode,
+                Attributes { link_count: 0, ..*attributes },
+            );
+        }
+    }
+
+    pub fn get_directory(&self, inode: InodeNumber) -> Option<Attributes> {
+        self.directories.lock().get(&inode).copied()
     }
 
     pub fn finish_retry(&self, thread_id: u32) {

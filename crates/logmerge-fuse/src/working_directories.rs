@@ -58,7 +58,7 @@ impl MountState {
             let detect_cycle = async {
                 while has_move_started.wait_for(|has_started| *has_started).await.is_ok() {
                     tokio::time::sleep(self.file_system.environment().settings.lease / 100).await;
-                    if self.file_system.is_announcing_directory_change() {
+                    if self.file_system.is_announcing_change() {
                         return;
                     }
                 }

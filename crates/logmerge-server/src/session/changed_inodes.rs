@@ -1,8 +1,8 @@
 //! Tells the clients that may be using an inode before its rename or `chown` returns, so that mounts can update their kernels.
 //!
 //! Announcements are batched into **rounds**. One round runs at a time and rounds are paced, so the number of messages is
-//! bounded whatever the rate of changes. A client has at most one unanswered notification. It delays one round by the timeout,
-//! later rounds skip it, and when it answers it is told to check all its inodes.
+//! bounded whatever the rate of changes. A client has at most one unanswered notification. A round waits for it until the timeout,
+//! and for up to a lease while it renews. Later rounds skip it, and after its answer the next one tells it to check all its inodes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -12,6 +12,8 @@ use logmerge_rpc::messages::{InodeSet, RequestId, ServerMessage};
 
 /// No further round starts in a timer tick after this many notifications.
 const NOTIFICATIONS_PER_TICK: usize = 500;
+/// The wait for a client that renews its lease, in timeouts.
+const MAX_TIMEOUT_COUNT: u32 = 10;
 
 #[derive(Default)]
 struct Batch {
@@ -24,7 +26,7 @@ struct Batch {
 struct Round {
     requests: BTreeMap<ClientId, RequestId>,
     awaited_ids: BTreeSet<ClientId>,
-    deadline: Duration,
+    start_time: Duration,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -32,6 +34,8 @@ enum Recipient {
     Idle,
     Notified,
     Skipped,
+    /// Has answered after it was skipped.
+    Outdated,
 }
 
 #[derive(Default)]
@@ -77,8 +81,8 @@ impl ChangedInodes {
     pub fn record_answer(&mut self, client_id: ClientId) {
         match self.recipients.get_mut(&client_id) {
             Some(recipient @ Recipient::Skipped) => {
-                *recipient = Recipient::Notified;
-                self.messages.push((client_id, ServerMessage::InodesChanged(InodeSet::All)));
+                *recipient = Recipient::Outdated;
+                self.next_batch.recipient_ids.insert(client_id);
             }
             Some(recipient) => *recipient = Recipient::Idle,
             None => {}
@@ -87,20 +91,23 @@ impl ChangedInodes {
         self.advance_rounds();
     }
 
-    pub fn advance_time(&mut self, now: Duration) {
+    pub fn advance_time(&mut self, now: Duration, is_renewing: impl Fn(ClientId) -> bool) {
         (self.now, self.tick_notification_count) = (now, 0);
+        if let Some(round) = self.round.as_mut().filter(|round| now >= round.start_time + self.timeout) {
+            let deadline = round.start_time + self.timeout * MAX_TIMEOUT_COUNT;
+            round.awaited_ids.retain(|client_id| now < deadline && is_renewing(*client_id));
+        }
         self.advance_rounds();
     }
 
     fn advance_rounds(&mut self) {
         loop {
-            let finished =
-                self.round.take_if(|round| round.awaited_ids.is_empty() || self.now >= round.deadline);
+            let finished = self.round.take_if(|round| round.awaited_ids.is_empty());
             for (client_id, last_request_id) in finished.into_iter().flat_map(|round| round.requests) {
                 self.messages.push((client_id, ServerMessage::ChangesAnnounced { last_request_id }));
             }
             if self.round.is_some()
-                || self.next_batch.requests.is_empty()
+                || self.next_batch.requests.is_empty() && self.next_batch.recipient_ids.is_empty()
                 || self.tick_notification_count >= NOTIFICATIONS_PER_TICK
             {
                 return;
@@ -114,16 +121,17 @@ impl ChangedInodes {
         let mut awaited_ids = BTreeSet::new();
         for client_id in recipient_ids {
             let Some(recipient) = self.recipients.get_mut(&client_id) else { continue };
-            if *recipient == Recipient::Idle {
+            if matches!(recipient, Recipient::Idle | Recipient::Outdated) {
+                let inodes = if *recipient == Recipient::Idle { inodes.clone() } else { InodeSet::All };
                 *recipient = Recipient::Notified;
                 awaited_ids.insert(client_id);
-                self.messages.push((client_id, ServerMessage::InodesChanged(inodes.clone())));
+                self.messages.push((client_id, ServerMessage::InodesChanged(inodes)));
             } else {
                 *recipient = Recipient::Skipped;
             }
         }
         self.tick_notification_count += awaited_ids.len();
-        self.round = Some(Round { requests, awaited_ids, deadline: self.now + self.timeout });
+        self.round = Some(Round { requests, awaited_ids, start_time: self.now });
     }
 }
 
@@ -150,7 +158,9 @@ mod tests {
             table.messages.split_off(0),
             [create_notification(InodeSet::Listed(vec![InodeNumber(10)]))]
         );
-        table.advance_time(TIMEOUT);
+        table.advance_time(TIMEOUT, |_| true);
+        assert_eq!(table.messages, []);
+        table.advance_time(TIMEOUT, |_| false);
         table.announce_change(ClientId(0), 2, InodeNumber(11), (1..2).map(ClientId));
         table.record_answer(ClientId(1));
         assert_eq!(table.messages, [create_reply(1), create_reply(2), create_notification(InodeSet::All)]);
@@ -164,7 +174,7 @@ mod tests {
         });
         (1..600).for_each(|id| table.record_answer(ClientId(id)));
         assert_eq!(table.messages.split_off(0).len(), 600);
-        table.advance_time(TIMEOUT / 10);
+        table.advance_time(TIMEOUT / 10, |_| true);
         let expected = (1..600).map(|id| (ClientId(id), ServerMessage::InodesChanged(InodeSet::All)));
         assert_eq!(table.messages, Vec::from_iter(expected));
     }

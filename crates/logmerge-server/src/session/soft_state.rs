@@ -390,7 +390,10 @@ impl SoftState {
             self.clients.entry(client_id).and_modify(|client| client.lease.lock().mark_awaited());
         }
         self.announce_cut(last_finalized_tree_id);
-        self.changed_inodes.advance_time(now);
+        self.changed_inodes.advance_time(now, |client_id| {
+            let client = self.clients.get(&client_id);
+            client.is_some_and(|client| client.lease.lock().get_age(now) < self.lease_duration / 4)
+        });
         if now >= self.last_sweep.1 + self.lease_duration / 4 && self.recovery.is_none() {
             self.request_orphan_sweep(now);
         }

@@ -82,6 +82,29 @@ fn new_owner_can_change_an_open_file_while_its_node_renames_directories() {
     });
 }
 
+/// The stopped stores delay the commit that the notified mount needs by three tenths of the lease.
+#[test]
+fn chown_waits_for_a_slow_mount_that_renews_its_lease() {
+    run_as_root(|| {
+        run_in_each_kernel_mode("", |cluster, [changer, user, _]| {
+            let [changed, file] = [changer, user].map(|mount| open_read_write(mount.join("file")));
+            fchown(&changed, Some(0), None).unwrap();
+            let signal_stores =
+                |signal| ["store-0", "store-1"].map(|store| cluster.send_signal(store, signal));
+            signal_stores(Signal::STOP);
+            run_threads(2, |index| {
+                if index == 0 {
+                    std::thread::sleep(std::time::Duration::from_secs(3));
+                    signal_stores(Signal::CONT);
+                } else {
+                    fchown(&changed, Some(1001), None).unwrap();
+                    assert_eq!(change_attributes_as_user(1001, &file), Ok(()));
+                }
+            });
+        })
+    });
+}
+
 #[test]
 fn new_owner_can_change_a_directory_that_it_reaches_without_a_lookup() {
     run_as_root(|| {
