@@ -110,7 +110,8 @@ revocation without an invalidation. A refresh takes one before it starts any thr
 
 The first version ended a retention early if the reply to the caller's previous request was recorded late, and the two new tests each stalled once, at a load average of 800.
 Replies are now identified by request id. That was not the only cause: a raise to a size from before the truncation could land while the flag was set. A retention now waits for
-running raises and limits later ones to the current size. A new retention first waits up to 250 ms for a pending release.
+running raises and limits later ones to the current size. A new retention first waits up to 250 ms for a pending release. The third cause was a wrong guess, that every sender of that GETXATTR holds
+the inode's lock. `do_truncate` sends it earlier, and so ended the retention of a running write, in two of three runs of 400 rounds. Retentions are now kept by thread, and six such runs passed.
 
 Reading the reply to a write found a wrong answer, which `append_that_overlaps_a_remote_truncation_exposes_no_padding` reproduced in legacy mode. The kernel raises its size to
 its own offset plus the length, over the padding of a page that was read after a remote truncation. That page is now dropped first, and a refresh waits for the writer.

@@ -6,13 +6,13 @@
 //!    page whose READ needs one, neither can finish. The file must not shrink meanwhile. The only earlier request of such a
 //!    write is a GETXATTR of its capabilities.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use fuser::RequestId;
 use logmerge_fs::{File, InodeNumber, Result, RetainedLock};
-use logmerge_runtime::HashMap;
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
@@ -46,18 +46,20 @@ struct CallerRetention {
     probe_task: AbortOnDropHandle<()>,
 }
 
-/// Each caller holds the kernel's lock of the inode, so it ends the retention of the previous one. An entry must not be
-/// dropped under the mutex, since that takes the client's.
+/// An inode and a thread id.
+type Caller = (InodeNumber, u32);
+
+/// An entry must not be dropped under the mutex, since that takes the client's.
 #[derive(Default)]
 pub(super) struct CallerRetentions {
-    by_inode: Mutex<HashMap<InodeNumber, CallerRetention>>,
+    by_caller: Mutex<BTreeMap<Caller, CallerRetention>>,
     has_entries: AtomicBool,
 }
 
 impl CallerRetentions {
     pub fn record_sent_reply(&self, request_id: RequestId) {
         if self.has_entries.load(Ordering::Relaxed) {
-            for retention in self.by_inode.lock().values_mut() {
+            for retention in self.by_caller.lock().values_mut() {
                 retention.is_answered |= retention.request_id == request_id;
             }
         }
@@ -66,40 +68,48 @@ impl CallerRetentions {
     /// Limits a raise to the current size of a retained file. While the caller is in its system call, the kernel may not let
     /// a refresh undo a raise to an earlier, larger size.
     pub fn limit_size(&self, inode: InodeNumber, size_bytes: u64) -> u64 {
-        let current_bytes = self.by_inode.lock().get(&inode).and_then(|retention| retention.size_bytes);
-        current_bytes
+        let by_caller = self.by_caller.lock();
+        let sizes =
+            by_caller.range((inode, 0)..=(inode, u32::MAX)).filter_map(|(_, retention)| retention.size_bytes);
+        sizes
+            .max()
             .filter(|_| size_bytes < UNBOUNDED_BYTES)
             .map_or(size_bytes, |current| current.min(size_bytes))
     }
 
-    fn get_answered_request(&self, inode: InodeNumber) -> Option<RequestId> {
-        Some(self.by_inode.lock().get(&inode).filter(|retention| retention.is_answered)?.request_id)
+    fn get_answered_request(&self, caller: Caller) -> Option<RequestId> {
+        Some(self.by_caller.lock().get(&caller).filter(|retention| retention.is_answered)?.request_id)
     }
 
-    fn remove_if(
-        &self,
-        inode: InodeNumber,
-        predicate: impl FnOnce(&CallerRetention) -> bool,
-    ) -> Option<CallerRetention> {
-        let mut by_inode = self.by_inode.lock();
-        let retention = by_inode.get(&inode).is_some_and(predicate).then(|| by_inode.remove(&inode))?;
-        self.has_entries.store(!by_inode.is_empty(), Ordering::Relaxed);
-        retention
+    fn update_entry(&self, caller: Caller, update: impl FnOnce(&mut CallerRetention)) {
+        self.by_caller.lock().entry(caller).and_modify(update);
+    }
+
+    /// `predicate` receives the thread id of each entry of `inode`.
+    fn remove_if(&self, inode: InodeNumber, predicate: impl Fn(u32, &CallerRetention) -> bool) {
+        let mut by_caller = self.by_caller.lock();
+        let entries =
+            by_caller.extract_if((inode, 0)..=(inode, u32::MAX), |caller, entry| predicate(caller.1, entry));
+        let _removed = Vec::from_iter(entries);
+        self.has_entries.store(!by_caller.is_empty(), Ordering::Relaxed);
+        drop(by_caller);
     }
 }
 
 impl KernelSizes {
-    /// Called before a request whose sender holds the kernel's lock of `inode` changes its size.
+    /// Called for a request whose sender holds the kernel's lock of `inode`, so that no other caller is changing its size.
+    /// That excludes GETXATTR, which a truncation sends before it takes that lock.
     pub fn end_caller_retention(&self, inode: InodeNumber) {
         if self.caller_retentions.has_entries.load(Ordering::Relaxed) {
-            self.caller_retentions.remove_if(inode, |_| true);
+            self.caller_retentions.remove_if(inode, |_, _| true);
         }
     }
 }
 
 impl MountState {
     async fn wait_for_caller(&self, thread_id: u32, inode: InodeNumber) {
-        let get_request = || self.sizes.caller_retentions.get_answered_request(inode);
+        let get_request = || self.sizes.caller_retentions.get_answered_request((inode, thread_id));
+        let mut finished_id = None;
         loop {
             sleep(POLL_INTERVAL).await;
             let request_id @ Some(_) = get_request() else { continue };
@@ -108,7 +118,8 @@ impl MountState {
                 () = probe.wait_while(POLL_INTERVAL, || get_request() == request_id) => {}
                 () = self.detect_unrelated_sleep(thread_id, inode) => {}
             }
-            if get_request() == request_id {
+            // One probe can misread a thread that is about to sleep.
+            if std::mem::replace(&mut finished_id, request_id) == request_id && get_request() == request_id {
                 return;
             }
         }
@@ -144,18 +155,14 @@ impl Context {
         Ok(Retention { _lock: lock, _expiry_task: Arc::new(AbortOnDropHandle::new(expiry_task)) })
     }
 
-    /// Locks `file` until the sender of this request, which holds the kernel's lock of the inode, has left its system call.
+    /// Locks `file` until the sender of this request has left its system call.
     pub(super) async fn retain_lock_for_caller(&self, file: &File) -> Result<()> {
         let (sizes, inode) = (&self.state.sizes, file.inode());
-        sizes.end_caller_retention(inode);
-        self.add_caller_retention(file, file.retain_lock().await?);
+        self.add_caller_retention(inode, file.retain_lock().await?);
         let size_bytes = Some(file.get_size().await?);
         sizes
             .caller_retentions
-            .by_inode
-            .lock()
-            .entry(inode)
-            .and_modify(|retention| retention.size_bytes = size_bytes);
+            .update_entry((inode, self.thread_id()), |retention| retention.size_bytes = size_bytes);
         sizes
             .wait_until(|table| {
                 table.open_inodes.get(&inode).is_none_or(|open| open.running_raise_count == 0)
@@ -164,34 +171,27 @@ impl Context {
         Ok(())
     }
 
-    fn add_caller_retention(&self, file: &File, _lock: RetainedLock) {
-        let (state, inode, thread_id) = (self.state.clone(), file.inode(), self.thread_id());
+    fn add_caller_retention(&self, inode: InodeNumber, _lock: RetainedLock) {
+        let (state, thread_id, request_id) = (self.state.clone(), self.thread_id(), self.request_id);
         let retentions = &self.state.sizes.caller_retentions;
-        let mut by_inode = retentions.by_inode.lock();
+        let mut by_caller = retentions.by_caller.lock();
         let probe_task = AbortOnDropHandle::new(tokio::spawn(async move {
             let max_duration = state.sizes.lease / RETENTION_TIMEOUTS_PER_LEASE;
             let _ = timeout(max_duration, state.wait_for_caller(thread_id, inode)).await;
-            state
-                .sizes
-                .caller_retentions
-                .remove_if(inode, |retention| retention.probe_task.abort_handle().id() == tokio::task::id());
+            state.sizes.caller_retentions.remove_if(inode, |_, retention| {
+                retention.probe_task.abort_handle().id() == tokio::task::id()
+            });
         }));
-        let _previous = by_inode.insert(
-            inode,
-            CallerRetention {
-                request_id: self.request_id,
-                is_answered: false,
-                size_bytes: None,
-                _lock,
-                probe_task,
-            },
-        );
+        let retention =
+            CallerRetention { request_id, is_answered: false, size_bytes: None, _lock, probe_task };
+        let _previous = by_caller.insert((inode, thread_id), retention);
         retentions.has_entries.store(true, Ordering::Relaxed);
-        drop(by_inode);
+        drop(by_caller);
     }
 
     /// Called for a GETXATTR of the capabilities of `inode`, which may start a write through the page cache.
     pub async fn prepare_buffered_write(&self, inode: InodeNumber) -> Result<()> {
+        self.state.sizes.caller_retentions.remove_if(inode, |thread_id, _| thread_id == self.thread_id());
         // Overlapping retentions would otherwise postpone a release. A truncation starts with this request too.
         let deadline = Instant::now() + self.state.sizes.lease / RELEASE_WAITS_PER_LEASE;
         while self.file_system.has_pending_revocation(inode) && Instant::now() < deadline {
@@ -210,16 +210,17 @@ impl Context {
         write: F,
     ) -> F::Output {
         let sizes = &self.state.sizes;
-        if let Some(retention) = sizes.caller_retentions.by_inode.lock().get_mut(&inode) {
+        sizes.caller_retentions.remove_if(inode, |thread_id, _| thread_id != self.thread_id());
+        sizes.caller_retentions.update_entry((inode, self.thread_id()), |retention| {
             (retention.request_id, retention.is_answered) = (self.request_id, false);
             retention.size_bytes = retention.size_bytes.map(|size_bytes| size_bytes.max(end_offset));
-        }
+        });
         sizes.record_fill(self.thread_id(), inode, end_offset);
         // The kernel divides a write at page boundaries, and reads no page past its size.
         let may_wait_for_page = end_offset.is_multiple_of(rustix::param::page_size() as u64)
             && end_offset < sizes.get_max_bytes(inode);
         let output = write.await;
-        sizes.caller_retentions.remove_if(inode, |_| !may_wait_for_page);
+        sizes.caller_retentions.remove_if(inode, |_, _| !may_wait_for_page);
         output
     }
 }
