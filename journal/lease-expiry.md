@@ -69,7 +69,13 @@ requests the one page that its caller needs. That relies on FUSE using folios of
 
 A READ, SETATTR or LINK reply that was prepared before a stop gave the kernel an old page or size after it. They now carry the `error` field that the
 watchdog invalidates, as GETATTR did. The old build passed 60 stops of the test. With each reply delayed by 1 ms it returned an old size in the second, and the new
-build in none of 40. CREATE is not covered: its reply matters only if the file is committed, by another thread, between the operation and the stop.
+build in none of 40.
+
+A delayed CREATE reply was expected to give a false end of file too. That guess was wrong: a cancellation was written for it, and its test then passed without it.
+Past the lease the reply has no TTL, so the permission check of `open` sends a GETATTR.
+
+A stop within the lease did give one, after SETATTR. A raise waited for that reply only until an eighth of the lease after its preparation. That time now
+starts when the reply is sent. `posix/delayed_replies.rs` stops the thread at its `writev` instruction, and has a test for each request.
 
 ## A dying mount
 

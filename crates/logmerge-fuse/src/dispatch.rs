@@ -6,10 +6,10 @@
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, Once};
 
-use fuser::{Errno, FileHandle, Request, RequestId};
+use fuser::{Errno, FileHandle, INodeNo, Request, RequestId};
 use logmerge_fs::{Caller, Directory, Error, FileSystem, InodeNumber, Result};
 use logmerge_runtime::{Counter, HashMap, HashSet, poll_woken_futures, spawn_when_woken};
 use parking_lot::Mutex;
@@ -232,8 +232,45 @@ impl Adapter {
         send: impl FnOnce(R, T) + Send + 'static,
         operation: impl FnOnce(Context) -> F,
     ) {
+        self.respond_to_visible_caller(SignalPolicy::AbortIfFatal, request, reply, send, operation);
+    }
+
+    /// Like [`Self::respond`], for a request whose caller holds the kernel's lock of `inode`.
+    pub fn respond_under_inode_lock<
+        R: ErrorReply,
+        T: Send,
+        F: Future<Output = Result<T>> + Send + 'static,
+    >(
+        &self,
+        request: &Request,
+        inode: INodeNo,
+        reply: R,
+        send: impl FnOnce(R, T) + Send + 'static,
+        operation: impl FnOnce(Context) -> F,
+    ) {
+        let policy = SignalPolicy::AbortAndUnlockIfFatal(InodeNumber(inode.0));
+        self.respond_to_visible_caller(policy, request, reply, send, operation);
+    }
+
+    /// Refuses a caller outside this process's PID namespace. All of those have the thread id 0, and lost changes, retries and
+    /// unapplied replies are tracked by thread.
+    fn respond_to_visible_caller<R: ErrorReply, T: Send, F: Future<Output = Result<T>> + Send + 'static>(
+        &self,
+        policy: SignalPolicy,
+        request: &Request,
+        reply: R,
+        send: impl FnOnce(R, T) + Send + 'static,
+        operation: impl FnOnce(Context) -> F,
+    ) {
+        if request.pid() == 0 {
+            static WARNING: Once = Once::new();
+            WARNING.call_once(|| {
+                tracing::warn!("refusing callers outside this PID namespace; run the mount in the host's")
+            });
+            return reply.send_error(Errno::EACCES);
+        }
         self.begin_synchronous_request(request);
-        self.respond_with_policy(SignalPolicy::AbortIfFatal, request, reply, send, operation);
+        self.respond_with_policy(policy, request, reply, send, operation);
     }
 
     pub fn respond_with_policy<R: ErrorReply, T: Send, F: Future<Output = Result<T>> + Send + 'static>(

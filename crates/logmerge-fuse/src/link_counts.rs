@@ -28,7 +28,7 @@ use crate::own_mount::read_status;
 use crate::process::ProgressProbe;
 use crate::resolved_names::ResolvedName;
 
-/// Also precedes the first probe, since a caller outside the mount's PID namespace cannot be probed.
+/// Also precedes the first probe.
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 /// Limits `wait_for_own_threads`, since such a thread may wait for a page.
 const MAX_INVALIDATION_DELAY: Duration = Duration::from_millis(50);

@@ -13,7 +13,7 @@ use logmerge_fs::{Bytes, Error, FileLock, InodeNumber, RenameMode, XattrMode};
 use tokio_util::sync::CancellationToken;
 
 use crate::convert::{from_fuse_file_type, to_attribute_changes, to_create_options, to_owner, to_posix_lock};
-use crate::dispatch::{Adapter, Context, ErrorReply, SignalPolicy};
+use crate::dispatch::{Adapter, Context, SignalPolicy};
 use crate::metadata_cache::EncodedReply;
 use crate::own_mount::{ALIAS_DIRECTORY, send_alias_directory};
 use crate::replies::*;
@@ -24,29 +24,6 @@ fn to_inode(inode: INodeNo) -> InodeNumber {
 }
 
 impl Adapter {
-    /// For a request whose caller holds the kernel's lock of `inode`.
-    fn respond_under_inode_lock<
-        R: ErrorReply,
-        T: Send,
-        F: Future<Output = logmerge_fs::Result<T>> + Send + 'static,
-    >(
-        &self,
-        request: &Request,
-        inode: INodeNo,
-        reply: R,
-        send: impl FnOnce(R, T) + Send + 'static,
-        operation: impl FnOnce(Context) -> F,
-    ) {
-        self.begin_synchronous_request(request);
-        self.respond_with_policy(
-            SignalPolicy::AbortAndUnlockIfFatal(to_inode(inode)),
-            request,
-            reply,
-            send,
-            operation,
-        );
-    }
-
     /// Like `respond_under_inode_lock`, for an `operation` that leaves the kernel's size alone.
     fn respond_with_restored_size<F: Future<Output = logmerge_fs::Result<()>> + Send + 'static>(
         &self,
@@ -129,7 +106,9 @@ impl Filesystem for Adapter {
             let generation = state.directory_locations.get_generation(&attributes);
             state.metadata_cache.send_entry(thread_id, request_id, reply, &attributes, generation)
         };
-        self.respond(request, reply, send, |context| async move {
+        // No caller is refused, since the kernel would unhash the dentry and detach the mounts below it.
+        self.begin_synchronous_request(request);
+        self.respond_with_policy(SignalPolicy::AbortIfFatal, request, reply, send, |context| async move {
             Ok(context.protect_link_count(context.lookup_entry(to_inode(parent), &name).await?, true).await)
         });
     }

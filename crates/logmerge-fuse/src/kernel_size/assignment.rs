@@ -2,6 +2,7 @@
 
 use logmerge_fs::{Attributes, InodeNumber, Result};
 
+use super::table::ReplyEffect;
 use crate::dispatch::Context;
 
 impl Context {
@@ -21,7 +22,7 @@ impl Context {
             return false;
         }
         table.get_bounds(inode).add_size(assigned_bytes);
-        sizes.add_unapplied_reply(&mut table, self, inode, sizes.lease / 8);
+        sizes.add_unapplied_reply(&mut table, self, inode, ReplyEffect::Assignment);
         if size_bytes > assigned_bytes {
             sizes.start_raise(&mut table, inode, size_bytes);
         }

@@ -19,22 +19,22 @@ mod padding;
 mod refresh;
 mod retention;
 mod table;
+mod unapplied_replies;
 
 use std::os::fd::AsFd;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::time::{Duration, Instant};
 
-use fuser::{OpenAccMode, OpenFlags, RequestId};
+use fuser::{OpenAccMode, OpenFlags};
 use logmerge_fs::{Attributes, Error, FileType, InodeNumber, Result, SizeRaise};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
 use self::retention::CallerRetentions;
-use self::table::{OpenInode, SizeTable, UnappliedReply};
+use self::table::{OpenInode, ReplyEffect, SizeTable};
 use crate::dispatch::Context;
-use crate::notifications::{POLL_INTERVAL, raise_size, run_until_blocked};
-use crate::process::ProgressProbe;
+use crate::notifications::{raise_size, run_until_blocked};
 use crate::watchdog::Watchdog;
 
 /// Stands for any size. Its low 32 bits are 0, and `FIONREAD` returns only those.
@@ -43,6 +43,8 @@ pub const UNBOUNDED_BYTES: u64 = (1 << 63) - (1 << 33);
 /// has found cached attributes or pages valid read the size.
 const IDLE_ANNOUNCEMENT_COUNT: u32 = 16;
 pub const IDLE_PERIODS_PER_LEASE: u32 = 40;
+/// How long a write waits for a refresh, and a raise for a reader of the last page: 50 ms by default.
+const SHORT_WAITS_PER_LEASE: u32 = 200;
 
 pub struct KernelSizes {
     table: Mutex<SizeTable>,
@@ -181,27 +183,6 @@ impl KernelSizes {
         self.lock_table().count_announcements(inode)
     }
 
-    fn add_unapplied_reply<'a>(
-        &self,
-        table: &'a mut SizeTable,
-        context: &Context,
-        inode: InodeNumber,
-        timeout: Duration,
-    ) -> &'a mut UnappliedReply {
-        self.has_unsent_replies.store(true, Ordering::Relaxed);
-        table.add_unapplied_reply(context.thread_id(), context.request_id, inode, Instant::now() + timeout)
-    }
-
-    /// Called after each reply is written, by when the thread may have sent its next request.
-    pub fn record_sent_reply(&self, thread_id: u32, request_id: RequestId) {
-        self.caller_retentions.record_sent_reply(request_id);
-        if self.has_unsent_replies.load(Ordering::Relaxed) {
-            let replies = &mut self.lock_table().unapplied_replies;
-            replies.entry(thread_id).and_modify(|reply| reply.is_sent |= reply.request_id == request_id);
-            self.has_unsent_replies.store(replies.values().any(|reply| !reply.is_sent), Ordering::Relaxed);
-        }
-    }
-
     /// Records a write or an allocation that, for the kernel, ends at `end_offset`. Returns whether the file has been
     /// open for reading.
     fn record_extension(&self, context: &Context, inode: InodeNumber, end_offset: u64) -> bool {
@@ -214,7 +195,7 @@ impl KernelSizes {
         bounds.raise_size(end_offset);
         (bounds.min_append_offset, bounds.has_new_mtime) = (min_append_offset, true);
         if is_readable {
-            self.add_unapplied_reply(&mut table, context, inode, self.lease / 8).is_extension = true;
+            self.add_unapplied_reply(&mut table, context, inode, ReplyEffect::Extension);
         }
         is_readable
     }
@@ -299,36 +280,5 @@ impl KernelSizes {
             sizes.size_updated.notify_waiters();
             drop(handle);
         })
-    }
-
-    /// Waits for the replies that assign a size or pad a page.
-    pub async fn wait_for_unapplied_replies(&self, inode: InodeNumber) {
-        self.wait_for_replies(|reply| reply.inode == inode && !reply.is_extension).await;
-    }
-
-    async fn wait_for_replies(&self, predicate: impl Fn(&UnappliedReply) -> bool) {
-        let replies = Vec::from_iter(
-            self.lock_table()
-                .unapplied_replies
-                .iter()
-                .filter(|(_, reply)| predicate(reply))
-                .map(|(id, reply)| (*id, reply.deadline)),
-        );
-        for (thread_id, deadline) in replies {
-            let get_reply = |table: &SizeTable| {
-                let reply = table.unapplied_replies.get(&thread_id).copied();
-                reply.filter(|reply| reply.deadline == deadline && Instant::now() < deadline)
-            };
-            while get_reply(&self.lock_table()).is_some_and(|reply| !reply.is_sent) {
-                tokio::time::sleep(POLL_INTERVAL).await;
-            }
-            ProgressProbe::new(thread_id)
-                .wait_while(POLL_INTERVAL, || get_reply(&self.lock_table()).is_some())
-                .await;
-            let mut table = self.lock_table();
-            if get_reply(&table).is_some() {
-                table.unapplied_replies.remove(&thread_id);
-            }
-        }
     }
 }

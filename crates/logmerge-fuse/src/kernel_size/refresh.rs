@@ -12,14 +12,13 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use super::retention::Retention;
-use super::{KernelSizes, UNBOUNDED_BYTES};
+use super::table::ReplyEffect;
+use super::{KernelSizes, SHORT_WAITS_PER_LEASE, UNBOUNDED_BYTES};
 use crate::dispatch::Context;
 use crate::notifications::POLL_INTERVAL;
 
 /// A refresh fails after this many attempts, if a quarter of the lease has passed too.
 const MIN_ATTEMPT_COUNT: u32 = 16;
-/// How long a write waits for a refresh, and a raise for a reader of the last page: 50 ms by default.
-const SHORT_WAITS_PER_LEASE: u32 = 200;
 
 struct RefreshGuard<'a>(&'a KernelSizes, InodeNumber);
 
@@ -120,7 +119,7 @@ impl Context {
         let mut table = sizes.lock_table();
         let is_exact = table.get_bounds(inode).max_bytes <= size_bytes;
         if is_exact {
-            sizes.add_unapplied_reply(&mut table, self, inode, sizes.lease / SHORT_WAITS_PER_LEASE);
+            sizes.add_unapplied_reply(&mut table, self, inode, ReplyEffect::Padding);
         }
         is_exact
     }

@@ -87,12 +87,27 @@ pub struct OpenInode {
 #[derive(Clone, Copy)]
 pub struct UnappliedReply {
     pub inode: InodeNumber,
-    /// The end of any wait for the caller.
+    /// The end of any wait for the caller. For an assignment, it applies only once the reply is sent.
     pub deadline: Instant,
     pub request_id: RequestId,
     pub is_sent: bool,
-    /// The reply only raises the size, so only a refresh waits for it.
-    pub is_extension: bool,
+    pub effect: ReplyEffect,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum ReplyEffect {
+    /// Sets the size.
+    Assignment,
+    /// Pads the last page.
+    Padding,
+    /// Only raises the size, so only a refresh waits for it.
+    Extension,
+}
+
+impl UnappliedReply {
+    pub fn is_unsent_assignment(&self) -> bool {
+        !self.is_sent && self.effect == ReplyEffect::Assignment
+    }
 }
 
 #[derive(Default)]
@@ -147,19 +162,12 @@ impl SizeTable {
         self.open_inodes.get(&inode).map_or(0, |open_inode| open_inode.announcement_count)
     }
 
-    pub fn add_unapplied_reply(
-        &mut self,
-        thread_id: u32,
-        request_id: RequestId,
-        inode: InodeNumber,
-        deadline: Instant,
-    ) -> &mut UnappliedReply {
+    pub fn add_unapplied_reply(&mut self, thread_id: u32, reply: UnappliedReply) {
         if self.unapplied_replies.len() >= REPLY_SWEEP_COUNT {
             let now = Instant::now();
-            self.unapplied_replies.retain(|_, reply| reply.deadline > now);
+            self.unapplied_replies.retain(|_, reply| reply.deadline > now || reply.is_unsent_assignment());
         }
-        let reply = UnappliedReply { inode, deadline, request_id, is_sent: false, is_extension: false };
-        self.unapplied_replies.entry(thread_id).insert_entry(reply).into_mut()
+        self.unapplied_replies.insert(thread_id, reply);
     }
 
     /// Records a request that uses the size of `inode`.

@@ -15,7 +15,7 @@ use crate::fixture::{Cluster, wait_until};
 const FILE_BYTES: usize = 8 << 20;
 const LAST_OFFSET: usize = FILE_BYTES - 1;
 
-fn signal_servers(cluster: &Cluster, signal: Signal) {
+pub fn signal_servers(cluster: &Cluster, signal: Signal) {
     (0..3).for_each(|index| cluster.send_signal(&format!("server-{index}"), signal));
 }
 

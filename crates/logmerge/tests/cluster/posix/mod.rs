@@ -3,6 +3,8 @@
 mod attributes;
 mod conformance;
 mod contents;
+#[cfg(target_arch = "x86_64")]
+mod delayed_replies;
 mod deletion;
 mod fences;
 mod hard_links;
@@ -13,6 +15,7 @@ mod mappings;
 mod names;
 mod owners;
 mod permissions;
+mod pid_namespaces;
 mod pipelines;
 mod programs;
 mod races;
