@@ -26,6 +26,9 @@ Time from the expiry until every size is raised, with the default lease. The min
 | 15,000 read-only files | 1.84 | 148 |
 | 3,000 files with `O_RDWR \| O_APPEND`, before the limit below | 1.60 | 3,076 |
 
+With a lease of 3 s on an overloaded host, 15,000 read-only files took longer than the margin in three of four runs, and `sendfile` gave a false end of file.
+Each cost an invalidation on another thread. The watchdog now skips that for a file that has had no pages.
+
 ## The size of a writable file
 
 `generic_write_checks` takes an append's offset from `i_size`, and raises `SIGXFSZ`, before any request. Both FUSE write paths call it under `i_rwsem`. So
@@ -58,7 +61,8 @@ An append can still read the unbounded size if it gets the lock before the watch
 | Apply it without a lease | Rejected: it may need a store, credit or a commit |
 | **Acknowledge it, and queue the data until the renewal** | Kept. The memory only moves from the kernel to the mount |
 | The watchdog answers for a stopped mount | Rejected: it would read all other requests too, and `FUSE_NOTIFY_RESEND` would also repeat those that the mount has begun |
-| **`SIGCONT`, then `SIGKILL`** | Kept. A resumed mount renews its lease, so it is not fenced and loses nothing |
+| Kill every mount that has not responded by the end of the margin | Replaced (015c357): in a server outage on an overloaded host it killed two running mounts |
+| **`SIGCONT`, then `SIGKILL` if it is traced or frozen** | Kept. A resumed mount renews its lease, so it is not fenced and loses nothing |
 
 Without privileges the watchdog cannot tell a modified page from one that a READ has locked. So either counts, in a file with pages and an `O_RDWR` handle.
 

@@ -46,9 +46,7 @@ impl Context {
     }
 
     fn record_fill(&self, inode: InodeNumber, size_handle: &SizeHandle, fence_count: u64) {
-        if self.state.page_cache.record_fill(inode, fence_count) {
-            size_handle.mark_pages_modifiable();
-        }
+        size_handle.mark_pages_cached(self.state.page_cache.record_fill(inode, fence_count));
     }
 
     fn record_handle_fill(&self, handle: FileHandle) -> Result<()> {
@@ -72,6 +70,12 @@ impl Context {
             mappable_handle = Some(state.page_cache.register_mappable_handle(file.inode()));
         }
         let size_handle = state.sizes.register_handle(file.inode(), flags)?;
+        // The watchdog cannot cancel this reply, and a write through the page cache fills pages before its request.
+        if uses_page_cache && mappable_handle.is_some()
+            || flags.acc_mode() != OpenAccMode::O_WRONLY && file.has_cached_pages()
+        {
+            size_handle.mark_pages_cached(false);
+        }
         if flags.acc_mode() != OpenAccMode::O_RDONLY {
             // An invalidation in progress may have missed this handle.
             state.watchdog.wait_until_idle().await;

@@ -15,6 +15,8 @@ const STACK_READ_ATTEMPTS: usize = 3;
 const MIN_PROGRESS_TICKS: u64 = 3;
 /// Parts of the names of the kernel functions in which a thread waits for a page.
 const PAGE_WAIT_FUNCTIONS: [&str; 4] = ["folio_wait", "folio_lock", "wait_on_page", "lock_page"];
+/// The same for the freezers of cgroup versions 1 and 2.
+const FREEZER_FUNCTIONS: [&str; 2] = ["refrigerator", "freezer_trap"];
 /// Shorter than the kernel takes to cycle through its thread ids.
 const PROCESS_ID_TTL: Duration = Duration::from_millis(250);
 /// `ProcessIds` is cleared at this size (I12).
@@ -49,6 +51,16 @@ pub fn identify_sleep(thread_id: u32) -> Option<u64> {
         ThreadStatistics::read(thread_id).get_state() == Some("D")
             && !read_short_file(thread_id, "wchan").contains("unmap_mapping")
             && count_sleeps() == Some(*count)
+    })
+}
+
+/// Whether a debugger or a cgroup freezer has stopped a thread of the process. `SIGCONT` ends neither stop.
+pub fn is_traced_or_frozen(process_id: u32) -> bool {
+    let entries = std::fs::read_dir(format!("/proc/{process_id}/task")).into_iter().flatten();
+    entries.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok()).any(|thread_id| {
+        let function = read_short_file(thread_id, "wchan");
+        ThreadStatistics::read(thread_id).get_state() == Some("t")
+            || FREEZER_FUNCTIONS.iter().any(|name| function.contains(name))
     })
 }
 

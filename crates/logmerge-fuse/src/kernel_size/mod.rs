@@ -67,8 +67,9 @@ pub struct SizeHandle {
 }
 
 impl SizeHandle {
-    pub fn mark_pages_modifiable(&self) {
-        self.reader_slot_index.inspect(|slot_index| self.sizes.watchdog.mark_pages_modifiable(*slot_index));
+    pub fn mark_pages_cached(&self, is_modifiable: bool) {
+        self.reader_slot_index
+            .inspect(|slot_index| self.sizes.watchdog.mark_pages_cached(*slot_index, is_modifiable));
     }
 }
 

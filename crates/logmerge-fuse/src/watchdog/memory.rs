@@ -22,6 +22,8 @@ pub struct Slot {
     pub has_writer: AtomicBool,
     /// Whether a handle has been opened with `O_APPEND`.
     pub has_appender: AtomicBool,
+    /// Whether the kernel may have cached pages.
+    pub has_pages: AtomicBool,
     /// Whether pages have been cached while a handle allowed a writable mapping.
     pub has_modifiable_pages: AtomicBool,
     /// The handles that are open for reading.

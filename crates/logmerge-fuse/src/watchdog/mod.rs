@@ -5,7 +5,7 @@
 //! memory. The expiry precedes the end of the granted lease by a **margin**. Within that margin the watchdog:
 //!
 //! 1. Cancels the replies that the mount process has prepared and that would make the kernel's copy outdated.
-//! 2. Drops the pages. If that needs replies, it resumes a stopped mount process, and kills one that stays unresponsive.
+//! 2. Drops the pages. If that needs replies, it resumes a stopped mount process, and kills one that it cannot resume.
 //! 3. Locks the inodes that are also open for writing.
 //! 4. Makes the sizes unbounded, so that every access needs a request.
 //!
@@ -124,6 +124,7 @@ impl Watchdog {
         let free_index = self.free_slots.lock().pop();
         let index =
             free_index.or_else(|| self.memory.used_slot_count.fetch_update(SeqCst, SeqCst, add_slot).ok())?;
+        self.memory.slots[index].has_pages.store(false, Release);
         self.memory.slots[index].has_modifiable_pages.store(false, Release);
         self.memory.slots[index].inode.store(inode.0, SeqCst);
         Some(index)
@@ -148,9 +149,10 @@ impl Watchdog {
         self.memory.slots[index].has_writer.store(has_writer, SeqCst);
     }
 
-    /// Called before the reply that caches such pages.
-    pub fn mark_pages_modifiable(&self, index: usize) {
-        self.memory.slots[index].has_modifiable_pages.store(true, SeqCst);
+    /// Called before the reply after which the kernel may have pages.
+    pub fn mark_pages_cached(&self, index: usize, is_modifiable: bool) {
+        self.memory.slots[index].has_modifiable_pages.fetch_or(is_modifiable, SeqCst);
+        self.memory.slots[index].has_pages.store(true, SeqCst);
     }
 
     /// Drops `future`, and returns `None`, if the lease is expired while it waits.

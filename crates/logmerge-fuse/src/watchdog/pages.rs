@@ -73,10 +73,6 @@ impl PageInvalidation {
             || self.count_blocked_notifications() > MAX_TOLERATED_NOTIFICATIONS
     }
 
-    pub fn has_free_threads(&self) -> bool {
-        self.count_blocked_notifications() + MAX_RUNNING_NOTIFICATIONS < MAX_THREAD_COUNT
-    }
-
     pub fn has_reached_every_page(&self) -> bool {
         self.task.is_finished()
     }

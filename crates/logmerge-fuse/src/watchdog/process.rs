@@ -11,12 +11,13 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::inode_locks::{choose_locked_inodes, lock_inodes};
-use super::memory::{SharedMemory, SharedState};
+use super::memory::{SharedMemory, SharedState, Slot};
 use super::pages::{CachedFile, MAX_THREAD_COUNT, PageInvalidation};
 use super::timer::{ExpiryTimer, read_clock};
 use super::{MARGINS_PER_LEASE, POLLS_PER_LEASE};
 use crate::kernel_size::{IDLE_PERIODS_PER_LEASE, UNBOUNDED_BYTES};
 use crate::notifications::{POLL_INTERVAL, raise_size};
+use crate::process::is_traced_or_frozen;
 
 // SAFETY: no thread that uses the standard output closes it.
 pub const DEVICE: BorrowedFd<'static> = unsafe { BorrowedFd::borrow_raw(libc::STDOUT_FILENO) };
@@ -146,8 +147,9 @@ fn fail_requests() {
     }
 }
 
-fn start_page_invalidation(state: &SharedState) -> PageInvalidation {
-    PageInvalidation::start(state.list_used_slots().map(|(inode, slot)| CachedFile {
+fn start_page_invalidation(state: &SharedState, predicate: impl Fn(&Slot) -> bool) -> PageInvalidation {
+    let slots = state.list_used_slots().filter(|(_, slot)| predicate(slot));
+    PageInvalidation::start(slots.map(|(inode, slot)| CachedFile {
         inode,
         has_modifiable_pages: slot.has_modifiable_pages.load(SeqCst),
     }))
@@ -165,44 +167,51 @@ async fn wait_until(interval: Duration, condition: impl Fn() -> bool) {
     }
 }
 
-/// Takes less than the margin. `mount_process` is a pidfd.
+/// Raises the sizes within the margin. `mount_process` is a pidfd.
 async fn invalidate_after_expiry(state: &SharedState, expiry: Duration, mount_process: Option<&OwnedFd>) {
     let send_signal = |signal| mount_process.map(|process| pidfd_send_signal(process, signal));
     let margin = state.get_lease() / MARGINS_PER_LEASE;
     let idle_period = state.get_lease() / IDLE_PERIODS_PER_LEASE;
-    let pages = start_page_invalidation(state);
-    let drop_pages = async {
-        while !pages.is_complete() {
+    let pages = start_page_invalidation(state, |slot| slot.has_pages.load(SeqCst));
+    let resume_mount_until = async |condition: fn(&PageInvalidation) -> bool| {
+        while !condition(&pages) {
             sleep(idle_period / 2).await;
             if pages.needs_replies() {
                 send_signal(Signal::CONT);
             }
         }
     };
+    let drop_pages = resume_mount_until(PageInvalidation::is_complete);
     let lock_inodes = lock_inodes(state.get_device(), choose_locked_inodes(state));
     // A thread that got its reply just before `expiry`, or has just locked an inode, has yet to read the size.
     let grace_period = sleep((expiry + margin / 2).saturating_sub(read_clock()));
     let preparation = async { tokio::join!(drop_pages, lock_inodes, grace_period) };
     let _ = timeout(margin - 2 * idle_period, preparation).await;
     let is_responsive = state.acknowledged_phase.load(SeqCst) == state.phase.load(SeqCst);
-    if pages.needs_replies() && !(is_responsive && pages.has_free_threads()) {
+    // A process that is merely short of CPU time keeps its uncommitted changes.
+    if pages.needs_replies()
+        && !is_responsive
+        && is_traced_or_frozen(state.mount_process_id.load(SeqCst) as u32)
+    {
         send_signal(Signal::KILL);
         let _ = writeln!(
             io::stderr(),
-            "the watchdog killed the mount process, whose pages outlasted its lease (is_responsive={is_responsive})"
+            "the watchdog killed the traced or frozen mount process, whose pages outlasted its lease"
         );
         return;
     }
     // A thread that has just found the last page must not take its padding for data.
     sleep(idle_period).await;
     raise_sizes(state);
+    resume_mount_until(PageInvalidation::has_reached_every_page).await;
 }
 
 async fn invalidate_after_exit(state: &SharedState) {
     if state.list_used_slots().next().is_none() {
         return;
     }
-    let pages = start_page_invalidation(state);
+    // A file without cached pages may have locked ones, which need the abort below.
+    let pages = start_page_invalidation(state, |_| true);
     let _ = timeout(state.get_lease() / 20, wait_until(POLL_INTERVAL, || pages.is_complete())).await;
     sleep(state.get_lease() / IDLE_PERIODS_PER_LEASE / 10).await;
     raise_sizes(state);

@@ -52,6 +52,10 @@ fn find_watchdog(cluster: &Cluster, node: &str) -> Option<Pid> {
     child_ids.split_whitespace().flat_map(|id| Pid::from_raw(id.parse().unwrap())).find(|id| !has_exited(*id))
 }
 
+fn count_watchdog_threads(cluster: &Cluster, node: &str) -> usize {
+    fs::read_dir(format!("/proc/{}/task", find_watchdog(cluster, node).unwrap())).unwrap().count()
+}
+
 /// Sends `signals` to a mount that has cached a file's last page, and then overwrites and extends the file elsewhere.
 /// A read of each of the two bytes, by `sendfile` and through a mapping, must give `expected`.
 fn check_reads_after_signals(signals: &[Signal], expected: Option<u8>) {
@@ -560,8 +564,7 @@ fn watchdog_locks_a_limited_number_of_files_and_prefers_those_with_an_appender()
         let mut log = File::options().read(true).append(true).create(true).open(mount.join("log")).unwrap();
         signal_servers(cluster, Signal::STOP);
         std::thread::sleep(Duration::from_millis(4400));
-        let thread_directory = format!("/proc/{}/task", find_watchdog(cluster, "mount-0").unwrap());
-        let thread_count = fs::read_dir(thread_directory).unwrap().count();
+        let thread_count = count_watchdog_threads(cluster, "mount-0");
         std::thread::scope(|scope| {
             scope.spawn(|| assert_eq!(log.write(b"x").unwrap(), 1));
             std::thread::sleep(Duration::from_millis(200));
@@ -569,5 +572,20 @@ fn watchdog_locks_a_limited_number_of_files_and_prefers_those_with_an_appender()
         });
         shell.wait().unwrap();
         assert!((1024..1300).contains(&thread_count), "thread_count={thread_count}");
+    });
+}
+
+/// Each invalidation runs on a thread of the watchdog's pool, and thousands would use up its margin.
+#[test]
+fn watchdog_invalidates_no_file_that_has_had_no_pages() {
+    run_in_each_kernel_mode("--set lease=4s", |cluster, [mount, ..]| {
+        cluster.run_script("touch mnt/0/{1..200}");
+        let _readers =
+            Vec::from_iter((1..=200).map(|index| File::open(mount.join(index.to_string())).unwrap()));
+        signal_servers(cluster, Signal::STOP);
+        std::thread::sleep(Duration::from_millis(4400));
+        let thread_count = count_watchdog_threads(cluster, "mount-0");
+        signal_servers(cluster, Signal::CONT);
+        assert!(thread_count < 8, "thread_count={thread_count}");
     });
 }
