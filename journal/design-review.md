@@ -66,3 +66,26 @@ Left as it is:
   first change in a transaction can read `/proc` under the mutex of the loss tracker. None was measured by itself.
 - **Two senders of page invalidations.** The watchdog has no `fuser` session, and `fuser` cannot send the unreadable byte that raises a size.
 - **The leader infers an offer's kind from its number of transfers.** A field in the release would be clearer. A wrong inference costs only a round trip.
+
+## Third review
+
+A model that had written none of it read the change from bb8595c to about db25144: the FUSE crate's changed files, most of the client, library, leaf codec,
+store and Raft changes, and the lock table's core. It did not read the server's relay and stream tasks, the simulation, or most tests. A search for repeated
+runs of six or more lines gave 68 pairs, 48 by shape alone. It looked at the locations of the first eight and changed none.
+
+| Finding | Change |
+|---|---|
+| A SETATTR reply that was delayed by an eighth of the lease undid a raise, which gave a false end of file | [Fixed](lease-expiry.md#replies-that-a-stop-delays) |
+| The wrong answers to callers outside the mount's PID namespace had only been documented | They get `EACCES`. LOOKUP is still answered, since an error unhashes the dentry for every process |
+| The watchdog abandoned the pages that it had not reached within its margin | It continues after raising the sizes. No test covers that |
+| `kernel_size/mod.rs` also waited for replies, whose kind was a flag and a timeout at three call sites | `unapplied_replies.rs` and `ReplyEffect` |
+| `requests.rs` had a variant of `respond` | Moved to `dispatch.rs` |
+
+Left as it is, from reading and not measured:
+
+- **`open.rs`** both opens files and runs their reads and writes. The write path was still being changed.
+- **A second `writev`** follows each reply that the watchdog can cancel: every page fill, and WRITE, FSYNC and SETATTR of a file that has been open for reading.
+  `fuser` has no way to end a request without writing.
+- **An overwrite at offset 0** runs two operations and reads `/proc`, to exclude `RWF_APPEND`.
+- **A write whose size the watchdog has raised** waits an eighth of the lease in `refresh_size` for its own unsent reply.
+- **`ResolvedNames`** adds a SipHash and a mutex to each LOOKUP, CREATE, RENAME and UNLINK.
