@@ -46,6 +46,21 @@ Holding the name's lock until the retry would let a stopped process block other 
 opens the inode, so a second replacement only makes it an orphan. A CREATE that loses twice opens the existing file after a
 permission check in the daemon.
 
+At first every `ESTALE` within a lease of the thread's previous one became `ENOENT`. That gave `ENOENT` for a name that always existed:
+
+| Case | Fix |
+|---|---|
+| `truncate` and `chown` start with a GETXATTR whose error `cap_inode_need_killpriv` ignores, so the first SETATTR counted as the retry (G20) | That error does not count |
+| The first attempt of a later call used a cached name | Only a second failure without a lookup in between becomes `ENOENT` |
+| A directory cannot be kept open, so xattr calls lost twice (G8) | The retry's lookup reads its attributes and xattrs in one operation. A retry on the removed directory takes effect there |
+
+Orphan directories would have changed the library's invariants and `fsck`. Attributes kept until FORGET can be of any age.
+A snapshot belongs to one thread and lasts a lease at most, but a later call of that thread can still read it, since the end of a call is not visible.
+In 8 seconds of replacement, `setxattr` of a directory failed in 436 of 487 calls before and in none after.
+
+G11 remains. `__d_unalias` returns `ESTALE` if it cannot take `s_vfs_rename_mutex` at once, and `retry_estale` allows one retry. Retaining the lock of the
+name that failed is not enough, because the retry can reach a second moved directory. Not tried: a second node id for a moved directory, which needs no dentry move.
+
 ## Idle memory
 
 | Change | Anonymous RSS |

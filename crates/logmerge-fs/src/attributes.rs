@@ -14,7 +14,8 @@ use crate::inode::{Entry, Inode, read_symlink_target};
 use crate::losses::HandleStatus;
 use crate::orphans::{Cleanup, reclaim_inode};
 use crate::types::PERMISSION_MASK;
-use crate::{AttributeChanges, Attributes, File, FileSystem, FileType, Owner, Result, TimeChange};
+use crate::xattr::extract_name;
+use crate::{AttributeChanges, Attributes, File, FileSystem, FileType, InodePin, Owner, Result, TimeChange};
 
 impl FileSystem {
     /// Returns the attributes of `name` in `parent`.
@@ -31,7 +32,7 @@ impl FileSystem {
 
     /// Like [`lookup`](Self::lookup), but a directory's mtime and ctime may omit changes to its entries, so clients
     /// that write in it are not disturbed. With `keep_open`, the same operation opens an inode that is not a
-    /// directory, which prevents its deletion until the handle is dropped.
+    /// directory, which prevents its deletion until the handle is dropped, or reads a directory's extended attributes.
     ///
     /// Offers complete attributes, and the name of a directory, to the [`MetadataCache`](crate::MetadataCache).
     pub async fn lookup_for_walk(
@@ -39,22 +40,29 @@ impl FileSystem {
         parent: InodeNumber,
         name: &OsStr,
         keep_open: bool,
-    ) -> Result<(Attributes, Option<File>)> {
+    ) -> Result<(Attributes, Option<InodePin>)> {
         let key = Entry::build_key(parent, name)?;
-        let should_open = |file_type| keep_open && file_type != FileType::Directory;
         let lookup = |operation: &mut Operation<'_>| {
             let inode = load_child(operation, &key)?;
-            if should_open(inode.file_type) {
+            if keep_open && !inode.is_directory() {
                 operation.open_inode(inode.number)?;
             }
+            let xattrs =
+                (keep_open && inode.is_directory()).then(|| inode.scan_xattrs(operation)).transpose()?;
             let (attributes, _) = self.offer_attributes(operation, &inode, false)?;
             if inode.is_directory() {
                 operation.offer_name(self.caller.id, &key, inode.number);
             }
-            Ok(attributes)
+            Ok((attributes, xattrs))
         };
-        let attributes = self.run(lookup).await?;
-        Ok((attributes, should_open(attributes.file_type).then(|| File::new(self, attributes.inode))))
+        let (attributes, xattrs) = self.run(lookup).await?;
+        let pin = match xattrs {
+            Some(items) => Some(InodePin::Directory(
+                items.into_iter().map(|(key, value)| (extract_name(&key), value)).collect(),
+            )),
+            None => keep_open.then(|| InodePin::File(File::new(self, attributes.inode))),
+        };
+        Ok((attributes, pin))
     }
 
     /// Returns the attributes and whether they are complete, in which case they are offered to the

@@ -53,4 +53,4 @@ pub use logmerge_format::{CHUNK_BYTES, InodeNumber, MAX_NAME_BYTES, Sequence, Ti
 pub use logmerge_rpc::messages::{InodeSet, SpaceStatus};
 pub use pages::RetainedLock;
 pub use types::*;
-pub use xattr::{MAX_XATTR_COUNT, MAX_XATTR_TOTAL_BYTES};
+pub use xattr::{MAX_XATTR_COUNT, MAX_XATTR_TOTAL_BYTES, Xattrs};

@@ -189,3 +189,11 @@ pub struct DirectoryEntry {
     /// The type of that inode.
     pub file_type: FileType,
 }
+
+/// What keeps the result of a lookup usable after the removal of its name.
+pub enum InodePin {
+    /// An open handle of an inode that is not a directory.
+    File(crate::File),
+    /// A directory's extended attributes at the time of the lookup.
+    Directory(crate::Xattrs),
+}

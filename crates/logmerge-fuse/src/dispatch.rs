@@ -172,8 +172,7 @@ impl MountState {
     fn convert_error(&self, error: &Error, thread_id: u32) -> Errno {
         let timeout = self.file_system.environment().settings.lease;
         match error.errno() {
-            // Within a retry only a removed directory is stale, and the kernel would pass `ESTALE` on.
-            libc::ESTALE if !self.retries.start_retry(thread_id, timeout) => return Errno::ENOENT,
+            libc::ESTALE => return Errno::from_i32(self.retries.handle_stale_error(thread_id, timeout)),
             libc::EIO => tracing::warn!(%error, thread_id, "request failed"),
             _ => {}
         }

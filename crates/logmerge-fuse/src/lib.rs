@@ -33,6 +33,7 @@ mod tlb_barrier;
 mod watchdog;
 mod working_directories;
 mod writebacks;
+mod xattrs;
 
 use std::io;
 use std::os::fd::AsFd;

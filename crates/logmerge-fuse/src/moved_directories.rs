@@ -71,7 +71,7 @@ struct Dentries {
     mover_ids: HashSet<u32>,
 }
 
-pub fn insert_transient<K: Eq + std::hash::Hash, V>(table: &mut HashMap<K, V>, key: K, value: V) {
+fn insert_transient<K: Eq + std::hash::Hash, V>(table: &mut HashMap<K, V>, key: K, value: V) {
     if table.len() >= MAX_TRANSIENT_COUNT {
         table.clear();
     }

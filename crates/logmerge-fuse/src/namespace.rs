@@ -35,12 +35,11 @@ impl Context {
             found,
             revalidation == Revalidation::Fails,
         );
-        let (attributes, file) = result?;
+        let (attributes, pin) = result?;
         self.prepare_attribute_reply(&attributes).await;
-        if let Some(file) = file {
-            self.state.retries.pin_file(self.thread_id(), file);
+        if let Some(pin) = pin {
+            self.state.retries.pin_inode(self.thread_id(), &attributes, pin);
         }
-        self.state.retries.record_directory(&attributes);
         if attributes.file_type == FileType::Directory
             && revalidation != Revalidation::Succeeds
             && self.state.directory_locations.list_ancestors(parent).contains(&attributes.inode)
@@ -71,7 +70,7 @@ impl Context {
         self.state
             .retained_attributes
             .get_attributes(inode)
-            .or_else(|| self.state.retries.get_directory(inode))
+            .or_else(|| self.state.retries.get_directory(self.thread_id(), inode))
     }
 
     pub async fn get_attributes(&self, inode: InodeNumber) -> Result<Attributes> {
@@ -116,6 +115,7 @@ impl Context {
         self.file_system
             .set_attributes(inode, changes)
             .await
+            .inspect(|_| self.state.retries.discard_snapshot(self.thread_id(), inode))
             .or_else(|error| self.find_removed_directory(inode, error))
     }
 
@@ -151,7 +151,11 @@ impl Context {
         };
         let uid = self.file_system.caller().uid;
         let is_permitted = uid == 0
-            || uid == self.file_system.get_owner(inode).await?.uid
+            || uid
+                == match self.file_system.get_owner(inode).await {
+                    Ok(owner) => owner.uid,
+                    Err(error) => self.find_removed_directory(inode, error)?.uid,
+                }
             || ThreadStatus::read(self.thread_id()).has_capability(capability);
         is_permitted.then_some(()).ok_or(Error::from_errno(libc::EPERM))
     }

@@ -634,7 +634,7 @@ impl Filesystem for Adapter {
         };
         let (name, value) = (name.to_owned(), value.to_owned());
         self.respond_with_restored_size(request, inode, reply, |context| async move {
-            context.file_system.set_xattr(to_inode(inode), name, &value, mode).await
+            context.set_xattr(to_inode(inode), &name, &value, mode).await
         });
     }
 
@@ -644,13 +644,13 @@ impl Filesystem for Adapter {
             if name == "security.capability" {
                 Box::pin(context.prepare_buffered_write(to_inode(inode))).await?;
             }
-            Ok((capacity, context.file_system.get_xattr(to_inode(inode), name).await?))
+            Ok((capacity, context.get_xattr(to_inode(inode), &name).await?))
         });
     }
 
     fn listxattr(&self, request: &Request, inode: INodeNo, capacity: u32, reply: ReplyXattr) {
         self.respond(request, reply, send_xattr, |context| async move {
-            let mut names = context.file_system.list_xattrs(to_inode(inode)).await?;
+            let mut names = context.list_xattrs(to_inode(inode)).await?;
             names.retain(|name| {
                 context.file_system.caller().uid == 0 || !name.as_bytes().starts_with(b"trusted.")
             });
@@ -667,7 +667,7 @@ impl Filesystem for Adapter {
         }
         let name = name.to_owned();
         self.respond_with_restored_size(request, inode, reply, |context| async move {
-            context.file_system.remove_xattr(to_inode(inode), name).await
+            context.remove_xattr(to_inode(inode), &name).await
         });
     }
 

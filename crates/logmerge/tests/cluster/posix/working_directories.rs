@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{AtFlags, Mode, OFlags};
+use rustix::fs::{AtFlags, Mode, OFlags, XattrFlags};
 use rustix::process::Signal;
 use rustix::thread::UnshareFlags;
 
@@ -148,6 +148,44 @@ fn directory_under_atomic_replacement_always_opens() {
             }
         });
     });
+}
+
+/// Runs `calls` concurrently on a name that another node keeps replacing with the result of `create_inode`.
+fn run_during_replacement(create_inode: fn(&Path), calls: &[fn(&Path)]) {
+    run_in_each_kernel_mode("", |_, [local, remote, _]| {
+        let replace_name = |_, _| {
+            create_inode(&remote.join("new"));
+            rustix::fs::setxattr(remote.join("new"), "user.a", b"1", XattrFlags::CREATE).unwrap();
+            fs::rename(remote.join("new"), remote.join("name")).unwrap();
+        };
+        replace_name(0, 0);
+        run_with_background(1, replace_name, || {
+            // A thread's first call has no retry state, and its later calls may have.
+            for _ in 0..super::get_round_count(30) {
+                run_threads(calls.len(), |index| (0..3).for_each(|_| calls[index](&local.join("name"))));
+            }
+        });
+    });
+}
+
+const ATTRIBUTE_CALLS: [fn(&Path); 6] = [
+    |path| _ = path.metadata().unwrap(),
+    |path| rustix::fs::chmod(path, Mode::RWXU).unwrap(),
+    // Like `truncate`, it starts with a GETXATTR whose error the kernel ignores.
+    |path| std::os::unix::fs::chown(path, None, None).unwrap(),
+    |path| rustix::fs::setxattr(path, "user.a", b"1", XattrFlags::REPLACE).unwrap(),
+    |path| assert_eq!(rustix::fs::getxattr(path, "user.a", &mut [0u8; 8]), Ok(1)),
+    |path| assert_eq!(rustix::fs::listxattr(path, &mut [0u8; 64]), Ok(b"user.a\0".len())),
+];
+
+#[test]
+fn attribute_calls_succeed_on_a_directory_under_atomic_replacement() {
+    run_during_replacement(|path| fs::create_dir(path).unwrap(), &ATTRIBUTE_CALLS);
+}
+
+#[test]
+fn attribute_calls_succeed_on_a_file_under_atomic_replacement() {
+    run_during_replacement(|path| fs::write(path, "data").unwrap(), &ATTRIBUTE_CALLS);
 }
 
 /// A mount does not learn of an `O_PATH` descriptor, so no notification moves its dentry.
