@@ -162,8 +162,8 @@ impl DirectoryLocations {
         is_moving
     }
 
-    /// Called at a GETATTR of `inode`. Returns the path, within the mount, of a dentry that may not have moved.
-    pub fn take_moved_path(&self, thread_id: u32, inode: InodeNumber) -> Option<PathBuf> {
+    /// Called at a GETATTR of `inode`. Returns a directory whose dentry may not have moved, and its path within the mount.
+    pub fn take_moved_path(&self, thread_id: u32, inode: InodeNumber) -> Option<(InodeNumber, PathBuf)> {
         let mut dentries = self.0.lock();
         let directory = dentries.moved_by_thread.remove(&thread_id)?;
         if directory == inode {
@@ -171,7 +171,7 @@ impl DirectoryLocations {
         }
         let needs_move = directory != inode && !dentries.mover_ids.contains(&thread_id);
         drop(dentries);
-        needs_move.then(|| self.get_relative_path(InodeNumber::ROOT, directory))?
+        needs_move.then(|| Some((directory, self.get_relative_path(InodeNumber::ROOT, directory)?)))?
     }
 
     pub fn record_removal(&self, directory: InodeNumber) {

@@ -1,6 +1,7 @@
 //! Lookups, attributes and removals, where the kernel needs more than one library call.
 
 use std::ffi::OsStr;
+use std::path::PathBuf;
 
 use fuser::FileHandle;
 use logmerge_fs::{
@@ -8,6 +9,7 @@ use logmerge_fs::{
     InodeNumber, Result, TimeChange,
 };
 use logmerge_runtime::HashSet;
+use rustix::io::Errno;
 use rustix::thread::CapabilitySet;
 
 use crate::convert::to_create_options;
@@ -73,13 +75,23 @@ impl Context {
             .or_else(|| self.state.retries.get_directory(self.thread_id(), inode))
     }
 
+    /// Repeats the move of the dentry of `directory` to `path`, which this thread's previous LOOKUP may have failed.
+    async fn repeat_dentry_move(&self, directory: InodeNumber, path: PathBuf) {
+        let (state, lease) = (&self.state, self.file_system.environment().settings.lease);
+        if state.directory_locations.move_dentry(state.mount_point.join(path), lease / 4).await
+            == Err(Errno::NOENT)
+        {
+            // An ancestor has moved too. The timeout is short, because the caller may hold a kernel lock that the update needs.
+            let update = state.update_directory_paths(HashSet::from_iter([directory]));
+            let _ = tokio::time::timeout(lease / 100, update).await;
+        }
+    }
+
     pub async fn get_attributes(&self, inode: InodeNumber) -> Result<Attributes> {
-        if let Some(path) = self.state.directory_locations.take_moved_path(self.thread_id(), inode) {
-            let timeout = self.file_system.environment().settings.lease / 4;
-            let _ = Box::pin(
-                self.state.directory_locations.move_dentry(self.state.mount_point.join(path), timeout),
-            )
-            .await;
+        if let Some((directory, path)) =
+            self.state.directory_locations.take_moved_path(self.thread_id(), inode)
+        {
+            Box::pin(self.repeat_dentry_move(directory, path)).await;
         }
         let find_open_directory = || {
             self.state.directories.find_map(|directory| {

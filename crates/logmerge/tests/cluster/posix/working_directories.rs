@@ -132,6 +132,29 @@ fn moved_directory_is_found_by_several_threads_during_unrelated_renames() {
     });
 }
 
+/// The `O_PATH` descriptor reaches `parent` without a lookup of its new name.
+#[test]
+fn moved_directory_is_found_below_a_renamed_parent_during_unrelated_renames() {
+    run_in_each_kernel_mode("", |cluster, [local, remote, _]| {
+        cluster.run_script("mkdir mnt/0/{a,b}; touch mnt/0/a/file");
+        let rename_file = |_, round: usize| {
+            let [from, to] = [round, round + 1].map(|index| local.join(["a/file", "b/file"][index % 2]));
+            fs::rename(from, to).unwrap();
+        };
+        run_with_background(1, rename_file, || {
+            for round in 0..super::get_round_count(40) {
+                let [parent, _moved] = ["parent", "moved"].map(|name| {
+                    fs::create_dir(local.join(name)).unwrap();
+                    rustix::fs::open(local.join(name), OFlags::PATH, Mode::empty()).unwrap()
+                });
+                fs::rename(remote.join("moved"), remote.join("parent/moved")).unwrap();
+                fs::rename(remote.join("parent"), remote.join(round.to_string())).unwrap();
+                rustix::fs::statat(parent, "moved", AtFlags::empty()).unwrap();
+            }
+        });
+    });
+}
+
 #[test]
 fn directory_under_atomic_replacement_always_opens() {
     run_in_each_kernel_mode("", |_, [local, remote, _]| {
