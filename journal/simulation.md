@@ -110,3 +110,12 @@ a retirement every 30 leases. The limits for the rest of the backlog and for the
 That was the only failure in 9,300 seeds on successive commits from bb8595c to 0ef1a7e, and in 1,950 more with forced fault kinds and request rates. Two further
 batches of 300 are not counted, because the machine ran out of thread ids during them. At 0ef1a7e a seed costs 0.98 CPU-seconds on the overloaded host, and 6% of
 its commits are pipelined.
+
+## Seed 7585: credit revoked before its use
+
+One of seeds 0 to 9,999 failed at f891091. Two clients were overwriting one file on a file system with space for one write at a time. Each released the file's lock
+while it waited for credit. Getting the lock back took longer than the fiftieth of a lease after which the leader revokes a grant, so each returned its credit
+unused, indefinitely. The first guess had been the lock partitions.
+
+A longer delay would only move the threshold. An operation now keeps the credit that it has waited for. It does not keep item credit while it waits for data
+credit, because the leader refuses a request at once only if no credit is outstanding.

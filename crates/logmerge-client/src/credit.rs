@@ -127,12 +127,27 @@ impl State {
         }
     }
 
-    /// Returns the unspent credit now, and starts the commit that returns the rest.
+    /// Returns the credit that is neither spent nor reserved, and starts the commit that returns the spent credit.
     pub fn return_all_credit(&mut self) {
-        let available = std::mem::take(&mut self.credit.available);
+        let mut unreserved = std::mem::take(&mut self.credit.available);
+        for context in self.operations.values() {
+            for (kind_index, reserved_bytes) in context.reserved_credit.into_iter().enumerate() {
+                if unreserved[kind_index] >= reserved_bytes {
+                    unreserved[kind_index] -= reserved_bytes;
+                    self.credit.available[kind_index] += reserved_bytes;
+                }
+            }
+        }
         self.credit.is_revoked = true;
-        self.return_credit(available);
+        self.return_credit(unreserved);
         self.request_commit();
+    }
+
+    /// Call it after removing the context of the operation that had `reserved` credit.
+    pub fn end_credit_reservation(&mut self, reserved: Credit) {
+        if self.credit.is_revoked && reserved != Credit::default() {
+            self.return_all_credit();
+        }
     }
 
     /// The credit that the client has received and not returned.

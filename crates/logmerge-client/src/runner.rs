@@ -5,12 +5,13 @@
 //! - No deadlock: an operation holds no pin while it waits for a lock, for credit or for a commit.
 //! - No starvation: after [`SHORT_REQUEST_COUNT`] requests, each lists every lock that the operation has needed so far, and
 //!   is sent under its first ticket before the pins end. From then on the oldest operation loses nothing that it is granted.
+//!   An operation also keeps the credit that it has waited for while it obtains its locks again.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use logmerge_format::{BlockId, InodeNumber, KeyRange};
-use logmerge_rpc::messages::{CreditKind, CreditRefusal, LockMode, Ticket, View};
+use logmerge_rpc::messages::{Credit, CreditKind, CreditRefusal, LockMode, Ticket, View};
 use logmerge_runtime::{HashMap, HashSet};
 use tokio::sync::futures::Notified;
 use tokio::sync::oneshot;
@@ -56,6 +57,8 @@ pub(crate) struct OperationContext {
     pub pinned_tick: Option<u64>,
     pub ticket: Option<Ticket>,
     pub grant_count: usize,
+    /// The credit that a revocation leaves to the operation.
+    pub reserved_credit: Credit,
     pub unlocked_times: HashMap<InodeNumber, UnlockedTime>,
     pub confirmed_open_inodes: Vec<InodeNumber>,
     /// Loaded data blocks, which the data cache may evict at any time.
@@ -67,7 +70,8 @@ enum Blocker {
     Lease,
     Misses(Misses),
     FullTransaction,
-    Credit(CreditKind, u64),
+    /// The kind that is short, and the whole cost.
+    Credit(CreditKind, Credit),
 }
 
 pub(crate) enum Wait<'a> {
@@ -106,6 +110,7 @@ impl<'a> Runner<'a> {
         let wait = match self.call_body(state, Some(&mut context), body) {
             Ok(()) => {
                 self.operation_id = None;
+                state.end_credit_reservation(context.reserved_credit);
                 None
             }
             Err(blocker) => {
@@ -140,7 +145,7 @@ impl<'a> Runner<'a> {
                 return Err(Blocker::FullTransaction);
             }
             if let Some(kind) = operation.state.credit.find_shortage(cost) {
-                return Err(Blocker::Credit(kind, cost[kind as usize]));
+                return Err(Blocker::Credit(kind, cost));
             }
             operation.apply_effects(cost);
         }
@@ -163,8 +168,13 @@ impl<'a> Runner<'a> {
         context.locks.extend(context.new_locks.drain());
         let misses = match blocker {
             Blocker::Lease | Blocker::FullTransaction => return None,
-            Blocker::Credit(kind, needed_bytes) => {
-                return state.wait_for_credit(kind, needed_bytes).map(Wait::Credit);
+            Blocker::Credit(kind, cost) => {
+                context.reserved_credit = cost;
+                // Outstanding item credit would delay a refusal. A grant of data credit leaves space for it.
+                if kind == CreditKind::Data {
+                    context.reserved_credit[CreditKind::Items as usize] = 0;
+                }
+                return state.wait_for_credit(kind, cost[kind as usize]).map(Wait::Credit);
             }
             Blocker::Misses(misses) => misses,
         };
@@ -224,7 +234,9 @@ impl Drop for Runner<'_> {
     fn drop(&mut self) {
         if let Some(operation_id) = self.operation_id {
             let mut state = self.shared.state.lock();
-            state.operations.remove(&operation_id);
+            if let Some(context) = state.operations.remove(&operation_id) {
+                state.end_credit_reservation(context.reserved_credit);
+            }
             state.answer_revocations();
         }
     }

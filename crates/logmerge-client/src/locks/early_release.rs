@@ -93,7 +93,9 @@ impl State {
                 held.gaps(&range.to_std_range()).map(|gap| (KeyRange::new(gap.start, gap.end), None)),
             );
         }
-        self.send_release(Release { ranges, awaited_transaction, ..Release::default() });
+        if !ranges.is_empty() {
+            self.send_release(Release { ranges, awaited_transaction, ..Release::default() });
+        }
     }
 
     /// Call it when the items of the frozen transactions up to `sequence` have been cached. A release that waits for a

@@ -100,6 +100,28 @@ fn concurrent_clients_fill_the_file_system_to_its_reserves_and_empty_it() {
 }
 
 #[test]
+fn writers_of_one_file_finish_when_the_space_suffices_for_one_at_a_time() {
+    run_scenario(create_options_with_capacity(40), async |Simulation { cluster, .. }| {
+        let clients = join_all((0..3).map(|_| connect_client(cluster))).await;
+        clients[0].write("shared", generate_contents(0, 300_000)).await.unwrap();
+        let files = join_all(clients.iter().map(|client| client.open_path("shared"))).await;
+        fill_file_system(&clients[0], "file", 128 << 10).await;
+        for number in 0..5 {
+            clients[0].remove_file(format!("file-{number}")).await.unwrap();
+        }
+        clients[0].commit().await.unwrap();
+        cluster.merge_and_wait().await;
+        // A lock transfer now takes longer than the leader waits before it revokes new credit.
+        cluster.network().set_latency(LEASE / 100..=LEASE / 100);
+        let writes = files.into_iter().map(async |file| {
+            file.unwrap().write_at(0, &generate_contents(1, 300_000)).await.unwrap();
+        });
+        tokio::time::timeout(LEASE * 10, join_all(writes)).await.expect("the writes finish");
+        assert!(clients[0].read("shared").await.unwrap() == generate_contents(1, 300_000));
+    });
+}
+
+#[test]
 fn unevenly_filled_stores_give_enospc_and_refuse_no_write() {
     let mut options = ClusterOptions { store_count: 8, ..create_options_with_capacity(64) };
     options.settings.dirty_limit = ByteSize::mib(2);
