@@ -16,6 +16,10 @@ The first check of that history failed, for two reasons.
   skew between clients was then measured at 74 ms, with that machine the furthest ahead, and the history passes at 80 ms. Later runs set the clocks first.
 - Two directory renames returned the `EIO` that reports a lost change. The checker did not yet know that rule; see `audit.md`.
 
+The test was repeated at f9deca6, with lock partitions and pipelined commits: 3 servers, 4 stores and 10 relayed mounts on 12 machines. Power was cut on all stores, all
+servers, one client machine, and then everything, and there was one full and one one-way partition. 422,751 operations, 16 fences, no violation at the first check, and a clean
+`fsck --read-data`. The skew bound was 10 ms. The clocks were set to within 1 ms before the run; the measurement after it failed.
+
 ## From 8,500 files a second upward
 
 `lock-transfer.md` has the steps with 600 library clients on 40 machines, which reached 24,000. The runs below have 600 mounts on 600 one-core

@@ -74,3 +74,29 @@ at a skew bound of 10 ms; the measured offsets spanned 8 ms. The servers logged 
 | `faults run`, seeds 700 to 707 | 7b890cb | Seed 706 hangs after a drain, a pause and a one-way partition |
 | `fsx`, 50 runs of 20,000 operations | 7b890cb | Pass |
 | The original pjdfstest | 7b890cb | 8,794 of the 8,798 cases that it ran pass; the rest are directory link counts |
+
+## A third series, with lock partitions
+
+965447d, on 7 eight-core servers, 24 two-core stores and 100 two-core machines with six mounts each; 600 client machines no longer fitted the budget. The least
+round trip was 3 ms. The tree had 201 million items. There was one `churn` run, with `--threads 3 --rate 40500 --warmup 190s --duration 300s`.
+
+It gave **40,507 files/s** in steady state, with a backlog growth of 0.996, no commit throttled or unmerged for over 27 s, and no wrong answer, error or fenced mount.
+The first lookup took 66 ms at p50 and **327 ms** at p99. All 600 mounts peaked at 160 to 175 MiB.
+
+**The leader was changed on purpose.** The first one ran on the slowest of the seven machines: a Python loop took 0.28 s of CPU there, under load, and 0.14 s on the fastest.
+It was killed at second 204, which was meant to be within the warm-up. The machine with the most stolen CPU time was paused for 2.5 s so that it could not
+win, and the fastest one won. The longest operation of that failover took 5.3 s. The timed phase includes the stall and the catching up.
+
+| Leader | Seconds | Files/s | Messages/s | Applying, busy | In the lock table; of that waiting, s/s | Mean commit, ms | First lookup p50 / p99, ms |
+|---|---|---|---|---|---|---|---|
+| Slowest | 180 to 200 | 38,600 to 38,800 | 42,000 | 94 to 98% | 2.3; 0.9 | 80 to 117 | 144 to 152 / 380 to 407 |
+| Fastest | 360 to 480 | As offered | About 44,000 | 58 to 78% | 1.0; 0.15 | 10 to 16 | 49 to 70 / 236 to 302 |
+
+So the bottleneck has moved from the lock thread to the thread that applies commits. Its largest entries in a profile were `Table::insert_rows` and searches
+of the persistent maps. The latency did not improve as hoped: 30 mounts at 2,025 files/s, on smaller servers, already had a p99 of 48 ms (f9deca6).
+At full load a revocation alone took 15 ms, and a sampled client machine was 66% busy.
+
+**`fsck` has no result for this run.** It was given 80 s, during the three short runs in `docs/performance.md`, and had not finished. The trees held over 5 GiB, so the
+probable limit is one machine's network. The cluster could not be kept for a second attempt.
+
+`shared-directory` ran at about 11,000 files/s between listings, but each listing stalled every creator for 4 to 5 s ([lock-partitions.md](lock-partitions.md)).
