@@ -266,7 +266,7 @@ No history lost a committed change or restored a deleted one. G1 and G6 overwrot
 | G3 | That page was returned by `read` after the rejoin in legacy mode, and gave a read-only descriptor `EIO` in the default mode | Fixed in 015c357 |
 | G4 | In legacy mode, an open file that was deleted during a fence gave `ESTALE` instead of `EIO` | Fixed in 015c357 |
 | G5 | After a fence discarded the `rmdir` of an open or working directory, that node saw it as empty | Fixed by 6414691 |
-| G6 | `RWF_APPEND` overwrote another node's append, and `RWF_NOAPPEND` appended | Fixed by 6414691, except for `io_uring` and AIO |
+| G6 | `RWF_APPEND` overwrote another node's append, and `RWF_NOAPPEND` appended | Fixed by 6414691, and [for `io_uring` and AIO](kernel-file-size.md#asynchronous-writes) |
 | G7 | After remote truncations, an appender under `RLIMIT_FSIZE` got a false `EFBIG` | Fixed by 6414691 |
 | G8 | While another node keeps renaming over an empty directory, `stat`, `open`, `chmod`, `utimensat` and `setxattr` fail with `ENOENT` | **Open**: up to 22% of `chmod` calls and 66% of `setxattr` calls |
 | G9 | `flock` of a directory excludes no other node | Documented |
@@ -281,7 +281,7 @@ No history lost a committed change or restored a deleted one. G1 and G6 overwrot
 | G18 | With 15,000 open files, or 12,000 modified pages, the watchdog finished after the fence, and `sendfile` used an old size or page | **Open** |
 | G19 | In a server outage, the watchdog killed two mounts that only lacked CPU time | **Open** |
 | G20 | In legacy mode, `truncate` of a file that was being replaced failed with `ENOENT` | **Open**; seen once |
-| G21 | In a run with server outages, `sendfile` missed the last byte of a size that another node had read. Inferred: a local append had not yet returned | **Open**; seen once |
+| G21 | In a run with server outages, `sendfile` missed the last byte of a size that another node had read. A local append had not yet returned | [Reproduced and fixed](kernel-file-size.md#a-local-append-that-has-not-returned) |
 | G22 | After a remote `chown` or `rename` had returned, the new owner's `fchmod` failed twice, and `..` was once the old parent. Inferred: the wait ends after a tenth of the lease | **Open**, and documented |
 
 ### The remaining exceptions

@@ -136,7 +136,34 @@ its own offset plus the length, over the padding of a page that was read after a
 A size that is too large cannot be lowered by `statx` under continuous appends, since each reply restores it. A `chown` that changes nothing takes the inode's lock between two of them.
 
 WRITE carries the descriptor's flags (`fuse_write_flags`), so `RWF_APPEND` overwrote another node's append. If a write's offset may be the kernel's size and is not the
-true one, the mount now reads the call's arguments from `/proc`. Those of `io_uring` and AIO are not there.
+true one, the mount now reads the call's arguments from `/proc`.
+
+## Asynchronous writes
+
+The tests are in `posix/appends.rs`. With `RWF_APPEND` through AIO on three nodes, 124 of 300 records were lost. A write through the page cache had no check at all.
+
+| For a write whose offset may be an outdated size | Outcome |
+|---|---|
+| **Read the `iocb`s from `/proc/TID/mem`** | Kept. Without `FUSE_ASYNC_DIO` the caller is still in `io_submit` |
+| Read the `io_uring` entry | Impossible: it may have been reused, and a worker does not identify it |
+| Fail every write with unknown flags | Rejected: nodes that write disjoint ranges would get errors |
+| **Fail it if it replaces a nonzero byte, after raising the size** | Kept. A hole within a chunk is stored as zeros, so appended zeros are unprotected. The error is `EINTR`, which many libraries repeat |
+
+That still lost 57 of 300 records with `io_uring`. After any failed extending write, `fuse_direct_IO` calls `fuse_do_truncate`, whose SETATTR has the kernel's size and
+the fields of an `ftruncate`. So `ENOSPC` or `EFAULT` removed other nodes' appends too. The mount now ignores that size if the sender is in `io_submit`, or is not in `ftruncate` and either
+sent the last, failed WRITE or has that function on its stack. Then no record was lost. **Open:** `EFAULT` sends no WRITE, and only root can read a stack.
+Not tested: a linked `io_uring` request that runs inline at the end of another system call would be given that call's flags.
+
+## A local append that has not returned
+
+The kernel raises its size after the reply to a write, but the lock can be released before that. With a third mount stopped, so that the append waited for its announcement, another node
+read the new size while a local `sendfile` stopped at the old one.
+
+| Option | Outcome |
+|---|---|
+| Raise the size before each write | Rejected: three notifications for each append, also on an unshared file |
+| Retain the lock until the reply | Rejected: the write waits for other nodes, and further appends would postpone the release |
+| **Raise it during the release, after the pages are dropped** | Kept. Only for a file that is open for reading and was extended under that lock. Its cost was not measured |
 
 ## The watchdog
 
@@ -191,6 +218,7 @@ The functions named in this file were read in Linux 6.12, and those of the paddi
 - **Padding: open.** `filemap_read` and `filemap_splice_read` take a reference to the last page and then read `i_size`, without checking that the page is still cached. If it is dropped and the
   size raised in between, they return its zeros. An invalidation ignores references, a store cannot reach a dropped page, and a thread that finds the page cached sends no request. So no
   daemon can know of it. A raise waits only for the thread that last read that page. Not observed.
+  A grace period between the invalidation and the raise would only lengthen the preemption that it needs, and would delay each append to a file that is being read.
 - **`FIONREAD`.** `do_vfs_ioctl` returns `i_size` minus the position without calling the file system. Only announcing every change to every reader would make it exact. That slows the appends to a file
   with an idle reader tenfold on loopback (see above), and for truncations it forms the cycle above.
 - **`O_TRUNC`** sets the size to 0 a second time, under the inode's lock and without a request. A raise is lost if it comes while the caller waits for that lock, until

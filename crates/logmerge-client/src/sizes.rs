@@ -2,9 +2,10 @@
 //!
 //! A client **watches** an inode that its kernel has open for reading, and tells the leader so before it releases the
 //! lock. The next exclusive grant lists the inode. Its holder then **announces** each larger size, and the operation
-//! returns only when every watcher has raised its kernel's copy.
+//! returns only when every watcher has raised its kernel's copy. The writer's own kernel has that size only when the write
+//! returns, so a release first raises it, if the inode is watched there too.
 
-use logmerge_format::{FixedValue, InodeNumber, InodeValue, Key};
+use logmerge_format::{FixedValue, InodeNumber, InodeValue, Key, KeyRange};
 use logmerge_rpc::messages::{ClientMessage, RequestId};
 use tokio::sync::oneshot;
 
@@ -21,6 +22,10 @@ pub(crate) struct SizeWatch {
     handle_count: u32,
     /// The tick of the last release or report, while the leader lists the watch.
     reported_tick: Option<u64>,
+    /// The size, if this client has extended the file since its last release.
+    extended_bytes: Option<u64>,
+    /// The start of the running raise for which a release waits.
+    raise_tick: Option<u64>,
 }
 
 /// An exclusively locked inode that other clients watch.
@@ -36,9 +41,10 @@ pub(crate) struct SizeAnnouncement {
     reply: oneshot::Sender<()>,
 }
 
-/// A `RaiseSize` that the listener has started.
+/// A raise that the listener has started.
 pub(crate) struct PendingSizeRaise {
-    announcement_id: u64,
+    /// `None` if a release waits for it.
+    announcement_id: Option<u64>,
     inode: InodeNumber,
     received_tick: u64,
     raise: SizeRaise,
@@ -58,6 +64,12 @@ impl Operation<'_> {
         old_bytes: u64,
         size_bytes: u64,
     ) -> Option<oneshot::Receiver<()>> {
+        if size_bytes != old_bytes
+            && let Some(watch) = self.state.size_watches.get_mut(&inode)
+            && (size_bytes > old_bytes || watch.extended_bytes.is_some())
+        {
+            watch.extended_bytes = Some(size_bytes);
+        }
         let watch = self.state.watched_elsewhere.get_mut(&inode)?;
         // A writeback extends nothing, and must not wait for another client.
         if size_bytes <= old_bytes.min(*watch.announced_bytes.get_or_insert(old_bytes)) || self.is_writeback {
@@ -136,17 +148,45 @@ impl State {
     }
 
     pub fn start_size_raise(&mut self, announcement_id: u64, inode: InodeNumber, announced_bytes: u64) {
-        let Some(listener) = self.listener.as_ref().and_then(std::sync::Weak::upgrade) else {
-            return self.send(&ClientMessage::SizeRaised { announcement_id });
-        };
+        if self.queue_size_raise(Some(announcement_id), inode, announced_bytes).is_none() {
+            self.send(&ClientMessage::SizeRaised { announcement_id });
+        }
+    }
+
+    /// Raises the kernel's size of each watched inode in `range` that this client has extended. Returns whether a raise is running.
+    pub fn raise_extended_sizes(&mut self, range: &KeyRange) -> bool {
+        let mut is_running = false;
+        let watched_inodes =
+            self.open_inodes.iter_locked(range).filter(|inode| self.size_watches.contains_key(inode));
+        for inode in Vec::from_iter(watched_inodes) {
+            let size_bytes = self.size_watches.get_mut(&inode).and_then(|watch| watch.extended_bytes.take());
+            let raise_tick = size_bytes.and_then(|size_bytes| self.queue_size_raise(None, inode, size_bytes));
+            if let Some(watch) = self.size_watches.get_mut(&inode) {
+                watch.raise_tick = raise_tick.or(watch.raise_tick);
+                is_running |= watch.raise_tick.is_some();
+            }
+        }
+        is_running
+    }
+
+    /// Returns the tick of the raise, or `None` if there is no listener.
+    fn queue_size_raise(
+        &mut self,
+        announcement_id: Option<u64>,
+        inode: InodeNumber,
+        announced_bytes: u64,
+    ) -> Option<u64> {
+        let listener = self.listener.as_ref()?.upgrade()?;
         // An announcement that is repeated on a new stream can be older than the locked inode.
         let key = Key::for_inode(inode);
         let value =
             self.locks.get_mode(&key).and_then(|_| self.items.get(&Changes::new(), &key, self.tick)?);
         let value = value.and_then(|value| InodeValue::decode(&value.bytes).ok());
         let raise = listener.raise_size(inode, value.map_or(announced_bytes, |value| value.size_bytes));
-        let pending = PendingSizeRaise { announcement_id, inode, received_tick: self.advance_tick(), raise };
+        let received_tick = self.advance_tick();
+        let pending = PendingSizeRaise { announcement_id, inode, received_tick, raise };
         self.signals.invalidations.send(crate::listener::Invalidation::Size(pending)).ok();
+        Some(received_tick)
     }
 }
 
@@ -163,6 +203,13 @@ impl Shared {
         {
             state.queue_message(&ClientMessage::UnwatchSize(inode), true);
         }
+        let Some(announcement_id) = announcement_id else {
+            if let Some(watch) = state.size_watches.get_mut(&inode) {
+                watch.raise_tick.take_if(|tick| *tick == received_tick);
+            }
+            state.answer_revocations();
+            return state.signals.state_changed.notify_waiters();
+        };
         if state.stream.as_ref().is_some_and(|stream| stream.opened_tick < received_tick) {
             state.send(&ClientMessage::SizeRaised { announcement_id });
         }

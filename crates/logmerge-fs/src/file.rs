@@ -44,6 +44,11 @@ pub enum WriteMode {
         /// The expected size of the file.
         offset: u64,
     },
+    /// Like `Direct`, but fails with `EEXIST` if it would replace a nonzero byte.
+    NoReplace {
+        /// The file offset of the first byte.
+        offset: u64,
+    },
     /// The page cache keeps the data.
     WriteThrough {
         /// `None` is the end of the file.
@@ -266,6 +271,11 @@ impl File {
                 WriteMode::AppendAt { offset } => {
                     ensure(offset == inode.value.size_bytes, libc::EAGAIN).map(|()| offset)?
                 }
+                WriteMode::NoReplace { offset } => {
+                    let slices =
+                        inode.read_range(operation, offset..compute_end(offset, data.len() as u64)?)?;
+                    ensure(slices.iter().flatten().all(|byte| *byte == 0), libc::EEXIST).map(|()| offset)?
+                }
                 WriteMode::WriteThrough { offset, adds_pages } => {
                     if adds_pages {
                         operation.mark_pages_cached(inode.number);
@@ -282,7 +292,7 @@ impl File {
             };
             let mut bypassing_write = None;
             if !data.is_empty() {
-                if matches!(mode, WriteMode::Direct { .. } | WriteMode::Append | WriteMode::AppendAt { .. })
+                if !matches!(mode, WriteMode::WriteThrough { .. } | WriteMode::Writeback { .. })
                     && operation.has_cached_pages(inode.number)
                 {
                     let write = BypassingWrite { inode: inode.number, offset, data: data.clone() };

@@ -318,6 +318,7 @@ impl Context {
         flags: OpenFlags,
     ) -> Result<Option<u32>> {
         let (file, page_cache) = (self.get_current_file(handle).await?, &self.state.page_cache);
+        self.record_write_start(file.inode());
         self.state.permissions.wait_for_refresh(file.inode()).await;
         let (sizes, length) = (&self.state.sizes, data.len() as u64);
         sizes.wait_for_refresh(file.inode()).await;
@@ -329,9 +330,11 @@ impl Context {
         let uses_page_cache = self.state.files.inspect(handle, |open_file| open_file.uses_page_cache)?;
         let true_offset = if uses_page_cache {
             let clear_setid = clear_setid || Box::pin(self.must_clear_setid(file.inode())).await?;
+            // `fcntl` can add `O_APPEND` to such a file.
+            let is_append =
+                is_append || Box::pin(self.detect_buffered_append(&file, offset, data.len())).await?;
             // A page that was read again before this request arrived lacks the data, and may be written back.
             let _writeback_guard = (!is_append).then(|| file.override_writebacks(offset, data.clone()));
-            // `fcntl` can add `O_APPEND` to such a file.
             let write = |adds_pages| {
                 file.write_bytes(
                     data,

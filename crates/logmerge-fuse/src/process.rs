@@ -24,7 +24,7 @@ const MAX_CACHED_THREADS: usize = 1 << 12;
 
 /// Returns an empty string if the file cannot be read. This waits while the thread is in `execve`, which may send
 /// a FLUSH: a FUSE thread may call it only for the sender of its current request, if that is not a FLUSH.
-fn read_short_file(thread_id: u32, name: &str) -> String {
+pub fn read_short_file(thread_id: u32, name: &str) -> String {
     let mut buffer = [0; SHORT_FILE_BYTES];
     let length = std::fs::File::open(format!("/proc/{thread_id}/task/{thread_id}/{name}"))
         .and_then(|mut file| std::io::Read::read(&mut file, &mut buffer));
@@ -67,9 +67,8 @@ pub fn is_traced_or_frozen(process_id: u32) -> bool {
 /// Probes at each `interval` until the thread is exiting or has a fatal signal. An exiting thread sends no INTERRUPT.
 pub async fn wait_until_exiting(thread_id: u32, interval: Duration) {
     let is_exiting = move || {
-        let flags = || ThreadStatistics::read(thread_id).get_field(9)?.parse::<u32>().ok();
         ThreadStatus::read(thread_id).has_fatal_signal()
-            || flags().is_some_and(|flags| flags & libc::PF_EXITING as u32 != 0)
+            || ThreadStatistics::read(thread_id).has_flag(libc::PF_EXITING)
     };
     loop {
         tokio::time::sleep(interval).await;
@@ -90,6 +89,13 @@ impl ThreadStatistics {
     /// `number` is as in `proc_pid_stat(5)`.
     fn get_field(&self, number: usize) -> Option<&str> {
         self.0.rsplit_once(") ")?.1.split(' ').nth(number - 3)
+    }
+
+    /// `flag` is a `PF_*` constant.
+    pub fn has_flag(&self, flag: i32) -> bool {
+        self.get_field(9)
+            .and_then(|text| text.parse::<u32>().ok())
+            .is_some_and(|flags| flags & flag as u32 != 0)
     }
 
     /// The core on which the thread last ran.

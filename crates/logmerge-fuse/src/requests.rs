@@ -186,6 +186,12 @@ impl Filesystem for Adapter {
                     None if changes.size_bytes == Some(0) => context.take_truncating_file(to_inode(inode)),
                     None => None,
                 };
+                let is_truncation = changes.size_bytes.is_some();
+                if let Some(size_bytes) = handle.and(changes.size_bytes)
+                    && Box::pin(context.detect_write_rollback(to_inode(inode), size_bytes)).await
+                {
+                    changes.size_bytes = None;
+                }
                 let set_attributes = async {
                     match &file {
                         Some(file) => file.set_attributes(changes).await,
@@ -193,11 +199,7 @@ impl Filesystem for Adapter {
                     }
                 };
                 let attributes = context
-                    .prepare_attribute_assignment(
-                        to_inode(inode),
-                        pin!(set_attributes),
-                        changes.size_bytes.is_some(),
-                    )
+                    .prepare_attribute_assignment(to_inode(inode), pin!(set_attributes), is_truncation)
                     .await?;
                 if changes.permissions.or(changes.uid).or(changes.gid).is_some() {
                     context.state.permissions.record_local_change(&attributes);

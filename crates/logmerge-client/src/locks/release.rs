@@ -2,12 +2,14 @@
 //!
 //! First the kernel's names and attributes in the range are invalidated. That may wait for running requests, so
 //! operations continue, but cache nothing more in the kernel. Then the revocation stops new operations from using
-//! its range, and is answered after three steps:
+//! its range, and is answered after four steps:
 //!
 //! 1. The operations that have pinned the range finish. They wait for no lock while they hold a pin.
 //! 2. The listener invalidates the pages that the kernel has cached. The kernel waits for its own reads and
 //!    writes meanwhile, so operations may use the range again.
-//! 3. The changes in the range are committed (I2), or their record is sent and the release is an early one.
+//! 3. The listener raises the kernel's size of the watched files that this client has extended. Reads wait too, since
+//!    they would repeat step 2.
+//! 4. The changes in the range are committed (I2), or their record is sent and the release is an early one.
 //!
 //! No step acquires a lock or credit, so a release never waits for another client or for a merge.
 
@@ -28,6 +30,7 @@ pub(crate) struct PendingRevocation {
     pub revocation: Revocation,
     pub received_time: Duration,
     is_invalidating_metadata: bool,
+    is_raising_sizes: bool,
 }
 
 impl PendingRevocation {
@@ -53,6 +56,7 @@ impl State {
         let mut pending = PendingRevocation {
             revocation,
             is_invalidating_metadata: false,
+            is_raising_sizes: false,
             received_time: self.get_monotonic_time(),
         };
         if !self.try_answer_revocation(&mut pending) {
@@ -64,12 +68,14 @@ impl State {
 
     /// The oldest pending revocation that forbids new use of `range` in `mode`.
     pub fn find_blocking_revocation(&self, range: &KeyRange, mode: LockMode) -> Option<&PendingRevocation> {
-        self.revocations.iter().find(|PendingRevocation { revocation, is_invalidating_metadata, .. }| {
-            !is_invalidating_metadata
-                && !is_permitted(mode, revocation.retained)
-                && revocation.required.overlaps(range)
-                && !self.is_invalidating(&revocation.required)
-        })
+        self.revocations.iter().find(
+            |PendingRevocation { revocation, is_invalidating_metadata, is_raising_sizes, .. }| {
+                !is_invalidating_metadata
+                    && (*is_raising_sizes || !is_permitted(mode, revocation.retained))
+                    && revocation.required.overlaps(range)
+                    && !self.is_invalidating(&revocation.required)
+            },
+        )
     }
 
     /// Every revocation of an inode waits for its retentions, and for its invalidation, whichever of them started it.
@@ -127,6 +133,7 @@ impl State {
         let Revocation { revocation_id, ref required, retained, .. } = pending.revocation;
         pending.is_invalidating_metadata =
             self.get_affected_cache(retained).is_some_and(|cache| !cache.invalidate_items(required));
+        pending.is_raising_sizes = false;
         if pending.is_invalidating_metadata
             || self.is_invalidating(required)
             || self.is_pinned(required, retained)
@@ -137,6 +144,10 @@ impl State {
         let inodes = self.open_inodes.take_cached_inodes(required);
         if self.start_invalidation(inodes) {
             self.signals.state_changed.notify_waiters();
+            return false;
+        }
+        pending.is_raising_sizes = self.raise_extended_sizes(required);
+        if pending.is_raising_sizes {
             return false;
         }
         if self.needs_commit(required, retained) {

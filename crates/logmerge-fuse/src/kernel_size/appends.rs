@@ -1,36 +1,74 @@
-//! Appends that bypass the page cache. The kernel takes their offset from its own size, without a request.
+//! Appends. The kernel takes their offset from its own size, without a request.
 
 use std::os::fd::BorrowedFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use logmerge_fs::{Bytes, File, InodeNumber, Result, WriteMode};
+use logmerge_fs::{Bytes, Error, File, InodeNumber, Result, WriteMode};
 use rustix::fs::AtFlags;
 
-use super::table::SizeBounds;
+use super::system_calls::{is_rolling_back, read_append_flags};
 use crate::dispatch::Context;
 use crate::notifications::POLL_INTERVAL;
 
-/// How long a write waits for its sender to sleep, or for the thread that lowers the size to start.
+/// How long a write waits for the thread that lowers the size to start.
 const MAX_POLL_COUNT: usize = 1000;
 
-/// Returns the flags of the `pwritev2` in which the thread waits for a reply. WRITE carries only the descriptor's flags.
-async fn read_write_flags(thread_id: u32) -> Option<i32> {
-    for _ in 0..MAX_POLL_COUNT {
-        let text = std::fs::read_to_string(format!("/proc/{thread_id}/task/{thread_id}/syscall")).ok()?;
-        if !text.starts_with("running") {
-            let mut fields = text.split(' ');
-            fields.next().filter(|number| number.parse() == Ok(libc::SYS_pwritev2))?;
-            return u64::from_str_radix(fields.nth(5)?.strip_prefix("0x")?, 16)
-                .ok()
-                .map(|flags| flags as i32);
-        }
-        tokio::time::sleep(POLL_INTERVAL).await;
-    }
-    None
-}
-
 impl Context {
+    fn may_be_kernel_size(&self, inode: InodeNumber, offset: u64) -> bool {
+        let bounds = *self.state.sizes.lock_table().get_bounds(inode);
+        (bounds.min_append_offset..=bounds.max_append_offset).contains(&offset)
+    }
+
+    /// Called before a WRITE can fail.
+    pub fn record_write_start(&self, inode: InodeNumber) {
+        self.state.sizes.lock_table().get_open_inode(inode).unfinished_writer_id = Some(self.thread_id());
+    }
+
+    /// After an extending write of AIO or `io_uring` fails, the kernel truncates the file to its own size, which would remove
+    /// other nodes' appends. Returns whether a truncation through a handle is of that kind.
+    pub async fn detect_write_rollback(&self, inode: InodeNumber, size_bytes: u64) -> bool {
+        let writer_id = self.state.sizes.lock_table().get_open_inode(inode).unfinished_writer_id.take();
+        self.may_be_kernel_size(inode, size_bytes)
+            && is_rolling_back(self.thread_id(), writer_id == Some(self.thread_id())).await
+    }
+
+    /// Whether the caller's write is an append, if that is known. An unknown `RWF_NOAPPEND` is ignored, which replaces no data.
+    async fn detect_append(&self, has_append_flag: bool) -> Option<bool> {
+        let Some(flags) = read_append_flags(self.thread_id()).await else {
+            return has_append_flag.then_some(true);
+        };
+        Some(flags & libc::RWF_APPEND != 0 || has_append_flag && flags & libc::RWF_NOAPPEND == 0)
+    }
+
+    /// Fails a write that may be an append, and whose offset has data. In its repetition, only an append has another offset.
+    async fn reject_ambiguous_write<T>(&self, file: &File) -> Result<T> {
+        let size_bytes = file.get_size().await?;
+        self.raise_size(file.inode(), size_bytes).await;
+        // The caller holds the inode's lock, so no other write has read an earlier size.
+        let mut table = self.state.sizes.lock_table();
+        let bounds = table.get_bounds(file.inode());
+        bounds.min_append_offset = bounds.get_min_bytes().min(size_bytes);
+        Err(Error::from_errno(libc::EINTR))
+    }
+
+    /// Whether a WRITE through the page cache, without `O_APPEND`, belongs at the end of the file instead of `offset`. The
+    /// caller's retention keeps other nodes from changing the answer.
+    pub async fn detect_buffered_append(&self, file: &File, offset: u64, length: usize) -> Result<bool> {
+        if !self.may_be_kernel_size(file.inode(), offset) || file.get_size().await? == offset {
+            return Ok(false);
+        }
+        match self.detect_append(false).await {
+            Some(is_append) => Ok(is_append),
+            None if file.read_at(offset, length).await?.iter().all(|byte| *byte == 0) => Ok(false),
+            None => {
+                // The pages have the rejected data, and one of them may be locked until the reply.
+                tokio::spawn(self.state.page_cache.clone().invalidate_inode(file.inode()));
+                self.reject_ambiguous_write(file).await
+            }
+        }
+    }
+
     /// Runs a WRITE that bypasses the page cache, and returns the offset of its first byte.
     pub async fn write_directly(
         &self,
@@ -41,20 +79,23 @@ impl Context {
         clear_setid: bool,
     ) -> Result<u64> {
         self.state.sizes.end_caller_retention(file.inode());
-        let SizeBounds { min_append_offset, max_append_offset, .. } =
-            *self.state.sizes.lock_table().get_bounds(file.inode());
-        let may_append =
-            has_append_flag || offset == 0 || (min_append_offset..=max_append_offset).contains(&offset);
+        let may_append = has_append_flag || self.may_be_kernel_size(file.inode(), offset);
         let mut mode = if may_append { WriteMode::AppendAt { offset } } else { WriteMode::Direct { offset } };
         loop {
-            match file.write_bytes(data.clone(), mode, clear_setid).await {
-                Err(error) if error.errno() == libc::EAGAIN && mode == (WriteMode::AppendAt { offset }) => {}
-                result => return result,
-            }
-            let flags = Box::pin(read_write_flags(self.thread_id())).await.unwrap_or(0);
-            let is_append =
-                flags & libc::RWF_APPEND != 0 || has_append_flag && flags & libc::RWF_NOAPPEND == 0;
-            mode = if is_append { WriteMode::Append } else { WriteMode::Direct { offset } };
+            let result = file.write_bytes(data.clone(), mode, clear_setid).await;
+            mode = match (mode, result.as_ref().map_err(Error::errno)) {
+                (WriteMode::AppendAt { .. }, Err(libc::EAGAIN)) => {
+                    match Box::pin(self.detect_append(has_append_flag)).await {
+                        Some(true) => WriteMode::Append,
+                        Some(false) => WriteMode::Direct { offset },
+                        None => WriteMode::NoReplace { offset },
+                    }
+                }
+                (WriteMode::NoReplace { .. }, Err(libc::EEXIST)) => {
+                    return Box::pin(self.reject_ambiguous_write(file)).await;
+                }
+                _ => return result,
+            };
         }
     }
 

@@ -18,6 +18,7 @@ mod assignment;
 mod padding;
 mod refresh;
 mod retention;
+mod system_calls;
 mod table;
 mod unapplied_replies;
 
@@ -147,6 +148,9 @@ impl KernelSizes {
         open_inode.writable_handle_count += u32::from(handle.is_writable);
         open_inode.has_had_appender |= flags.0 & libc::O_APPEND != 0;
         open_inode.slot_index = slot_index;
+        // A new file has no recorded size.
+        open_inode.bounds.min_append_offset =
+            open_inode.bounds.min_append_offset.min(open_inode.bounds.max_bytes);
         self.publish_writers(open_inode);
         handle.reader_slot_index = slot_index.filter(|_| flags.acc_mode() != OpenAccMode::O_WRONLY);
         if let Some(slot_index) = handle.reader_slot_index {
@@ -190,6 +194,7 @@ impl KernelSizes {
         let mut table = self.lock_table();
         table.unapplied_replies.remove(&context.thread_id());
         let open_inode = table.get_open_inode(inode);
+        open_inode.unfinished_writer_id = None;
         let is_readable = open_inode.slot_index.is_some();
         let bounds = &mut open_inode.bounds;
         let min_append_offset = bounds.min_append_offset.min(bounds.max_bytes).max(end_offset);

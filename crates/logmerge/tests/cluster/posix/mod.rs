@@ -1,5 +1,6 @@
 //! POSIX behavior across mounts. Each test also runs with only the FUSE features of Linux 5.14.
 
+mod appends;
 mod attributes;
 mod conformance;
 mod contents;
