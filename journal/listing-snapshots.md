@@ -21,3 +21,4 @@ The design had proposed to ask the writers to commit, and to read a view without
 linearizable: it can show a later create and miss an earlier one. Taking the lock for one moment needs no new message.
 
 Simulated CPU is free. The lister's time to decode several hundred thousand items, and the leader's for 600 releases of the whole directory, are not in these figures.
+Those releases later stalled the leader ([lock-partitions.md](lock-partitions.md)).

@@ -72,6 +72,32 @@ Parallel lock recovery has **no measured gain**. The leader was killed under 600
 No run had a wrong answer or a fence. Recovery took 0.5 to 1.3 s at bb8595c and 0.7 to 1.2 s at a3684fd. The rates were 2,400 to 7,500 and 2,900 to 3,900 files/s, so the partitions may be
 slower on a host that is this overloaded.
 
+## A listing stalled all writers of its directory
+
+On 600 machines, `shared-directory --threads 4 --rate 11000` reached 6,865 creates/s at 965447d, since each listing stopped every client for 4 to 5 s. The partitions and
+prefix locks were suspected. A profile showed another cause: each holder answered the listing by releasing the whole directory, and for each such release the leader visited
+every client's names, with the partition locked.
+
+`lock_release_steps` counts those visits. Per file, from `shared_directory_stays_within_its_costs`, with `DURATION_FACTOR=3` for 60 clients:
+
+| Change | 20 clients | 60 clients |
+|---|---|---|
+| None | 14.0 | 38.0 |
+| A release lists only the names that its client holds | 5.7 | 5.9 |
+| Absent names that a listing has downgraded expire. They had stayed until the lock cache was full | Not measured | 32.4 |
+| Both | 5.8 | 6.0 |
+
+The messages per file are unchanged. Also, a widened revocation now releases only its original name if the client holds no other; that was not measured alone. Widening only one pending
+revocation at a time was tried first, and raised the messages of a phased `unlink` from 0.68 to 1.15 per file.
+
+600 library clients ran `bench shared-directory --threads 4 --rate 5000 --warmup 8 --duration 15` on one overloaded host (32 cores, load average 43 to 54), once for each build:
+
+| | f891091 | With the changes |
+|---|---|---|
+| Creates/s | 1,391 | 3,525 |
+| Listing, s | 15.1 | 0.9, 1.4 |
+| First lookup p99, ms | 1,653 | 478 |
+
 ## Other changes
 
 - A follower relayed on one thread, which saturated with three servers. It now has one thread and connection for each of its share of `session_threads`.

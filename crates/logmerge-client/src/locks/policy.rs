@@ -270,10 +270,11 @@ impl State {
                 created_names.remove(&name);
             }
             let range = KeyRange::for_key(name);
+            // A listing downgrades absent names too, and nothing else would release those.
+            let is_due = (self.locks.get_mode(&range.start))
+                .is_some_and(|mode| mode == LockMode::Exclusive || child.is_none());
             // Releasing a name inside a larger held range would split that range.
-            if self.locks.get_mode(&range.start) != Some(LockMode::Exclusive)
-                || self.locks.get_mode(&range.end).is_some()
-            {
+            if !is_due || self.locks.get_mode(&range.end).is_some() {
                 continue;
             }
             if self.is_releasable(&range, None) {

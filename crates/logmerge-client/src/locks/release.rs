@@ -18,10 +18,14 @@ use std::time::Duration;
 use logmerge_format::{InodeNumber, KeyKind, KeyRange};
 use logmerge_rpc::messages::{ClientMessage, LockMode, Release, Revocation};
 
+use super::is_single_name;
 use super::transfer::get_retained_mode;
 use crate::runner::OperationContext;
 use crate::state::State;
 use crate::stream::PendingRequest;
+
+/// The most held parts by which a release replaces its revoked range.
+const MAX_LISTED_PARTS: usize = 4096;
 
 /// A lock range and the strongest mode that the client keeps on it.
 pub(super) type Restriction = (KeyRange, Option<LockMode>);
@@ -29,6 +33,8 @@ pub(super) type Restriction = (KeyRange, Option<LockMode>);
 pub(crate) struct PendingRevocation {
     pub revocation: Revocation,
     pub received_time: Duration,
+    /// The required range before `widen_revocation`.
+    original_range: KeyRange,
     is_invalidating_metadata: bool,
     is_raising_sizes: bool,
 }
@@ -52,9 +58,11 @@ impl State {
         self.metrics.revocations.inc();
         tracing::trace!(required = ?revocation.required, retained = ?revocation.retained, "lock revoked");
         self.release_scanned_group(&revocation);
+        let original_range = revocation.required.clone();
         self.widen_revocation(&mut revocation);
         let mut pending = PendingRevocation {
             revocation,
+            original_range,
             is_invalidating_metadata: false,
             is_raising_sizes: false,
             received_time: self.get_monotonic_time(),
@@ -159,7 +167,10 @@ impl State {
         let walked_directory = self.find_walked_directory(&pending.revocation);
         walked_directory.into_iter().for_each(|directory| self.commit_for_walker(directory));
         let mut offers = self.choose_offers(&pending.revocation);
-        offers.insert(0, (required.clone(), retained.unwrap_or(LockMode::Exclusive)));
+        // Of several widened revocations, only the first has locks to release.
+        let released =
+            if self.locks.exceeds_mode(required, retained) { required } else { &pending.original_range };
+        offers.insert(0, (released.clone(), retained.unwrap_or(LockMode::Exclusive)));
         let idle_region =
             if retained == Some(LockMode::Shared) { self.choose_idle_region(required) } else { None };
         let mut transfers = Vec::new();
@@ -267,10 +278,26 @@ impl State {
         self.send_release(release);
     }
 
+    /// The held parts that a revocation of many names restricts. The leader visits every client's locks in a released
+    /// range, so answering a listing with the whole directory would cost it holders times names.
+    ///
+    /// `None` releases the whole range. That includes the case of no parts, so a repeated revocation always ends.
+    fn list_held_names(&self, (range, retained): &Restriction) -> Option<Vec<Restriction>> {
+        if range.start.kind() != Some(KeyKind::DirectoryEntry) || is_single_name(range) {
+            return None;
+        }
+        let restricted = self.locks.iter_held(range).filter(|(_, mode)| !is_permitted(*mode, *retained));
+        let parts = Vec::from_iter(restricted.take(MAX_LISTED_PARTS + 1).map(|(part, _)| (part, *retained)));
+        (1..=MAX_LISTED_PARTS).contains(&parts.len()).then_some(parts)
+    }
+
     /// Fills in `grant_count`, `open_inodes` and `time`, and restricts the locks.
-    pub(super) fn send_release(&mut self, release: Release) {
+    pub(super) fn send_release(&mut self, mut release: Release) {
         tracing::trace!(ranges = ?release.ranges, revocation_id = release.revocation_id, "releasing locks");
         let ranges = release.ranges.clone();
+        if let Some(held_parts) = release.revocation_id.and_then(|_| self.list_held_names(&ranges[0])) {
+            release.ranges.splice(..1, held_parts);
+        }
         let open_inodes =
             ranges.iter().flat_map(|(range, _)| self.open_inodes.iter_locked(range)).collect::<Vec<_>>();
         self.open_inodes.mark_reported(&open_inodes);

@@ -18,12 +18,13 @@ pub static CLIENT_COUNT: LazyLock<usize> = LazyLock::new(|| read_variable("CLIEN
 /// The entries of one `READDIR` reply.
 const READDIR_ENTRY_COUNT: usize = 128;
 /// Summed over all nodes. The counters of stores include each replica.
-const COUNTER_NAMES: [&str; 9] = [
+const COUNTER_NAMES: [&str; 10] = [
     "client_lock_requests",
     "client_revocations",
     "client_view_requests",
     "client_commits",
     "session_messages",
+    "lock_release_steps",
     "store_read_blocks",
     "store_written_blocks",
     "store_written_bytes",

@@ -154,11 +154,32 @@ async fn shared_directory_stays_within_its_costs() {
     costs.assert_at_most(&[
         ("leader_packets", 9.0),
         ("session_messages", 4.8),
+        ("lock_release_steps", 7.0),
         ("create", 200.0),
         ("list", 1000.0),
         ("client_lock_requests", 2.3),
         ("store_read_blocks", 2.0),
     ]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn absent_names_are_released_after_a_listing() {
+    const NAME_COUNT: u64 = 50;
+    let harness = &Harness::start(["shared".to_owned()]).await;
+    let format_path = |seed| format!("shared/{:032x}", StdRng::seed_from_u64(seed).random::<u128>());
+    let create_and_remove = async |client_index: usize, seed| {
+        harness.get_mount(client_index).write_file(&format_path(seed), 0).await;
+        harness.get_mount(client_index).remove_entry(&format_path(seed), false).await;
+    };
+    harness.measure_units("absent names", NAME_COUNT, Duration::from_millis(10), 1, create_and_remove).await;
+    assert_eq!(harness.get_mount(0).list_directory("shared").await, [""; 0]);
+    sleep(Duration::from_secs(10)).await;
+    // The lister releases the whole directory, so the leader visits every name that is still held.
+    let create_file = async |client_index: usize, seed: u64| {
+        harness.get_mount(client_index).write_file(&format_path(!seed), 0).await
+    };
+    let costs = harness.measure_units("after a listing", 1, Duration::ZERO, NAME_COUNT, create_file).await;
+    costs.assert_at_most(&[("lock_release_steps", 0.5)]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -112,26 +112,31 @@ impl Holders {
         granted
     }
 
-    /// Restricts the client's locks, except on the keys of grants that are `in_transit`.
+    /// Restricts the client's locks, except on the keys of grants that are `in_transit`. Returns the number of visited ranges.
     pub fn restrict_locks(
         &mut self,
         client_id: ClientId,
         ranges: &[(KeyRange, Option<LockMode>)],
         in_transit: &RangeSet<Key>,
-    ) {
+    ) -> u64 {
         if !self.by_client.contains_key(&client_id) {
-            return;
+            return 0;
         }
+        let mut visited_count = 0;
         for (range, retained) in ranges {
-            let restrict_mode = |_: &Key, held: Option<LockMode>| held?.restrict_to(*retained);
+            let mut restrict_mode = |_: &Key, held: Option<LockMode>| {
+                visited_count += 1;
+                held?.restrict_to(*retained)
+            };
             if in_transit.is_empty() {
                 self.update_modes(client_id, range, restrict_mode);
                 continue;
             }
             for gap in in_transit.gaps(&range.to_std_range()) {
-                self.update_modes(client_id, &KeyRange::new(gap.start, gap.end), restrict_mode);
+                self.update_modes(client_id, &KeyRange::new(gap.start, gap.end), &mut restrict_mode);
             }
         }
+        visited_count
     }
 
     pub fn remove_client(&mut self, client_id: ClientId) {

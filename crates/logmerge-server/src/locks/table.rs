@@ -21,7 +21,7 @@ use logmerge_rpc::messages::{
     ClientReport, ContendedDirectory, LockMode, LockSpec, MAX_CONTENDED_DIRECTORIES, Release, RequestId,
     ServerMessage, Ticket, Transfer,
 };
-use logmerge_runtime::{HashMap, Metrics, Settings};
+use logmerge_runtime::{Counter, HashMap, Metrics, Settings};
 use parking_lot::RwLock;
 
 use super::evaluation::{Evaluation, UnblockedRequests};
@@ -65,19 +65,13 @@ pub(crate) struct LockTable {
     /// Age of a revocation at which the requests that wait for it stop delaying other requests.
     stall_timeout: Duration,
     commit_interval: Duration,
+    release_steps: Counter,
 }
 
 type ReleasedRange = (KeyRange, Option<LockMode>);
 
 fn is_same_group(left: &ReleasedRange, right: &ReleasedRange) -> bool {
     left.0.start.group() == right.0.start.group()
-}
-
-/// `ranges` are in one group.
-fn restrict_locks(partitions: &mut LockedPartitions, stream: &LockStream, ranges: &[ReleasedRange]) {
-    let group = ranges[0].0.start.group();
-    let in_transit = stream.get_keys_in_transit(group);
-    partitions.get_for_group(group).holders.restrict_locks(stream.client_id, ranges, &in_transit);
 }
 
 impl LockTable {
@@ -92,6 +86,10 @@ impl LockTable {
             time_nanos: AtomicU64::new(now.as_nanos() as u64),
             stall_timeout: settings.lease / 20,
             commit_interval: settings.commit_interval,
+            release_steps: metrics.register_metric(
+                "lock_release_steps",
+                "Key ranges that the leader visited to apply releases",
+            ),
         }
     }
 
@@ -232,9 +230,22 @@ impl LockTable {
         for ranges in release.ranges.chunk_by(is_same_group) {
             let mut partitions = self.partitions.lock_set(PartitionSet::for_group(ranges[0].0.start.group()));
             if !stream.is_closed() {
-                restrict_locks(&mut partitions, stream, ranges);
+                self.restrict_locks(&mut partitions, stream, ranges);
             }
         }
+    }
+
+    /// `ranges` are in one group.
+    fn restrict_locks(
+        &self,
+        partitions: &mut LockedPartitions,
+        stream: &LockStream,
+        ranges: &[ReleasedRange],
+    ) {
+        let group = ranges[0].0.start.group();
+        let in_transit = stream.get_keys_in_transit(group);
+        let holders = &mut partitions.get_for_group(group).holders;
+        self.release_steps.inc_by(holders.restrict_locks(stream.client_id, ranges, &in_transit));
     }
 
     fn answer_revocation(&self, stream: &LockStream, revocation_id: u64, release: Release) {
@@ -247,7 +258,7 @@ impl LockTable {
             return;
         }
         let partitions = &mut evaluation.partitions;
-        ranges.chunk_by(is_same_group).for_each(|ranges| restrict_locks(partitions, stream, ranges));
+        ranges.chunk_by(is_same_group).for_each(|ranges| self.restrict_locks(partitions, stream, ranges));
         let revocations = &mut partitions.get_for_revocation(revocation_id).revocations;
         let Some(revocation) = revocations.remove(&(client_id, revocation_id)) else { return };
         let PendingRevocation { required, requester, dependents, .. } = *revocation;
