@@ -146,12 +146,13 @@ The tests are in `posix/appends.rs`. With `RWF_APPEND` through AIO on three node
 |---|---|
 | **Read the `iocb`s from `/proc/TID/mem`** | Kept. Without `FUSE_ASYNC_DIO` the caller is still in `io_submit` |
 | Read the `io_uring` entry | Impossible: it may have been reused, and a worker does not identify it |
-| Fail every write with unknown flags | Rejected: nodes that write disjoint ranges would get errors |
-| **Fail it if it replaces a nonzero byte, after raising the size** | Kept. A hole within a chunk is stored as zeros, so appended zeros are unprotected. The error is `EINTR`, which many libraries repeat |
+| Fail it if it replaces a nonzero byte (b55a5d7) | Replaced: it overwrote appended zeros |
+| **Fail it if it starts before the end, after raising the size** | Kept. The error is `EINTR`, which many libraries repeat. Nodes that write disjoint ranges with unknown flags can get it too |
 
 That still lost 57 of 300 records with `io_uring`. After any failed extending write, `fuse_direct_IO` calls `fuse_do_truncate`, whose SETATTR has the kernel's size and
 the fields of an `ftruncate`. So `ENOSPC` or `EFAULT` removed other nodes' appends too. The mount now ignores that size if the sender is in `io_submit`, or is not in `ftruncate` and either
-sent the last, failed WRITE or has that function on its stack. Then no record was lost. **Open:** `EFAULT` sends no WRITE, and only root can read a stack.
+sent the last, failed WRITE or has that function on its stack. Then no record was lost. But `EFAULT` sends no WRITE, and only root can read a stack.
+So an unidentified truncation that would remove data now fails like the write.
 Not tested: a linked `io_uring` request that runs inline at the end of another system call would be given that call's flags.
 
 ## A local append that has not returned

@@ -44,7 +44,7 @@ pub enum WriteMode {
         /// The expected size of the file.
         offset: u64,
     },
-    /// Like `Direct`, but fails with `EEXIST` if it would replace a nonzero byte.
+    /// Like `Direct`, but fails with `EEXIST` if `offset` is before the end of the file.
     NoReplace {
         /// The file offset of the first byte.
         offset: u64,
@@ -272,9 +272,7 @@ impl File {
                     ensure(offset == inode.value.size_bytes, libc::EAGAIN).map(|()| offset)?
                 }
                 WriteMode::NoReplace { offset } => {
-                    let slices =
-                        inode.read_range(operation, offset..compute_end(offset, data.len() as u64)?)?;
-                    ensure(slices.iter().flatten().all(|byte| *byte == 0), libc::EEXIST).map(|()| offset)?
+                    ensure(offset >= inode.value.size_bytes, libc::EEXIST).map(|()| offset)?
                 }
                 WriteMode::WriteThrough { offset, adds_pages } => {
                     if adds_pages {

@@ -331,8 +331,7 @@ impl Context {
         let true_offset = if uses_page_cache {
             let clear_setid = clear_setid || Box::pin(self.must_clear_setid(file.inode())).await?;
             // `fcntl` can add `O_APPEND` to such a file.
-            let is_append =
-                is_append || Box::pin(self.detect_buffered_append(&file, offset, data.len())).await?;
+            let is_append = is_append || Box::pin(self.detect_buffered_append(&file, offset)).await?;
             // A page that was read again before this request arrived lacks the data, and may be written back.
             let _writeback_guard = (!is_append).then(|| file.override_writebacks(offset, data.clone()));
             let write = |adds_pages| {

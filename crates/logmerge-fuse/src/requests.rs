@@ -188,7 +188,8 @@ impl Filesystem for Adapter {
                 };
                 let is_truncation = changes.size_bytes.is_some();
                 if let Some(size_bytes) = handle.and(changes.size_bytes)
-                    && Box::pin(context.detect_write_rollback(to_inode(inode), size_bytes)).await
+                    && let Some(file) = &file
+                    && Box::pin(context.detect_write_rollback(file, size_bytes)).await?
                 {
                     changes.size_bytes = None;
                 }

@@ -10,6 +10,7 @@ use rustix::fs::AtFlags;
 use super::system_calls::{is_rolling_back, read_append_flags};
 use crate::dispatch::Context;
 use crate::notifications::POLL_INTERVAL;
+use crate::process::read_short_file;
 
 /// How long a write waits for the thread that lowers the size to start.
 const MAX_POLL_COUNT: usize = 1000;
@@ -26,11 +27,19 @@ impl Context {
     }
 
     /// After an extending write of AIO or `io_uring` fails, the kernel truncates the file to its own size, which would remove
-    /// other nodes' appends. Returns whether a truncation through a handle is of that kind.
-    pub async fn detect_write_rollback(&self, inode: InodeNumber, size_bytes: u64) -> bool {
+    /// other nodes' appends. Returns whether a truncation through a handle is of that kind. Fails if that is unknown and data would be removed.
+    pub async fn detect_write_rollback(&self, file: &File, size_bytes: u64) -> Result<bool> {
+        let (inode, thread_id) = (file.inode(), self.thread_id());
         let writer_id = self.state.sizes.lock_table().get_open_inode(inode).unfinished_writer_id.take();
-        self.may_be_kernel_size(inode, size_bytes)
-            && is_rolling_back(self.thread_id(), writer_id == Some(self.thread_id())).await
+        if !self.may_be_kernel_size(inode, size_bytes) {
+            return Ok(false);
+        }
+        match is_rolling_back(thread_id).await {
+            Some(is_rollback) => Ok(is_rollback),
+            None if writer_id == Some(thread_id) => Ok(true),
+            None if file.get_size().await? > size_bytes => self.reject_ambiguous_request(file).await,
+            None => Ok(read_short_file(thread_id, "stack").contains("fuse_direct_IO")),
+        }
     }
 
     /// Whether the caller's write is an append, if that is known. An unknown `RWF_NOAPPEND` is ignored, which replaces no data.
@@ -41,8 +50,8 @@ impl Context {
         Some(flags & libc::RWF_APPEND != 0 || has_append_flag && flags & libc::RWF_NOAPPEND == 0)
     }
 
-    /// Fails a write that may be an append, and whose offset has data. In its repetition, only an append has another offset.
-    async fn reject_ambiguous_write<T>(&self, file: &File) -> Result<T> {
+    /// Fails a request that would destroy data if its offset is the kernel's outdated size. A repetition is unambiguous.
+    async fn reject_ambiguous_request<T>(&self, file: &File) -> Result<T> {
         let size_bytes = file.get_size().await?;
         self.raise_size(file.inode(), size_bytes).await;
         // The caller holds the inode's lock, so no other write has read an earlier size.
@@ -54,17 +63,17 @@ impl Context {
 
     /// Whether a WRITE through the page cache, without `O_APPEND`, belongs at the end of the file instead of `offset`. The
     /// caller's retention keeps other nodes from changing the answer.
-    pub async fn detect_buffered_append(&self, file: &File, offset: u64, length: usize) -> Result<bool> {
+    pub async fn detect_buffered_append(&self, file: &File, offset: u64) -> Result<bool> {
         if !self.may_be_kernel_size(file.inode(), offset) || file.get_size().await? == offset {
             return Ok(false);
         }
         match self.detect_append(false).await {
             Some(is_append) => Ok(is_append),
-            None if file.read_at(offset, length).await?.iter().all(|byte| *byte == 0) => Ok(false),
+            None if file.get_size().await? < offset => Ok(false),
             None => {
                 // The pages have the rejected data, and one of them may be locked until the reply.
                 tokio::spawn(self.state.page_cache.clone().invalidate_inode(file.inode()));
-                self.reject_ambiguous_write(file).await
+                self.reject_ambiguous_request(file).await
             }
         }
     }
@@ -92,7 +101,7 @@ impl Context {
                     }
                 }
                 (WriteMode::NoReplace { .. }, Err(libc::EEXIST)) => {
-                    return Box::pin(self.reject_ambiguous_write(file)).await;
+                    return Box::pin(self.reject_ambiguous_request(file)).await;
                 }
                 _ => return result,
             };

@@ -22,12 +22,12 @@ pub(super) async fn read_append_flags(thread_id: u32) -> Option<i32> {
     flags.or_else(|| ThreadStatistics::read(thread_id).has_flag(libc::PF_KTHREAD).then_some(0))
 }
 
-/// Whether the thread's truncation is the kernel's rollback of an asynchronous write. `has_failed_write` decides if `/proc` does not.
-pub(super) async fn is_rolling_back(thread_id: u32, has_failed_write: bool) -> bool {
-    match read_system_call(thread_id).await {
-        Some((libc::SYS_ftruncate, _)) => false,
-        Some((libc::SYS_io_submit, _)) => true,
-        _ => has_failed_write || read_short_file(thread_id, "stack").contains("fuse_direct_IO"),
+/// Whether the thread's truncation is the kernel's rollback of an asynchronous write, if that is known.
+pub(super) async fn is_rolling_back(thread_id: u32) -> Option<bool> {
+    match read_system_call(thread_id).await?.0 {
+        libc::SYS_ftruncate => Some(false),
+        libc::SYS_io_submit => Some(true),
+        _ => None,
     }
 }
 

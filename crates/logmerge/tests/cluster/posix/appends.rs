@@ -77,18 +77,23 @@ fn write_at_an_outdated_size_follows_its_append_flag() {
             let name = index.to_string();
             let local = File::create(first.join(&name)).unwrap();
             let mut remote = File::options().append(true).open(second.join(&name)).unwrap();
-            let steps =
-                [("remote", 0, libc::RWF_APPEND), ("REMOTE", 11, 0), ("\0\0\0\0\0.", 17, 0), ("", 0, 0)];
+            let steps = [
+                ("remote", 0, libc::RWF_APPEND),
+                ("REMOTE", 11, 0),
+                ("\0\0\0\0\0.", 17, 0),
+                ("", 0, 0),
+                ("\0\0\0\0\0", 0, libc::RWF_APPEND),
+            ];
             let failure_counts = steps.map(|(remote_text, offset, flags)| {
                 remote.write_all(remote_text.as_bytes()).unwrap();
                 repeat_write(write, &local, b"local", offset, flags)
             });
             assert_eq!(
                 fs::read_to_string(second.join(&name)).unwrap(),
-                "localelocallocalElocal.",
+                "localelocallocalElocal.\0\0\0\0\0local",
                 "index={index}"
             );
-            assert_eq!(failure_counts, [[0; 4], [0; 4], [1, 1, 0, 0]][index], "index={index}");
+            assert_eq!(failure_counts, [[0; 5], [0; 5], [1, 1, 1, 0, 1]][index], "index={index}");
         }
     });
 }
@@ -100,9 +105,7 @@ fn failed_write_keeps_a_remote_append() {
         let empty_file = tempfile::tempfile().unwrap();
         // SAFETY: only the kernel accesses the mapping.
         let unreadable = unsafe { memmap2::MmapOptions::new().len(8).map(&empty_file) }.unwrap();
-        // Only root can read the stack of a worker of `io_uring`.
-        let function_count = 2 + usize::from(rustix::process::geteuid().is_root());
-        for (index, write) in list_write_functions().into_iter().enumerate().take(function_count) {
+        for (index, write) in list_write_functions().into_iter().enumerate() {
             let name = index.to_string();
             let local = File::create(first.join(&name)).unwrap();
             fs::write(second.join(&name), "remote").unwrap();
