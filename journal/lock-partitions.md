@@ -74,7 +74,7 @@ slower on a host that is this overloaded.
 
 ## A listing stalled all writers of its directory
 
-On 600 machines, `shared-directory --threads 4 --rate 11000` reached 6,865 creates/s at 965447d, since each listing stopped every client for 4 to 5 s. The partitions and
+On 600 mounts, `shared-directory --threads 4 --rate 11000` reached 6,865 creates/s at 965447d, since each listing stopped every client for 4 to 5 s. The partitions and
 prefix locks were suspected. A profile showed another cause: each holder answered the listing by releasing the whole directory, and for each such release the leader visited
 every client's names, with the partition locked.
 
