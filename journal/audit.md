@@ -2,7 +2,7 @@
 
 The auditor, a model, wrote none of the system. The recorder and checker were throwaway Python scripts that share no code with `logmerge faults`.
 Everything ran on real mounts of `cluster up`, on one overloaded 32-core host with Linux 7.3. The [second audit](#second-audit) gives the
-state of these findings, and the [third](#third-audit) is the latest.
+state of these findings, and the [fourth](#fourth-audit) is the latest.
 
 ## Promises and checks
 
@@ -259,30 +259,30 @@ orphan can be fenced. SIGTERM in an outage waits for the last commit. After 0ef1
 
 No history lost a committed change or restored a deleted one. G1 and G6 overwrote committed data in targeted scenarios. F2 passes since 015c357.
 
-| | Finding | State at 0ef1a7e |
+| | Finding | State at 2afa08e, from the [fourth audit](#fourth-audit) |
 |---|---|---|
-| G1 | A mapping whose descriptor had lost its `flock` in a fence overwrote the next holder's data | Fixed in 015c357 |
-| G2 | After a fence discarded a modified page, `rename` of the file succeeded | Fixed in 015c357 |
-| G3 | That page was returned by `read` after the rejoin in legacy mode, and gave a read-only descriptor `EIO` in the default mode | Fixed in 015c357 |
-| G4 | In legacy mode, an open file that was deleted during a fence gave `ESTALE` instead of `EIO` | Fixed in 015c357 |
-| G5 | After a fence discarded the `rmdir` of an open or working directory, that node saw it as empty | Fixed by 6414691 |
-| G6 | `RWF_APPEND` overwrote another node's append, and `RWF_NOAPPEND` appended | Fixed by 6414691, and [for `io_uring` and AIO](kernel-file-size.md#asynchronous-writes) |
-| G7 | After remote truncations, an appender under `RLIMIT_FSIZE` got a false `EFBIG` | Fixed by 6414691 |
-| G8 | While another node keeps renaming over an empty directory, `stat`, `open`, `chmod`, `utimensat` and `setxattr` fail with `ENOENT` | **Open**: up to 22% of `chmod` calls and 66% of `setxattr` calls |
-| G9 | `flock` of a directory excludes no other node | Documented |
-| G10 | In an outage, SIGKILL did not end a process that held or awaited a file lock | Fixed in 3b5e2c6 |
-| G11 | During local renames, a path through a directory that another node had moved gave `ESTALE` in 17 of 37 rounds | Fixed by 6414691. **Open** for directory renames that race on several nodes: about 1 call in 4,000 |
-| G12 | A mount in its own PID namespace cannot tell its callers apart, and reports no losses to most of them | Documented |
-| G13 | After two directories changed places in an outage, a lookup gave `ELOOP` | Fixed in ee4d4c2 |
-| G14 | The watchdog started one thread for each writable file, and mounts panicked when no thread could start | Limited in e80e5a8. Retested with only 300 files |
-| G15 | After SIGTERM, `lseek(SEEK_END)` returned a size near 2^63 | Fixed by 75e912e |
-| G16 | F7 in legacy mode: `sendfile` failed with `EIO`, and once the mount was fenced, without a fault | Fixed by 75e912e; one run since |
-| G17 | A mount was fenced when a follower, inferred to be its relay, was cut off from the leader | Changed in 6ef82fb; seen once |
-| G18 | With 15,000 open files, or 12,000 modified pages, the watchdog finished after the fence, and `sendfile` used an old size or page | **Open** |
-| G19 | In a server outage, the watchdog killed two mounts that only lacked CPU time | **Open** |
-| G20 | In legacy mode, `truncate` of a file that was being replaced failed with `ENOENT` | **Open**; seen once |
-| G21 | In a run with server outages, `sendfile` missed the last byte of a size that another node had read. A local append had not yet returned | [Reproduced and fixed](kernel-file-size.md#a-local-append-that-has-not-returned) |
-| G22 | After a remote `chown` or `rename` had returned, the new owner's `fchmod` failed twice, and `..` was once the old parent. Inferred: the wait ends after a tenth of the lease | **Open**, and documented |
+| G1 | A mapping whose descriptor had lost its `flock` in a fence overwrote the next holder's data | Fixed in 015c357; not seen again |
+| G2 | After a fence discarded a modified page, `rename` of the file succeeded | Fixed in 015c357; not seen again |
+| G3 | That page was returned by `read` after the rejoin in legacy mode, and gave a read-only descriptor `EIO` in the default mode | Fixed in 015c357; not seen again |
+| G4 | In legacy mode, an open file that was deleted during a fence gave `ESTALE` instead of `EIO` | Fixed in 015c357; not seen again |
+| G5 | After a fence discarded the `rmdir` of an open or working directory, that node saw it as empty | Fixed by 6414691; not seen again |
+| G6 | `RWF_APPEND` overwrote another node's append, and `RWF_NOAPPEND` appended | Fixed by 6414691 for `pwritev2`, and by 2afa08e [for AIO and plain `io_uring`](kernel-file-size.md#asynchronous-writes). **Open** for a linked request (G24), and `io_uring` leaves a hole after a remote truncation |
+| G7 | After remote truncations, an appender under `RLIMIT_FSIZE` got a false `EFBIG` | Fixed by 6414691; not seen again |
+| G8 | While another node keeps renaming over an empty directory, `stat`, `open`, `chmod`, `utimensat` and `setxattr` fail with `ENOENT` | Fixed in eeb0db6; its scenario passes. The fix caused G23 |
+| G9 | `flock` of a directory excludes no other node | **Open**, and documented. Only local exclusion was checked |
+| G10 | In an outage, SIGKILL did not end a process that held or awaited a file lock | Fixed in 3b5e2c6; not seen again |
+| G11 | During local renames, a path through a directory that another node had moved gave `ESTALE` in 17 of 37 rounds | Fixed by 6414691; its scenario passes. **Open** for directory renames that race on several nodes: none in the fourth audit, but [2 of 68,991 calls](fuse-adapter.md) in its author's test |
+| G12 | A mount in its own PID namespace cannot tell its callers apart, and reports no losses to most of them | Fixed in c0d0abe: such callers get `EACCES`, which a new scenario confirms |
+| G13 | After two directories changed places in an outage, a lookup gave `ELOOP` | Fixed in ee4d4c2; not seen again |
+| G14 | The watchdog started one thread for each writable file, and mounts panicked when no thread could start | Limited in e80e5a8. Its scenario passes, but has only 300 files |
+| G15 | After SIGTERM, `lseek(SEEK_END)` returned a size near 2^63 | Fixed by 75e912e; not seen again |
+| G16 | F7 in legacy mode: `sendfile` failed with `EIO`, and once the mount was fenced, without a fault | Fixed by 75e912e without a fault; its scenario passes. The same `EIO` **remains** after a fault (G25) |
+| G17 | A mount was fenced when a follower, inferred to be its relay, was cut off from the leader | Changed in 6ef82fb. Not seen again; no scenario targets it |
+| G18 | With 15,000 open files, or 12,000 modified pages, the watchdog finished after the fence, and `sendfile` used an old size or page | Changed in ecb403b; its eight scenarios pass. A late watchdog remains a timing assumption |
+| G19 | In a server outage, the watchdog killed two mounts that only lacked CPU time | Changed in ecb403b. No mount was killed; no scenario targets it |
+| G20 | In legacy mode, `truncate` of a file that was being replaced failed with `ENOENT` | Fixed in eeb0db6; its scenario passes |
+| G21 | In a run with server outages, `sendfile` missed the last byte of a size that another node had read. A local append had not yet returned | [Fixed](kernel-file-size.md#a-local-append-that-has-not-returned) in b55a5d7; a new scenario passes |
+| G22 | After a remote `chown` or `rename` had returned, the new owner's `fchmod` failed twice, and `..` was once the old parent. Inferred: the wait ends after a tenth of the lease | Fixed in e2cb304 for a mount that renews its lease. **Open**, documented and reproduced for a paused mount: an old `getcwd`, and `EPERM` |
 
 ### The remaining exceptions
 
@@ -318,3 +318,60 @@ These are the changed tests from bb8595c to 0ef1a7e. Added tests are not listed.
 | fbf39c7 | The simulation draws connection resets and saturated clients | More coverage, but each seed now runs differently |
 | 0ef1a7e | Above 400 trees, the final merge needs a splice every 30 leases, instead of finishing in 30 | **Looser** in time for those seeds, and changed after a failure. It still detects a stall, and no check of contents changed |
 | | Limits of bytes and messages; the handoff test counts all messages instead of lock requests | Stricter or equal |
+
+## Fourth audit
+
+A fourth model, which wrote no product code, ran the third audit's tools once, unchanged, on 2afa08e, at a load average of 50 to 135. **The audit failed.**
+One history had a violation (G25), and added scenarios found a loss of committed data (G24) and a stale read (G23).
+
+| Profile | Seed | Faults | Requests | Violations |
+|---|---|---|---|---|
+| Defaults | 493266 | 36 | 77,900 | 0 |
+| Short lease | 556102 | 66 | 81,821 | 1 (G25) |
+| Relayed | 130857 | 62 | 69,375 | 0 |
+| `--legacy-kernel` | 798997 | 71 | 75,826 | 0 |
+| Repairs | 227911 | 31 | 85,711 | 0 |
+| Cuts | 370675 | 61 | 73,118 | 0 |
+| For the checker's 17 mutations, all detected | 955172 | 6 | 8,635 | 0 |
+
+No history lost a committed change or restored a deleted one. All 232 existing scenarios passed.
+
+### Added scenarios
+
+The tools cover the third audit's table of promises. They had no scenario for asynchronous writes or for the latest fixes. Each added scenario ran once in each kernel
+mode. They expect the result of a local file system, so a documented difference fails too.
+
+| Scenario | Passed | Failures |
+|---|---|---|
+| `RWF_APPEND` of 5 bytes to 3 MiB after a remote append: `pwritev2`, AIO, `io_uring`, linked `io_uring` | 8 of 8 | |
+| The same with `O_DIRECT` and 5 bytes | 6 of 8 | G24 |
+| Concurrent `RWF_APPEND` on three nodes | 5 of 6 | Short counts from `io_uring` in legacy mode. No defect: in a diagnostic run, the stored bytes equaled the acknowledged bytes |
+| `RWF_APPEND` after a remote truncation | 4 of 6 | `io_uring` leaves a hole, as documented |
+| Attributes of a removed working directory | 0 of 2 | G23 |
+| `fchmod` and `getcwd` after a remote `chown` and `rename`, with paused stores or a paused mount | 2 of 4 | G22, as documented |
+| `FIONREAD` after a remote truncation | 0 of 2 | The old size, as documented |
+| G12 and G21 | 4 of 4 | |
+| The calls of G25 | 0 of 2 | G25 |
+
+Not checked: the third audit's omissions, the table of limits in semantics.md, `syncfs`, 32-bit callers, a frozen watchdog, and the library.
+
+### Findings
+
+All three occur in both kernel modes, within the fault model and the timing assumptions.
+
+| | Finding | Cause | State at 2afa08e |
+|---|---|---|---|
+| G23 | A thread got `ESTALE` and then entered a directory. Another node changed the directory's mode and an xattr, and removed it. The thread then read the old values, although it had already read the new xattr | The snapshot of eeb0db6 also answers calls that start after the removal. semantics.md allows that only during a call | **Open** |
+| G24 | An `io_uring` write with `RWF_APPEND` and `O_DIRECT` succeeded and **overwrote another node's committed append**, without a fault. It was linked after the poll of a pipe, to which its thread then wrote | The kernel stack shows it running as task work at the end of that `write`, whose flags the mount takes from `/proc` | **Open** |
+| G25 | Three nodes have a file open for reading, and one dies. Before its fence, the second extends the file and the third shrinks it. `splice` on the third fails with `EIO` | `refresh_size` times out after a quarter of the lease. Inferred: the kernel discards every size while the local truncation waits for the dead node | **Open** |
+
+### Changes to the tests
+
+From bc99ad7 to 2afa08e, no existing test lost an assertion or had a limit, workload or seed relaxed.
+
+| Commit | Change | Judgment |
+|---|---|---|
+| 93896c6 | The `shared-directory` cost test limits `lock_release_steps` | Stricter |
+| 2afa08e | The append test of b55a5d7 expects `EINTR` before a write with unknown flags replaces zeros | Sound: it follows the new rule, and now requires that appended zeros survive |
+| ecb403b | The count of the watchdog's threads moved to a function | Equal. The commit adds no test for G19 |
+| Before 0ef1a7e, not listed above | Three tests of modified pages repeat one store after the fault begins | Sound, though changed after a failure: it restores their precondition, and the assertions are unchanged |
