@@ -153,7 +153,14 @@ That still lost 57 of 300 records with `io_uring`. After any failed extending wr
 the fields of an `ftruncate`. So `ENOSPC` or `EFAULT` removed other nodes' appends too. The mount now ignores that size if the sender is in `io_submit`, or is not in `ftruncate` and either
 sent the last, failed WRITE or has that function on its stack. Then no record was lost. But `EFAULT` sends no WRITE, and only root can read a stack.
 So an unidentified truncation that would remove data now fails like the write.
-Not tested: a linked `io_uring` request that runs inline at the end of another system call would be given that call's flags.
+
+A linked `io_uring` request can run at the end of another system call. It was given that call's flags, and overwrote an append (G24). A call now counts only if its
+output descriptor is that file and its stack has no `task_work_run`. Only root can read the stack, so another mount is still misled if the other call is `io_submit` or writes the same file.
+
+## A truncation that waits for a dead reader
+
+The kernel accepts no smaller size while a truncation is unanswered, and the truncation's announcement can wait for a fence. A refresh gave up after a quarter of the lease, so
+`splice` failed with `EIO` (G25). That timeout now starts when the truncation or `fallocate` ends.
 
 ## A local append that has not returned
 

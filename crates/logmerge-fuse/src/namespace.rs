@@ -68,11 +68,15 @@ impl Context {
         attributes
     }
 
+    /// A call reaches the working directory without a lookup, so its snapshot is that of an earlier call.
+    pub fn may_use_snapshot(&self, inode: InodeNumber) -> bool {
+        !self.is_caller_link("cwd", inode)
+    }
+
     fn get_retained_attributes(&self, inode: InodeNumber) -> Option<Attributes> {
-        self.state
-            .retained_attributes
-            .get_attributes(inode)
-            .or_else(|| self.state.retries.get_directory(self.thread_id(), inode))
+        self.state.retained_attributes.get_attributes(inode).or_else(|| {
+            self.state.retries.get_directory(self.thread_id(), inode).filter(|_| self.may_use_snapshot(inode))
+        })
     }
 
     /// Repeats the move of the dentry of `directory` to `path`, which this thread's previous LOOKUP may have failed.

@@ -387,7 +387,7 @@ impl Context {
         }
         if !mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE) {
             self.state.sizes.end_caller_retention(file.inode());
-            file.extend_to(offset.saturating_add(length)).await?;
+            self.state.sizes.run_resize(file.inode(), file.extend_to(offset.saturating_add(length))).await?;
             self.prepare_extension_reply(&file, offset + length).await;
         }
         Ok(())

@@ -199,6 +199,12 @@ impl Filesystem for Adapter {
                         None => context.set_attributes(to_inode(inode), changes).await,
                     }
                 };
+                let set_attributes = async {
+                    if is_truncation {
+                        return context.state.sizes.run_resize(to_inode(inode), set_attributes).await;
+                    }
+                    set_attributes.await
+                };
                 let attributes = context
                     .prepare_attribute_assignment(to_inode(inode), pin!(set_attributes), is_truncation)
                     .await?;

@@ -10,7 +10,7 @@ use crate::dispatch::Context;
 impl Context {
     /// Returns the snapshot of `inode` if `error` says that it is a removed directory, and otherwise `error`.
     fn find_removed_xattrs(&self, inode: InodeNumber, error: Error) -> Result<Xattrs> {
-        if error.errno() != libc::ESTALE {
+        if error.errno() != libc::ESTALE || !self.may_use_snapshot(inode) {
             return Err(error);
         }
         self.state.retries.get_directory_xattrs(self.thread_id(), inode).ok_or(error)

@@ -7,7 +7,6 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use logmerge_fs::{Bytes, Error, File, InodeNumber, Result, WriteMode};
 use rustix::fs::AtFlags;
 
-use super::system_calls::{is_rolling_back, read_append_flags};
 use crate::dispatch::Context;
 use crate::notifications::POLL_INTERVAL;
 use crate::process::read_short_file;
@@ -34,7 +33,7 @@ impl Context {
         if !self.may_be_kernel_size(inode, size_bytes) {
             return Ok(false);
         }
-        match is_rolling_back(thread_id).await {
+        match self.is_rolling_back(inode).await {
             Some(is_rollback) => Ok(is_rollback),
             None if writer_id == Some(thread_id) => Ok(true),
             None if file.get_size().await? > size_bytes => self.reject_ambiguous_request(file).await,
@@ -43,8 +42,8 @@ impl Context {
     }
 
     /// Whether the caller's write is an append, if that is known. An unknown `RWF_NOAPPEND` is ignored, which replaces no data.
-    async fn detect_append(&self, has_append_flag: bool) -> Option<bool> {
-        let Some(flags) = read_append_flags(self.thread_id()).await else {
+    async fn detect_append(&self, inode: InodeNumber, has_append_flag: bool) -> Option<bool> {
+        let Some(flags) = self.read_append_flags(inode).await else {
             return has_append_flag.then_some(true);
         };
         Some(flags & libc::RWF_APPEND != 0 || has_append_flag && flags & libc::RWF_NOAPPEND == 0)
@@ -67,7 +66,7 @@ impl Context {
         if !self.may_be_kernel_size(file.inode(), offset) || file.get_size().await? == offset {
             return Ok(false);
         }
-        match self.detect_append(false).await {
+        match self.detect_append(file.inode(), false).await {
             Some(is_append) => Ok(is_append),
             None if file.get_size().await? < offset => Ok(false),
             None => {
@@ -94,7 +93,7 @@ impl Context {
             let result = file.write_bytes(data.clone(), mode, clear_setid).await;
             mode = match (mode, result.as_ref().map_err(Error::errno)) {
                 (WriteMode::AppendAt { .. }, Err(libc::EAGAIN)) => {
-                    match Box::pin(self.detect_append(has_append_flag)).await {
+                    match Box::pin(self.detect_append(file.inode(), has_append_flag)).await {
                         Some(true) => WriteMode::Append,
                         Some(false) => WriteMode::Direct { offset },
                         None => WriteMode::NoReplace { offset },

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::os::fd::BorrowedFd;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Instant;
 
@@ -13,7 +14,7 @@ use tokio::time::timeout;
 
 use super::retention::Retention;
 use super::table::ReplyEffect;
-use super::{KernelSizes, SHORT_WAITS_PER_LEASE, UNBOUNDED_BYTES};
+use super::{KernelSizes, SHORT_WAITS_PER_LEASE, SizeHandle, UNBOUNDED_BYTES};
 use crate::dispatch::Context;
 use crate::notifications::POLL_INTERVAL;
 
@@ -27,6 +28,14 @@ impl Drop for RefreshGuard<'_> {
         self.0.lock_table().get_open_inode(self.1).is_refreshing = false;
         self.0.refresh_count.fetch_sub(1, Ordering::Relaxed);
         self.0.size_updated.notify_waiters();
+    }
+}
+
+struct ResizeGuard(SizeHandle);
+
+impl Drop for ResizeGuard {
+    fn drop(&mut self) {
+        self.0.sizes.lock_table().get_open_inode(self.0.inode).resize_count -= 1;
     }
 }
 
@@ -46,6 +55,17 @@ impl KernelSizes {
                 self.wait_until(|table| table.open_inodes.get(&inode).is_none_or(|open| !open.is_refreshing));
             let _ = Box::pin(timeout(self.lease / SHORT_WAITS_PER_LEASE, refresh_end)).await;
         }
+    }
+
+    /// Runs a truncation or an allocation. It may wait for a dead node, and no refresh can succeed before its reply.
+    pub async fn run_resize<F: Future>(self: &Arc<Self>, inode: InodeNumber, resize: F) -> F::Output {
+        let _guard = {
+            let mut table = self.lock_table();
+            let handle = self.add_handle(&mut table, inode);
+            table.get_open_inode(inode).resize_count += 1;
+            ResizeGuard(handle)
+        };
+        resize.await
     }
 
     pub(super) fn get_max_bytes(&self, inode: InodeNumber) -> u64 {
@@ -140,9 +160,13 @@ impl Context {
             .await;
         sizes.refresh_count.fetch_add(1, Ordering::Relaxed);
         let _guard = RefreshGuard(sizes, inode);
-        let deadline = Instant::now() + sizes.lease / 4;
+        let mut deadline = Instant::now() + sizes.lease / 4;
         let (mut attempt_count, mut size_bytes) = (0, file.get_size().await?);
         while sizes.get_max_bytes(inode) > size_bytes {
+            if attempt_count > 0 && sizes.lock_table().get_open_inode(inode).resize_count > 0 {
+                tokio::time::sleep(POLL_INTERVAL).await;
+                deadline = Instant::now() + sizes.lease / 4;
+            }
             if attempt_count >= MIN_ATTEMPT_COUNT && Instant::now() >= deadline {
                 let message = format!(
                     "the kernel keeps an outdated size (inode={inode}, attempt_count={attempt_count})"

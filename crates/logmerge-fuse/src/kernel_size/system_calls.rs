@@ -2,6 +2,9 @@
 
 use std::os::unix::fs::FileExt;
 
+use logmerge_fs::InodeNumber;
+
+use crate::dispatch::Context;
 use crate::notifications::POLL_INTERVAL;
 use crate::process::{ThreadStatistics, read_short_file};
 
@@ -13,54 +16,68 @@ const MAX_AIO_REQUEST_COUNT: u64 = 1024;
 const AIO_WRITE_OPCODES: [u16; 2] = [1, 8];
 const APPEND_FLAGS: i32 = libc::RWF_APPEND | libc::RWF_NOAPPEND;
 
-/// Returns the write's [`APPEND_FLAGS`]. They are unknown for `io_uring`, for a 32-bit caller, and if this process may not
-/// trace the thread.
-pub(super) async fn read_append_flags(thread_id: u32) -> Option<i32> {
-    let flags = read_system_call(thread_id)
-        .await
-        .and_then(|(number, arguments)| parse_append_flags(thread_id, number, &arguments));
-    flags.or_else(|| ThreadStatistics::read(thread_id).has_flag(libc::PF_KTHREAD).then_some(0))
-}
+/// A number and its arguments.
+type SystemCall = (libc::c_long, [u64; 6]);
 
-/// Whether the thread's truncation is the kernel's rollback of an asynchronous write, if that is known.
-pub(super) async fn is_rolling_back(thread_id: u32) -> Option<bool> {
-    match read_system_call(thread_id).await?.0 {
-        libc::SYS_ftruncate => Some(false),
-        libc::SYS_io_submit => Some(true),
-        _ => None,
+impl Context {
+    /// Returns the write's [`APPEND_FLAGS`]. They are unknown for `io_uring`, for a 32-bit caller, and if this process may not
+    /// trace the thread.
+    pub(super) async fn read_append_flags(&self, inode: InodeNumber) -> Option<i32> {
+        let thread_id = self.thread_id();
+        match self.identify_system_call(inode).await {
+            Some((libc::SYS_pwritev2, arguments)) => Some(arguments[5] as i32 & APPEND_FLAGS),
+            Some((libc::SYS_io_submit, arguments)) => read_aio_flags(thread_id, arguments[2], arguments[1]),
+            Some((libc::SYS_ftruncate, _)) => None,
+            Some(_) => Some(0),
+            None => ThreadStatistics::read(thread_id).has_flag(libc::PF_KTHREAD).then_some(0),
+        }
+    }
+
+    /// Whether the truncation is the kernel's rollback of an asynchronous write, if that is known.
+    pub(super) async fn is_rolling_back(&self, inode: InodeNumber) -> Option<bool> {
+        match self.identify_system_call(inode).await?.0 {
+            libc::SYS_ftruncate => Some(false),
+            libc::SYS_io_submit => Some(true),
+            _ => None,
+        }
+    }
+
+    /// Returns the call by which the caller is changing `inode`. `io_uring` can run a request at the end of an unrelated call.
+    async fn identify_system_call(&self, inode: InodeNumber) -> Option<SystemCall> {
+        let call @ (number, arguments) = read_system_call(self.thread_id()).await?;
+        let descriptor = match number {
+            libc::SYS_write
+            | libc::SYS_writev
+            | libc::SYS_pwrite64
+            | libc::SYS_pwritev
+            | libc::SYS_pwritev2
+            | libc::SYS_sendfile
+            | libc::SYS_ftruncate => Some(arguments[0]),
+            libc::SYS_splice | libc::SYS_copy_file_range => Some(arguments[2]),
+            libc::SYS_io_submit => None,
+            _ => return None,
+        };
+        let is_related = descriptor
+            .is_none_or(|number| self.is_caller_link(&format!("fd/{}", number as u32), inode))
+            && !read_short_file(self.thread_id(), "stack").contains("task_work_run");
+        is_related.then_some(call)
     }
 }
 
-/// Waits until the thread sleeps, and returns the number and the arguments of its system call.
-async fn read_system_call(thread_id: u32) -> Option<(libc::c_long, String)> {
+/// Waits until the thread sleeps, and returns its system call.
+async fn read_system_call(thread_id: u32) -> Option<SystemCall> {
     for _ in 0..MAX_POLL_COUNT {
         let text = read_short_file(thread_id, "syscall");
         if !text.starts_with("running") {
             // A worker of `io_uring` shows the call during which it was created.
             let is_worker = ThreadStatistics::read(thread_id).has_flag(libc::PF_IO_WORKER);
-            let (number, arguments) = text.split_once(' ').filter(|_| !is_worker)?;
-            return Some((number.parse().ok()?, arguments.into()));
+            let (number, words) = text.split_once(" 0x").filter(|_| !is_worker)?;
+            let arguments = words.split(" 0x").map_while(|word| u64::from_str_radix(word, 16).ok());
+            return Some((number.parse().ok()?, *Vec::from_iter(arguments).first_chunk()?));
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
     None
-}
-
-fn parse_append_flags(thread_id: u32, number: libc::c_long, arguments: &str) -> Option<i32> {
-    let get_argument =
-        |index| u64::from_str_radix(arguments.split(' ').nth(index)?.strip_prefix("0x")?, 16).ok();
-    match number {
-        libc::SYS_pwritev2 => Some(get_argument(5)? as i32 & APPEND_FLAGS),
-        libc::SYS_io_submit => read_aio_flags(thread_id, get_argument(2)?, get_argument(1)?),
-        libc::SYS_write
-        | libc::SYS_writev
-        | libc::SYS_pwrite64
-        | libc::SYS_pwritev
-        | libc::SYS_splice
-        | libc::SYS_copy_file_range
-        | libc::SYS_sendfile => Some(0),
-        _ => None,
-    }
 }
 
 /// Returns the flags of the writes among the `request_count` pointers at `array_address`, unless they differ.

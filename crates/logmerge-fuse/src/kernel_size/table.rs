@@ -79,6 +79,8 @@ pub struct OpenInode {
     pub idle_start_time: Option<Instant>,
     pub is_refreshing: bool,
     pub has_queued_setattr: bool,
+    /// Running requests during which the kernel accepts no smaller size.
+    pub resize_count: u32,
     /// The thread of the last WRITE, until that succeeds or a truncation follows.
     pub unfinished_writer_id: Option<u32>,
     /// The end of the last page that a READ or WRITE has filled.

@@ -174,6 +174,11 @@ impl Watchdog {
         });
     }
 
+    /// The major and minor number of the mount.
+    pub fn get_device_number(&self) -> (u32, u32) {
+        self.memory.get_device()
+    }
+
     /// Changes whenever the watchdog may have made sizes unbounded.
     pub fn get_phase(&self) -> u64 {
         self.memory.phase.load(SeqCst)

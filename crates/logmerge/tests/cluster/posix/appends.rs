@@ -3,8 +3,10 @@
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, IoSlice, Write};
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::OpenOptionsExt;
+use std::time::Duration;
 
-use io_uring::{IoUring, opcode, types};
+use io_uring::{IoUring, opcode, squeue, types};
 use rustix::io::ReadWriteFlags;
 use rustix::process::Signal;
 
@@ -154,5 +156,55 @@ fn sendfile_includes_a_running_local_append_that_another_node_has_seen() {
             cluster.send_signal("mount-2", Signal::CONT);
             assert_eq!(contents.unwrap(), b"oldnew");
         });
+    });
+}
+
+#[test]
+fn append_that_runs_at_the_end_of_another_call_keeps_a_remote_append() {
+    if let Err(error) = IoUring::new(1) {
+        return println!("io_uring is unavailable: {error}");
+    }
+    run_in_each_kernel_mode("", |_, [first, second, _]| {
+        File::create(first.join("file")).unwrap();
+        let local =
+            File::options().write(true).custom_flags(libc::O_DIRECT).open(first.join("file")).unwrap();
+        fs::write(second.join("file"), "remote").unwrap();
+        let write_after_poll: WriteFunction = |file, data, offset, flags| {
+            let (mut ring, (reader, mut writer)) = (IoUring::new(2)?, io::pipe()?);
+            let poll = opcode::PollAdd::new(types::Fd(reader.as_raw_fd()), libc::POLLIN as u32);
+            let write = opcode::Write::new(types::Fd(file.as_raw_fd()), data.as_ptr(), data.len() as u32);
+            let entries =
+                [poll.build().flags(squeue::Flags::IO_LINK), write.offset(offset).rw_flags(flags).build()];
+            // SAFETY: `data` is borrowed until the completion.
+            unsafe { ring.submission().push_multiple(&entries) }.unwrap();
+            ring.submit()?;
+            writer.write_all(b"1")?;
+            ring.submit_and_wait(2).unwrap();
+            convert_result(ring.completion().last().unwrap().result())
+        };
+        repeat_write(write_after_poll, &local, b"local", 0, libc::RWF_APPEND);
+        assert_eq!(fs::read_to_string(second.join("file")).unwrap(), "remotelocal");
+    });
+}
+
+#[test]
+fn sendfile_succeeds_while_a_truncation_waits_for_a_dead_reader() {
+    run_in_each_kernel_mode("--set lease=3s", |cluster, mounts| {
+        fs::write(mounts[0].join("file"), [1; 100]).unwrap();
+        let readers = mounts.each_ref().map(|mount| File::open(mount.join("file")).unwrap());
+        let [local, remote] =
+            [0, 1].map(|index| File::options().write(true).open(mounts[index].join("file")).unwrap());
+        remote.set_len(200).unwrap();
+        cluster.send_signal("mount-2", Signal::KILL);
+        std::thread::scope(|scope| {
+            for (file, size_bytes) in [(&remote, 20_000), (&local, 500)] {
+                scope.spawn(move || file.set_len(size_bytes).unwrap());
+                std::thread::sleep(Duration::from_millis(150));
+            }
+            let length = read_with_sendfile(&readers[0], 0, 30_000).unwrap().len();
+            assert!([200, 500, 20_000].contains(&length), "length={length}");
+        });
+        drop(readers);
+        cluster.restart_nodes(&[]);
     });
 }

@@ -221,3 +221,21 @@ fn former_ancestor_is_found_below_a_path_descriptor() {
         rustix::fs::statat(directory, "a", AtFlags::empty()).unwrap();
     });
 }
+
+#[test]
+fn removed_working_directory_shows_no_mode_of_an_earlier_call() {
+    run_in_each_kernel_mode("", |cluster, [local, remote, _]| {
+        cluster.run_script("mkdir -m 777 mnt/1/directory; touch mnt/1/file");
+        run_in_directory(local, || {
+            // The error makes this thread's next lookups take snapshots.
+            let deleted = rustix::fs::open("file", OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).unwrap();
+            fs::remove_file(remote.join("file")).unwrap();
+            rustix::fs::fstat(&deleted).unwrap_err();
+            std::env::set_current_dir("directory").unwrap();
+            rustix::fs::chmod(remote.join("directory"), Mode::RWXU).unwrap();
+            fs::remove_dir(remote.join("directory")).unwrap();
+            let mode = fs::metadata(".").map(|metadata| metadata.mode() & 0o777).ok();
+            assert!(matches!(mode, None | Some(0o700)), "mode={mode:?}");
+        });
+    });
+}
