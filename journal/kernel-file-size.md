@@ -155,7 +155,7 @@ sent the last, failed WRITE or has that function on its stack. Then no record wa
 So an unidentified truncation that would remove data now fails like the write.
 
 A linked `io_uring` request can run at the end of another system call. It was given that call's flags, and overwrote an append (G24). A call now counts only if its
-output descriptor is that file and its stack has no `task_work_run`. Only root can read the stack, so another mount is still misled if the other call is `io_submit` or writes the same file.
+output descriptor is that file and its stack has no `task_work_run`. Only root can read the stack, so another mount trusts no call of a process that has an `io_uring` descriptor.
 
 ## A truncation that waits for a dead reader
 

@@ -59,9 +59,20 @@ impl Context {
         };
         let is_related = descriptor
             .is_none_or(|number| self.is_caller_link(&format!("fd/{}", number as u32), inode))
-            && !read_short_file(self.thread_id(), "stack").contains("task_work_run");
+            && !may_run_task_work(self.thread_id());
         is_related.then_some(call)
     }
+}
+
+/// Only root can read the stack. Any other user assumes it of each process that has an `io_uring`.
+fn may_run_task_work(thread_id: u32) -> bool {
+    let stack = read_short_file(thread_id, "stack");
+    if stack.contains("fuse_") {
+        return stack.contains("task_work_run");
+    }
+    let Ok(entries) = std::fs::read_dir(format!("/proc/{thread_id}/fd")) else { return true };
+    let mut targets = entries.filter_map(|entry| entry.ok()?.path().read_link().ok());
+    targets.any(|target| target.as_os_str() == "anon_inode:[io_uring]")
 }
 
 /// Waits until the thread sleeps, and returns its system call.
