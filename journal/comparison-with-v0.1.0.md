@@ -132,3 +132,63 @@ Two series of three alternating runs followed, on the same kind of machine, at `
 
 bb8595c was 11 to 15% slower in each pair, though the ranges overlap. The walk offers of f3a76ec had been suspected, but they [save messages](lock-messages.md). Each follower's one relay thread
 used 17.2 to 17.5 s of CPU in 19 s, whereas d887a0c had relayed on all its threads. 3a5a282 has several relay threads, lock partitions and fewer messages, which were not timed apart. It is level with d887a0c.
+
+## Commit 2afa08e against v0.1.0
+
+Three alternating runs of release builds on the same kind of machine, the tag first, with no warm-up run. No run was discarded. Each line had a new cluster from
+`logmerge cluster up DIR --mounts 24 --store-capacity 20GiB`, with `--mounts 0` for library clients, and ran `logmerge bench ... --keep --json --config DIR/cluster.toml` with:
+
+```text
+churn --time-scale 0.05 --warmup 9s --duration 10s
+private --time-scale 0.05 --warmup 9s --duration 10s
+churn --clients 600 --time-scale 0.05 --warmup 9s --duration 10s
+shared-directory --duration 8s, then pipeline --duration 8s
+```
+
+Each run of 2afa08e ended with [`shared-directory` on 600 clients](lock-partitions.md#a-listing-stalled-all-writers-of-its-directory).
+
+| Files/s: median (range) | v0.1.0 | 2afa08e | Ratio of medians | Slowest 2afa08e run over fastest v0.1.0 run |
+|---|---|---|---|---|
+| `churn` | 2,319 (2,150 to 2,396) | 7,894 (7,827 to 7,965) | 3.4x | 3.3x |
+| `private` | 5,723 (5,534 to 5,919) | 23,320 (22,740 to 23,326) | 4.1x | 3.8x |
+| `churn`, 600 library clients | 5,096 (4,978 to 5,339) | 44,934 (43,614 to 44,993) | 8.8x | 8.2x |
+| `shared-directory` | 1,697 (1,616 to 1,699) | 4,272 (4,038 to 4,426) | 2.5x | 2.4x |
+| `pipeline` | 1,545 (1,536 to 1,564) | 4,006 (3,994 to 4,012) | 2.6x | 2.6x |
+
+- All 33 benchmark commands exited with status 0 and reported 0 wrong answers, 0 errors and 0 throttled commits.
+- `is_steady_state` was false in the three `private` runs of v0.1.0, and true in the rest. These are not sustained figures.
+- The virtual CPUs waited 17, 7 and 4 s for physical ones in the runs of v0.1.0, and 16, 9 and 25 s in those of 2afa08e.
+- In `shared-directory`, the p99.9 of the first lookup is higher than that of v0.1.0: 13.2 against 9.9 ms, each at its own peak rate. It was 7.5 ms in the series of d887a0c.
+
+| Workload | Version | Run | Files/s | First lookup p50 / p99 / p99.9, ms | Submit p50 / p99 / p99.9, ms |
+|---|---|---|---|---|---|
+| `churn` | v0.1.0 | 1 | 2,150 | 11.60 / 20.58 / 38.01 | 5.24 / 11.93 / 15.53 |
+| `churn` | v0.1.0 | 2 | 2,319 | 10.62 / 17.43 / 20.19 | 4.98 / 10.68 / 13.37 |
+| `churn` | v0.1.0 | 3 | 2,396 | 10.29 / 16.45 / 20.32 | 4.82 / 10.29 / 12.98 |
+| `churn` | 2afa08e | 1 | 7,894 | 5.28 / 10.94 / 21.89 | 1.04 / 3.87 / 6.62 |
+| `churn` | 2afa08e | 2 | 7,965 | 4.98 / 10.29 / 21.63 | 1.11 / 3.56 / 6.00 |
+| `churn` | 2afa08e | 3 | 7,827 | 5.11 / 10.75 / 19.01 | 1.11 / 3.65 / 6.16 |
+| `private` | v0.1.0 | 1 | 5,919 |  | 3.15 / 5.28 / 8.52 |
+| `private` | v0.1.0 | 2 | 5,534 |  | 3.38 / 5.05 / 8.19 |
+| `private` | v0.1.0 | 3 | 5,723 |  | 3.29 / 4.98 / 8.03 |
+| `private` | 2afa08e | 1 | 23,320 |  | 0.64 / 1.65 / 5.70 |
+| `private` | 2afa08e | 2 | 22,740 |  | 0.71 / 1.60 / 5.31 |
+| `private` | 2afa08e | 3 | 23,326 |  | 0.59 / 1.92 / 5.80 |
+| `churn`, 600 library clients | v0.1.0 | 1 | 5,096 | 322.96 / 708.84 / 817.89 | 0.03 / 110.62 / 212.86 |
+| `churn`, 600 library clients | v0.1.0 | 2 | 4,978 | 318.77 / 713.03 / 843.06 | 0.03 / 108.00 / 202.38 |
+| `churn`, 600 library clients | v0.1.0 | 3 | 5,339 | 306.18 / 654.31 / 750.78 | 0.03 / 104.86 / 193.99 |
+| `churn`, 600 library clients | 2afa08e | 1 | 43,614 | 29.88 / 68.16 / 83.36 | 0.05 / 15.99 / 28.18 |
+| `churn`, 600 library clients | 2afa08e | 2 | 44,934 | 28.84 / 60.56 / 72.88 | 0.05 / 15.73 / 29.49 |
+| `churn`, 600 library clients | 2afa08e | 3 | 44,993 | 27.13 / 58.72 / 79.69 | 0.05 / 15.34 / 27.79 |
+| `shared-directory` | v0.1.0 | 1 | 1,699 | 4.65 / 8.91 / 9.90 | 2.97 / 4.52 / 5.54 |
+| `shared-directory` | v0.1.0 | 2 | 1,616 | 4.75 / 9.24 / 10.42 | 3.16 / 4.72 / 5.57 |
+| `shared-directory` | v0.1.0 | 3 | 1,697 | 4.59 / 8.78 / 9.90 | 3.01 / 4.46 / 5.34 |
+| `shared-directory` | 2afa08e | 1 | 4,038 | 2.93 / 6.52 / 13.17 | 1.32 / 2.80 / 6.95 |
+| `shared-directory` | 2afa08e | 2 | 4,426 | 2.72 / 6.06 / 12.71 | 1.23 / 2.64 / 7.44 |
+| `shared-directory` | 2afa08e | 3 | 4,272 | 2.80 / 6.32 / 13.24 | 1.24 / 2.79 / 6.91 |
+| `pipeline` | v0.1.0 | 1 | 1,545 | 13.63 / 26.48 / 32.37 | 10.55 / 22.94 / 30.41 |
+| `pipeline` | v0.1.0 | 2 | 1,564 | 13.24 / 27.00 / 29.88 | 10.68 / 22.02 / 25.56 |
+| `pipeline` | v0.1.0 | 3 | 1,536 | 13.63 / 27.13 / 36.44 | 10.75 / 22.28 / 26.87 |
+| `pipeline` | 2afa08e | 1 | 4,012 | 2.80 / 15.40 / 28.05 | 3.47 / 10.49 / 16.52 |
+| `pipeline` | 2afa08e | 2 | 4,006 | 2.61 / 13.70 / 19.66 | 3.36 / 9.76 / 13.57 |
+| `pipeline` | 2afa08e | 3 | 3,994 | 2.80 / 15.01 / 20.97 | 3.41 / 10.16 / 16.65 |

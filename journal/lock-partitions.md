@@ -98,6 +98,20 @@ revocation at a time was tried first, and raised the messages of a phased `unlin
 | Listing, s | 15.1 | 0.9, 1.4 |
 | First lookup p99, ms | 1,653 | 478 |
 
+A release build of 2afa08e, which includes the changes (93896c6), ran `bench shared-directory --clients 600 --threads 4 --rate 11000 --warmup 8s --duration 15s --keep` three times
+on [a 32-core machine that ran nothing else](comparison-with-v0.1.0.md#commit-2afa08e-against-v010), each time on a new cluster without mounts:
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Files/s | 10,956 | 10,955 | 10,958 |
+| Started files/s | 11,012 | 11,011 | 11,011 |
+| Fewest creates in one second | 10,819 | 10,824 | 10,831 |
+| The two listings, s | 0.46, 0.74 | 0.46, 0.68 | 0.16, 0.60 |
+| First lookup p50 / p99 / p99.9, ms | 12.65 / 28.70 / 42.21 | 12.45 / 29.62 / 45.35 | 12.52 / 26.35 / 38.54 |
+| Submit p50 / p99 / p99.9, ms | 3.80 / 35.13 / 71.83 | 3.83 / 37.49 / 79.69 | 3.90 / 28.70 / 59.51 |
+
+No run had a wrong answer or an error, and the creates per second show no stall. No build without the changes ran in this series, and the run on 600 mounts was not repeated.
+
 ## Other changes
 
 - A follower relayed on one thread, which saturated with three servers. It now has one thread and connection for each of its share of `session_threads`.
