@@ -2,7 +2,7 @@
 
 The auditor, a model, wrote none of the system. The recorder and checker were throwaway Python scripts that share no code with `logmerge faults`.
 Everything ran on real mounts of `cluster up`, on one overloaded 32-core host with Linux 7.3. The [second audit](#second-audit) gives the
-state of these findings, and the [fourth](#fourth-audit) is the latest.
+state of these findings, and the [fifth](#fifth-audit) is the latest.
 
 ## Promises and checks
 
@@ -375,3 +375,46 @@ From bc99ad7 to 2afa08e, no existing test lost an assertion or had a limit, work
 | 2afa08e | The append test of b55a5d7 expects `EINTR` before a write with unknown flags replaces zeros | Sound: it follows the new rule, and now requires that appended zeros survive |
 | ecb403b | The count of the watchdog's threads moved to a function | Equal. The commit adds no test for G19 |
 | Before 0ef1a7e, not listed above | Three tests of modified pages repeat one store after the fault begins | Sound, though changed after a failure: it restores their precondition, and the assertions are unchanged |
+
+## Fifth audit
+
+A fifth model, which wrote no product code, ran the same tools once, unchanged, on 1067235, at a load average of 85 to 355. **The histories and the 232 existing
+scenarios passed, but the audit failed on added scenarios.** G24 can still overwrite committed data on a mount that cannot read kernel stacks, and G23 remains for descriptors.
+
+| Profile | Seed | Faults | Requests | Violations |
+|---|---|---|---|---|
+| Defaults | 724256 | 31 | 77,624 | 0 |
+| Short lease | 731332 | 73 | 83,522 | 0 |
+| Relayed | 193882 | 69 | 75,748 | 0 |
+| `--legacy-kernel` | 625602 | 71 | 81,967 | 0 |
+| Repairs | 227556 | 31 | 92,658 | 0 |
+| Cuts | 395916 | 73 | 76,035 | 0 |
+| For the checker's 17 mutations, all detected | 708894 | 7 | 11,336 | 0 |
+
+### Added scenarios
+
+Each ran once in each kernel mode. For "unreadable stacks", the mounts ran as root without `CAP_SYS_ADMIN`. An ordinary user's mount takes the same branch, but was not run.
+
+| Scenario | Passed | Failures |
+|---|---|---|
+| The fourth audit's scenarios, except that of G12 | 33 of 40 | As before: the hole (2), `FIONREAD` (2), G22 (2), and short counts from `io_uring` in legacy mode (1). Those of G23, G24 and G25 pass |
+| Its `O_DIRECT` scenarios, with unreadable stacks | 8 of 8 | |
+| New: G24 at the end of `io_submit`, with the ring's descriptor open or closed | 4 of 4 | |
+| The same with unreadable stacks | 2 of 4 | G24, with the descriptor closed |
+| New: G23 through `..`, an `O_PATH` descriptor and an `O_RDONLY` descriptor | 2 of 6 | G23, through both descriptors |
+| Both descriptors, without the earlier `ESTALE` | 2 of 4 | G23, through `O_RDONLY` |
+
+Not checked: the fourth audit's omissions, which include the library. The two commits of fixes add three tests and change none.
+
+### Findings
+
+Every open case is in a mount's kernel interface. None is caused by merging, the servers, the stores or the library, although G24 and the hole store wrong contents.
+
+| | State at 1067235 |
+|---|---|
+| G23 | Fixed in d66d4c6 for a working directory. **Open**, and documented, for a descriptor: `fstat` returned the new mode, and after the removal the old one. An `O_RDONLY` descriptor needs no earlier `ESTALE` |
+| G24 | Fixed in d66d4c6 where the mount can read kernel stacks, and in 1067235 for a process that has a ring's descriptor. **Open** otherwise: a mapping keeps the ring alive after `close`, `may_run_task_work` finds no descriptor, and the write **overwrites a committed append** |
+| G25, and the rest of G16 | Fixed in d66d4c6; its scenario passes |
+| G6 (the hole), G22 | **Open**, documented and reproduced |
+| G9, G11 | **Open** and documented. No run showed G11, and none tests G9 across nodes |
+| The others | As at 2afa08e; not seen again |
