@@ -52,3 +52,16 @@ adding its own handle. It now adds the handle first.
 The panic became a hang because `abort` starts a core dump, which waits for every thread before any descriptor is closed. One thread was
 in an uninterruptible LOOKUP on the process's own mount. The panic hook now clears the dumpable flag. Other signals that dump core
 (SIGSEGV, SIGQUIT, an abort without a panic) can still deadlock in this way. `size_refresh_may_outlive_the_last_descriptor` closes files during such refreshes.
+
+## `EIO` from a killed mount
+
+At a load average of 250, `writes_to_a_killed_mount_fail_with_a_connection_error` failed in 4 of 9 runs at 1067235. The watchdog's buffer had been mapped beforehand, but not those
+of the FUSE threads. Inferred: a page fault fails in a killed process, and the kernel then ends the request that it is copying with `EIO`. Each thread now maps the first MiB at its
+first request, which costs up to 4 MiB for a mount. 21 of 21 runs then passed, five of them beside the old build.
+
+In the same test run, `stat_forces_the_commit_of_a_directory_and_a_walk_does_not` counted a commit for each of its 40 walks. It passed the next 19 times, and the cause is unknown.
+
+## Mount processes that outlived `umount`
+
+Once, at 8b841c9, three mount processes kept running after `logmerge umount`, probably because another mount namespace had the file system. With the servers then stopped, only
+SIGKILL ended them. This was not investigated.

@@ -119,3 +119,5 @@ unused, indefinitely. The first guess had been the lock partitions.
 
 A longer delay would only move the threshold. An operation now keeps the credit that it has waited for. It does not keep item credit while it waits for data
 credit, because the leader refuses a request at once only if no credit is outstanding.
+
+Seeds 0 to 9,999 then passed at 2afa08e.

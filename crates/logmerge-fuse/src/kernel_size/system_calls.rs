@@ -73,6 +73,8 @@ fn may_run_task_work(thread_id: u32) -> bool {
     let Ok(entries) = std::fs::read_dir(format!("/proc/{thread_id}/fd")) else { return true };
     let mut targets = entries.filter_map(|entry| entry.ok()?.path().read_link().ok());
     targets.any(|target| target.as_os_str() == "anon_inode:[io_uring]")
+        || std::fs::read(format!("/proc/{thread_id}/maps"))
+            .is_ok_and(|maps| String::from_utf8_lossy(&maps).contains("[io_uring]"))
 }
 
 /// Waits until the thread sleeps, and returns its system call.
