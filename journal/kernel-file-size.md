@@ -156,6 +156,7 @@ So an unidentified truncation that would remove data now fails like the write.
 
 A linked `io_uring` request can run at the end of another system call. It was given that call's flags, and overwrote an append (G24). A call now counts only if its
 output descriptor is that file and its stack has no `task_work_run`. Only root can read the stack, so another mount trusts no call of a process that has an `io_uring` descriptor.
+The audit then closed the descriptor and kept the mapping, so since 6afebfb a mapping counts too, and its four scenarios pass. A registered ring with neither is still missed.
 
 ## A truncation that waits for a dead reader
 
