@@ -59,7 +59,12 @@ At a load average of 250, `writes_to_a_killed_mount_fail_with_a_connection_error
 of the FUSE threads. Inferred: a page fault fails in a killed process, and the kernel then ends the request that it is copying with `EIO`. Each thread now maps the first MiB at its
 first request, which costs up to 4 MiB for a mount. 21 of 21 runs then passed, five of them beside the old build.
 
-In the same test run, `stat_forces_the_commit_of_a_directory_and_a_walk_does_not` counted a commit for each of its 40 walks. It passed the next 19 times, and the cause is unknown.
+## Two failures in the whole suite
+
+`stat_forces_the_commit_of_a_directory_and_a_walk_does_not` twice counted a commit for each of its 40 walks, and passed 19 times alone. A pause of 22 s after its warm-up reproduces that: the
+walker has released its idle locks, and a first walk does start a commit. Inferred: starting the second script waited for another test's stopped mount. Both passes now run in one script.
+
+`moved_directory_is_found_below_a_renamed_parent_during_unrelated_renames` got `ESTALE` once. Inferred: the dentry's move was given a hundredth of the lease. It now gets a quarter.
 
 ## Mount processes that outlived `umount`
 

@@ -85,9 +85,9 @@ impl Context {
         if state.directory_locations.move_dentry(state.mount_point.join(path), lease / 4).await
             == Err(Errno::NOENT)
         {
-            // An ancestor has moved too. The timeout is short, because the caller may hold a kernel lock that the update needs.
+            // An ancestor has moved too. The caller may hold a kernel lock that the update needs.
             let update = state.update_directory_paths(HashSet::from_iter([directory]));
-            let _ = tokio::time::timeout(lease / 100, update).await;
+            let _ = tokio::time::timeout(lease / 4, update).await;
         }
     }
 
