@@ -83,7 +83,6 @@ runs of six or more lines gave 68 pairs, 48 by shape alone. It looked at the loc
 
 Left as it is, from reading and not measured:
 
-- **`open.rs`** both opens files and runs their reads and writes. The write path was still being changed.
 - **A second `writev`** follows each reply that the watchdog can cancel: every page fill, and WRITE, FSYNC and SETATTR of a file that has been open for reading.
   `fuser` has no way to end a request without writing.
 - **An overwrite at offset 0** runs two operations and reads `/proc`, to exclude `RWF_APPEND`. It now does so only if the kernel's size may be 0.

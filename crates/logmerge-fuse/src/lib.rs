@@ -7,6 +7,7 @@ mod convert;
 mod core_dumps;
 mod directory_times;
 mod dispatch;
+mod file_io;
 mod future_slots;
 mod handles;
 mod kernel;
@@ -14,6 +15,7 @@ mod kernel_size;
 mod link_counts;
 mod metadata_cache;
 mod moved_directories;
+mod name_changes;
 mod namespace;
 mod negotiate;
 mod notifications;
@@ -26,8 +28,10 @@ mod placement;
 mod process;
 mod replies;
 mod request_barrier;
+mod request_buffer;
 mod requests;
 mod resolved_names;
+mod setattr;
 mod stale;
 mod tlb_barrier;
 mod watchdog;
@@ -46,11 +50,10 @@ use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::dispatch::{Adapter, MountState};
+use crate::request_buffer::REQUEST_BUFFER_BYTES;
 pub use crate::watchdog::{WATCHDOG_ARGUMENT, run_watchdog};
 
 const MAX_DEFAULT_THREAD_COUNT: usize = 4;
-/// Fixed by `fuser`.
-const REQUEST_BUFFER_BYTES: usize = (16 << 20) + 4096;
 
 #[derive(Clone, Debug, Default)]
 pub struct MountOptions {

@@ -4,9 +4,7 @@ use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::Path;
-use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
 use fuser::*;
 use logmerge_fs::{Bytes, Error, FileLock, InodeNumber, RenameMode, XattrMode};
@@ -14,7 +12,6 @@ use tokio_util::sync::CancellationToken;
 
 use crate::convert::{from_fuse_file_type, to_attribute_changes, to_create_options, to_owner, to_posix_lock};
 use crate::dispatch::{Adapter, Context, SignalPolicy};
-use crate::metadata_cache::EncodedReply;
 use crate::own_mount::{ALIAS_DIRECTORY, send_alias_directory};
 use crate::replies::*;
 use crate::resolved_names::ResolvedName;
@@ -52,15 +49,7 @@ impl Adapter {
     ) {
         let name = name.to_owned();
         self.respond(request, reply, send_empty, |context| async move {
-            let name = &name;
-            let resolved =
-                context.state.resolved_names.resolve_name(context.thread_id(), (to_inode(parent), name));
-            let remove = |file_system: logmerge_fs::FileSystem| async move {
-                file_system.remove_entry(to_inode(parent), name, is_directory, resolved.get_directory()).await
-            };
-            let attributes = context.retain_attributes(context.run_removal(remove).await?);
-            context.prepare_unknown_unlocks().await;
-            Ok(context.prepare_removal_reply(resolved, Some(attributes)).await)
+            context.remove_entry(to_inode(parent), &name, is_directory).await
         });
     }
 
@@ -167,56 +156,13 @@ impl Filesystem for Adapter {
         clear_setid: bool,
         reply: ReplyAttr,
     ) {
-        let mut changes = to_attribute_changes(changes, clear_setid);
-        let request_id = request.request_id();
+        let changes = to_attribute_changes(changes, clear_setid);
         self.respond_under_inode_lock(
             request,
             inode,
             reply,
             send_unless_answered(send_attributes),
-            |context| async move {
-                context.state.page_cache.writebacks.wait_for_deferred_writes(to_inode(inode)).await;
-                let phase = context.state.watchdog.get_phase();
-                context.check_owner(to_inode(inode), &changes).await?;
-                changes.clear_setid |= changes.uid.or(changes.gid).is_some()
-                    || changes.size_bytes.is_some()
-                        && Box::pin(context.must_clear_setid(to_inode(inode))).await?;
-                let file = match handle {
-                    Some(handle) => Some(context.get_file(handle)?),
-                    None if changes.size_bytes == Some(0) => context.take_truncating_file(to_inode(inode)),
-                    None => None,
-                };
-                let is_truncation = changes.size_bytes.is_some();
-                if let Some(size_bytes) = handle.and(changes.size_bytes)
-                    && let Some(file) = &file
-                    && Box::pin(context.detect_write_rollback(file, size_bytes)).await?
-                {
-                    changes.size_bytes = None;
-                }
-                let set_attributes = async {
-                    match &file {
-                        Some(file) => file.set_attributes(changes).await,
-                        None => context.set_attributes(to_inode(inode), changes).await,
-                    }
-                };
-                let set_attributes = async {
-                    if is_truncation {
-                        return context.state.sizes.run_resize(to_inode(inode), set_attributes).await;
-                    }
-                    set_attributes.await
-                };
-                let attributes = context
-                    .prepare_attribute_assignment(to_inode(inode), pin!(set_attributes), is_truncation)
-                    .await?;
-                if changes.permissions.or(changes.uid).or(changes.gid).is_some() {
-                    context.state.permissions.record_local_change(&attributes);
-                } else {
-                    context.state.permissions.record_reply(&attributes);
-                }
-                let encode_reply =
-                    |attributes: &_| EncodedReply::for_getattr(request_id, attributes, Duration::ZERO);
-                context.send_assignment(phase, context.retain_attributes(attributes), encode_reply).await
-            },
+            |context| async move { context.change_attributes(to_inode(inode), handle, changes).await },
         );
     }
 
@@ -316,50 +262,18 @@ impl Filesystem for Adapter {
         };
         let (from, to) = ((to_inode(parent), name.to_owned()), (to_inode(new_parent), new_name.to_owned()));
         self.respond(request, reply, send_empty, |context| async move {
-            let ((parent, name), (new_parent, new_name)) = (&from, &to);
-            let names = &context.state.resolved_names;
-            let [source, target] =
-                [&from, &to].map(|(parent, name)| names.resolve_name(context.thread_id(), (*parent, name)));
-            let (removed, exchanged) = match mode {
-                RenameMode::Exchange => (ResolvedName::Absent, target),
-                _ => (target, ResolvedName::Absent),
-            };
-            let rename = |file_system: logmerge_fs::FileSystem| async move {
-                file_system
-                    .rename_entry(*parent, name, *new_parent, new_name, mode, removed.get_directory())
-                    .await
-            };
-            let replaced = context.run_removal(rename).await?;
-            names.record_cached_name((*parent, name), exchanged);
-            names.record_cached_name((*new_parent, new_name), source);
-            context.state.directory_locations.record_rename(from, to, mode == RenameMode::Exchange);
-            context.prepare_unknown_unlocks().await;
-            Ok(context.prepare_removal_reply(removed, replaced).await)
+            context.rename_entry(from, to, mode).await
         });
     }
 
     fn link(&self, request: &Request, inode: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let name = name.to_owned();
-        let request_id = request.request_id();
         self.respond_under_inode_lock(
             request,
             inode,
             reply,
             send_unless_answered(send_entry),
-            |context| async move {
-                let phase = context.state.watchdog.get_phase();
-                let link = context.file_system.link(to_inode(inode), to_inode(parent), name);
-                let attributes =
-                    context.prepare_attribute_assignment(to_inode(inode), pin!(link), false).await?;
-                context.state.permissions.record_reply(&attributes);
-                // The kernel always applies this reply, and then discards older ones.
-                context.state.permissions.update_min_link_count(attributes.inode, |_| attributes.link_count);
-                context
-                    .send_assignment(phase, attributes, |attributes| {
-                        EncodedReply::for_lookup(request_id, attributes, GENERATION.0)
-                    })
-                    .await
-            },
+            |context| async move { context.link_inode(to_inode(inode), to_inode(parent), &name).await },
         );
     }
 

@@ -1,0 +1,177 @@
+//! Reads and writes of an open file.
+
+use std::sync::atomic::Ordering;
+
+use fuser::{FallocateFlags, FileHandle, OpenFlags, RequestId, WriteFlags};
+use logmerge_fs::{Bytes, Error, InodeNumber, ReadMode, Result, Sequence, WriteMode};
+use rustix::thread::CapabilitySet;
+
+use crate::dispatch::Context;
+use crate::metadata_cache::EncodedReply;
+use crate::open::has_flag;
+use crate::process::ThreadStatus;
+use crate::writebacks::Writeback;
+
+impl Context {
+    pub async fn read_file(&self, handle: FileHandle, offset: u64, length: usize) -> Result<Vec<Bytes>> {
+        self.get_current_file(handle).await?.read_slices(offset, length, ReadMode::Direct).await
+    }
+
+    /// Answers a READ that fills pages, unless it fails.
+    pub async fn fill_pages(
+        &self,
+        request_id: RequestId,
+        handle: FileHandle,
+        offset: u64,
+        length: usize,
+    ) -> Result<()> {
+        let fill = async {
+            loop {
+                let file = self.get_current_file(handle).await?;
+                if self.state.is_closing.load(Ordering::SeqCst) {
+                    return Err(Error::from_errno(libc::ENOTCONN));
+                }
+                let phase = self.state.watchdog.get_phase();
+                self.state.sizes.record_fill(self.thread_id(), file.inode(), offset + length as u64);
+                let mode =
+                    self.state.page_cache.prepare_read(file.inode(), offset..offset + length as u64).await;
+                let slices = self.read_pages(&file, offset, length, mode).await?;
+                self.record_handle_fill(handle)?;
+                if self.try_send_reply(phase, EncodedReply::for_fields(request_id, &[]), &slices) {
+                    return Ok(());
+                }
+            }
+        };
+        if length <= rustix::param::page_size() {
+            return fill.await;
+        }
+        // Each locked page blocks a thread of the watchdog. After a failed readahead, the kernel requests one page.
+        self.state.watchdog.run_until_expiry(fill).await.unwrap_or(Err(Error::from_errno(libc::ETIMEDOUT)))
+    }
+
+    pub async fn write_pages_back(&self, handle: FileHandle, offset: u64, data: Bytes) -> Result<()> {
+        let (file, page_cache) = (self.get_file(handle)?, &self.state.page_cache);
+        let mode = page_cache.get_writeback_mode(file.inode(), offset, self.file_system.fence_count());
+        page_cache.writebacks.write_or_defer(Writeback { file, data, mode }).await
+    }
+
+    /// Returns the length that was written, unless the request has been answered.
+    pub async fn write_file(
+        &self,
+        request_id: RequestId,
+        handle: FileHandle,
+        offset: u64,
+        data: Bytes,
+        write_flags: WriteFlags,
+        flags: OpenFlags,
+    ) -> Result<Option<u32>> {
+        let (file, page_cache) = (self.get_current_file(handle).await?, &self.state.page_cache);
+        self.record_write_start(file.inode());
+        self.state.permissions.wait_for_refresh(file.inode()).await;
+        let (sizes, length) = (&self.state.sizes, data.len() as u64);
+        sizes.wait_for_refresh(file.inode()).await;
+        let clear_setid = write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
+        let is_append = has_flag(flags, libc::O_APPEND);
+        if is_append {
+            self.check_append_offset(&file, offset).await?;
+        }
+        let uses_page_cache = self.state.files.inspect(handle, |open_file| open_file.uses_page_cache)?;
+        let true_offset = if uses_page_cache {
+            let clear_setid = clear_setid || Box::pin(self.must_clear_setid(file.inode())).await?;
+            // `fcntl` can add `O_APPEND` to such a file.
+            let is_append = is_append || Box::pin(self.detect_buffered_append(&file, offset)).await?;
+            // A page that was read again before this request arrived lacks the data, and may be written back.
+            let _writeback_guard = (!is_append).then(|| file.override_writebacks(offset, data.clone()));
+            let write = |adds_pages| {
+                file.write_bytes(
+                    data,
+                    WriteMode::WriteThrough { offset: (!is_append).then_some(offset), adds_pages },
+                    clear_setid,
+                )
+            };
+            let write = page_cache.write_through(file.inode(), offset..offset + length, write);
+            let true_offset = Box::pin(self.run_buffered_write(file.inode(), offset + length, write)).await?;
+            if true_offset != offset {
+                // The pages have the data at the wrong offset, and one of them may be locked until the reply.
+                tokio::spawn(page_cache.clone().invalidate_inode(file.inode()));
+            }
+            self.record_handle_fill(handle)?;
+            true_offset
+        } else {
+            self.write_directly(&file, offset, data, is_append, clear_setid).await?
+        };
+        if true_offset > offset {
+            self.raise_size(file.inode(), true_offset + length).await;
+        } else if true_offset < offset {
+            Box::pin(self.lower_size_after_reply(file.inode())).await;
+        }
+        // The kernel sends no FSYNC for a direct write. `O_SYNC` includes the bit of `O_DSYNC`.
+        if has_flag(flags, libc::O_DSYNC) {
+            self.report_process_loss(Box::pin(file.sync()).await)?;
+        }
+        self.prepare_extension_reply(&file, offset + length).await;
+        // The kernel's size cannot be lowered during a write that extends the file through the page cache.
+        if uses_page_cache {
+            return Ok(Some(length as u32));
+        }
+        // `fuse_write_out`
+        let fields = [length as u32, 0];
+        Ok(self.send_with_restored_size(request_id, file.inode(), &fields).await.map(|()| length as u32))
+    }
+
+    pub async fn allocate_range(
+        &self,
+        handle: FileHandle,
+        offset: u64,
+        length: u64,
+        mode: FallocateFlags,
+    ) -> Result<()> {
+        if !FallocateFlags::all().contains(mode) {
+            return Err(Error::from_errno(libc::EOPNOTSUPP));
+        }
+        let file = self.get_current_file(handle).await?;
+        if mode.intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE) {
+            file.punch_hole(offset, length).await?;
+        }
+        if !mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE) {
+            self.state.sizes.end_caller_retention(file.inode());
+            self.state.sizes.run_resize(file.inode(), file.extend_to(offset.saturating_add(length))).await?;
+            self.prepare_extension_reply(&file, offset + length).await;
+        }
+        Ok(())
+    }
+
+    /// Whether a write or truncation of `inode` must clear its set-id bits although the request does not say so, which is
+    /// the case without `FUSE_HANDLE_KILLPRIV_V2`.
+    pub async fn must_clear_setid(&self, inode: InodeNumber) -> Result<bool> {
+        if self.state.has_direct_io_mmap.load(Ordering::Relaxed) {
+            return Ok(false);
+        }
+        let read_uid_map = |process: &str| std::fs::read(format!("/proc/{process}/uid_map")).ok();
+        // A capability held in another user namespace does not count.
+        Ok(self.file_system.get_attributes(inode).await?.permissions & (libc::S_ISUID | libc::S_ISGID) == 0
+            || !ThreadStatus::read(self.thread_id()).has_capability(CapabilitySet::FSETID)
+            || read_uid_map(&self.thread_id().to_string()) != read_uid_map("self"))
+    }
+
+    /// Completes an `fsync`. The library reports losses by thread; this extends them to the whole process.
+    pub fn report_process_loss(&self, commit_result: Result<Sequence>) -> Result<()> {
+        let get_process_id = |thread_id| ThreadStatus::read(thread_id).get_process_id();
+        let mut processes = self.state.processes_with_losses.lock();
+        let process_ids = self.file_system.take_processes_with_losses();
+        if !process_ids.is_empty() {
+            processes.extend(process_ids);
+            processes.retain(|process_id| get_process_id(*process_id).is_some());
+        }
+        if !processes.is_empty()
+            && let Some(process_id) = get_process_id(self.thread_id())
+            && processes.remove(&process_id)
+        {
+            return Err(Error::new(
+                libc::EIO,
+                format!("a fence discarded changes (process_id={process_id})"),
+            ));
+        }
+        commit_result.map(drop)
+    }
+}

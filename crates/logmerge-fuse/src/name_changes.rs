@@ -1,0 +1,75 @@
+//! UNLINK, RMDIR, RENAME and LINK, which change the names of an existing inode.
+
+use std::ffi::{OsStr, OsString};
+use std::pin::pin;
+
+use logmerge_fs::{Attributes, InodeNumber, RenameMode, Result};
+
+use crate::dispatch::Context;
+use crate::link_counts::RemovalGuard;
+use crate::metadata_cache::EncodedReply;
+use crate::replies::GENERATION;
+use crate::resolved_names::ResolvedName;
+
+impl Context {
+    pub async fn remove_entry(
+        &self,
+        parent: InodeNumber,
+        name: &OsStr,
+        is_directory: bool,
+    ) -> Result<Option<RemovalGuard>> {
+        let resolved = self.state.resolved_names.resolve_name(self.thread_id(), (parent, name));
+        let remove = |file_system: logmerge_fs::FileSystem| async move {
+            file_system.remove_entry(parent, name, is_directory, resolved.get_directory()).await
+        };
+        let attributes = self.retain_attributes(self.run_removal(remove).await?);
+        self.prepare_unknown_unlocks().await;
+        Ok(self.prepare_removal_reply(resolved, Some(attributes)).await)
+    }
+
+    pub async fn rename_entry(
+        &self,
+        from: (InodeNumber, OsString),
+        to: (InodeNumber, OsString),
+        mode: RenameMode,
+    ) -> Result<Option<RemovalGuard>> {
+        let ((parent, name), (new_parent, new_name)) = (&from, &to);
+        let names = &self.state.resolved_names;
+        let [source, target] =
+            [&from, &to].map(|(parent, name)| names.resolve_name(self.thread_id(), (*parent, name)));
+        let (removed, exchanged) = match mode {
+            RenameMode::Exchange => (ResolvedName::Absent, target),
+            _ => (target, ResolvedName::Absent),
+        };
+        let rename = |file_system: logmerge_fs::FileSystem| async move {
+            file_system
+                .rename_entry(*parent, name, *new_parent, new_name, mode, removed.get_directory())
+                .await
+        };
+        let replaced = self.run_removal(rename).await?;
+        names.record_cached_name((*parent, name), exchanged);
+        names.record_cached_name((*new_parent, new_name), source);
+        self.state.directory_locations.record_rename(from, to, mode == RenameMode::Exchange);
+        self.prepare_unknown_unlocks().await;
+        Ok(self.prepare_removal_reply(removed, replaced).await)
+    }
+
+    /// Returns the attributes to reply with, unless the request has been answered.
+    pub async fn link_inode(
+        &self,
+        inode: InodeNumber,
+        parent: InodeNumber,
+        name: &OsStr,
+    ) -> Result<Option<Attributes>> {
+        let phase = self.state.watchdog.get_phase();
+        let link = self.file_system.link(inode, parent, name);
+        let attributes = self.prepare_attribute_assignment(inode, pin!(link), false).await?;
+        self.state.permissions.record_reply(&attributes);
+        // The kernel always applies this reply, and then discards older ones.
+        self.state.permissions.update_min_link_count(attributes.inode, |_| attributes.link_count);
+        self.send_assignment(phase, attributes, |attributes| {
+            EncodedReply::for_lookup(self.request_id, attributes, GENERATION.0)
+        })
+        .await
+    }
+}
