@@ -33,5 +33,5 @@ per file did not change. With the later changes to the lock table the first p99 
 | An early release waits for the last record sent | Otherwise a report could restore a lock that an older transaction's release had already passed on |
 | A stream remembers which records it has refused | It used to infer that from a later applied number, which now also follows two successes |
 
-Seven bugs were planted. One, the replaced extent, passed until a test was added for it. Another still passes: not discarding the first record's items under a release that waits for the
-second. It needs that range to be changed, granted back and revoked before the second outcome arrives.
+Seven bugs were planted. One, the replaced extent, passed until a test was added for it. Another passed every cluster test: not discarding the first record's items under a release that waits for the
+second. It needs that range to be changed, granted back and revoked before the second outcome arrives, so a unit test now checks the cache itself, and fails with that bug.

@@ -128,3 +128,36 @@ impl State {
         keys
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use logmerge_format::{InodeNumber, Item, Key};
+    use logmerge_runtime::{Environment, Settings};
+
+    use super::*;
+    use crate::locks::get_required_range;
+    use crate::metrics::ClientMetrics;
+    use crate::state::Signals;
+
+    /// Its next holder may change it before this client has the second outcome, and a transfer reads the cache.
+    #[test]
+    fn item_of_the_first_record_is_discarded_under_a_release_that_waits_for_the_second() {
+        let environment = Environment::for_system(Settings::default());
+        let metrics = ClientMetrics::register(&environment.metrics);
+        let signals = Signals::new(tokio::sync::mpsc::unbounded_channel().0);
+        let mut state = State::new(environment, metrics, signals.into());
+        let keys = [b"a", b"b"].map(|name| Key::for_entry(InodeNumber::ROOT, name));
+        state.early_releases.0.push(TransactionReleases {
+            sequence: 2,
+            restrictions: keys.iter().map(get_required_range).zip([None, Some(LockMode::Shared)]).collect(),
+            first_release_time: Duration::ZERO,
+            released: ReleasedLocks::default(),
+        });
+        for key in keys.clone() {
+            state.items.insert_committed_item(&Item { key, sequence: 1, value: Some("value".into()) }, 0);
+        }
+        state.finish_early_releases(1);
+        assert_eq!(keys.map(|key| state.items.get_committed(&key, 0)), [None, Some(Some("value".into()))]);
+        assert!(!state.early_releases.is_empty());
+    }
+}
