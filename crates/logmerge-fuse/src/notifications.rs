@@ -14,7 +14,7 @@ const FUSE_NOTIFY_INVAL_INODE: u32 = 2;
 const FUSE_NOTIFY_STORE: u32 = 4;
 pub const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// Consecutive polls that must find a thread in an uninterruptible sleep.
-const BLOCKED_POLL_COUNT: u32 = 2;
+pub const BLOCKED_POLL_COUNT: u32 = 2;
 
 /// The message ends with `unreadable_bytes` at the null address.
 fn send_notification(device: BorrowedFd<'_>, code: u32, arguments: [[u8; 8]; 3], unreadable_bytes: usize) {

@@ -241,6 +241,6 @@ impl Context {
     /// Whether `link`, a path in the caller's directory in `/proc`, refers to `inode`.
     pub fn is_caller_link(&self, link: &str, inode: InodeNumber) -> bool {
         identify_file(CWD, format!("/proc/{}/{link}", self.thread_id()))
-            == Some((self.state.watchdog.get_device_number(), inode))
+            == Some((self.state.watchdog.memory.get_device(), inode))
     }
 }

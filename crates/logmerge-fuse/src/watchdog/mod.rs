@@ -55,7 +55,7 @@ const POLLS_PER_LEASE: u32 = 200;
 const FUSE_DEV_IOC_CLONE: rustix::ioctl::Opcode = rustix::ioctl::opcode::read::<u32>(229, 0);
 
 pub struct Watchdog {
-    memory: SharedMemory,
+    pub memory: SharedMemory,
     memory_file: File,
     free_slots: Mutex<Vec<usize>>,
     device: OnceLock<File>,
@@ -172,11 +172,6 @@ impl Watchdog {
         self.is_expired.send_if_modified(|is_expired| {
             std::mem::replace(is_expired, self.memory.has_expired()) != *is_expired
         });
-    }
-
-    /// The major and minor number of the mount.
-    pub fn get_device_number(&self) -> (u32, u32) {
-        self.memory.get_device()
     }
 
     /// Changes whenever the watchdog may have made sizes unbounded.

@@ -2,34 +2,44 @@
 //!
 //! A notification blocks at two kinds of page. One that an unanswered READ has locked holds no data. A modified one stays
 //! readable for `splice` until its writeback is answered. The watchdog cannot tell them apart.
+//!
+//! **Workers** are threads that send one notification after another. One exits when no range is queued, or when its blocked
+//! notification returns. Tokio's blocking pool would add a thread whenever the others are merely waiting for a core.
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Weak};
 
 use logmerge_fs::InodeNumber;
-use tokio::task::JoinSet;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::process::DEVICE;
 use crate::kernel_size::UNBOUNDED_BYTES;
-use crate::notifications::{drop_pages, run_until_blocked};
+use crate::notifications::{BLOCKED_POLL_COUNT, POLL_INTERVAL, drop_pages};
+use crate::process::ThreadStatistics;
 
 /// Each locked or modified page blocks one until the mount process answers.
-pub const MAX_THREAD_COUNT: usize = 8192;
+const MAX_WORKER_COUNT: u32 = 8192;
 /// With more blocked notifications, the remaining pages may not be reached in time.
 const MAX_TOLERATED_NOTIFICATIONS: usize = 1024;
-/// Notifications that are neither finished nor known to be blocked.
-const MAX_RUNNING_NOTIFICATIONS: usize = 128;
+/// Workers that are not known to be blocked.
+const MAX_RUNNING_WORKER_COUNT: usize = 128;
 /// The parts into which a range with a locked page is divided.
 const SPLIT_PART_COUNT: u64 = 32;
+
+/// Shared by all invalidations, since a blocked worker outlives its own.
+static WORKER_PERMITS: Semaphore = Semaphore::const_new(MAX_WORKER_COUNT as usize);
 
 #[derive(Clone, Copy)]
 pub struct CachedFile {
     pub inode: InodeNumber,
     pub has_modifiable_pages: bool,
 }
+
+type RangeQueue = Mutex<Vec<(CachedFile, Range<u64>)>>;
 
 /// Notifications that have blocked and not yet returned, indexed by [`CachedFile::has_modifiable_pages`].
 type BlockedCounts = [AtomicUsize; 2];
@@ -58,8 +68,8 @@ pub struct PageInvalidation {
 impl PageInvalidation {
     pub fn start(files: impl Iterator<Item = CachedFile>) -> Self {
         let blocked_counts = Arc::<BlockedCounts>::default();
-        let ranges = files.map(|file| (file, 0..UNBOUNDED_BYTES)).collect();
-        let task = tokio::spawn(drop_unlocked_pages(ranges, blocked_counts.clone()));
+        let queue = Arc::new(Mutex::new(files.map(|file| (file, 0..UNBOUNDED_BYTES)).collect()));
+        let task = tokio::spawn(drop_unlocked_pages(queue, blocked_counts.clone()));
         Self { task: AbortOnDropHandle::new(task), blocked_counts }
     }
 
@@ -82,31 +92,77 @@ impl PageInvalidation {
     }
 }
 
-/// An invalidation stops at the first page that blocks it. Its range is then divided, until each blocked part is one page.
-async fn drop_unlocked_pages(mut ranges: Vec<(CachedFile, Range<u64>)>, blocked_counts: Arc<BlockedCounts>) {
-    let mut notifications = JoinSet::new();
-    loop {
-        while notifications.len() < MAX_RUNNING_NOTIFICATIONS
-            && let Some((file, Range { start, end })) = ranges.pop()
+struct Notification {
+    thread_id: u32,
+    file: CachedFile,
+    bytes: Range<u64>,
+    blocked_poll_count: u32,
+    blocked_guard: Option<BlockedNotification>,
+}
+
+/// Owned by its thread. Holds the current notification.
+#[derive(Default)]
+struct Worker(Mutex<Option<Notification>>);
+
+impl Worker {
+    fn start(queue: Weak<RangeQueue>) -> Option<Weak<Self>> {
+        let (permit, worker) = (WORKER_PERMITS.try_acquire().ok()?, Arc::<Self>::default());
+        let reference = Arc::downgrade(&worker);
+        let run_thread = move || {
+            worker.send_notifications(&queue);
+            drop(permit);
+        };
+        std::thread::Builder::new().name("page-worker".into()).spawn(run_thread).ok().map(|_| reference)
+    }
+
+    fn send_notifications(&self, queue: &Weak<RangeQueue>) {
+        let thread_id = rustix::thread::gettid().as_raw_pid() as u32;
+        while let Some((file, bytes @ Range { start, end })) =
+            queue.upgrade().and_then(|queue| queue.lock().pop())
         {
-            let blocked_counts = blocked_counts.clone();
-            notifications.spawn(async move {
-                let (guard_sender, guard_receiver) = tokio::sync::oneshot::channel();
-                let notify = move || {
-                    drop_pages(DEVICE, file.inode, start, end - start);
-                    drop(guard_receiver);
-                };
-                let is_blocked = !run_until_blocked(notify).await
-                    && guard_sender.send(BlockedNotification::new(blocked_counts, file)).is_ok();
-                is_blocked.then_some((file, start..end))
-            });
+            *self.0.lock() =
+                Some(Notification { thread_id, file, bytes, blocked_poll_count: 0, blocked_guard: None });
+            drop_pages(DEVICE, file.inode, start, end - start);
+            if self.0.lock().take().is_some_and(|notification| notification.blocked_guard.is_some()) {
+                return;
+            }
         }
-        let Some(result) = notifications.join_next().await else { return };
-        if let Ok(Some((file, bytes))) = result {
-            ranges.extend(
-                split_range(bytes, rustix::param::page_size() as u64).into_iter().map(|part| (file, part)),
-            );
+    }
+
+    /// If this poll shows that the notification is blocked, queues the parts of its range and returns `true`.
+    fn split_if_blocked(&self, queue: &RangeQueue, blocked_counts: &Arc<BlockedCounts>) -> bool {
+        let mut guard = self.0.try_lock();
+        let Some(Some(Notification { thread_id, file, bytes, blocked_poll_count, blocked_guard })) =
+            guard.as_deref_mut()
+        else {
+            return false;
+        };
+        let is_waiting = ThreadStatistics::is_waiting_for_page(*thread_id);
+        *blocked_poll_count = if is_waiting { *blocked_poll_count + 1 } else { 0 };
+        if *blocked_poll_count == BLOCKED_POLL_COUNT {
+            *blocked_guard = Some(BlockedNotification::new(blocked_counts.clone(), *file));
+            let parts = split_range(bytes.clone(), rustix::param::page_size() as u64);
+            queue.lock().extend(parts.into_iter().map(|part| (*file, part)));
         }
+        blocked_guard.is_some()
+    }
+}
+
+pub async fn wait_for_workers() {
+    let _permits = WORKER_PERMITS.acquire_many(MAX_WORKER_COUNT).await;
+}
+
+/// A notification stops at the first page that blocks it. Its range is then divided, until each blocked part is one page.
+async fn drop_unlocked_pages(queue: Arc<RangeQueue>, blocked_counts: Arc<BlockedCounts>) {
+    let mut running_workers = Vec::new();
+    while !running_workers.is_empty() || !queue.lock().is_empty() {
+        let missing_count = queue.lock().len().min(MAX_RUNNING_WORKER_COUNT - running_workers.len());
+        let attempts = (0..missing_count).take_while(|_| !queue.lock().is_empty());
+        running_workers.extend(attempts.map_while(|_| Worker::start(Arc::downgrade(&queue))));
+        tokio::time::sleep(POLL_INTERVAL).await;
+        running_workers.retain(|worker| {
+            worker.upgrade().is_some_and(|worker| !worker.split_if_blocked(&queue, &blocked_counts))
+        });
     }
 }
 

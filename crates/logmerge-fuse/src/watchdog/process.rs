@@ -12,7 +12,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::inode_locks::{choose_locked_inodes, lock_inodes};
 use super::memory::{SharedMemory, SharedState, Slot};
-use super::pages::{CachedFile, MAX_THREAD_COUNT, PageInvalidation};
+use super::pages::{CachedFile, PageInvalidation, wait_for_workers};
 use super::timer::{ExpiryTimer, read_clock};
 use super::{MARGINS_PER_LEASE, POLLS_PER_LEASE};
 use crate::kernel_size::{IDLE_PERIODS_PER_LEASE, UNBOUNDED_BYTES};
@@ -48,10 +48,7 @@ pub fn run_watchdog() -> io::Result<()> {
     rustix::thread::set_name(c"mount-watchdog")?;
     crate::core_dumps::disable_core_dumps();
     let state: &SharedState = Box::leak(Box::new(SharedMemory::map_file(&io::stdin())?));
-    let runtime = tokio::runtime::Builder::new_current_thread()
-        .enable_all()
-        .max_blocking_threads(MAX_THREAD_COUNT)
-        .build()?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let mount_process = open_mount_process(state);
     let parent_exit = CancellationToken::new();
     let exit_guard = parent_exit.clone().drop_guard();
@@ -78,7 +75,8 @@ pub fn run_watchdog() -> io::Result<()> {
             )
         };
     }
-    // Dropping the runtime waits for the blocked notifications, which `fail_requests` ends.
+    // `fail_requests` ends the blocked notifications.
+    runtime.block_on(wait_for_workers());
     Ok(())
 }
 

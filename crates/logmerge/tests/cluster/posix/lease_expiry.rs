@@ -5,6 +5,7 @@ use std::io::{Seek, SeekFrom, Write};
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
+use rustix::fs::{AtFlags, StatxFlags};
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::mappings::Mapping;
@@ -37,6 +38,12 @@ fn call_and_resume<T: Send>(cluster: &Cluster, node: &str, function: impl FnOnce
     })
 }
 
+/// Sends no request.
+fn has_unbounded_size(file: &File) -> bool {
+    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+    rustix::fs::statx(file, "", flags, StatxFlags::SIZE).unwrap().stx_size > 1 << 62
+}
+
 fn has_exited(process_id: Pid) -> bool {
     fs::read_to_string(format!("/proc/{process_id}/status"))
         .map_or(true, |status| status.contains("State:\tZ"))
@@ -52,8 +59,13 @@ fn find_watchdog(cluster: &Cluster, node: &str) -> Option<Pid> {
     child_ids.split_whitespace().flat_map(|id| Pid::from_raw(id.parse().unwrap())).find(|id| !has_exited(*id))
 }
 
-fn count_watchdog_threads(cluster: &Cluster, node: &str) -> usize {
-    fs::read_dir(format!("/proc/{}/task", find_watchdog(cluster, node).unwrap())).unwrap().count()
+/// Counts the threads whose file `name` in `/proc` starts with `prefix`.
+fn count_threads(process_id: Pid, name: &str, prefix: &str) -> usize {
+    let threads = fs::read_dir(format!("/proc/{process_id}/task")).unwrap().flatten();
+    threads
+        .flat_map(|thread| fs::read_to_string(thread.path().join(name)))
+        .filter(|text| text.starts_with(prefix))
+        .count()
 }
 
 /// Sends `signals` to a mount that has cached a file's last page, and then overwrites and extends the file elsewhere.
@@ -562,30 +574,42 @@ fn watchdog_locks_a_limited_number_of_files_and_prefers_those_with_an_appender()
             .unwrap();
         wait_until(|| mount.join("1500").exists());
         let mut log = File::options().read(true).append(true).create(true).open(mount.join("log")).unwrap();
+        let (watchdog_id, mut max_thread_count) = (find_watchdog(cluster, "mount-0").unwrap(), 0);
         signal_servers(cluster, Signal::STOP);
-        std::thread::sleep(Duration::from_millis(4400));
-        let thread_count = count_watchdog_threads(cluster, "mount-0");
+        wait_until(|| {
+            let lock_count = count_threads(watchdog_id, "syscall", &format!("{} ", libc::SYS_removexattr));
+            max_thread_count = count_threads(watchdog_id, "comm", "").max(max_thread_count);
+            lock_count >= 1024 && has_unbounded_size(&log)
+        });
         std::thread::scope(|scope| {
             scope.spawn(|| assert_eq!(log.write(b"x").unwrap(), 1));
             std::thread::sleep(Duration::from_millis(200));
             signal_servers(cluster, Signal::CONT);
         });
         shell.wait().unwrap();
-        assert!((1024..1300).contains(&thread_count), "thread_count={thread_count}");
+        assert!((1024..1300).contains(&max_thread_count), "max_thread_count={max_thread_count}");
     });
 }
 
-/// Each invalidation runs on a thread of the watchdog's pool, and thousands would use up its margin.
+/// Thousands of invalidations would use up the watchdog's margin. Each is one `writev`, and its runtime adds a few writes.
 #[test]
 fn watchdog_invalidates_no_file_that_has_had_no_pages() {
-    run_in_each_kernel_mode("--set lease=4s", |cluster, [mount, ..]| {
-        cluster.run_script("touch mnt/0/{1..200}");
-        let _readers =
-            Vec::from_iter((1..=200).map(|index| File::open(mount.join(index.to_string())).unwrap()));
+    run_in_each_kernel_mode("--set lease=4s", |cluster, [first, second, _]| {
+        cluster.run_script("echo | tee mnt/2/{1..200}");
+        let [_unread_files, read_files] = [first, second].map(|mount| {
+            Vec::from_iter((1..=200).map(|index| File::open(mount.join(index.to_string())).unwrap()))
+        });
+        read_files.iter().for_each(|file| assert_eq!(read_with_sendfile(file, 0, 1).unwrap(), b"\n"));
+        let count_writes = |node| -> i64 {
+            let text =
+                fs::read_to_string(format!("/proc/{}/io", find_watchdog(cluster, node).unwrap())).unwrap();
+            text.lines().find_map(|line| line.strip_prefix("syscw: ")).unwrap().parse().unwrap()
+        };
+        let count_saved_writes = || count_writes("mount-1") - count_writes("mount-0");
+        let first_count = count_saved_writes();
         signal_servers(cluster, Signal::STOP);
         std::thread::sleep(Duration::from_millis(4400));
-        let thread_count = count_watchdog_threads(cluster, "mount-0");
+        wait_until(|| count_saved_writes() - first_count >= 190);
         signal_servers(cluster, Signal::CONT);
-        assert!(thread_count < 8, "thread_count={thread_count}");
     });
 }
