@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 use rustix::process::Signal;
 
 use crate::fixture::{Cluster, wait_until};
-use crate::posix::run_as_root;
+use crate::isolation::run_as_root;
 
 /// Nothing commits unless the test causes it.
 const NO_TIMER_COMMITS: &str = "--set commit_interval=1h";

@@ -6,6 +6,7 @@ mod faults;
 mod files;
 mod fixture;
 mod invalid_input;
+mod isolation;
 mod lifecycle;
 mod load;
 mod posix;

@@ -24,6 +24,8 @@ pub fn signal_servers(cluster: &Cluster, signal: Signal) {
 pub fn stop_after_expiry(cluster: &Cluster, node: &str) {
     signal_servers(cluster, Signal::STOP);
     std::thread::sleep(Duration::from_millis(4400));
+    // Until its last notification has returned, the watchdog would resume the mount.
+    wait_until(|| count_threads(find_watchdog(cluster, node).unwrap(), "comm", "page-worker") == 0);
     cluster.send_signal(node, Signal::STOP);
     signal_servers(cluster, Signal::CONT);
 }
@@ -293,7 +295,7 @@ fn modify_pages(path: std::path::PathBuf) -> (File, Mapping) {
     (file, mapping)
 }
 
-/// Called once a fault has begun. Before it, the child of a parallel test may close its copy of the descriptor, which writes the pages back.
+/// Called once a fault has begun. Before it, the kernel may have written the pages back.
 fn repeat_last_store(mapping: &Mapping) {
     mapping.try_write_byte((MODIFIED_PAGE_COUNT - 1) * 4096, 1);
 }
@@ -372,9 +374,10 @@ fn modified_pages_leave_the_kernel_during_a_server_outage_and_are_written_after_
     });
 }
 
+/// If the kernel writes the pages back before the expiry, no timer may commit them.
 #[test]
 fn fence_discards_the_pages_that_were_written_back_past_the_lease() {
-    run_in_each_kernel_mode("--set lease=4s", |cluster, [first, second, _]| {
+    run_in_each_kernel_mode("--set lease=4s --set commit_interval=1h", |cluster, [first, second, _]| {
         let (file, mapping) = modify_pages(second.join("file"));
         let reader = File::open(second.join("file")).unwrap();
         signal_servers(cluster, Signal::STOP);

@@ -90,8 +90,7 @@ fn killed_lock_holders_and_waiters_exit_during_an_outage_and_leave_no_lock() {
     });
 }
 
-/// The kernel sends RELEASE in the background. The test has its own process, since a child of this one would
-/// inherit its descriptors.
+/// The kernel sends RELEASE in the background.
 #[test]
 fn lock_is_free_as_soon_as_the_last_descriptor_is_closed() {
     run_in_each_kernel_mode("", |cluster, _| {

@@ -30,19 +30,22 @@ use logmerge_model::{ModelRun, PosixTarget};
 use rustix::process::Signal;
 
 use crate::fixture::Cluster;
+use crate::isolation::{run_as_root, run_in_own_process};
 
 type Mounts = [PathBuf; 3];
 
 /// `options` are those of `cluster up`.
 fn run_in_each_kernel_mode(options: &str, test: impl Fn(&Cluster, &Mounts)) {
-    for kernel_option in ["", "--mount-option --legacy-kernel"] {
-        println!("kernel_option={kernel_option:?}");
-        // Other users may be unable to reach Cargo's target directory.
-        let cluster = Cluster::create_directory_in("/var/tmp", "logmerge-test-")
-            .start_nodes(&format!("--mounts 3 {options} {kernel_option}"));
-        test(&cluster, &[0, 1, 2].map(|index| cluster.get_path(format!("mnt/{index}"))));
-        cluster.run_command("fsck");
-    }
+    run_in_own_process(|| {
+        for kernel_option in ["", "--mount-option --legacy-kernel"] {
+            println!("kernel_option={kernel_option:?}");
+            // Other users may be unable to reach Cargo's target directory.
+            let cluster = Cluster::create_directory_in("/var/tmp", "logmerge-test-")
+                .start_nodes(&format!("--mounts 3 {options} {kernel_option}"));
+            test(&cluster, &[0, 1, 2].map(|index| cluster.get_path(format!("mnt/{index}"))));
+            cluster.run_command("fsck");
+        }
+    })
 }
 
 /// Calls `function` with each index below `thread_count`, on that many threads.
@@ -52,17 +55,6 @@ fn run_threads<T: Send>(thread_count: usize, function: impl Fn(usize) -> T + Syn
         let threads: Vec<_> = (0..thread_count).map(|index| scope.spawn(move || function(index))).collect();
         threads.into_iter().map(|thread| thread.join().unwrap()).collect()
     })
-}
-
-/// Runs `test` as root. For another user, that repeats the current test through `sudo`.
-pub fn run_as_root(test: impl FnOnce()) {
-    if rustix::process::geteuid().is_root() {
-        return test();
-    }
-    let mut command = std::process::Command::new("sudo");
-    command.args(["env", &format!("PATH={}", std::env::var("PATH").unwrap())]);
-    command.arg(std::env::current_exe().unwrap()).args(["--exact", std::thread::current().name().unwrap()]);
-    assert!(command.status().unwrap().success(), "{command:?}");
 }
 
 /// Calls `foreground` once. Meanwhile each of `thread_count` threads repeatedly calls `background` with its index

@@ -1,0 +1,51 @@
+//! Repeats the current test in a process of its own.
+//!
+//! In a shared process, each child of one test inherits the descriptors of all others until its `execve`. It keeps their
+//! file locks, writes their modified pages back when it closes them, and waits if their mount is stopped.
+
+use std::cell::Cell;
+use std::process::Command;
+
+use rustix::process::{Signal, geteuid, set_parent_process_death_signal};
+
+/// Set in a process that runs one test.
+const ISOLATION_VARIABLE: &str = "LOGMERGE_TEST_IS_ISOLATED";
+
+thread_local! {
+    static HAS_REPEATED_TEST: Cell<bool> = const { Cell::new(false) };
+}
+
+/// `launcher` is a command line that accepts variable assignments and a program.
+fn repeat_current_test(launcher: &[&str]) {
+    // The child has also made the later calls of this test.
+    if HAS_REPEATED_TEST.replace(true) {
+        return;
+    }
+    // A process that a failed test leaves behind would keep a pipe open.
+    let (output_file, output_path) = tempfile::NamedTempFile::new().unwrap().into_parts();
+    let status = Command::new(launcher[0])
+        .args(&launcher[1..])
+        .args([format!("PATH={}", std::env::var("PATH").unwrap()), format!("{ISOLATION_VARIABLE}=1")])
+        .arg(std::env::current_exe().unwrap())
+        .args(["--include-ignored", "--nocapture", "--exact", std::thread::current().name().unwrap()])
+        .stdout(output_file.try_clone().unwrap())
+        .stderr(output_file)
+        .status()
+        .unwrap();
+    let output = String::from_utf8_lossy(&std::fs::read(output_path).unwrap()).into_owned();
+    print!("{output}");
+    assert!(status.success() && output.contains(" 1 passed;"), "the test's process failed ({status})");
+}
+
+pub fn run_in_own_process(test: impl FnOnce()) {
+    if std::env::var_os(ISOLATION_VARIABLE).is_none() {
+        return repeat_current_test(&["env"]);
+    }
+    set_parent_process_death_signal(Some(Signal::KILL)).unwrap();
+    test()
+}
+
+/// Like [`run_in_own_process`]. A user other than root needs `sudo`.
+pub fn run_as_root(test: impl FnOnce()) {
+    if geteuid().is_root() { run_in_own_process(test) } else { repeat_current_test(&["sudo", "env"]) }
+}
