@@ -69,4 +69,33 @@ walker has released its idle locks, and a first walk does start a commit. Inferr
 ## Mount processes that outlived `umount`
 
 Once, at 8b841c9, three mount processes kept running after `logmerge umount`, probably because another mount namespace had the file system. With the servers then stopped, only
-SIGKILL ended them. This was not investigated.
+SIGKILL ended them. A bind mount reproduces that, and showed two more defects. The tests are `shutdown.rs`.
+
+| After SIGTERM | Cause | Change |
+|---|---|---|
+| With the server stopped, the process still ran after 20 s | Unregistering needs a leader, even with nothing to commit | Such a mount exits after one lease. One with changes gives up after `--shutdown-timeout` |
+| It exited with `EINVAL`, although it had lost nothing | It unmounted its path again | It unmounts only if the path has its device number |
+| A new mount at the same path disappeared | The same | The same |
+
+An unmount without a signal has no timeout, since waiting loses nothing. A second signal does not shorten the wait: `timeout` sends two.
+
+## The watchdog's thread count (1a6a042)
+
+`watchdog_locks_a_limited_number_of_files_and_prefers_those_with_an_appender` counted 1,330 threads in CI and 1,435 locally. The intended bound was 1,024 lock threads, 64 search
+threads and 128 invalidations. The first guess was that slow invalidations were taken for blocked ones and split. But a watchdog with 1,220 threads had made 6,002 writes for 1,500 files,
+which is no split. Tokio's blocking pool starts a thread whenever none is parked, and one that waits for a core is not. So limiting the tasks did not limit the threads.
+
+The watchdog now has its own workers, which take ranges from a queue. Peak thread counts with 1,500 `O_RDWR` files and `--legacy-kernel`, one run each, at load averages of about 100 before and 50 after:
+
+| The watchdog's cores | Competing loops | Blocking pool | Workers |
+|---|---|---|---|
+| 32 | 0 | 1,172 | 1,030 |
+| 8 | 24 | 1,153 | 1,060 |
+| 4 | 8 | 1,233 | 1,041 |
+| 2 | 2 | 1,173 | 1,034 |
+
+## Tests that shared a process
+
+In one run of the suite, both calls of `fsync` in `fence_discards_the_pages_that_were_written_back_past_the_lease` succeeded. They were right: the fence's log line shows a second applied
+transaction. Inferred: another test's child closed its copy of the descriptor, which wrote the pages back within the lease, and their commit waited in the stopped leader's socket.
+Several tests already worked around inherited descriptors. Each test of `run_in_each_kernel_mode` or `run_as_root` now has its own process.

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 
 use crate::advisory::LockHolders;
 use crate::inode::Inode;
-use crate::losses::{LossTracker, Removal};
+use crate::losses::{LossTracker, Removal, UncommittedChanges};
 use crate::orphans::Orphans;
 use crate::pages::{BypassingWrites, PageWriters};
 use crate::{Error, FileType, Owner, Result};
@@ -214,6 +214,11 @@ impl FileSystem {
     /// Returns each [process](Kernel::get_process_id) with a lost change, and counts its callers' losses as reported.
     pub fn take_processes_with_losses(&self) -> Vec<u32> {
         self.shared.losses.take_processes()
+    }
+
+    /// The changes of every caller that an exit of this process could lose.
+    pub fn get_uncommitted_changes(&self) -> UncommittedChanges {
+        self.shared.losses.get_uncommitted_changes()
     }
 
     /// Commits, releases every lock and unregisters the client. Later operations fail with `ENOTCONN`.

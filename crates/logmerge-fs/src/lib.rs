@@ -51,6 +51,7 @@ pub use file_system::{Caller, FileSystem, Kernel, Options};
 pub use logmerge_client::{MetadataCache, SizeRaise};
 pub use logmerge_format::{CHUNK_BYTES, InodeNumber, MAX_NAME_BYTES, Sequence, Timestamp};
 pub use logmerge_rpc::messages::{InodeSet, SpaceStatus};
+pub use losses::UncommittedChanges;
 pub use pages::RetainedLock;
 pub use types::*;
 pub use xattr::{MAX_XATTR_COUNT, MAX_XATTR_TOTAL_BYTES, Xattrs};

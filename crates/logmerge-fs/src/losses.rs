@@ -6,7 +6,7 @@
 //! Unlike a crash, a fence leaves programs running. One that then renames or removes something would publish an
 //! output that is incomplete, or delete the input of one that is gone. So that call fails once as well.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use logmerge_client::{ClientError, TransactionHandle, TransactionStatus};
 use logmerge_format::InodeNumber;
@@ -52,6 +52,26 @@ impl TransactionChanges {
 
 fn is_committed(transaction: &TransactionHandle) -> bool {
     matches!(transaction.get_status(), TransactionStatus::Committed(_))
+}
+
+/// The changes that were waiting for a commit at one time.
+#[derive(Debug, Default)]
+pub struct UncommittedChanges {
+    transactions: Vec<TransactionHandle>,
+    /// The changed files and directories.
+    pub inodes: BTreeSet<InodeNumber>,
+}
+
+impl UncommittedChanges {
+    /// Whether no change was waiting.
+    pub fn is_empty(&self) -> bool {
+        self.transactions.is_empty() && self.inodes.is_empty()
+    }
+
+    /// Whether a fence has since discarded one of them.
+    pub fn has_loss(&self) -> bool {
+        self.transactions.iter().any(|transaction| transaction.get_status() == TransactionStatus::Lost)
+    }
 }
 
 /// An operation may be rerun and must have no side effects, so it returns a guard for its caller to report.
@@ -131,6 +151,17 @@ impl LossTracker {
             "a fence discarded changes that precede this rename or removal (caller_id={caller_id}, source={source:?})"
         );
         Error::new(libc::EIO, message)
+    }
+
+    pub fn get_uncommitted_changes(&self) -> UncommittedChanges {
+        let mut uncommitted = UncommittedChanges::default();
+        for changes in self.0.lock().iter() {
+            if changes.transaction.get_status() == TransactionStatus::Pending {
+                uncommitted.transactions.push(changes.transaction.clone());
+                uncommitted.inodes.extend(&changes.inodes);
+            }
+        }
+        uncommitted
     }
 
     pub fn take_processes(&self) -> Vec<u32> {

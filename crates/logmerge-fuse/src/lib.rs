@@ -32,6 +32,7 @@ mod request_buffer;
 mod requests;
 mod resolved_names;
 mod setattr;
+mod shutdown;
 mod stale;
 mod tlb_barrier;
 mod watchdog;
@@ -146,36 +147,4 @@ pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountO
         _lease_task: lease_task,
         _handshake_memory: handshake_memory,
     })
-}
-
-impl Mount {
-    /// Waits for an external unmount, or unmounts when `shutdown` completes. Then commits and closes the client.
-    /// Processes that still have files open after a shutdown get `ENOTCONN`.
-    pub async fn serve_until(mut self, shutdown: impl Future<Output = ()>) -> io::Result<()> {
-        let result = tokio::select! {
-            result = &mut self.session_result => {
-                result.unwrap_or_else(|_| Err(io::Error::other("the FUSE session thread panicked")))
-            }
-            signal = self.state.watchdog.failure.run_until_cancelled(shutdown) => {
-                // Unmounting sends SYNCFS, which needs the runtime to make progress.
-                let mut unmounter = self.unmounter.take().expect("only this method takes it");
-                tokio::task::spawn_blocking(move || unmounter.unmount()).await?
-                    .and(signal.ok_or_else(|| io::Error::other("the watchdog could not be restarted")))
-            }
-        };
-        // If the cluster is unreachable, the watchdog takes over at the end of the lease.
-        let lease = self.state.file_system.environment().settings.lease;
-        let _ = tokio::time::timeout(lease, self.state.create_context().invalidate_open_files()).await;
-        self.state.page_cache.writebacks.wait_for_all_deferred_writes().await;
-        self.state.file_system.close().await?;
-        result
-    }
-}
-
-impl Drop for Mount {
-    fn drop(&mut self) {
-        if let Some(Err(error)) = self.unmounter.as_mut().map(SessionUnmounter::unmount) {
-            tracing::warn!(%error, "unmount failed");
-        }
-    }
 }

@@ -95,9 +95,12 @@ impl Writebacks {
         }
     }
 
+    pub fn list_deferred_inodes(&self) -> Vec<InodeNumber> {
+        self.queues.lock().keys().copied().collect()
+    }
+
     pub async fn wait_for_all_deferred_writes(&self) {
-        let inodes = Vec::from_iter(self.queues.lock().keys().copied());
-        for inode in inodes {
+        for inode in self.list_deferred_inodes() {
             self.wait_for_deferred_writes(inode).await;
         }
     }

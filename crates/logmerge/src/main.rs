@@ -102,7 +102,7 @@ impl Command {
             Self::Store(arguments) => store::run(arguments, options).await,
             Self::Worker(arguments) => worker::run(arguments, options).await,
             Self::Mount(arguments) => mount::run(arguments, options).await,
-            Self::Umount(arguments) => umount::run(arguments),
+            Self::Umount(arguments) => umount::run(arguments).await,
             Self::Status(arguments) => status::run(arguments, options).await,
             Self::Fsck(arguments) => fsck::run(arguments, options).await,
             Self::Bench(arguments) => logmerge_bench::run_benchmark(arguments, options.config.clone()).await,

@@ -45,6 +45,9 @@ pub struct Arguments {
     /// How long to wait for a leader before mounting
     #[arg(long, value_name = "DURATION", default_value = "5min", value_parser = humantime::parse_duration)]
     timeout: Duration,
+    /// How long to wait for the last commit after SIGTERM or SIGINT. Changes that are then uncommitted may be lost
+    #[arg(long, value_name = "DURATION", default_value = "1min", value_parser = humantime::parse_duration)]
+    shutdown_timeout: Duration,
     #[command(flatten)]
     daemon: DaemonOptions,
 }
@@ -57,6 +60,7 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Resul
         legacy_kernel,
         no_thread_placement,
         timeout,
+        shutdown_timeout,
         daemon,
     } = arguments;
     let transport = options.create_transport(Role::Client, &daemon).await?;
@@ -94,7 +98,7 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Resul
     if transport.environment().settings.mount_worker {
         start_low_priority_worker(transport, name).context("start merge worker failed")?;
     }
-    mount.serve_until(termination).await?;
+    mount.serve_until(termination, shutdown_timeout).await?;
     tracing::info!(mount_point = %path, "unmounted");
     Ok(())
 }

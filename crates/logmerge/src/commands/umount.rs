@@ -1,9 +1,10 @@
 //! `logmerge umount`
 
 use std::fs::File;
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use rustix::fs::inotify;
@@ -12,7 +13,7 @@ use rustix::mount::UnmountFlags;
 use crate::mount_table::{is_mounted, resolve_mount_point, unmount_file_system};
 
 const EXAMPLES: &str =
-    "Returns after the mount's last commit. Fails, and leaves the mount in service, if it is in use.
+    "Returns after the mount's last commit. Fails, and leaves the mount in service, if it is in use or cannot commit.
 
 Examples:
   logmerge umount /mnt/shared";
@@ -22,14 +23,17 @@ Examples:
 pub struct Arguments {
     /// The directory that was given to `logmerge mount`
     mount_point: PathBuf,
+    /// How long to wait for the commit, and then for the exit of the mount's process
+    #[arg(long, value_name = "DURATION", default_value = "1min", value_parser = humantime::parse_duration)]
+    timeout: Duration,
 }
 
-pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let mount_point = resolve_mount_point(&arguments.mount_point)?;
+pub async fn run(Arguments { mount_point, timeout }: Arguments) -> anyhow::Result<()> {
+    let mount_point = resolve_mount_point(&mount_point)?;
     let path = mount_point.display();
     ensure!(is_mounted(&mount_point)?, "no logmerge file system is mounted (mount_point={path})");
     // The daemon also commits when it exits, but only `fsync` can report a failure to this process.
-    match File::open(&mount_point).and_then(|root| root.sync_all()) {
+    match call_with_timeout(&mount_point, File::sync_all, timeout).await {
         // A request that is queued when the connection ends fails with `ECONNABORTED`.
         Err(error) if matches!(error.kind(), ErrorKind::NotConnected | ErrorKind::ConnectionAborted) => {
             eprintln!(
@@ -49,9 +53,21 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         return Ok(());
     }
     // The daemon holds a shared lock on the uncovered directory until it exits.
-    File::open(&mount_point)
-        .and_then(|directory| directory.lock())
+    call_with_timeout(&mount_point, File::lock, timeout)
+        .await
         .with_context(|| format!("wait for the mount's process failed (mount_point={path})"))
+}
+
+/// Opens `path` and calls `function`, on a thread that stays blocked after the `timeout`.
+async fn call_with_timeout(
+    path: &Path,
+    function: fn(&File) -> io::Result<()>,
+    timeout: Duration,
+) -> io::Result<()> {
+    let path = path.to_owned();
+    let call = tokio::task::spawn_blocking(move || function(&File::open(path)?));
+    let create_error = |_| io::Error::new(ErrorKind::TimedOut, format!("timed out (timeout={timeout:?})"));
+    tokio::time::timeout(timeout, call).await.map_err(create_error)??
 }
 
 /// Returns a descriptor that has an `IN_UNMOUNT` event once the last mount of the file system has been unmounted.

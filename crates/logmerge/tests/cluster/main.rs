@@ -12,4 +12,5 @@ mod load;
 mod posix;
 mod repair;
 mod server_restarts;
+mod shutdown;
 mod stored_cluster;

@@ -1,0 +1,124 @@
+//! Ends a mount: unmounts, invalidates the open files, commits and unregisters the client.
+//!
+//! In an outage, only uncommitted changes keep the process waiting. It abandons them only after a shutdown request.
+
+use std::io;
+use std::time::Duration;
+
+use futures::FutureExt;
+use logmerge_fs::UncommittedChanges;
+use tokio::time::{sleep, timeout};
+
+use crate::Mount;
+use crate::dispatch::MountState;
+use crate::own_mount::identify_file;
+
+const MAX_LOGGED_INODE_COUNT: usize = 20;
+
+fn describe_changes(UncommittedChanges { inodes, .. }: &UncommittedChanges) -> String {
+    let first_inodes = Vec::from_iter(inodes.iter().take(MAX_LOGGED_INODE_COUNT).map(|inode| inode.0));
+    format!("inode_count={}, first_inodes={first_inodes:?}", inodes.len())
+}
+
+impl Mount {
+    /// Waits for an external unmount, or unmounts when `shutdown` completes. Then commits and closes the client.
+    /// Processes that still have files open after a shutdown get `ENOTCONN`.
+    ///
+    /// Fails if a fence discards the last changes, or if they are uncommitted `commit_timeout` after `shutdown`.
+    pub async fn serve_until(
+        mut self,
+        shutdown: impl Future<Output = ()>,
+        commit_timeout: Duration,
+    ) -> io::Result<()> {
+        let state = self.state.clone();
+        let shutdown = state.watchdog.failure.run_until_cancelled(shutdown).shared();
+        let result = tokio::select! {
+            result = &mut self.session_result => {
+                result.unwrap_or_else(|_| Err(io::Error::other("the FUSE session thread panicked")))
+            }
+            signal = shutdown.clone() => signal.ok_or_else(|| io::Error::other("the watchdog could not be restarted")),
+        };
+        let last_changes = state.get_uncommitted_changes();
+        let deadline = shutdown.then(|_| sleep(commit_timeout)).shared();
+        // Starts the timeout, if `shutdown` has completed.
+        deadline.clone().now_or_never();
+
+        let lease = state.file_system.environment().settings.lease;
+        // After it has detached the mount, `umount` waits for a SYNCFS.
+        let unmount = timeout(lease, tokio::task::spawn_blocking(self.prepare_unmount())).await;
+        // If the cluster is unreachable, the watchdog takes over at the end of the lease.
+        let _ = timeout(lease, state.create_context().invalidate_open_files()).await;
+        state.close_client(deadline).await?;
+        if last_changes.has_loss() {
+            return Err(io::Error::other(format!(
+                "a fence discarded the last changes ({})",
+                describe_changes(&last_changes)
+            )));
+        }
+        unmount.map_or(Ok(()), |result| result?).and(result)
+    }
+
+    /// Returns a call that blocks. It has no effect if this mount is no longer at the mount point: the connection outlasts
+    /// an external unmount while a bind mount or another mount namespace has the file system.
+    fn prepare_unmount(&mut self) -> impl FnOnce() -> io::Result<()> + use<> {
+        let (unmounter, state) = (self.unmounter.take(), self.state.clone());
+        move || {
+            let device = identify_file(rustix::fs::CWD, &state.mount_point).map(|(device, _)| device);
+            let is_attached = device == Some(state.watchdog.memory.get_device());
+            unmounter.filter(|_| is_attached).map_or(Ok(()), |mut unmounter| unmounter.unmount())
+        }
+    }
+}
+
+impl Drop for Mount {
+    fn drop(&mut self) {
+        if let Err(error) = self.prepare_unmount()() {
+            tracing::warn!(%error, "unmount failed");
+        }
+    }
+}
+
+impl MountState {
+    fn get_uncommitted_changes(&self) -> UncommittedChanges {
+        // A deferred write becomes a change before it leaves its queue.
+        let deferred_inodes = self.page_cache.writebacks.list_deferred_inodes();
+        let mut changes = self.file_system.get_uncommitted_changes();
+        changes.inodes.extend(deferred_inodes);
+        changes
+    }
+
+    /// Checks once in each lease, and logs what is uncommitted.
+    async fn wait_until_committed(&self) {
+        loop {
+            sleep(self.file_system.environment().settings.lease).await;
+            match self.get_uncommitted_changes() {
+                changes if changes.is_empty() => return,
+                changes => {
+                    tracing::warn!(changes = describe_changes(&changes), "waiting for the last commit")
+                }
+            }
+        }
+    }
+
+    async fn close_client(&self, deadline: impl Future<Output = ()>) -> io::Result<()> {
+        let close = async {
+            self.page_cache.writebacks.wait_for_all_deferred_writes().await;
+            self.file_system.close().await
+        };
+        tokio::select! {
+            result = close => return Ok(result?),
+            () = self.wait_until_committed() => {}
+            () = deadline => {}
+        }
+        let changes = self.get_uncommitted_changes();
+        if !changes.is_empty() {
+            let message = format!(
+                "the last commit timed out; its changes may be lost ({})",
+                describe_changes(&changes)
+            );
+            return Err(io::Error::new(io::ErrorKind::TimedOut, message));
+        }
+        tracing::warn!("unregistering timed out; no change is uncommitted");
+        Ok(())
+    }
+}

@@ -1,0 +1,117 @@
+//! Mounts that are unmounted or terminated during an outage, or while a copy of the mount remains.
+
+use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
+use std::process::Child;
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::fixture::{Cluster, wait_until};
+use crate::isolation::run_as_root;
+
+/// A child process, so that its exit code is available.
+struct MountProcess(Child);
+
+impl MountProcess {
+    /// Mounts the directory `extra`, and logs to `extra.log`.
+    fn start(cluster: &Cluster, options: &str) -> Self {
+        let log = File::create(cluster.get_path("extra.log")).unwrap();
+        let process =
+            Self(cluster.create_command(&format!("mount extra {options}")).stderr(log).spawn().unwrap());
+        wait_until(|| read_log(cluster).contains(r#""mounted""#));
+        process
+    }
+
+    fn wait_for_exit(&mut self) -> Option<i32> {
+        wait_until(|| self.0.try_wait().unwrap().is_some());
+        self.0.wait().unwrap().code()
+    }
+
+    fn terminate_process(&mut self) -> Option<i32> {
+        kill_process(Pid::from_child(&self.0), Signal::TERM).unwrap();
+        self.wait_for_exit()
+    }
+}
+
+impl Drop for MountProcess {
+    fn drop(&mut self) {
+        if let Ok(None) = self.0.try_wait() {
+            let _ = kill_process(Pid::from_child(&self.0), Signal::TERM);
+        }
+    }
+}
+
+fn read_log(cluster: &Cluster) -> String {
+    fs::read_to_string(cluster.get_path("extra.log")).unwrap()
+}
+
+/// `test` receives a mount that has not committed the file `extra/file`.
+fn run_with_uncommitted_file(shutdown_timeout: &str, test: impl Fn(&Cluster, MountProcess)) {
+    run_as_root(|| {
+        for kernel_option in ["", "--legacy-kernel"] {
+            let cluster =
+                Cluster::start("--mounts 1 --servers 1 --workers 0 --set lease=3s --set commit_interval=1h");
+            fs::create_dir(cluster.get_path("extra")).unwrap();
+            let process = MountProcess::start(
+                &cluster,
+                &format!("--shutdown-timeout {shutdown_timeout} {kernel_option}"),
+            );
+            fs::write(cluster.get_path("extra/file"), "text").unwrap();
+            test(&cluster, process);
+            assert_eq!(cluster.run_script("ls -A extra"), "");
+        }
+    });
+}
+
+#[test]
+fn sigterm_during_an_outage_fails_and_names_the_uncommitted_inodes() {
+    run_with_uncommitted_file("1s", |cluster, mut process| {
+        let inode = cluster.get_path("extra/file").metadata().unwrap().ino();
+        cluster.send_signal("server-0", Signal::STOP);
+        assert_eq!(process.terminate_process(), Some(1));
+        let log = read_log(cluster);
+        assert!(log.contains(&format!("may be lost (inode_count=2, first_inodes=[1, {inode}])")), "{log}");
+    });
+}
+
+#[test]
+fn sigterm_during_an_outage_succeeds_if_every_change_is_committed() {
+    run_with_uncommitted_file("5min", |cluster, mut process| {
+        let file = File::open(cluster.get_path("extra/file")).unwrap();
+        file.sync_all().unwrap();
+        cluster.run_script("umount --lazy extra");
+        cluster.send_signal("server-0", Signal::STOP);
+        assert_eq!(process.terminate_process(), Some(0), "{}", read_log(cluster));
+    });
+}
+
+#[test]
+fn unmounted_process_waits_for_the_end_of_an_outage_and_commits() {
+    run_with_uncommitted_file("1s", |cluster, mut process| {
+        let signal_stores = |signal| ["store-0", "store-1"].map(|store| cluster.send_signal(store, signal));
+        signal_stores(Signal::STOP);
+        cluster.assert_command_fails("umount extra --timeout 200ms", "timed out");
+        // Ends the connection, also if another test's mount namespace has the file system.
+        rustix::mount::unmount(
+            cluster.get_path("extra"),
+            rustix::mount::UnmountFlags::FORCE | rustix::mount::UnmountFlags::DETACH,
+        )
+        .unwrap();
+        wait_until(|| read_log(cluster).contains("waiting for the last commit"));
+        signal_stores(Signal::CONT);
+        assert_eq!(process.wait_for_exit(), Some(0), "{}", read_log(cluster));
+        assert_eq!(cluster.run_script("cat mnt/0/file"), "text");
+    });
+}
+
+#[test]
+fn sigterm_to_a_detached_mount_leaves_its_successor_mounted() {
+    run_with_uncommitted_file("5min", |cluster, mut process| {
+        let _file = File::open(cluster.get_path("extra/file")).unwrap();
+        cluster.run_script("umount --lazy extra");
+        let mut successor = MountProcess::start(cluster, "");
+        assert_eq!(process.terminate_process(), Some(0));
+        assert_eq!(cluster.run_script("cat extra/file"), "text");
+        assert_eq!(successor.terminate_process(), Some(0));
+    });
+}
