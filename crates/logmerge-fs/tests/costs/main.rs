@@ -3,6 +3,7 @@
 //! `DURATION_FACTOR` (1) scale the runs. Sessions are relayed from `DIRECT_SESSION_LIMIT` (128) clients on, and
 //! `leader_packets` then has no meaning.
 
+mod churn;
 mod harness;
 
 use std::time::Duration;
@@ -14,111 +15,6 @@ use tokio::time::sleep;
 
 fn choose_peer(random: &mut StdRng, client_index: usize) -> usize {
     (client_index + random.random_range(1..*CLIENT_COUNT)) % *CLIENT_COUNT
-}
-
-#[tokio::test(start_paused = true)]
-async fn churn_stays_within_its_costs() {
-    const FILE_COUNT: u64 = 20;
-    const FILE_INTERVAL: Duration = Duration::from_millis(15);
-    let shared_directories = (0..8).map(|index| format!("results/project-{index}"));
-    let harness = &Harness::start(
-        shared_directories.chain((0..*CLIENT_COUNT).map(|index| format!("node-{index}/work"))),
-    )
-    .await;
-    let run_file = async |creator: usize, directory: &str, seed: u64| {
-        let mut random = StdRng::seed_from_u64(seed);
-        let (mount, name) = (harness.get_mount(creator), format!("{:016x}.bam", random.random::<u64>()));
-        sleep(random.random_range(Duration::ZERO..FILE_INTERVAL * FILE_COUNT as u32)).await;
-        let temporary_path = format!("{directory}/{name}.tmp");
-        harness.time_call("create", mount.write_file(&temporary_path, 1024)).await;
-        let (label, path) = match random.random_range(0..80) {
-            index @ 0..8 => ("rename_shared", format!("results/project-{index}/{name}")),
-            _ => ("rename", format!("{directory}/{name}")),
-        };
-        harness.time_call(label, mount.rename_file(&temporary_path, &path)).await;
-        if random.random_bool(0.1) {
-            let reader = harness.get_mount(choose_peer(&mut random, creator));
-            assert!(harness.time_call("first_lookup", reader.is_present(&path)).await);
-            harness.time_call("read", reader.check_file(&path, 1024)).await;
-        }
-        sleep(Duration::from_millis(random.random_range(5_000..25_000))).await;
-        if random.random_bool(0.1) {
-            let remover = harness.get_mount(choose_peer(&mut random, creator));
-            harness.time_call("unlink_remote", remover.remove_entry(&path, false)).await;
-        } else {
-            harness.time_call("unlink", mount.remove_entry(&path, false)).await;
-        }
-    };
-    let run_directory = async |creator: usize, seed: u64| {
-        let (mount, directory) = (harness.get_mount(creator), format!("node-{creator}/work/{seed:x}"));
-        harness.time_call("mkdir", mount.create_directory(&directory)).await;
-        join_all((0..FILE_COUNT).map(|index| run_file(creator, &directory, seed * FILE_COUNT + index))).await;
-        harness.time_call("rmdir", mount.remove_entry(&directory, true)).await;
-    };
-    let costs = harness.measure_units("churn", 12, FILE_INTERVAL * 20, FILE_COUNT, run_directory).await;
-    costs.assert_at_most(&[
-        ("leader_packets", 3.0),
-        ("client_lock_requests", 0.57),
-        ("first_lookup", 17.0),
-        ("client_commits", 0.2),
-        ("store_read_blocks", 1.0),
-    ]);
-}
-
-/// `bench churn --threads 4` at 67 files a second for each client, with its lifetimes and its first walks.
-#[tokio::test(start_paused = true)]
-async fn long_lived_churn_stays_within_its_costs() {
-    const THREAD_COUNT: u64 = 4;
-    const FILE_COUNT: u64 = 20;
-    const FILE_INTERVAL: Duration = Duration::from_millis(60);
-    let shared_directories = (0..8).map(|index| format!("results/project-{index}"));
-    let harness = &Harness::start(shared_directories.chain(["run".to_owned()])).await;
-    for index in 0..*CLIENT_COUNT * THREAD_COUNT as usize {
-        let mount = harness.get_mount(index % *CLIENT_COUNT);
-        mount.create_directory(&format!("run/thread-{index:04}")).await;
-        mount.create_directory(&format!("run/thread-{index:04}/work")).await;
-    }
-    let run_file = async |creator: usize, directory: &str, seed: u64| {
-        let mut random = StdRng::seed_from_u64(seed);
-        let (mount, name) = (harness.get_mount(creator), format!("SRR{:016x}.bam", random.random::<u64>()));
-        sleep(random.random_range(Duration::ZERO..FILE_INTERVAL * FILE_COUNT as u32)).await;
-        let temporary_path = format!("{directory}/{name}.tmp");
-        harness.time_call("create", mount.write_file(&temporary_path, 1024)).await;
-        let (label, path) = match random.random_range(0..80) {
-            index @ 0..8 => ("rename_shared", format!("results/project-{index}/{name}_1_1.")),
-            _ => ("rename", format!("{directory}/{name}")),
-        };
-        harness.time_call(label, mount.rename_file(&temporary_path, &path)).await;
-        if random.random_bool(0.1) {
-            let reader = harness.get_mount(choose_peer(&mut random, creator));
-            assert!(harness.time_call("first_lookup", reader.is_present(&path)).await);
-            harness.time_call("read", reader.check_file(&path, 1024)).await;
-        }
-        let lifetime_millis = if random.random() { 5_000..15_000 } else { 60_000..180_000 };
-        sleep(Duration::from_millis(random.random_range(lifetime_millis))).await;
-        if random.random_bool(0.1) {
-            let remover = harness.get_mount(choose_peer(&mut random, creator));
-            harness.time_call("unlink_remote", remover.remove_entry(&path, false)).await;
-        } else {
-            harness.time_call("unlink", mount.remove_entry(&path, false)).await;
-        }
-    };
-    let run_directory = async |creator: usize, seed: u64| {
-        let thread_index = (seed % THREAD_COUNT) as usize * *CLIENT_COUNT + creator;
-        let directory =
-            format!("run/thread-{thread_index:04}/work/{:016x}", StdRng::seed_from_u64(seed).random::<u64>());
-        let mount = harness.get_mount(creator);
-        harness.time_call("mkdir", mount.create_directory(&directory)).await;
-        join_all((0..FILE_COUNT).map(|index| run_file(creator, &directory, seed * FILE_COUNT + index))).await;
-        harness.time_call("rmdir", mount.remove_entry(&directory, true)).await;
-    };
-    let interval = FILE_INTERVAL * (FILE_COUNT / THREAD_COUNT) as u32;
-    let costs = harness.measure_units("long-lived churn", 40, interval, FILE_COUNT, run_directory).await;
-    costs.assert_at_most(&[
-        ("client_lock_requests", 0.63),
-        ("client_revocations", 0.33),
-        ("client_view_requests", 0.06),
-    ]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,0 +1,127 @@
+//! The `churn` workload: files are created, renamed, sometimes read by another client, and removed.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use futures::future::join_all;
+use rand::prelude::*;
+use tokio::time::sleep;
+
+use crate::choose_peer;
+use crate::harness::{CLIENT_COUNT, Harness};
+
+/// The files of each directory.
+const FILE_COUNT: u64 = 20;
+const SHARED_DIRECTORY_COUNT: i32 = 8;
+
+fn format_shared_directory(index: i32) -> String {
+    format!("results/project-{index}")
+}
+
+async fn start_harness(directories: impl IntoIterator<Item = String>) -> Harness {
+    Harness::start((0..SHARED_DIRECTORY_COUNT).map(format_shared_directory).chain(directories)).await
+}
+
+struct Churn<'a> {
+    harness: &'a Harness,
+    /// The mean time between two creates in one directory.
+    file_interval: Duration,
+    name_prefix: &'a str,
+    /// Appended to the name of a file that moves to a shared directory.
+    shared_suffix: &'a str,
+    choose_lifetime_millis: fn(&mut StdRng) -> Range<u64>,
+}
+
+impl Churn<'_> {
+    async fn run_directory(&self, creator: usize, directory: &str, seed: u64) {
+        let mount = self.harness.get_mount(creator);
+        self.harness.time_call("mkdir", mount.create_directory(directory)).await;
+        join_all((0..FILE_COUNT).map(|index| self.run_file(creator, directory, seed * FILE_COUNT + index)))
+            .await;
+        self.harness.time_call("rmdir", mount.remove_entry(directory, true)).await;
+    }
+
+    async fn run_file(&self, creator: usize, directory: &str, seed: u64) {
+        let &Self { harness, file_interval, name_prefix, shared_suffix, choose_lifetime_millis } = self;
+        let (mount, mut random) = (harness.get_mount(creator), StdRng::seed_from_u64(seed));
+        let name = format!("{name_prefix}{:016x}.bam", random.random::<u64>());
+        sleep(random.random_range(Duration::ZERO..file_interval * FILE_COUNT as u32)).await;
+        let temporary_path = format!("{directory}/{name}.tmp");
+        harness.time_call("create", mount.write_file(&temporary_path, 1024)).await;
+        let (label, path) = match random.random_range(0..10 * SHARED_DIRECTORY_COUNT) {
+            index @ 0..SHARED_DIRECTORY_COUNT => {
+                ("rename_shared", format!("{}/{name}{shared_suffix}", format_shared_directory(index)))
+            }
+            _ => ("rename", format!("{directory}/{name}")),
+        };
+        harness.time_call(label, mount.rename_file(&temporary_path, &path)).await;
+        if random.random_bool(0.1) {
+            let reader = harness.get_mount(choose_peer(&mut random, creator));
+            assert!(harness.time_call("first_lookup", reader.is_present(&path)).await);
+            harness.time_call("read", reader.check_file(&path, 1024)).await;
+        }
+        let lifetime_millis = choose_lifetime_millis(&mut random);
+        sleep(Duration::from_millis(random.random_range(lifetime_millis))).await;
+        if random.random_bool(0.1) {
+            let remover = harness.get_mount(choose_peer(&mut random, creator));
+            harness.time_call("unlink_remote", remover.remove_entry(&path, false)).await;
+        } else {
+            harness.time_call("unlink", mount.remove_entry(&path, false)).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn churn_stays_within_its_costs() {
+    let harness = &start_harness((0..*CLIENT_COUNT).map(|index| format!("node-{index}/work"))).await;
+    let churn = Churn {
+        harness,
+        file_interval: Duration::from_millis(15),
+        name_prefix: "",
+        shared_suffix: "",
+        choose_lifetime_millis: |_| 5_000..25_000,
+    };
+    let run_directory = async |creator: usize, seed: u64| {
+        churn.run_directory(creator, &format!("node-{creator}/work/{seed:x}"), seed).await
+    };
+    let costs = harness.measure_units("churn", 12, churn.file_interval * 20, FILE_COUNT, run_directory).await;
+    costs.assert_at_most(&[
+        ("leader_packets", 3.0),
+        ("client_lock_requests", 0.57),
+        ("first_lookup", 17.0),
+        ("client_commits", 0.2),
+        ("store_read_blocks", 1.0),
+    ]);
+}
+
+/// `bench churn --threads 4` at 67 files a second for each client, with its lifetimes and its first walks.
+#[tokio::test(start_paused = true)]
+async fn long_lived_churn_stays_within_its_costs() {
+    const THREAD_COUNT: u64 = 4;
+    let harness = &start_harness(["run".to_owned()]).await;
+    for index in 0..*CLIENT_COUNT * THREAD_COUNT as usize {
+        let mount = harness.get_mount(index % *CLIENT_COUNT);
+        mount.create_directory(&format!("run/thread-{index:04}")).await;
+        mount.create_directory(&format!("run/thread-{index:04}/work")).await;
+    }
+    let churn = Churn {
+        harness,
+        file_interval: Duration::from_millis(60),
+        name_prefix: "SRR",
+        shared_suffix: "_1_1.",
+        choose_lifetime_millis: |random| if random.random() { 5_000..15_000 } else { 60_000..180_000 },
+    };
+    let run_directory = async |creator: usize, seed: u64| {
+        let thread_index = (seed % THREAD_COUNT) as usize * *CLIENT_COUNT + creator;
+        let directory =
+            format!("run/thread-{thread_index:04}/work/{:016x}", StdRng::seed_from_u64(seed).random::<u64>());
+        churn.run_directory(creator, &directory, seed).await
+    };
+    let interval = churn.file_interval * (FILE_COUNT / THREAD_COUNT) as u32;
+    let costs = harness.measure_units("long-lived churn", 40, interval, FILE_COUNT, run_directory).await;
+    costs.assert_at_most(&[
+        ("client_lock_requests", 0.63),
+        ("client_revocations", 0.33),
+        ("client_view_requests", 0.06),
+    ]);
+}
