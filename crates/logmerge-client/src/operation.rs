@@ -148,6 +148,14 @@ impl Operation<'_> {
         self.read_directory_time(&Key::for_directory_time(directory), LockMode::Shared)
     }
 
+    /// Like `get_directory_time`, under an exclusive lock, so it includes every client's changes.
+    pub fn lock_directory_time(
+        &mut self,
+        directory: InodeNumber,
+    ) -> Result<Option<DirectoryTimeValue>, Blocked> {
+        self.read_directory_time(&Key::for_directory_time(directory), LockMode::Exclusive)
+    }
+
     /// The new inode is locked exclusively and has no items.
     pub fn allocate_inode(&mut self) -> Result<InodeNumber, Blocked> {
         let Some(inode) = self.state.free_inodes.get(self.allocated_inode_count) else {

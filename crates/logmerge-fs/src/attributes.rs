@@ -14,8 +14,7 @@ use crate::inode::{Entry, Inode, read_symlink_target};
 use crate::losses::HandleStatus;
 use crate::orphans::{Cleanup, reclaim_inode};
 use crate::types::PERMISSION_MASK;
-use crate::xattr::extract_name;
-use crate::{AttributeChanges, Attributes, File, FileSystem, FileType, InodePin, Owner, Result, TimeChange};
+use crate::{AttributeChanges, Attributes, FileSystem, FileType, InodePin, Owner, Result, TimeChange};
 
 impl FileSystem {
     /// Returns the attributes of `name` in `parent`.
@@ -31,38 +30,31 @@ impl FileSystem {
     }
 
     /// Like [`lookup`](Self::lookup), but a directory's mtime and ctime may omit changes to its entries, so clients
-    /// that write in it are not disturbed. With `keep_open`, the same operation opens an inode that is not a
-    /// directory, which prevents its deletion until the handle is dropped, or reads a directory's extended attributes.
+    /// that write in it are not disturbed. The same operation pins the inode if `always_pins` is set or it is a FIFO, which
+    /// a kernel opens without a request.
     ///
     /// Offers complete attributes, and the name of a directory, to the [`MetadataCache`](crate::MetadataCache).
     pub async fn lookup_for_walk(
         &self,
         parent: InodeNumber,
         name: &OsStr,
-        keep_open: bool,
+        always_pins: bool,
     ) -> Result<(Attributes, Option<InodePin>)> {
         let key = Entry::build_key(parent, name)?;
         let lookup = |operation: &mut Operation<'_>| {
             let inode = load_child(operation, &key)?;
-            if keep_open && !inode.is_directory() {
+            let is_pinned = always_pins || inode.file_type == FileType::Fifo;
+            if is_pinned {
                 operation.open_inode(inode.number)?;
             }
-            let xattrs =
-                (keep_open && inode.is_directory()).then(|| inode.scan_xattrs(operation)).transpose()?;
             let (attributes, _) = self.offer_attributes(operation, &inode, false)?;
             if inode.is_directory() {
                 operation.offer_name(self.caller.id, &key, inode.number);
             }
-            Ok((attributes, xattrs))
+            Ok((attributes, is_pinned))
         };
-        let (attributes, xattrs) = self.run(lookup).await?;
-        let pin = match xattrs {
-            Some(items) => Some(InodePin::Directory(
-                items.into_iter().map(|(key, value)| (extract_name(&key), value)).collect(),
-            )),
-            None => keep_open.then(|| InodePin::File(File::new(self, attributes.inode))),
-        };
-        Ok((attributes, pin))
+        let (attributes, is_pinned) = self.run(lookup).await?;
+        Ok((attributes, is_pinned.then(|| InodePin::new(self, attributes.inode))))
     }
 
     /// Returns the attributes and whether they are complete, in which case they are offered to the
@@ -107,7 +99,7 @@ impl FileSystem {
         Ok(Owner { uid, gid })
     }
 
-    /// The inodes that have a [`File`] on this client.
+    /// The inodes that have a [`File`](crate::File), a [`Directory`](crate::Directory) or an [`InodePin`] on this client.
     pub fn list_open_inodes(&self) -> Vec<InodeNumber> {
         self.shared.client.list_open_inodes()
     }

@@ -6,7 +6,7 @@
 use std::ffi::{OsStr, OsString};
 use std::path::PathBuf;
 
-use logmerge_client::Operation;
+use logmerge_client::{LockMode, Operation};
 use logmerge_format::{InodeNumber, KeyKind, KeyRange};
 use parking_lot::Mutex;
 
@@ -14,7 +14,7 @@ use crate::cursors::{Cursors, DOT_ENTRY_COUNT, TEMPORARY_DIRECTORY};
 use crate::error::ensure;
 use crate::inode::{Entry, Inode};
 use crate::xattr::extract_name;
-use crate::{Attributes, DirectoryEntry, Error, FileSystem, FileType, Result};
+use crate::{Attributes, DirectoryEntry, Error, FileSystem, FileType, InodePin, Result};
 
 /// Entries that one operation reads.
 const LIST_BATCH_COUNT: usize = 1024;
@@ -61,21 +61,19 @@ impl FileSystem {
         Ok(listing)
     }
 
-    /// `opendir`.
+    /// `opendir`. The stream [pins](InodePin) the directory. After its removal, reading entries fails with `ENOENT`.
     pub async fn open_directory(&self, inode: InodeNumber) -> Result<Directory> {
-        let attributes =
-            self.run(|operation| Ok(Inode::load_directory(operation, inode)?.to_attributes())).await?;
-        Ok(self.open_known_directory(attributes))
-    }
-
-    /// Opens the directory that a lookup has returned, also if it has been removed since.
-    pub fn open_known_directory(&self, attributes: Attributes) -> Directory {
-        Directory {
+        self.run(|operation| {
+            ensure(Inode::load(operation, inode, LockMode::Shared)?.is_directory(), libc::ENOTDIR)?;
+            Ok(operation.open_inode(inode)?)
+        })
+        .await?;
+        Ok(Directory {
             file_system: self.clone(),
-            attributes,
+            pin: InodePin::new(self, inode),
             cursors: Mutex::new(Cursors::new(TEMPORARY_DIRECTORY)),
             readahead: Mutex::default(),
-        }
+        })
     }
 
     /// Returns the path of `directory`, relative to the root. Lists the parent of each ancestor whose name
@@ -143,22 +141,29 @@ fn convert_cursor_error(error: std::io::Error) -> Error {
 /// number of entries before that position, `.` and `..` included.
 pub struct Directory {
     file_system: FileSystem,
-    attributes: Attributes,
+    pin: InodePin,
     cursors: Mutex<Cursors>,
     /// Kept only while other clients write the directory, since each read would revoke them all.
     readahead: Mutex<Option<Listing>>,
 }
 
 impl Directory {
-    /// The attributes when the directory was opened, as [`FileSystem::lookup_for_walk`] reports them.
-    pub fn initial_attributes(&self) -> Attributes {
-        self.attributes
+    /// The directory's inode number.
+    pub fn inode(&self) -> InodeNumber {
+        self.pin.inode()
+    }
+
+    /// The current attributes, except that mtime and ctime may omit changes to entries.
+    pub async fn get_walk_attributes(&self) -> Result<Attributes> {
+        self.file_system
+            .run(|operation| Ok(Inode::load(operation, self.inode(), LockMode::Shared)?.to_attributes()))
+            .await
     }
 
     /// Returns up to `limit` entries (1,024 at most) from `offset`, each with the offset that follows it. An empty result
     /// is the end. Reading from offset 0 may invalidate earlier offsets, as `rewinddir` does.
     pub async fn read_entries(&self, offset: u64, limit: usize) -> Result<Vec<(DirectoryEntry, u64)>> {
-        let (directory, limit) = (self.attributes.inode, limit.min(LIST_BATCH_COUNT));
+        let (directory, limit) = (self.inode(), limit.min(LIST_BATCH_COUNT));
         let mut entries = Vec::new();
         if offset < DOT_ENTRY_COUNT {
             // `rewinddir` shows the current entries.
@@ -202,7 +207,7 @@ impl Directory {
         {
             return Ok(entries);
         }
-        let mut listing = self.file_system.read_listing(self.attributes.inode, after_name, limit).await?;
+        let mut listing = self.file_system.read_listing(self.inode(), after_name, limit).await?;
         if !listing.is_uncached {
             listing.entries.truncate(limit);
             return Ok(listing.entries);

@@ -9,7 +9,8 @@ use std::os::unix::ffi::OsStrExt;
 use bytes::Bytes;
 use logmerge_client::{LockMode, Operation};
 use logmerge_format::{
-    EntryValue, FixedValue, FormatError, InodeNumber, InodeValue, Key, MAX_NAME_BYTES, Timestamp,
+    DirectoryTimeValue, EntryValue, FixedValue, FormatError, InodeNumber, InodeValue, Key, MAX_NAME_BYTES,
+    Timestamp,
 };
 
 use crate::error::ensure;
@@ -61,11 +62,11 @@ impl Inode {
         Ok(Some(inode))
     }
 
-    /// Fails with `ESTALE` if the inode has been deleted.
+    /// Fails with `ESTALE` if the inode has been deleted. The errors of different inodes are unequal.
     pub fn load(operation: &mut Operation<'_>, number: InodeNumber, mode: LockMode) -> Result<Self> {
         Self::find(operation, number, mode)?
             .filter(|inode| !inode.has_flag(InodeValue::DELETION_PENDING))
-            .ok_or(Error::from_errno(libc::ESTALE))
+            .ok_or_else(|| Error::new(libc::ESTALE, format!("inode was deleted (inode={number})")))
     }
 
     /// Fails with `ENOENT` if the directory has been removed. The shared lock excludes `rmdir`, so an entry is
@@ -74,6 +75,7 @@ impl Inode {
         let inode =
             Self::find(operation, number, LockMode::Shared)?.ok_or(Error::from_errno(libc::ENOENT))?;
         ensure(inode.is_directory(), libc::ENOTDIR)?;
+        ensure(inode.value.link_count > 0, libc::ENOENT)?;
         Ok(inode)
     }
 
@@ -147,14 +149,18 @@ impl Inode {
 
     /// The complete attributes. Reading the time of a directory that other clients write is a round trip.
     pub fn read_attributes(&self, operation: &mut Operation<'_>) -> Result<Attributes> {
+        let time = if self.is_directory() { operation.get_directory_time(self.number)? } else { None };
+        Ok(self.to_complete_attributes(time))
+    }
+
+    /// `time` is the time item, if this is a directory that has one.
+    pub fn to_complete_attributes(&self, time: Option<DirectoryTimeValue>) -> Attributes {
         let mut attributes = self.to_attributes();
-        if self.is_directory()
-            && let Some(time) = operation.get_directory_time(self.number)?
-        {
+        if let Some(time) = time {
             attributes.mtime = time.mtime;
             attributes.ctime = attributes.ctime.max(time.ctime.into());
         }
-        Ok(attributes)
+        attributes
     }
 }
 

@@ -35,6 +35,7 @@ mod losses;
 mod orphans;
 mod pages;
 mod path;
+mod pins;
 mod remove;
 mod rename;
 mod sizes;
@@ -53,5 +54,6 @@ pub use logmerge_format::{CHUNK_BYTES, InodeNumber, MAX_NAME_BYTES, Sequence, Ti
 pub use logmerge_rpc::messages::{InodeSet, SpaceStatus};
 pub use losses::UncommittedChanges;
 pub use pages::RetainedLock;
+pub use pins::InodePin;
 pub use types::*;
-pub use xattr::{MAX_XATTR_COUNT, MAX_XATTR_TOTAL_BYTES, Xattrs};
+pub use xattr::{MAX_XATTR_COUNT, MAX_XATTR_TOTAL_BYTES};

@@ -3,13 +3,13 @@
 use std::ffi::OsStr;
 
 use logmerge_client::{LockMode, Operation};
-use logmerge_format::{InodeNumber, Key, KeyKind, KeyRange};
+use logmerge_format::{InodeNumber, InodeValue, Key, KeyKind, KeyRange};
 
 use crate::error::ensure;
 use crate::inode::{Entry, Inode};
 use crate::losses::Removal;
 use crate::orphans::Cleanup;
-use crate::{Attributes, FileSystem, Result};
+use crate::{FileSystem, Result, UnlinkedInode};
 
 impl FileSystem {
     /// Removes a name that is not a directory. A file stays usable while any client has it open.
@@ -17,13 +17,12 @@ impl FileSystem {
         self.remove_entry(parent, name.as_ref(), false, None).await.map(drop)
     }
 
-    /// Removes an empty directory.
+    /// Removes an empty directory. It keeps its attributes while any client has it open, and accepts no entries.
     pub async fn rmdir(&self, parent: InodeNumber, name: impl AsRef<OsStr>) -> Result<()> {
         self.remove_entry(parent, name.as_ref(), true, None).await.map(drop)
     }
 
-    /// [`rmdir`](Self::rmdir) if `is_directory`, otherwise [`unlink`](Self::unlink). Returns the attributes after
-    /// the removal, as [`lookup_for_walk`](Self::lookup_for_walk) reports them. Fails with `EBUSY` if
+    /// [`rmdir`](Self::rmdir) if `is_directory`, otherwise [`unlink`](Self::unlink). Fails with `EBUSY` if
     /// `expected_directory` has another name by now.
     pub async fn remove_entry(
         &self,
@@ -31,7 +30,7 @@ impl FileSystem {
         name: &OsStr,
         is_directory: bool,
         expected_directory: Option<InodeNumber>,
-    ) -> Result<Attributes> {
+    ) -> Result<UnlinkedInode> {
         let key = Entry::build_key(parent, name)?;
         let remove = |operation: &mut Operation<'_>| {
             operation.use_delete_credit();
@@ -47,9 +46,9 @@ impl FileSystem {
             operation.touch_directory(parent)?;
             Ok(Removal::Done(removed))
         };
-        let (attributes, cleanup) = self.finish_removal(self.run_change(&[parent], remove).await?)?;
+        let (unlinked, cleanup) = self.finish_removal(self.run_change(&[parent], remove).await?)?;
         self.finish_cleanup(cleanup).await;
-        Ok(attributes)
+        Ok(unlinked)
     }
 
     /// Drops the link that `entry` of `directory` holds. The caller deletes or overwrites the entry.
@@ -59,19 +58,22 @@ impl FileSystem {
         directory: &Inode,
         entry: Entry,
         expects_directory: bool,
-    ) -> Result<(Attributes, Cleanup)> {
+    ) -> Result<(UnlinkedInode, Cleanup)> {
         let type_errno = if expects_directory { libc::ENOTDIR } else { libc::EISDIR };
         ensure(entry.is_directory() == expects_directory, type_errno)?;
+        let mut time = None;
         if entry.is_directory() {
             operation.declare_read(&Key::for_inode(entry.inode), LockMode::Exclusive);
             operation.declare_read(&Key::for_directory_time(entry.inode), LockMode::Exclusive);
             let children = KeyRange::for_kind(entry.inode, KeyKind::DirectoryEntry);
             ensure(operation.scan(&children, LockMode::Shared, 1)?.is_empty(), libc::ENOTEMPTY)?;
+            time = operation.lock_directory_time(entry.inode)?;
         }
         let mut inode = Inode::load(operation, entry.inode, LockMode::Exclusive)?;
         self.check_sticky_bit(directory, &inode)?;
         let cleanup = inode.remove_link(operation)?;
-        Ok((inode.to_attributes(), cleanup))
+        let is_deleted = inode.has_flag(InodeValue::DELETION_PENDING);
+        Ok((UnlinkedInode { attributes: inode.to_complete_attributes(time), is_deleted }, cleanup))
     }
 
     /// The kernel makes this check before the name is locked, when it may still refer to another file.
@@ -81,14 +83,17 @@ impl FileSystem {
     }
 }
 
-/// Fails with `EBUSY` if the directory `expected` still exists and `entry` does not name it.
+/// Fails with `EBUSY` if the directory `expected` still has a name and `entry` does not name it.
 pub(crate) fn check_expected_directory(
     operation: &mut Operation<'_>,
     expected: Option<InodeNumber>,
     entry: Option<Entry>,
 ) -> Result<()> {
     match expected.filter(|expected| entry.is_none_or(|entry| entry.inode != *expected)) {
-        Some(moved) => ensure(Inode::find(operation, moved, LockMode::Shared)?.is_none(), libc::EBUSY),
+        Some(moved) => {
+            let inode = Inode::find(operation, moved, LockMode::Shared)?;
+            ensure(inode.is_none_or(|inode| inode.value.link_count == 0), libc::EBUSY)
+        }
         None => Ok(()),
     }
 }

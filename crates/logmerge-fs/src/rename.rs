@@ -15,7 +15,7 @@ use crate::error::ensure;
 use crate::inode::{Entry, Inode};
 use crate::losses::Removal;
 use crate::remove::check_expected_directory;
-use crate::{Attributes, FileSystem, RenameMode, Result};
+use crate::{FileSystem, RenameMode, Result, UnlinkedInode};
 
 /// Whether `entry`, a child of `entry_parent`, is `directory` or one of its ancestors.
 fn is_ancestor(
@@ -50,7 +50,7 @@ impl FileSystem {
         self.rename_entry(parent, name.as_ref(), new_parent, new_name.as_ref(), mode, None).await.map(drop)
     }
 
-    /// Like [`rename`](Self::rename). Returns the attributes of the inode that it replaced, after the removal.
+    /// Like [`rename`](Self::rename). Returns the inode that it replaced.
     /// Fails with `EBUSY` if `expected_directory`, which was at `new_name`, has another name by now.
     pub async fn rename_entry(
         &self,
@@ -60,7 +60,7 @@ impl FileSystem {
         new_name: &OsStr,
         mode: RenameMode,
         expected_directory: Option<InodeNumber>,
-    ) -> Result<Option<Attributes>> {
+    ) -> Result<Option<UnlinkedInode>> {
         let source_key = Entry::build_key(parent, name)?;
         let target_key = Entry::build_key(new_parent, new_name)?;
         let rename = |operation: &mut Operation<'_>| {
@@ -119,9 +119,9 @@ impl FileSystem {
         if moved != [None; 2] {
             Box::pin(self.shared.client.announce_changes(moved.into_iter().flatten())).await;
         }
-        let Some((attributes, cleanup)) = replaced else { return Ok(None) };
+        let Some((unlinked, cleanup)) = replaced else { return Ok(None) };
         self.finish_cleanup(cleanup).await;
-        Ok(Some(attributes))
+        Ok(Some(unlinked))
     }
 
     /// Writes `entry` under `new_key`, and updates its inode's ctime and parent pointer.

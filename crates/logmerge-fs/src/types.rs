@@ -190,10 +190,11 @@ pub struct DirectoryEntry {
     pub file_type: FileType,
 }
 
-/// What keeps the result of a lookup usable after the removal of its name.
-pub enum InodePin {
-    /// An open handle of an inode that is not a directory.
-    File(crate::File),
-    /// A directory's extended attributes at the time of the lookup.
-    Directory(crate::Xattrs),
+/// An inode directly after the removal of one of its names.
+#[derive(Clone, Copy, Debug)]
+pub struct UnlinkedInode {
+    /// With the decremented link count.
+    pub attributes: Attributes,
+    /// Whether it has neither a name nor an open, which makes `attributes` final.
+    pub is_deleted: bool,
 }

@@ -1,6 +1,5 @@
 //! Extended attributes. The limits let one operation list or delete all those of an inode.
 
-use std::collections::BTreeMap;
 use std::ffi::{OsStr, OsString};
 use std::os::unix::ffi::OsStrExt;
 
@@ -18,17 +17,6 @@ use crate::{Error, FileSystem, Result, XattrMode};
 pub const MAX_XATTR_COUNT: usize = 256;
 /// The sum of the value lengths of one inode's attributes.
 pub const MAX_XATTR_TOTAL_BYTES: usize = 1 << 20;
-
-/// The attributes of one inode, by name.
-pub type Xattrs = BTreeMap<OsString, Bytes>;
-
-impl XattrMode {
-    /// Fails with `EEXIST` or `ENODATA` if this mode conflicts with whether the attribute `exists`.
-    pub fn check_existence(self, exists: bool) -> Result<()> {
-        ensure(self != Self::Create || !exists, libc::EEXIST)?;
-        ensure(self != Self::Replace || exists, libc::ENODATA)
-    }
-}
 
 fn validate_name(name: &OsStr) -> Result<&[u8]> {
     let name = name.as_bytes();
@@ -106,7 +94,8 @@ impl FileSystem {
         self.modify_inode(inode, None, |operation, inode| {
             let mut others = inode.scan_xattrs(operation)?;
             let exists = others.extract_if(.., |(other_key, _)| *other_key == key).count() > 0;
-            mode.check_existence(exists)?;
+            ensure(mode != XattrMode::Create || !exists, libc::EEXIST)?;
+            ensure(mode != XattrMode::Replace || exists, libc::ENODATA)?;
             let total_bytes = value.len() + others.iter().map(|(_, value)| value.len()).sum::<usize>();
             ensure(others.len() < MAX_XATTR_COUNT && total_bytes <= MAX_XATTR_TOTAL_BYTES, libc::ENOSPC)?;
             inode.value.flags |= InodeValue::HAS_XATTRS;

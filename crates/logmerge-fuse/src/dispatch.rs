@@ -33,7 +33,8 @@ use crate::process::{ProcessIds, ThreadStatus};
 use crate::request_barrier::RequestBarrier;
 use crate::request_buffer::populate_request_buffer;
 use crate::resolved_names::ResolvedNames;
-use crate::stale::{RetainedAttributes, Retries};
+use crate::retained_inodes::RetainedInodes;
+use crate::stale::Retries;
 use crate::watchdog::Watchdog;
 
 pub trait ErrorReply: Send + 'static {
@@ -98,7 +99,7 @@ pub struct MountState {
     pub resolved_names: ResolvedNames,
     pub request_barrier: Arc<RequestBarrier>,
     pub retries: Arc<Retries>,
-    pub retained_attributes: RetainedAttributes,
+    pub retained_inodes: RetainedInodes,
     pub process_ids: ProcessIds,
     /// Processes whose next `fsync` fails, because a fence discarded a change by one of their threads.
     pub processes_with_losses: Mutex<HashSet<u32>>,
@@ -147,7 +148,7 @@ impl MountState {
             resolved_names: ResolvedNames::default(),
             request_barrier: Arc::default(),
             retries: Arc::default(),
-            retained_attributes: RetainedAttributes::default(),
+            retained_inodes: RetainedInodes::default(),
             process_ids: ProcessIds::default(),
             processes_with_losses: Mutex::default(),
             pending_requests: Mutex::default(),
@@ -173,7 +174,9 @@ impl MountState {
     fn convert_error(&self, error: &Error, thread_id: u32) -> Errno {
         let timeout = self.file_system.environment().settings.lease;
         match error.errno() {
-            libc::ESTALE => return Errno::from_i32(self.retries.handle_stale_error(thread_id, timeout)),
+            libc::ESTALE => {
+                return Errno::from_i32(self.retries.handle_stale_error(thread_id, error, timeout));
+            }
             libc::EIO => tracing::warn!(%error, thread_id, "request failed"),
             _ => {}
         }

@@ -20,6 +20,7 @@ mod namespace;
 mod negotiate;
 mod notifications;
 mod open;
+mod open_directories;
 mod own_mount;
 mod owners;
 mod page_cache;
@@ -31,6 +32,7 @@ mod request_barrier;
 mod request_buffer;
 mod requests;
 mod resolved_names;
+mod retained_inodes;
 mod setattr;
 mod shutdown;
 mod stale;
@@ -78,6 +80,7 @@ pub struct Mount {
     session_result: oneshot::Receiver<io::Result<()>>,
     _metadata_cache_task: AbortOnDropHandle<()>,
     _lease_task: AbortOnDropHandle<()>,
+    _fifo_task: AbortOnDropHandle<()>,
     /// Occupies, without touching it, the request buffer that `fuser` frees after the handshake. The allocator
     /// would otherwise zero that memory for a thread's buffer, which makes all 16 MiB resident.
     _handshake_memory: Vec<u8>,
@@ -140,6 +143,7 @@ pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountO
     std::thread::Builder::new().name("fuse-session".into()).spawn(move || sender.send(session.run()))?;
     state.cache_alias_directory();
     Ok(Mount {
+        _fifo_task: AbortOnDropHandle::new(tokio::spawn(state.clone().release_unused_fifos())),
         state,
         unmounter,
         session_result,

@@ -22,9 +22,11 @@ impl Context {
         let remove = |file_system: logmerge_fs::FileSystem| async move {
             file_system.remove_entry(parent, name, is_directory, resolved.get_directory()).await
         };
-        let attributes = self.retain_attributes(self.run_removal(remove).await?);
+        let fence_count = self.file_system.fence_count();
+        let unlinked = self.run_removal(remove).await?;
+        self.retain_if_directory(unlinked, resolved.get_directory(), fence_count).await;
         self.prepare_unknown_unlocks().await;
-        Ok(self.prepare_removal_reply(resolved, Some(attributes)).await)
+        Ok(self.prepare_removal_reply(resolved, Some(unlinked.attributes)).await)
     }
 
     pub async fn rename_entry(
@@ -46,12 +48,16 @@ impl Context {
                 .rename_entry(*parent, name, *new_parent, new_name, mode, removed.get_directory())
                 .await
         };
+        let fence_count = self.file_system.fence_count();
         let replaced = self.run_removal(rename).await?;
         names.record_cached_name((*parent, name), exchanged);
         names.record_cached_name((*new_parent, new_name), source);
         self.state.directory_locations.record_rename(from, to, mode == RenameMode::Exchange);
+        if let Some(unlinked) = replaced {
+            self.retain_if_directory(unlinked, removed.get_directory(), fence_count).await;
+        }
         self.prepare_unknown_unlocks().await;
-        Ok(self.prepare_removal_reply(removed, replaced).await)
+        Ok(self.prepare_removal_reply(removed, replaced.map(|unlinked| unlinked.attributes)).await)
     }
 
     /// Returns the attributes to reply with, unless the request has been answered.
@@ -62,7 +68,11 @@ impl Context {
         name: &OsStr,
     ) -> Result<Option<Attributes>> {
         let phase = self.state.watchdog.get_phase();
-        let link = self.file_system.link(inode, parent, name);
+        let link = async {
+            let attributes = self.file_system.link(inode, parent, name).await?;
+            self.retain_if_fifo(&attributes).await;
+            Ok(attributes)
+        };
         let attributes = self.prepare_attribute_assignment(inode, pin!(link), false).await?;
         self.state.permissions.record_reply(&attributes);
         // The kernel always applies this reply, and then discards older ones.

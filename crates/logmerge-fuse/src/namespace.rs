@@ -3,10 +3,8 @@
 use std::ffi::OsStr;
 use std::path::PathBuf;
 
-use fuser::FileHandle;
 use logmerge_fs::{
-    AttributeChanges, Attributes, Caller, CreateOptions, Directory, DirectoryEntry, Error, FileType,
-    InodeNumber, Result, TimeChange,
+    AttributeChanges, Attributes, Caller, CreateOptions, Error, FileType, InodeNumber, Result, TimeChange,
 };
 use logmerge_runtime::HashSet;
 use rustix::io::Errno;
@@ -40,7 +38,10 @@ impl Context {
         let (attributes, pin) = result?;
         self.prepare_attribute_reply(&attributes).await;
         if let Some(pin) = pin {
-            self.state.retries.pin_inode(self.thread_id(), &attributes, pin);
+            if attributes.file_type == FileType::Fifo {
+                self.state.retained_inodes.add_fifo_reference(pin.clone());
+            }
+            self.state.retries.pin_inode(self.thread_id(), attributes.file_type, pin);
         }
         if attributes.file_type == FileType::Directory
             && revalidation != Revalidation::Succeeds
@@ -60,23 +61,7 @@ impl Context {
             // The next GETATTR shows whether the kernel moved the dentry: it is of the directory, or of the parent.
             self.state.metadata_cache.force_getattr(self.thread_id(), parent);
         }
-        Ok(self.retain_attributes(attributes))
-    }
-
-    pub fn retain_attributes(&self, attributes: Attributes) -> Attributes {
-        self.state.retained_attributes.record_attributes(&attributes);
-        attributes
-    }
-
-    /// A call reaches the working directory without a lookup, so its snapshot is that of an earlier call.
-    pub fn may_use_snapshot(&self, inode: InodeNumber) -> bool {
-        !self.is_caller_link("cwd", inode)
-    }
-
-    fn get_retained_attributes(&self, inode: InodeNumber) -> Option<Attributes> {
-        self.state.retained_attributes.get_attributes(inode).or_else(|| {
-            self.state.retries.get_directory(self.thread_id(), inode).filter(|_| self.may_use_snapshot(inode))
-        })
+        Ok(attributes)
     }
 
     /// Repeats the move of the dentry of `directory` to `path`, which this thread's previous LOOKUP may have failed.
@@ -97,12 +82,6 @@ impl Context {
         {
             Box::pin(self.repeat_dentry_move(directory, path)).await;
         }
-        let find_open_directory = || {
-            self.state.directories.find_map(|directory| {
-                let attributes = directory.initial_attributes();
-                (attributes.inode == inode).then_some(Attributes { link_count: 0, ..attributes })
-            })
-        };
         let mut result = self.file_system.get_attributes_for_walk(inode, false).await;
         if matches!(result, Ok((_, false)))
             && !self.state.own_threads.contains(self.thread_id())
@@ -114,12 +93,7 @@ impl Context {
             self.prepare_attribute_reply(attributes).await;
             self.refresh_permissions(attributes, true).await;
         }
-        match result.map(|(attributes, _)| attributes) {
-            Err(error) if error.errno() == libc::ESTALE => {
-                self.get_retained_attributes(inode).or_else(find_open_directory).ok_or(error)
-            }
-            result => result,
-        }
+        result.map(|(attributes, _)| attributes).or_else(|error| self.find_deleted_directory(inode, error))
     }
 
     /// Runs a SETATTR that has no handle.
@@ -128,29 +102,7 @@ impl Context {
         if self.state.own_threads.contains(self.thread_id()) {
             return self.file_system.get_attributes(inode).await;
         }
-        self.file_system
-            .set_attributes(inode, changes)
-            .await
-            .inspect(|_| self.state.retries.discard_snapshot(self.thread_id(), inode))
-            .or_else(|error| self.find_removed_directory(inode, error))
-    }
-
-    pub async fn open_directory(&self, inode: InodeNumber) -> Result<Directory> {
-        match self.file_system.open_directory(inode).await {
-            Err(error) if error.errno() == libc::ENOENT => {
-                let attributes = self.find_removed_directory(inode, Error::from_errno(libc::ESTALE))?;
-                Ok(self.file_system.open_known_directory(attributes))
-            }
-            result => result,
-        }
-    }
-
-    /// Returns the retained attributes of `inode` if `error` says that it is a removed directory, and otherwise `error`.
-    fn find_removed_directory(&self, inode: InodeNumber, error: Error) -> Result<Attributes> {
-        let attributes = self.get_retained_attributes(inode);
-        attributes
-            .filter(|attributes| attributes.file_type == FileType::Directory && error.errno() == libc::ESTALE)
-            .ok_or(error)
+        self.file_system.set_attributes(inode, changes).await
     }
 
     /// Repeats the kernel's check that the caller may make `changes`. The kernel uses its copy of the owner without a
@@ -167,11 +119,7 @@ impl Context {
         };
         let uid = self.file_system.caller().uid;
         let is_permitted = uid == 0
-            || uid
-                == match self.file_system.get_owner(inode).await {
-                    Ok(owner) => owner.uid,
-                    Err(error) => self.find_removed_directory(inode, error)?.uid,
-                }
+            || uid == self.file_system.get_owner(inode).await?.uid
             || ThreadStatus::read(self.thread_id()).has_capability(capability);
         is_permitted.then_some(()).ok_or(Error::from_errno(libc::EPERM))
     }
@@ -218,14 +166,5 @@ impl Context {
             }
         }
         Ok(options)
-    }
-
-    pub async fn read_directory(
-        &self,
-        handle: FileHandle,
-        offset: u64,
-        limit: usize,
-    ) -> Result<Vec<(DirectoryEntry, u64)>> {
-        self.state.directories.inspect(handle, Clone::clone)?.read_entries(offset, limit).await
     }
 }

@@ -231,7 +231,7 @@ impl Context {
             FileType::Directory => {
                 _ = locations.record_lookup(self.thread_id(), attributes.inode, parent, name)
             }
-            _ => {}
+            _ => self.retain_if_fifo(&attributes).await,
         }
         Ok(attributes)
     }

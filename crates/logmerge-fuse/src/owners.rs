@@ -13,7 +13,6 @@ impl Context {
     pub async fn update_owners(&self, changed: InodeSet, directories: &HashSet<InodeNumber>) {
         let mut inodes = HashSet::from_iter([InodeNumber::ROOT]);
         inodes.extend(self.file_system.list_open_inodes());
-        inodes.extend(self.state.retained_attributes.list_fifos());
         for directory in directories {
             inodes.extend(self.state.directory_locations.list_ancestors(*directory));
         }

@@ -2,9 +2,8 @@
 
 use std::ffi::OsStr;
 use std::io;
-use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::os::unix::ffi::OsStringExt;
 use std::path::Path;
-use std::sync::Arc;
 
 use fuser::*;
 use logmerge_fs::{Bytes, Error, FileLock, InodeNumber, RenameMode, XattrMode};
@@ -106,7 +105,7 @@ impl Filesystem for Adapter {
         if to_inode(inode) == ALIAS_DIRECTORY {
             return self.0.cache_alias_directory();
         }
-        self.0.retained_attributes.forget_inode(to_inode(inode));
+        self.0.retained_inodes.forget_inode(to_inode(inode), lookup_count);
         self.0.directory_locations.forget_inode(to_inode(inode), lookup_count);
     }
 
@@ -190,7 +189,8 @@ impl Filesystem for Adapter {
             let options = context.build_file_options(parent, mode, owner).await?;
             let attributes =
                 context.file_system.mknod(parent, name, file_type, device.into(), options).await?;
-            Ok(context.retain_attributes(attributes))
+            context.retain_if_fifo(&attributes).await;
+            Ok(attributes)
         });
     }
 
@@ -484,9 +484,7 @@ impl Filesystem for Adapter {
 
     fn opendir(&self, request: &Request, inode: INodeNo, _: OpenFlags, reply: ReplyOpen) {
         self.respond(request, reply, send_opened, |context| async move {
-            let directory = context.open_directory(to_inode(inode)).await?;
-            context.refresh_permissions(&directory.initial_attributes(), true).await;
-            Ok((context.state.directories.insert(Arc::new(directory)), FopenFlags::empty()))
+            Ok((context.open_directory(to_inode(inode)).await?, FopenFlags::empty()))
         });
     }
 
@@ -557,7 +555,7 @@ impl Filesystem for Adapter {
         };
         let (name, value) = (name.to_owned(), value.to_owned());
         self.respond_with_restored_size(request, inode, reply, |context| async move {
-            context.set_xattr(to_inode(inode), &name, &value, mode).await
+            context.file_system.set_xattr(to_inode(inode), &name, &value, mode).await
         });
     }
 
@@ -573,11 +571,7 @@ impl Filesystem for Adapter {
 
     fn listxattr(&self, request: &Request, inode: INodeNo, capacity: u32, reply: ReplyXattr) {
         self.respond(request, reply, send_xattr, |context| async move {
-            let mut names = context.list_xattrs(to_inode(inode)).await?;
-            names.retain(|name| {
-                context.file_system.caller().uid == 0 || !name.as_bytes().starts_with(b"trusted.")
-            });
-            Ok((capacity, names.iter().flat_map(|name| name.as_bytes().iter().copied().chain([0])).collect()))
+            Ok((capacity, context.list_xattrs(to_inode(inode)).await?))
         });
     }
 
@@ -590,7 +584,7 @@ impl Filesystem for Adapter {
         }
         let name = name.to_owned();
         self.respond_with_restored_size(request, inode, reply, |context| async move {
-            context.remove_xattr(to_inode(inode), &name).await
+            context.file_system.remove_xattr(to_inode(inode), &name).await
         });
     }
 

@@ -55,6 +55,6 @@ impl Context {
         }
         let encode_reply =
             |attributes: &_| EncodedReply::for_getattr(self.request_id, attributes, Duration::ZERO);
-        self.send_assignment(phase, self.retain_attributes(attributes), encode_reply).await
+        self.send_assignment(phase, attributes, encode_reply).await
     }
 }

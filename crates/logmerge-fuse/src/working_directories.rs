@@ -41,8 +41,7 @@ impl MountState {
         let mount_point = self.mount_point.clone();
         let listing = tokio::task::spawn_blocking(move || list_working_directories(&mount_point)).await;
         let Ok(Some(mut directories)) = listing else { return HashSet::default() };
-        directories
-            .extend(self.directories.filter_map(|directory| Some(directory.initial_attributes().inode)));
+        directories.extend(self.directories.filter_map(|directory| Some(directory.inode())));
         directories.retain(|directory| {
             *directory != InodeNumber::ROOT && self.directory_locations.is_within(*directory, &ancestors)
         });

@@ -120,6 +120,12 @@ fn get_directory_range(directory: InodeNumber) -> KeyRange {
     )
 }
 
+/// The orphan items of the inodes of `group`.
+fn get_orphan_range(group: InodeGroup) -> KeyRange {
+    let [first, last] = [0, u16::MAX].map(|index| Key::for_orphan(InodeNumber::new(group, index)));
+    KeyRange::new(first, last.to_successor())
+}
+
 /// The largest range for which a view is requested in order to read the lock range `required`.
 pub(crate) fn get_view_bounds(required: &KeyRange) -> KeyRange {
     match parse_item_key(&required.start) {
@@ -139,12 +145,17 @@ impl State {
         is_name.then(|| self.lock_usage.missed_names.record_miss(&required.start))?
     }
 
+    /// Whether this client allocates inodes from `group`.
+    fn is_own_group(&self, group: InodeGroup) -> bool {
+        self.free_inodes.iter_ranges().any(|range| range.start.group() == group)
+    }
+
     pub(super) fn choose_desired_range(&mut self, required: &KeyRange, mode: LockMode) -> KeyRange {
         if let Some(unallocated) = self.free_inodes.iter_ranges().find(|range| range.contains_range(required))
         {
             return unallocated;
         }
-        let KeyFields { inode, kind, .. } = parse_item_key(&required.start);
+        let fields @ KeyFields { inode, kind, .. } = parse_item_key(&required.start);
         let region = inode.0 / REGION_INODE_COUNT;
         if mode == LockMode::Exclusive && self.lock_usage.shared_regions.contains(&region) {
             return KeyRange::for_aligned_inodes(inode, REGION_INODE_COUNT);
@@ -157,9 +168,7 @@ impl State {
                 let miss_count = self.lock_usage.group_miss_counts.entry(inode.group()).or_default();
                 *miss_count += 1;
                 // Names are listed in another order than their inodes, so a large directory has few misses in each block.
-                if *miss_count >= REGION_MISS_THRESHOLD
-                    && self.free_inodes.iter_ranges().all(|range| range.start.group() != inode.group())
-                {
+                if *miss_count >= REGION_MISS_THRESHOLD && !self.is_own_group(inode.group()) {
                     return KeyRange::for_aligned_inodes(inode, REGION_INODE_COUNT);
                 }
                 let missed = self.lock_usage.missed_inodes.entry(inode.0 / BLOCK_INODE_COUNT).or_default();
@@ -167,6 +176,13 @@ impl State {
                 let is_repeated = missed.count_ones() >= BLOCK_MISS_THRESHOLD;
                 if is_repeated { get_block_range(inode) } else { KeyRange::for_inodes(inode, inode) }
             }
+            // Otherwise each removal of an open directory would cost a request.
+            KeyKind::Orphan => match fields.parse_numeric_suffix().map(InodeNumber) {
+                Some(orphan) if self.is_own_group(orphan.group()) && self.is_cached_directory(orphan) => {
+                    get_orphan_range(orphan.group())
+                }
+                _ => required.clone(),
+            },
             _ => required.clone(),
         }
     }

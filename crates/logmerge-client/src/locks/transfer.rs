@@ -269,7 +269,7 @@ impl State {
         EntryValue::decode(&self.items.get(&Changes::new(), name, self.tick)??.bytes).ok()
     }
 
-    fn is_cached_directory(&self, inode: InodeNumber) -> bool {
+    pub(super) fn is_cached_directory(&self, inode: InodeNumber) -> bool {
         let value = self.items.get(&Changes::new(), &Key::for_inode(inode), self.tick).flatten();
         let value = value.and_then(|value| InodeValue::decode(&value.bytes).ok());
         value.is_some_and(|value| value.mode >> 12 == u32::from(DIRECTORY_FILE_TYPE))

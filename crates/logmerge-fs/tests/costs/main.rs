@@ -181,6 +181,26 @@ async fn recursive_removal_stays_within_its_costs() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn removal_of_an_open_private_directory_stays_within_its_costs() {
+    const DIRECTORY_COUNT: u64 = 100;
+    let harness = &Harness::start([]).await;
+    let run_directory = async |creator: usize, seed: u64| {
+        let (file_system, path) =
+            (&harness.get_mount(creator).file_system, format!("node-{creator}/work/{seed}"));
+        file_system.create_dir(&path).await.unwrap();
+        let inode = file_system.metadata(&path).await.unwrap().inode;
+        let _directory = file_system.open_directory(inode).await.unwrap();
+        harness.time_call("rmdir", file_system.remove_dir(&path)).await.unwrap();
+    };
+    // A client's first orphan directory locks the orphan items of its inode group.
+    harness.measure_units("first open directory", 1, Duration::ZERO, 1, &run_directory).await;
+    let costs = harness
+        .measure_units("open directory", DIRECTORY_COUNT, Duration::from_millis(100), 1, &run_directory)
+        .await;
+    costs.assert_at_most(&[("client_lock_requests", 0.01), ("rmdir", 0.0)]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn first_walk_stays_within_its_costs() {
     let harness = &Harness::start([]).await;
     let walk_paths = async |walker: usize, _| {

@@ -150,3 +150,32 @@ async fn paths_follow_symlinks_and_parents() {
     assert_eq!(get_errno(client.metadata("loop").await), libc::ELOOP);
     assert_eq!(get_errno(client.create_dir_all("a/file/child").await), libc::ENOTDIR);
 }
+
+#[tokio::test(start_paused = true)]
+async fn directory_removed_elsewhere_accepts_no_entry_and_is_deleted_after_its_close() {
+    let (cluster, [reader, remover]) = start_cluster().await;
+    remover.create_dir_all("parent/directory").await.unwrap();
+    remover.write("file", "").await.unwrap();
+    let inode = reader.metadata("parent/directory").await.unwrap().inode;
+    let directory = reader.open_directory(inode).await.unwrap();
+    remover.set_xattr(inode, "user.a", b"1", logmerge_fs::XattrMode::Create).await.unwrap();
+    remover.remove_dir("parent/directory").await.unwrap();
+    remover.remove_dir("parent").await.unwrap();
+    remover.commit().await.unwrap();
+    remover.sweep_orphans().await.unwrap();
+
+    assert_eq!(reader.get_attributes(inode).await.unwrap().link_count, 0);
+    assert_eq!(reader.get_xattr(inode, "user.a").await.unwrap(), "1");
+    assert_eq!(get_errno(directory.read_entries(0, 10).await), libc::ENOENT);
+    assert_eq!(get_errno(reader.create(inode, "file", 0o644).await), libc::ENOENT);
+    assert_eq!(
+        get_errno(reader.rename(ROOT, "file", inode, "file", RenameMode::Replace).await),
+        libc::ENOENT
+    );
+    // An orphan does not count as a directory that has moved.
+    reader.remove_entry(ROOT, "file".as_ref(), false, Some(inode)).await.unwrap();
+
+    drop(directory);
+    reader.sweep_orphans().await.unwrap();
+    assert_empty(&cluster, &[&reader]).await;
+}

@@ -20,6 +20,7 @@ mod pid_namespaces;
 mod pipelines;
 mod programs;
 mod races;
+mod removed_inodes;
 mod sizes;
 mod working_directories;
 
