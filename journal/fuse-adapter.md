@@ -57,11 +57,43 @@ At first every `ESTALE` within a lease of the thread's previous one became `ENOE
 Orphan directories would have changed the library's invariants and `fsck`. Attributes kept until FORGET can be of any age.
 A snapshot belongs to one thread and lasts a lease at most, but a later call of that thread can still read it, since the end of a call is not visible.
 In 8 seconds of replacement, `setxattr` of a directory failed in 436 of 487 calls before and in none after.
+[Orphan directories](#attributes-of-removed-inodes) later replaced the snapshots.
 
 G11 remains. `__d_unalias` returns `ESTALE` if it cannot take `s_vfs_rename_mutex` at once, and `retry_estale` allows one retry. Retaining the lock of the
 name that failed is not enough, because the retry can reach a second moved directory. Not tried: a second node id for a moved directory, which needs no dentry move.
 A trace showed one avoidable case: the repeated move used a cached path whose ancestor had moved too. It now falls back to the current path.
 With nine threads that move six directories on three mounts, 6 of 69,955 calls failed before that and 2 of 68,991 after.
+
+## Attributes of removed inodes
+
+Three copies answered for a deleted inode: the attributes at OPENDIR, a retry's snapshot, and the last reply for a special file. Each could be older than an
+earlier answer (G23). The copy made by a local `rmdir` also lacked the time item, so its mtime went back. No copy can be right while another node may still change the inode.
+
+| Option | Result |
+|---|---|
+| Return `ESTALE` for every deleted inode | Not built. `fstat` of an open directory or FIFO would fail |
+| Send the final attributes to the nodes that have cached the inode | Not built. Needs a new message, and cannot support `fchmod` |
+| Pin every directory until FORGET | Not built. Nearly every `rmdir` of a shared directory would leave an orphan |
+| Pin open directories, a retry's directories and looked-up FIFOs, with the open count of regular files | Chosen, 142b754 |
+
+Wrong guess: that orphan directories would change `fsck`. It already accepted them, and the library needed two checks of the link count.
+One copy remains, for a directory that this mount's own removal has deleted. Nothing can change it, unless a fence discards the removal, so it is valid until the next fence.
+
+- RELEASEDIR is asynchronous, so the `rmdir` of `rm -r` can find the directory open, and an orphan item needs a lock. A client therefore requests the orphan items of its whole inode group
+  with its first orphan directory. That `rmdir` takes 4 ms at a simulated 2 ms round trip, and its next 100 take none. Regular files still lock one item. The counts and latencies that the twelve
+  existing cost tests print did not change.
+- The kernel keeps the inode of a FIFO that another node has unlinked until it needs the memory, and each orphan costs a request in every sweep. So a mount unpins unlinked FIFOs that have no descriptor.
+- A second `ESTALE` without a lookup became `ENOENT` even if it concerned another inode, which a call may have reached through a cached name. It must now be the same inode.
+  This came from reading: 1,500 rounds of that race in each mode did not fail.
+
+One thread replaced a name and raised its mtime for 12 s. Four threads on two mounts called `stat`, `chmod`, `open` and `fstat`. Debug builds, a load average near 200, one run of the default mode before and of both modes after:
+
+| Inode, replacing node | Older mtimes before | Failed calls before | Either, after |
+|---|---|---|---|
+| Directory, a third node | 49 | 0 | 0 |
+| Directory, one of the readers' nodes | 254 | 11 | 0 |
+| FIFO, a third node | 0 | 0 | 0 |
+| FIFO, one of the readers' nodes | 8 | 3 | 0 |
 
 ## Idle memory
 
