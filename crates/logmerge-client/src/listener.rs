@@ -11,11 +11,7 @@ use tokio::time::sleep;
 
 use crate::client::Shared;
 
-/// Completes when the kernel's size is raised. The output is whether that size now exceeds every real one and stays so
-/// until the client next locks the inode, so that it needs no announcements.
-pub type SizeRaise = futures::future::BoxFuture<'static, bool>;
-
-/// The client holds none of its mutexes during a call, except for `raise_size`.
+/// The client holds none of its mutexes during a call.
 #[async_trait]
 pub trait ClientListener: Send + Sync {
     /// Called before the locks on `inodes` are released or downgraded, for the inodes that have been passed to
@@ -23,12 +19,6 @@ pub trait ClientListener: Send + Sync {
     /// returns, operations on them still run, and what they write is committed before the release. Also called
     /// when the lease expires and after a fence; operations then wait for the session.
     async fn invalidate_inodes(&self, inodes: Vec<InodeNumber>);
-
-    /// Another client has extended an inode that has a [size watcher](crate::Operation::add_size_watcher). Called
-    /// under the client's mutex, so before any operation that reads a later size.
-    fn raise_size(self: Arc<Self>, _inode: InodeNumber, _size_bytes: u64) -> SizeRaise {
-        Box::pin(async { false })
-    }
 
     /// Called before any operation runs under the new client id. Every pending
     /// [`TransactionHandle`](crate::TransactionHandle) is already `Lost`.
@@ -47,7 +37,7 @@ pub trait ClientListener: Send + Sync {
 
 pub(crate) enum Invalidation {
     Pages(Vec<InodeNumber>),
-    Size(crate::sizes::PendingSizeRaise),
+    Size(crate::sizes::PendingSizeUpdate),
 }
 
 impl Shared {
@@ -58,7 +48,7 @@ impl Shared {
     async fn run_invalidation(&self, invalidation: Invalidation) {
         let inodes = match invalidation {
             Invalidation::Pages(inodes) => inodes,
-            Invalidation::Size(raise) => return self.finish_size_raise(raise).await,
+            Invalidation::Size(update) => return self.finish_size_update(update).await,
         };
         if let Some(listener) = self.get_listener() {
             listener.invalidate_inodes(inodes.clone()).await;

@@ -41,7 +41,7 @@ impl ClientMetrics {
             view_requests: register("client_view_requests", "Views requested apart from grants"),
             size_announcements: register(
                 "client_size_announcements",
-                "Extensions of a file that waited for its readers",
+                "Changes of a file's size that waited for its readers",
             ),
             lookups: register("client_lookups", "Item lookups that missed the item cache"),
             lookup_log_trees: register("client_lookup_log_trees", "Log trees read by item lookups"),

@@ -52,7 +52,7 @@ pub struct Operation<'a> {
     pub(crate) writes: Changes,
     /// A caller id, an inode and the key of its entry.
     pub(crate) offered_file: Option<(u32, InodeNumber, Key)>,
-    pub(crate) size_announcement: Option<crate::sizes::SizeAnnouncement>,
+    pub(crate) size_change: Option<crate::sizes::SizeChange>,
     pub(crate) is_writeback: bool,
     opened_inodes: SmallVec<[InodeNumber; 1]>,
     cached_inodes: SmallVec<[InodeNumber; 1]>,
@@ -236,7 +236,7 @@ impl<'a> Operation<'a> {
             misses: Misses::default(),
             writes: Changes::new(),
             offered_file: None,
-            size_announcement: None,
+            size_change: None,
             is_writeback: false,
             opened_inodes: SmallVec::new(),
             cached_inodes: SmallVec::new(),
@@ -434,8 +434,8 @@ impl<'a> Operation<'a> {
             (0..allocated_inode_count).for_each(|_| state.free_inodes.remove_first());
             state.prefetch_inode_group(0);
         }
-        if let Some(announcement) = self.size_announcement {
-            state.send_size_announcement(announcement);
+        if let Some(change) = self.size_change {
+            state.apply_size_change(change);
         }
         if writes.is_empty() {
             return;

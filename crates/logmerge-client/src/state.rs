@@ -81,6 +81,7 @@ pub(crate) struct State {
     pub last_commit_sequence: Sequence,
     pub open_inodes: OpenInodes,
     pub size_watches: BTreeMap<InodeNumber, SizeWatch>,
+    pub size_cache: Option<Box<dyn crate::SizeCache>>,
     /// The number of running invalidations of each inode that has any.
     pub invalidation_counts: BTreeMap<InodeNumber, u32>,
     /// See `Operation::retain_lock`.
@@ -141,6 +142,7 @@ impl State {
             last_commit_sequence: 0,
             open_inodes: OpenInodes::default(),
             size_watches: BTreeMap::new(),
+            size_cache: None,
             invalidation_counts: BTreeMap::new(),
             retention_counts: BTreeMap::new(),
             client_id: None,
@@ -185,6 +187,7 @@ impl State {
             last_commit_sequence: self.last_commit_sequence,
             open_inodes: std::mem::take(&mut self.open_inodes),
             size_watches: std::mem::take(&mut self.size_watches),
+            size_cache: self.size_cache.take(),
             invalidation_counts: std::mem::take(&mut self.invalidation_counts),
             retention_counts: std::mem::take(&mut self.retention_counts),
             ..Self::new(self.environment.clone(), self.metrics.clone(), self.signals.clone())

@@ -197,8 +197,11 @@ impl State {
                 self.finish_change_announcements(last_request_id)
             }
             ServerMessage::ProbeWriter(directory) => self.answer_writer_probe(directory),
-            ServerMessage::RaiseSize { announcement_id, inode, size_bytes } => {
-                self.start_size_raise(announcement_id, inode, size_bytes);
+            ServerMessage::UpdateSize { announcement_id, inode, size_bytes } => {
+                self.start_size_update(announcement_id, inode, size_bytes);
+            }
+            ServerMessage::UpdateSizeWithoutLock { announcement_id, inode } => {
+                self.queue_size_update(Some(announcement_id), inode, crate::SizeUpdateMode::WithoutLock);
             }
             ServerMessage::SizeAnnounced { request_id, is_watched } => {
                 if let Some(PendingRequest::SizeAnnouncement(announcement)) = self.remove_request(request_id)

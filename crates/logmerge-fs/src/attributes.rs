@@ -157,7 +157,7 @@ impl FileSystem {
             let (old_bytes, old_owner) = (inode.value.size_bytes, (inode.value.uid, inode.value.gid));
             let output = modify(operation, &mut inode)?;
             inode.store(operation)?;
-            let announcement = operation.announce_size(number, old_bytes, inode.value.size_bytes);
+            let announcement = operation.announce_size(number, Some(old_bytes), inode.value.size_bytes);
             let is_truncating = inode.has_flag(InodeValue::TRUNCATION_PENDING);
             let is_regular_file = inode.file_type == FileType::Regular;
             let announces_owner = old_owner != (inode.value.uid, inode.value.gid)

@@ -64,8 +64,8 @@ pub trait Kernel: Send + Sync {
     /// Writes back and drops the pages of `bytes` that were read before the call.
     async fn invalidate_range(self: Arc<Self>, inode: InodeNumber, bytes: std::ops::Range<u64>);
 
-    /// Another client has extended a file that is [watched](crate::File::watch_size). Called under the client's mutex.
-    fn raise_size(self: Arc<Self>, inode: InodeNumber, size_bytes: u64) -> crate::SizeRaise;
+    /// Returns when the release of `inode` may be waiting for a running call that changes its size.
+    async fn detect_blocked_release(self: Arc<Self>, inode: InodeNumber);
 
     /// Returns when [`File::unlock_all`](crate::File::unlock_all) has started for each file that was closed before
     /// the call. `has_closed_descriptor` is whether a file in question has had a call of
@@ -287,16 +287,6 @@ impl ClientListener for Shared {
         if let Some(kernel) = self.get_kernel() {
             kernel.invalidate_pages(inodes).await;
         }
-    }
-
-    fn raise_size(self: Arc<Self>, inode: InodeNumber, size_bytes: u64) -> crate::SizeRaise {
-        let raise = self.get_kernel().map(|kernel| kernel.raise_size(inode, size_bytes));
-        Box::pin(async move {
-            // The last reference must not be dropped under the client's mutex.
-            drop(self);
-            let Some(raise) = raise else { return false };
-            raise.await
-        })
     }
 
     async fn finish_closes(&self, inodes: Vec<InodeNumber>) {

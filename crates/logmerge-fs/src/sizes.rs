@@ -7,7 +7,7 @@ use logmerge_format::InodeNumber;
 use tokio::sync::oneshot;
 
 use crate::inode::Inode;
-use crate::{File, FileSystem, Result};
+use crate::{File, FileSystem, Result, SizeCache};
 
 /// 10 ms at the default lease.
 const RETRY_DELAYS_PER_LEASE: u32 = 1000;
@@ -18,12 +18,12 @@ impl File {
         self.inspect_inode(|_, inode| Ok(inode.value.size_bytes)).await
     }
 
-    /// Returns the size. Until the handle is closed, an operation of another client that extends the file waits for
-    /// [`Kernel::raise_size`](crate::Kernel::raise_size) on this one.
+    /// Returns the size. Until the handle is closed, an operation of another client that resizes the file waits for
+    /// [`SizeCache::update_size`] on this one.
     pub async fn watch_size(&self) -> Result<u64> {
         self.inspect_inode(|operation, inode| {
             if !self.description.is_size_watcher.swap(true, Ordering::Relaxed) {
-                operation.add_size_watcher(inode.number);
+                operation.add_size_watcher(inode.number, inode.value.size_bytes);
             }
             Ok(inode.value.size_bytes)
         })
@@ -32,6 +32,23 @@ impl File {
 }
 
 impl FileSystem {
+    /// Registers the cache that [`File::watch_size`] keeps current.
+    pub fn set_size_cache(&self, cache: Box<dyn SizeCache>) {
+        self.shared.client.set_size_cache(cache);
+    }
+
+    /// Returns whether the announcement was answered. A watcher may request the lock first.
+    async fn wait_for_announcement(&self, number: InodeNumber, mut reply: oneshot::Receiver<()>) -> bool {
+        if let Some(kernel) = self.shared.get_kernel() {
+            tokio::select! {
+                biased;
+                result = &mut reply => return result.is_ok(),
+                () = kernel.detect_blocked_release(number) => self.shared.client.report_blocked_release(number),
+            }
+        }
+        reply.await.is_ok()
+    }
+
     /// Waits for the `reply` to an announcement, which is repeated if its stream ends.
     pub(crate) async fn wait_for_watchers(
         &self,
@@ -40,9 +57,9 @@ impl FileSystem {
     ) -> Result<()> {
         let announce = |operation: &mut Operation<'_>| {
             let inode = Inode::find(operation, number, LockMode::Exclusive)?;
-            Ok(inode.and_then(|inode| operation.announce_size(number, 0, inode.value.size_bytes)))
+            Ok(inode.and_then(|inode| operation.announce_size(number, None, inode.value.size_bytes)))
         };
-        while reply.await.is_err() {
+        while !self.wait_for_announcement(number, reply).await {
             tokio::time::sleep(self.environment().settings.lease / RETRY_DELAYS_PER_LEASE).await;
             let Some(next_reply) = self.run(announce).await? else { break };
             reply = next_reply;

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use logmerge_fs::{InodeNumber, InodeSet, Kernel, SizeRaise};
+use logmerge_fs::{InodeNumber, InodeSet, Kernel};
 
 use crate::dispatch::MountState;
 
@@ -23,13 +23,8 @@ impl Kernel for MountState {
         }
     }
 
-    fn raise_size(self: Arc<Self>, inode: InodeNumber, size_bytes: u64) -> SizeRaise {
-        let raise = self.sizes.apply_announcement(inode, size_bytes);
-        Box::pin(async move {
-            // The last reference must not be dropped under the client's mutex.
-            drop(self);
-            raise.await
-        })
+    async fn detect_blocked_release(self: Arc<Self>, inode: InodeNumber) {
+        self.wait_until_release_is_blocked(inode).await
     }
 
     async fn invalidate_range(self: Arc<Self>, inode: InodeNumber, bytes: Range<u64>) {

@@ -131,6 +131,7 @@ pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountO
         .map_err(|error| io::Error::new(error.kind(), format!("start watchdog failed: {error}")))?;
     state.page_cache.set_notifier(session.notifier());
     file_system.set_kernel(Arc::<MountState>::downgrade(&state));
+    file_system.set_size_cache(Box::new(kernel_size::KernelSizeCache::new(&state)));
     let device = session.as_fd().try_clone_to_owned()?;
     let metadata_cache_task = AbortOnDropHandle::new(tokio::spawn(state.metadata_cache.clone().connect(
         file_system.clone(),

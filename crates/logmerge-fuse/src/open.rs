@@ -8,7 +8,7 @@ use fuser::{FileHandle, FopenFlags, OpenAccMode, OpenFlags};
 use logmerge_fs::{AttributeChanges, Attributes, CreateOptions, Error, File, InodeNumber, Result};
 
 use crate::dispatch::Context;
-use crate::kernel_size::{IDLE_PERIODS_PER_LEASE, SizeHandle, UNBOUNDED_BYTES};
+use crate::kernel_size::{IDLE_PERIODS_PER_LEASE, SizeHandle};
 use crate::page_cache::MappableHandle;
 use crate::process::{ThreadStatus, wait_until_exiting};
 
@@ -128,7 +128,7 @@ impl Context {
     }
 
     /// The kernel takes the file position after an append from its size, which no announcement updates for a write-only
-    /// file, and none lowers. Called when a file lock has been acquired, after which cooperating nodes leave the size alone.
+    /// file. Called when a file lock has been acquired, after which cooperating nodes leave the size alone.
     pub async fn prepare_appends(&self, handle: FileHandle) -> Result<()> {
         match self.state.files.inspect(handle, |open_file| open_file.is_appending)? {
             true => Box::pin(self.restore_size(&self.get_file(handle)?)).await,
@@ -153,7 +153,7 @@ impl Context {
         }
         for inode in logmerge_runtime::HashSet::from_iter(inodes) {
             self.state.page_cache.clone().invalidate_inode(inode).await;
-            self.state.sizes.apply_announcement(inode, UNBOUNDED_BYTES).await;
+            self.state.sizes.make_size_unbounded(inode).await;
         }
     }
 

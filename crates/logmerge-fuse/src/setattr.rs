@@ -7,6 +7,7 @@ use fuser::FileHandle;
 use logmerge_fs::{AttributeChanges, Attributes, InodeNumber, Result};
 
 use crate::dispatch::Context;
+use crate::kernel_size::Resize;
 use crate::metadata_cache::EncodedReply;
 
 impl Context {
@@ -42,7 +43,7 @@ impl Context {
         };
         let set_attributes = async {
             if is_truncation {
-                return self.state.sizes.run_resize(inode, set_attributes).await;
+                return self.state.sizes.run_resize(inode, Resize::Truncation, set_attributes).await;
             }
             set_attributes.await
         };

@@ -63,7 +63,7 @@ impl Context {
                 .get(&inode)
                 .is_some_and(|open| open.fill_end_offset > 0 || open.announcement_count > 0)
         };
-        sizes.lock_table().record_request(thread_id, inode);
+        sizes.lock_table().record_request(thread_id);
         if (is_truncation || sizes.lock_table().get_bounds(inode).max_bytes > attributes.size_bytes)
             && sizes.has_had_reader(inode)
             && let Some(file) = self.find_usable_file(inode)

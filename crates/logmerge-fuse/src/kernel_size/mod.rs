@@ -1,18 +1,17 @@
 //! Coherence of the kernel's copy of a file's size (P6).
 //!
-//! Page faults, `splice` and `copy_file_range` stop at that size without a request. `lseek(SEEK_END)` and cached reads
-//! use it after a reply that the kernel may have discarded.
+//! Page faults, `splice`, `copy_file_range`, appends and `FIONREAD` use that size without a request. `lseek(SEEK_END)` and
+//! cached reads use it after a reply that the kernel may have discarded.
 //!
 //! 1. While a file is open for reading, the size is never too small. A writer on another node waits until this one has
 //!    **raised** it, which the kernel cannot refuse.
-//! 2. It may be too large. Only an attribute reply lowers it, so a request whose result depends on it first waits for a
-//!    **refresh**, in which a thread of this process repeats `statx` until the size is right.
-//! 3. An idle reader raises the size to [`UNBOUNDED_BYTES`], after which writers do not wait for it. By 2, its next
-//!    access restores the size. This does not apply to a file that is open for writing: the kernel takes an append's file
-//!    position from its size without a request. When the lease expires, the watchdog does the same for every reader.
+//! 2. Only an attribute reply lowers it, in a **refresh**: a thread of this process repeats `statx` until the size is right.
+//!    A truncation on another node waits for that (see `announcements`), and so does a request whose result depends on it.
+//! 3. When the lease expires, the watchdog raises it to at least [`UNBOUNDED_BYTES`]. By 2, the next access restores it.
 //!
 //! See `journal/kernel-file-size.md`.
 
+mod announcements;
 mod appends;
 mod assignment;
 mod padding;
@@ -25,31 +24,32 @@ mod unapplied_replies;
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use fuser::{OpenAccMode, OpenFlags};
-use logmerge_fs::{Attributes, Error, FileType, InodeNumber, Result, SizeRaise};
+use logmerge_fs::{Attributes, Error, FileType, InodeNumber, Result};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
+use tokio::task::JoinHandle;
 
+pub use self::announcements::KernelSizeCache;
 use self::retention::CallerRetentions;
+pub use self::table::Resize;
 use self::table::{OpenInode, ReplyEffect, SizeTable};
 use crate::dispatch::Context;
 use crate::notifications::{raise_size, run_until_blocked};
 use crate::watchdog::Watchdog;
 
-/// Stands for any size. Its low 32 bits are 0, and `FIONREAD` returns only those.
-pub const UNBOUNDED_BYTES: u64 = (1 << 63) - (1 << 33);
-/// A reader is idle after this many announcements and 1/40 of the lease without a request. The time lets a thread that
-/// has found cached attributes or pages valid read the size.
-const IDLE_ANNOUNCEMENT_COUNT: u32 = 16;
+/// This size and every larger one stand for any size. Its low 32 bits are 0, and `FIONREAD` returns only those.
+pub const UNBOUNDED_BYTES: u64 = (1 << 63) - (1 << 48);
+/// The time in which a thread that has found cached attributes or pages valid reads the size: 250 ms by default.
 pub const IDLE_PERIODS_PER_LEASE: u32 = 40;
 /// How long a write waits for a refresh, and a raise for a reader of the last page: 50 ms by default.
 const SHORT_WAITS_PER_LEASE: u32 = 200;
 
 pub struct KernelSizes {
     table: Mutex<SizeTable>,
-    /// Notified at the end of each raise and refresh.
+    /// Notified at the end of each raise, refresh and [`Resize`].
     size_updated: Notify,
     refresh_count: AtomicU32,
     has_unsent_replies: AtomicBool,
@@ -106,7 +106,8 @@ impl KernelSizes {
         let mut table = self.table.lock();
         let phase = self.watchdog.get_phase();
         if std::mem::replace(&mut table.expiry_phase, phase) != phase {
-            table.open_inodes.values_mut().for_each(|open_inode| open_inode.bounds.add_size(UNBOUNDED_BYTES));
+            let max_bytes = UNBOUNDED_BYTES + u64::from(u32::MAX);
+            table.open_inodes.values_mut().for_each(|open_inode| open_inode.bounds.add_size(max_bytes));
         }
         table
     }
@@ -166,7 +167,7 @@ impl KernelSizes {
             return false;
         }
         let mut table = self.lock_table();
-        table.record_request(thread_id, attributes.inode);
+        table.record_request(thread_id);
         let bounds = table.get_bounds(attributes.inode);
         bounds.add_size(attributes.size_bytes);
         bounds.has_new_mtime |=
@@ -218,7 +219,7 @@ impl KernelSizes {
     /// Called at the start of a READ or WRITE that fills pages up to `end_offset`.
     pub fn record_fill(&self, thread_id: u32, inode: InodeNumber, end_offset: u64) {
         let mut table = self.lock_table();
-        table.record_request(thread_id, inode);
+        table.record_request(thread_id);
         let fill_end_offset = &mut table.get_open_inode(inode).fill_end_offset;
         *fill_end_offset =
             end_offset.next_multiple_of(rustix::param::page_size() as u64).max(*fill_end_offset);
@@ -229,26 +230,18 @@ impl KernelSizes {
         self.lock_table().open_inodes.get(&inode).is_some_and(|open| offset < open.fill_end_offset)
     }
 
-    /// Starts the raise that another node's extension of the file waits for.
-    pub fn apply_announcement(self: &Arc<Self>, inode: InodeNumber, size_bytes: u64) -> SizeRaise {
-        let mut table = self.lock_table();
-        let is_idle = table.open_inodes.get_mut(&inode).is_some_and(|open_inode| {
-            open_inode.announcement_count += 1;
-            open_inode.idle_announcement_count = open_inode.idle_announcement_count.saturating_add(1);
-            if open_inode.idle_announcement_count == 1 {
-                open_inode.idle_start_time = Some(Instant::now());
-            }
-            // An append at the unbounded size would have to be repeated.
-            open_inode.writable_handle_count == 0
-                && open_inode.idle_announcement_count >= IDLE_ANNOUNCEMENT_COUNT
-                && open_inode
-                    .idle_start_time
-                    .is_some_and(|time| time.elapsed() >= self.lease / IDLE_PERIODS_PER_LEASE)
-        });
-        let size_bytes =
-            if is_idle { size_bytes.max(UNBOUNDED_BYTES + u64::from(size_bytes as u32)) } else { size_bytes };
-        let raise = self.start_raise(&mut table, inode, size_bytes);
-        Box::pin(async move { raise.await.is_ok() && is_idle })
+    /// Makes every later access to the pages of `inode` send a request.
+    pub async fn make_size_unbounded(self: &Arc<Self>, inode: InodeNumber) {
+        let raise = self.start_unbounded_raise(&mut self.lock_table(), inode);
+        let _ = raise.await;
+    }
+
+    /// The new size has the low 32 bits of the true one.
+    fn start_unbounded_raise(self: &Arc<Self>, table: &mut SizeTable, inode: InodeNumber) -> JoinHandle<()> {
+        let true_bytes = table.get_true_size(inode).unwrap_or(0);
+        let min_bytes = table.get_bounds(inode).max_bytes.max(UNBOUNDED_BYTES);
+        let size_bytes = min_bytes + u64::from(true_bytes.wrapping_sub(min_bytes) as u32);
+        self.start_raise(table, inode, size_bytes.min(i64::MAX as u64))
     }
 
     /// Makes the kernel's size at least `size_bytes`.
@@ -269,14 +262,19 @@ impl KernelSizes {
         table: &mut SizeTable,
         inode: InodeNumber,
         size_bytes: u64,
-    ) -> tokio::task::JoinHandle<()> {
-        let size_bytes = self.caller_retentions.limit_size(inode, size_bytes);
+    ) -> JoinHandle<()> {
+        // `size_bytes` may have been read before a truncation.
+        let limit_bytes = table.get_true_size(inode).filter(|_| size_bytes < UNBOUNDED_BYTES);
+        let size_bytes = size_bytes.min(limit_bytes.unwrap_or(u64::MAX));
         let handle = self.add_handle(table, inode);
         let open_inode = table.get_open_inode(inode);
         open_inode.running_raise_count += 1;
         open_inode.bounds.raise_size(size_bytes);
         tokio::spawn(async move {
             let SizeHandle { sizes, .. } = &handle;
+            if size_bytes >= UNBOUNDED_BYTES {
+                sizes.wait_for_replies(|reply| reply.inode == inode).await;
+            }
             if size_bytes > 0 {
                 sizes.wait_for_unapplied_replies(inode).await;
                 let watchdog = sizes.watchdog.clone();

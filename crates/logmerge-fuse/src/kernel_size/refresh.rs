@@ -13,7 +13,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use super::retention::Retention;
-use super::table::ReplyEffect;
+use super::table::{ReplyEffect, Resize};
 use super::{KernelSizes, SHORT_WAITS_PER_LEASE, SizeHandle, UNBOUNDED_BYTES};
 use crate::dispatch::Context;
 use crate::notifications::POLL_INTERVAL;
@@ -35,7 +35,8 @@ struct ResizeGuard(SizeHandle);
 
 impl Drop for ResizeGuard {
     fn drop(&mut self) {
-        self.0.sizes.lock_table().get_open_inode(self.0.inode).resize_count -= 1;
+        self.0.sizes.lock_table().get_open_inode(self.0.inode).running_resize = None;
+        self.0.sizes.size_updated.notify_waiters();
     }
 }
 
@@ -58,13 +59,19 @@ impl KernelSizes {
     }
 
     /// Runs a truncation or an allocation. It may wait for a dead node, and no refresh can succeed before its reply.
-    pub async fn run_resize<F: Future>(self: &Arc<Self>, inode: InodeNumber, resize: F) -> F::Output {
+    pub async fn run_resize<F: Future>(
+        self: &Arc<Self>,
+        inode: InodeNumber,
+        kind: Resize,
+        resize: F,
+    ) -> F::Output {
         let _guard = {
             let mut table = self.lock_table();
             let handle = self.add_handle(&mut table, inode);
-            table.get_open_inode(inode).resize_count += 1;
+            table.get_open_inode(inode).running_resize = Some(kind);
             ResizeGuard(handle)
         };
+        self.size_updated.notify_waiters();
         resize.await
     }
 
@@ -81,6 +88,9 @@ impl Context {
     /// Called before a LOOKUP or GETATTR reply. If that would change the size of a file that is open for reading, this
     /// process changes it first, since it cannot wait for another thread (see `retention`).
     pub async fn prepare_attribute_reply(&self, attributes: &Attributes) {
+        if self.state.sizes.has_needed_lowering(attributes.inode) {
+            self.state.metadata_cache.confirm_reply(self.thread_id());
+        }
         if !self.state.sizes.record_reply(self.thread_id(), attributes) {
             return;
         }
@@ -103,12 +113,27 @@ impl Context {
     ) -> Result<()> {
         let state = &self.state;
         loop {
-            let error =
-                state.watchdog.get_reply_error(self.synchronize_size(file, attributes.size_bytes).await?);
+            let phase = self.synchronize_size(file, attributes.size_bytes).await?;
+            if !self.try_record_size_read(file.inode()) {
+                self.lower_size(file, 0).await?;
+                continue;
+            }
+            let error = state.watchdog.get_reply_error(phase);
             if state.metadata_cache.try_send_attributes(self.thread_id(), request_id, attributes, error) {
                 return Ok(());
             }
         }
+    }
+
+    /// Returns `false` if an announcement has made the size unbounded.
+    fn try_record_size_read(&self, inode: InodeNumber) -> bool {
+        let mut table = self.state.sizes.lock_table();
+        let open_inode = table.get_open_inode(inode);
+        let is_bounded = open_inode.bounds.max_bytes < UNBOUNDED_BYTES || !open_inode.may_be_too_large();
+        if is_bounded {
+            self.state.sizes.add_unapplied_reply(&mut table, self, inode, ReplyEffect::SizeRead);
+        }
+        is_bounded
     }
 
     /// Gives the kernel a size that `file` has had since `size_bytes` was read. Returns the watchdog's phase at that time.
@@ -163,8 +188,13 @@ impl Context {
         let mut deadline = Instant::now() + sizes.lease / 4;
         let (mut attempt_count, mut size_bytes) = (0, file.get_size().await?);
         while sizes.get_max_bytes(inode) > size_bytes {
-            if attempt_count > 0 && sizes.lock_table().get_open_inode(inode).resize_count > 0 {
-                tokio::time::sleep(POLL_INTERVAL).await;
+            if sizes.lock_table().get_open_inode(inode).running_resize.is_some() && attempt_count > 0 {
+                // The first attempt may find the kernel's size right, and the file may grow to that size.
+                let may_succeed = |table: &mut super::SizeTable| {
+                    let open = table.get_open_inode(inode);
+                    open.running_resize.is_none() || open.true_bytes >= Some(open.bounds.max_bytes)
+                };
+                sizes.wait_until(may_succeed).await;
                 deadline = Instant::now() + sizes.lease / 4;
             }
             if attempt_count >= MIN_ATTEMPT_COUNT && Instant::now() >= deadline {
@@ -185,7 +215,9 @@ impl Context {
                 open_inode.running_raise_count == 0
             };
             sizes.wait_until(start_attempt).await;
-            sizes.wait_for_replies(|reply| reply.inode == inode).await;
+            sizes
+                .wait_for_replies(|reply| reply.inode == inode && reply.effect != ReplyEffect::SizeRead)
+                .await;
             let kernel_bytes = self.read_updated_size(inode, &lock).await.or_else(|error| {
                 tracing::warn!(%inode, %error, "size refresh failed");
                 if sizes.may_be_unbounded(inode) {
@@ -197,8 +229,9 @@ impl Context {
             })?;
             size_bytes = file.get_size().await?;
             let mut table = sizes.lock_table();
-            let bounds = table.get_bounds(inode);
-            bounds.max_bytes = bounds.recent_max_bytes.max(kernel_bytes);
+            let open_inode = table.get_open_inode(inode);
+            open_inode.bounds.max_bytes = open_inode.bounds.recent_max_bytes.max(kernel_bytes);
+            open_inode.needs_lowering &= open_inode.may_be_too_large();
         }
         Ok(())
     }

@@ -18,7 +18,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{KernelSizes, UNBOUNDED_BYTES};
+use super::KernelSizes;
 use crate::dispatch::{Context, MountState};
 use crate::notifications::POLL_INTERVAL;
 use crate::process::{ProgressProbe, identify_sleep};
@@ -40,8 +40,6 @@ struct CallerRetention {
     /// The last request of the system call.
     request_id: RequestId,
     is_answered: bool,
-    /// The size of the file after the caller's last request.
-    size_bytes: Option<u64>,
     _lock: RetainedLock,
     probe_task: AbortOnDropHandle<()>,
 }
@@ -65,16 +63,8 @@ impl CallerRetentions {
         }
     }
 
-    /// Limits a raise to the current size of a retained file. While the caller is in its system call, the kernel may not let
-    /// a refresh undo a raise to an earlier, larger size.
-    pub fn limit_size(&self, inode: InodeNumber, size_bytes: u64) -> u64 {
-        let by_caller = self.by_caller.lock();
-        let sizes =
-            by_caller.range((inode, 0)..=(inode, u32::MAX)).filter_map(|(_, retention)| retention.size_bytes);
-        sizes
-            .max()
-            .filter(|_| size_bytes < UNBOUNDED_BYTES)
-            .map_or(size_bytes, |current| current.min(size_bytes))
+    pub fn contains_inode(&self, inode: InodeNumber) -> bool {
+        self.by_caller.lock().range((inode, 0)..=(inode, u32::MAX)).next().is_some()
     }
 
     fn get_answered_request(&self, caller: Caller) -> Option<RequestId> {
@@ -159,10 +149,7 @@ impl Context {
     pub(super) async fn retain_lock_for_caller(&self, file: &File) -> Result<()> {
         let (sizes, inode) = (&self.state.sizes, file.inode());
         self.add_caller_retention(inode, file.retain_lock().await?);
-        let size_bytes = Some(file.get_size().await?);
-        sizes
-            .caller_retentions
-            .update_entry((inode, self.thread_id()), |retention| retention.size_bytes = size_bytes);
+        // While the caller is in its system call, the kernel may not let a refresh undo a raise to an earlier, larger size.
         sizes
             .wait_until(|table| {
                 table.open_inodes.get(&inode).is_none_or(|open| open.running_raise_count == 0)
@@ -182,8 +169,7 @@ impl Context {
                 retention.probe_task.abort_handle().id() == tokio::task::id()
             });
         }));
-        let retention =
-            CallerRetention { request_id, is_answered: false, size_bytes: None, _lock, probe_task };
+        let retention = CallerRetention { request_id, is_answered: false, _lock, probe_task };
         let _previous = by_caller.insert((inode, thread_id), retention);
         retentions.has_entries.store(true, Ordering::Relaxed);
         drop(by_caller);
@@ -213,7 +199,6 @@ impl Context {
         sizes.caller_retentions.remove_if(inode, |thread_id, _| thread_id != self.thread_id());
         sizes.caller_retentions.update_entry((inode, self.thread_id()), |retention| {
             (retention.request_id, retention.is_answered) = (self.request_id, false);
-            retention.size_bytes = retention.size_bytes.map(|size_bytes| size_bytes.max(end_offset));
         });
         sizes.record_fill(self.thread_id(), inode, end_offset);
         // The kernel divides a write at page boundaries, and reads no page past its size.

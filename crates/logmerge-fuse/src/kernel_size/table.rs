@@ -74,17 +74,34 @@ pub struct OpenInode {
     pub slot_index: Option<usize>,
     pub running_raise_count: u32,
     pub announcement_count: u64,
-    /// The announcements since the last request that used the size or filled a page, and the time of the first.
-    pub idle_announcement_count: u32,
-    pub idle_start_time: Option<Instant>,
+    /// The last size that the client has read, written or been sent, while the file is open for reading.
+    pub true_bytes: Option<u64>,
+    /// Whether the kernel's size may have been too large ever since an announcement.
+    pub needs_lowering: bool,
+    /// When `needs_lowering` was first set. Later attribute replies have no TTL.
+    pub first_lowering_time: Option<Instant>,
     pub is_refreshing: bool,
     pub has_queued_setattr: bool,
-    /// Running requests during which the kernel accepts no smaller size.
-    pub resize_count: u32,
+    pub running_resize: Option<Resize>,
     /// The thread of the last WRITE, until that succeeds or a truncation follows.
     pub unfinished_writer_id: Option<u32>,
     /// The end of the last page that a READ or WRITE has filled.
     pub fill_end_offset: u64,
+}
+
+impl OpenInode {
+    /// Whether the kernel's size may exceed `true_bytes`.
+    pub fn may_be_too_large(&self) -> bool {
+        self.true_bytes.is_some_and(|true_bytes| true_bytes < self.bounds.max_bytes)
+    }
+}
+
+/// A request during which the kernel locks the inode and accepts no smaller size.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Resize {
+    /// Its reply sets the size.
+    Truncation,
+    Allocation,
 }
 
 /// The size of `inode` must not change until the caller has processed this reply.
@@ -106,6 +123,8 @@ pub enum ReplyEffect {
     Padding,
     /// Only raises the size, so only a refresh waits for it.
     Extension,
+    /// Is followed by a read of the size, so only an unbounded raise waits for it.
+    SizeRead,
 }
 
 impl UnappliedReply {
@@ -174,11 +193,12 @@ impl SizeTable {
         self.unapplied_replies.insert(thread_id, reply);
     }
 
-    /// Records a request that uses the size of `inode`.
-    pub fn record_request(&mut self, thread_id: u32, inode: InodeNumber) {
+    pub fn get_true_size(&self, inode: InodeNumber) -> Option<u64> {
+        self.open_inodes.get(&inode)?.true_bytes
+    }
+
+    /// A thread that sends a request has applied its previous reply.
+    pub fn record_request(&mut self, thread_id: u32) {
         self.unapplied_replies.remove(&thread_id);
-        if let Some(open_inode) = self.open_inodes.get_mut(&inode) {
-            open_inode.idle_announcement_count = 0;
-        }
     }
 }

@@ -53,7 +53,10 @@ impl KernelSizes {
 
     /// Waits for the replies that assign a size or pad a page.
     pub async fn wait_for_unapplied_replies(&self, inode: InodeNumber) {
-        self.wait_for_replies(|reply| reply.inode == inode && reply.effect != ReplyEffect::Extension).await;
+        self.wait_for_replies(|reply| {
+            reply.inode == inode && !matches!(reply.effect, ReplyEffect::Extension | ReplyEffect::SizeRead)
+        })
+        .await;
     }
 
     pub(super) async fn wait_for_replies(&self, predicate: impl Fn(&UnappliedReply) -> bool) {

@@ -28,6 +28,8 @@ pub struct Slot {
     pub has_modifiable_pages: AtomicBool,
     /// The handles that are open for reading.
     pub reader_count: AtomicU32,
+    /// The low 32 bits of the last known size, which are all that `FIONREAD` uses.
+    pub low_size_bits: AtomicU32,
 }
 
 impl Slot {

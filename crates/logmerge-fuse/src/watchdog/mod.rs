@@ -135,6 +135,10 @@ impl Watchdog {
         self.free_slots.lock().push(index);
     }
 
+    pub fn set_size(&self, index: usize, size_bytes: u64) {
+        self.memory.slots[index].low_size_bits.store(size_bytes as u32, Release);
+    }
+
     pub fn add_reader(&self, index: usize) {
         self.memory.slots[index].reader_count.fetch_add(1, SeqCst);
     }

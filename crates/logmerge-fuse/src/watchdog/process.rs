@@ -154,8 +154,8 @@ fn start_page_invalidation(state: &SharedState, predicate: impl Fn(&Slot) -> boo
 }
 
 fn raise_sizes(state: &SharedState) {
-    for (inode, _) in state.list_used_slots().filter(|(_, slot)| slot.has_reader()) {
-        raise_size(DEVICE, inode, UNBOUNDED_BYTES);
+    for (inode, slot) in state.list_used_slots().filter(|(_, slot)| slot.has_reader()) {
+        raise_size(DEVICE, inode, UNBOUNDED_BYTES + u64::from(slot.low_size_bits.load(SeqCst)));
     }
 }
 

@@ -366,7 +366,7 @@ pub enum ClientMessage {
         directory: InodeNumber,
         is_writing: bool,
     },
-    /// Subscribes to `RaiseSize` for an open inode. Precedes the release of its lock.
+    /// Subscribes to `UpdateSize` for an open inode. Precedes the release of its lock.
     WatchSize(InodeNumber),
     UnwatchSize(InodeNumber),
     /// Sent under the exclusive lock. Answered by `SizeAnnounced` when every watcher has answered or is fenced.
@@ -375,8 +375,10 @@ pub enum ClientMessage {
         inode: InodeNumber,
         size_bytes: u64,
     },
-    /// Answers `RaiseSize`.
-    SizeRaised {
+    /// The client may be unable to release the inode's lock until its `AnnounceSize` requests are answered.
+    ReleaseBlocked(InodeNumber),
+    /// Answers `UpdateSize` or `UpdateSizeWithoutLock`.
+    SizeUpdated {
         announcement_id: u64,
     },
     /// The client has renamed a directory, or changed an owner or group. `request_id` rises, also from one stream to the next.
@@ -467,11 +469,16 @@ pub enum ServerMessage {
     DirectoryWalked(InodeNumber),
     /// Asks this client to delete the orphans that nobody has open.
     SweepOrphans,
-    /// Another client has extended a watched inode. Precedes every later grant of its lock.
-    RaiseSize {
+    /// Another client has resized a watched inode. Precedes every later grant of its lock.
+    UpdateSize {
         announcement_id: u64,
         inode: InodeNumber,
         size_bytes: u64,
+    },
+    /// Repeats an unanswered `UpdateSize` after `ReleaseBlocked`.
+    UpdateSizeWithoutLock {
+        announcement_id: u64,
+        inode: InodeNumber,
     },
     SizeAnnounced {
         request_id: RequestId,

@@ -1,4 +1,4 @@
-//! Forwards the size of an extended file to the clients that watch it. See `journal/kernel-file-size.md`.
+//! Forwards each new size of a file to the clients that watch it. See `journal/kernel-file-size.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,11 +14,16 @@ struct Announcement {
     size_bytes: u64,
     /// The watchers that have not answered.
     awaited_ids: BTreeSet<ClientId>,
+    is_release_blocked: bool,
 }
 
 impl Announcement {
     fn build_message(&self, announcement_id: u64) -> ServerMessage {
-        ServerMessage::RaiseSize { announcement_id, inode: self.inode, size_bytes: self.size_bytes }
+        ServerMessage::UpdateSize { announcement_id, inode: self.inode, size_bytes: self.size_bytes }
+    }
+
+    fn build_repetition(&self, announcement_id: u64) -> ServerMessage {
+        ServerMessage::UpdateSizeWithoutLock { announcement_id, inode: self.inode }
     }
 }
 
@@ -38,17 +43,34 @@ impl SizeWatchTable {
         inode: InodeNumber,
         size_bytes: u64,
     ) {
+        // An earlier announcement may be resent after this one is answered.
+        for earlier in self.announcements.values_mut().filter(|earlier| earlier.inode == inode) {
+            earlier.size_bytes = size_bytes;
+        }
         self.last_announcement_id += 1;
         let id = self.last_announcement_id;
         let awaited_ids =
             self.watchers.iter_other_opens(writer_id, inode..=inode).map(|watch| watch.1).collect();
-        let announcement = Announcement { writer_id, request_id, inode, size_bytes, awaited_ids };
+        let announcement =
+            Announcement { writer_id, request_id, inode, size_bytes, awaited_ids, is_release_blocked: false };
         let watcher_ids = announcement.awaited_ids.iter();
         self.messages.extend(watcher_ids.map(|watcher_id| (*watcher_id, announcement.build_message(id))));
         self.answer_or_insert(id, announcement);
     }
 
-    pub fn confirm_raise(&mut self, watcher_id: ClientId, announcement_id: u64) {
+    pub fn record_blocked_release(&mut self, writer_id: ClientId, inode: InodeNumber) {
+        for (id, announcement) in &mut self.announcements {
+            if (announcement.writer_id, announcement.inode) == (writer_id, inode)
+                && !std::mem::replace(&mut announcement.is_release_blocked, true)
+            {
+                let watcher_ids = announcement.awaited_ids.iter();
+                self.messages
+                    .extend(watcher_ids.map(|watcher_id| (*watcher_id, announcement.build_repetition(*id))));
+            }
+        }
+    }
+
+    pub fn confirm_update(&mut self, watcher_id: ClientId, announcement_id: u64) {
         if let Some(mut announcement) = self.announcements.remove(&announcement_id) {
             announcement.awaited_ids.remove(&watcher_id);
             self.answer_or_insert(announcement_id, announcement);
@@ -85,6 +107,9 @@ impl SizeWatchTable {
         for (id, mut announcement) in std::mem::take(&mut self.announcements) {
             if announcement.awaited_ids.contains(&client_id) && watched_inodes.contains(&announcement.inode) {
                 self.messages.push((client_id, announcement.build_message(id)));
+                if announcement.is_release_blocked {
+                    self.messages.push((client_id, announcement.build_repetition(id)));
+                }
             } else {
                 announcement.awaited_ids.remove(&client_id);
             }
@@ -117,13 +142,16 @@ mod tests {
             table.replace_client(client_id, &[inode]);
         }
         table.announce_size(writer_id, 9, inode, 100);
-        let raise = ServerMessage::RaiseSize { announcement_id: 1, inode, size_bytes: 100 };
-        assert_eq!(table.take_messages(), [(reconnecting_id, raise.clone()), (fenced_id, raise.clone())]);
+        let update = ServerMessage::UpdateSize { announcement_id: 1, inode, size_bytes: 100 };
+        assert_eq!(table.take_messages(), [(reconnecting_id, update.clone()), (fenced_id, update.clone())]);
         table.replace_client(fenced_id, &[]);
+        table.record_blocked_release(writer_id, inode);
+        let repetition = ServerMessage::UpdateSizeWithoutLock { announcement_id: 1, inode };
+        assert_eq!(table.take_messages(), [(reconnecting_id, repetition.clone())]);
         table.replace_client(reconnecting_id, &[inode]);
-        assert_eq!(table.take_messages(), [(reconnecting_id, raise)]);
+        assert_eq!(table.take_messages(), [(reconnecting_id, update), (reconnecting_id, repetition)]);
         assert_eq!(table.filter_watched(writer_id, &[inode]), [(inode, true)]);
-        table.confirm_raise(reconnecting_id, 1);
+        table.confirm_update(reconnecting_id, 1);
         assert_eq!(
             table.take_messages(),
             [(writer_id, ServerMessage::SizeAnnounced { request_id: 9, is_watched: true })]

@@ -226,7 +226,7 @@ impl SoftState {
             }
             deferred.extend(client.deferred.drain(..).map(|message| (*client_id, message)));
         }
-        // A `RaiseSize` precedes every later grant.
+        // A `UpdateSize` precedes every later grant.
         deferred.sort_by_key(|(_, message)| !matches!(message, ClientMessage::AnnounceSize { .. }));
         for (client_id, message) in deferred {
             self.apply_request(client_id, message);
@@ -303,8 +303,8 @@ impl SoftState {
             }
             ClientMessage::WatchSize(inode) => self.sizes.watchers.add_inodes(client_id, &[inode]),
             ClientMessage::UnwatchSize(inode) => self.sizes.watchers.remove_inodes(client_id, &[inode]),
-            ClientMessage::SizeRaised { announcement_id } => {
-                self.sizes.confirm_raise(client_id, announcement_id)
+            ClientMessage::SizeUpdated { announcement_id } => {
+                self.sizes.confirm_update(client_id, announcement_id)
             }
             ClientMessage::ExtendRevocations => {
                 self.locks.restart_revocation_deadlines(self.advanced_at, |holder_id| holder_id == client_id)
@@ -339,6 +339,9 @@ impl SoftState {
         let holder_id = match message {
             ClientMessage::AnnounceSize { request_id, inode, size_bytes } => {
                 return self.sizes.announce_size(client_id, request_id, inode, size_bytes);
+            }
+            ClientMessage::ReleaseBlocked(inode) => {
+                return self.sizes.record_blocked_release(client_id, inode);
             }
             ClientMessage::CheckOpenElsewhere { request_id, inode } => {
                 let holder_id = self.locks.list_other_openers(client_id, inode).first().copied();

@@ -21,6 +21,7 @@ mod pipelines;
 mod programs;
 mod races;
 mod removed_inodes;
+mod size_announcements;
 mod sizes;
 mod working_directories;
 

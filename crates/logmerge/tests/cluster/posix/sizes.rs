@@ -338,7 +338,7 @@ fn size_replies_during_a_local_append_expose_no_padding() {
 }
 
 #[test]
-fn idle_reader_stops_costing_messages_and_still_finds_the_true_end() {
+fn idle_reader_finds_the_true_end_and_costs_no_message_once_closed() {
     run_in_each_kernel_mode("", |cluster, [first, second, _]| {
         cluster.run_command("cluster down .");
         cluster.restart_nodes(&[("LOGMERGE_METRICS_ADDRESS", "127.0.0.1:0")]);
@@ -353,13 +353,12 @@ fn idle_reader_stops_costing_messages_and_still_finds_the_true_end() {
             count.unwrap().parse().unwrap()
         };
         for round in 0..get_round_count(500) / 100 {
-            let initial_count = count_announcements();
-            crate::fixture::wait_until(|| {
-                let old_count = count_announcements();
-                (0..100).for_each(|_| writer.write_all(b"record\n").unwrap());
-                count_announcements() == old_count
-            });
-            assert!(count_announcements() > initial_count, "round={round}");
+            for _ in 0..100 {
+                writer.write_all(b"record\n").unwrap();
+                std::thread::sleep(Duration::from_millis(3));
+            }
+            let available_bytes = writer.stream_position().unwrap() - (&reader).stream_position().unwrap();
+            assert_eq!(rustix::io::ioctl_fionread(&reader), Ok(available_bytes), "round={round}");
             assert_file_end(
                 round,
                 &reader,
@@ -369,10 +368,15 @@ fn idle_reader_stops_costing_messages_and_still_finds_the_true_end() {
                 b"record\n",
             );
         }
+        drop((mapping, reader));
+        crate::fixture::wait_until(|| {
+            let old_count = count_announcements();
+            fs::write(first.join("file"), "record\n").unwrap();
+            old_count > 0 && count_announcements() == old_count
+        });
     });
 }
 
-/// Each pause makes the size unbounded. The thread that lowers it must not zero a page that was read after a later append.
 #[test]
 fn readers_that_resume_during_appends_get_no_zeros() {
     run_in_each_kernel_mode("--set lease=4s", |_, [first, second, _]| {

@@ -1,0 +1,153 @@
+//! Applies the sizes that other nodes announce. The announcing call returns only afterward.
+//!
+//! A smaller size needs a refresh, and so the lock. That would form a wait cycle in two cases:
+//!
+//! 1. The kernel accepts no smaller size during a truncation on this node, which may wait for the announcing node.
+//! 2. The announcing node cannot release the lock. During a truncation, its kernel writes no page back, and its READ
+//!    requests keep their pages locked. It detects that, and the announcement is repeated `WithoutLock`.
+//!
+//! The size is then raised instead, to an unbounded one with the right low 32 bits, and the refresh continues afterward.
+//! An append must not see that size.
+
+use std::os::fd::AsFd;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use logmerge_fs::{InodeNumber, SizeCache, SizeUpdate, SizeUpdateMode};
+use tokio::time::{sleep, sleep_until, timeout};
+
+use super::table::{Resize, SizeTable};
+use super::{KernelSizes, SHORT_WAITS_PER_LEASE};
+use crate::dispatch::{Context, MountState};
+use crate::notifications::{POLL_INTERVAL, drop_pages, run_until_blocked};
+
+/// An invalidation that waits this long for a page counts as blocked.
+const BLOCKED_PAGE_TIMEOUT: Duration = Duration::from_millis(20);
+
+pub struct KernelSizeCache {
+    sizes: Arc<KernelSizes>,
+    /// Not upgraded under the client's mutex, where the last reference must not be dropped.
+    state: Weak<MountState>,
+}
+
+impl KernelSizeCache {
+    pub fn new(state: &Arc<MountState>) -> Self {
+        Self { sizes: state.sizes.clone(), state: Arc::downgrade(state) }
+    }
+}
+
+impl SizeCache for KernelSizeCache {
+    fn record_size(&self, inode: InodeNumber, size_bytes: Option<u64>) {
+        let mut table = self.sizes.lock_table();
+        let Some(open_inode) = table.open_inodes.get_mut(&inode) else { return };
+        let is_changed = std::mem::replace(&mut open_inode.true_bytes, size_bytes) != size_bytes;
+        open_inode.needs_lowering &= open_inode.may_be_too_large();
+        if let Some((slot_index, size_bytes)) = open_inode.slot_index.zip(size_bytes) {
+            self.sizes.watchdog.set_size(slot_index, size_bytes);
+        }
+        if is_changed && open_inode.is_refreshing {
+            self.sizes.size_updated.notify_waiters();
+        }
+    }
+
+    fn update_size(&self, inode: InodeNumber, mode: SizeUpdateMode) -> SizeUpdate {
+        let mut table = self.sizes.lock_table();
+        let Some(size_bytes) = table.get_true_size(inode) else { return Box::pin(async {}) };
+        let open_inode = table.get_open_inode(inode);
+        open_inode.announcement_count += 1;
+        if mode == SizeUpdateMode::WithLock && open_inode.may_be_too_large() {
+            open_inode.needs_lowering = true;
+            open_inode.first_lowering_time.get_or_insert_with(Instant::now);
+        }
+        let state =
+            (open_inode.needs_lowering && mode != SizeUpdateMode::RaiseOnly).then(|| self.state.clone());
+        let raise = self.sizes.start_raise(&mut table, inode, size_bytes);
+        Box::pin(async move {
+            let _ = raise.await;
+            let Some(state) = state.and_then(|state| state.upgrade()) else { return };
+            let _handle = state.sizes.add_handle(&mut state.sizes.lock_table(), inode);
+            tokio::select! {
+                _ = tokio::spawn(state.create_context().lower_announced_size(inode)) => {}
+                () = state.sizes.raise_instead_of_lowering(inode, mode) => {}
+            }
+        })
+    }
+}
+
+impl Context {
+    async fn lower_announced_size(self, inode: InodeNumber) {
+        let sizes = &self.state.sizes;
+        let _handle = sizes.add_handle(&mut sizes.lock_table(), inode);
+        // The watcher's `open` may not have registered its handle yet.
+        let lowering = async { self.lower_size(&self.file_system.open(inode).await?, 0).await };
+        if let Err(error) = lowering.await {
+            tracing::debug!(%inode, %error, "lowering an announced size failed");
+        }
+    }
+}
+
+impl KernelSizes {
+    /// If so, attributes must get no TTL, since a cached `stat` could return an unbounded size.
+    pub(super) fn has_needed_lowering(&self, inode: InodeNumber) -> bool {
+        self.lock_table().open_inodes.get(&inode).is_some_and(|open| open.first_lowering_time.is_some())
+    }
+
+    /// Returns only in the two cases in which the announcement must not wait for the refresh.
+    async fn raise_instead_of_lowering(self: &Arc<Self>, inode: InodeNumber, mode: SizeUpdateMode) {
+        let Some(start_time) = self.lock_table().get_open_inode(inode).first_lowering_time else { return };
+        // Lets a thread that has found the cached attributes valid read the size.
+        sleep_until((start_time + self.lease / SHORT_WAITS_PER_LEASE).into()).await;
+        let mut raise = None;
+        let try_start_raise = |table: &mut SizeTable| {
+            let open_inode = table.get_open_inode(inode);
+            let is_truncating = open_inode.running_resize == Some(Resize::Truncation);
+            let is_blocked = is_truncating || mode == SizeUpdateMode::WithoutLock;
+            if is_blocked
+                && open_inode.needs_lowering
+                && (is_truncating || open_inode.writable_handle_count == 0)
+            {
+                raise = Some(self.start_unbounded_raise(table, inode));
+            }
+            is_blocked
+        };
+        self.wait_until(try_start_raise).await;
+        futures::future::OptionFuture::from(raise).await;
+    }
+}
+
+impl MountState {
+    /// Returns when another node's refresh of `inode` may be waiting for a running request of this one.
+    pub async fn wait_until_release_is_blocked(&self, inode: InodeNumber) {
+        let sizes = &self.sizes;
+        // Two allocations on different nodes would block each other's refresh.
+        let blocks_refresh = || {
+            let table = sizes.lock_table();
+            let open_inode = table.open_inodes.get(&inode);
+            open_inode
+                .is_some_and(|open| open.needs_lowering && open.running_resize == Some(Resize::Allocation))
+        };
+        loop {
+            sleep(POLL_INTERVAL).await;
+            if blocks_refresh()
+                || self.file_system.has_pending_revocation(inode)
+                    && (sizes.caller_retentions.contains_inode(inode) || self.has_blocked_page(inode).await)
+            {
+                return;
+            }
+        }
+    }
+
+    /// Drops the pages of `inode`, as its pending release does.
+    async fn has_blocked_page(&self, inode: InodeNumber) -> bool {
+        let (watchdog, (end_sender, end_receiver)) =
+            (self.watchdog.clone(), tokio::sync::oneshot::channel::<()>());
+        let invalidate = move || {
+            drop_pages(watchdog.device().as_fd(), inode, 0, 0);
+            drop(end_sender);
+        };
+        self.sizes.has_filled_pages(inode, 0)
+            && !run_until_blocked(invalidate).await
+            && timeout(BLOCKED_PAGE_TIMEOUT, end_receiver).await.is_err()
+            && self.file_system.has_pending_revocation(inode)
+    }
+}
