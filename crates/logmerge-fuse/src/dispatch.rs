@@ -222,6 +222,7 @@ impl Adapter {
     /// Not for FLUSH, whose sender may be in `execve`, where `/proc` cannot be read.
     pub fn begin_synchronous_request(&self, request: &Request) {
         self.0.metadata_cache.confirm_reply(request.pid());
+        self.0.sizes.confirm_reply(request.pid());
         if let Some(placement) = &self.0.placement {
             placement.begin_request(request.pid());
         }

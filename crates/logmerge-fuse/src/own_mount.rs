@@ -88,12 +88,12 @@ pub async fn run_without_descriptors<T: Send + 'static>(
         .ok()?
 }
 
-pub fn send_alias_directory(reply: ReplyEntry) {
+fn build_placeholder_attributes(inode: InodeNumber, file_type: FileType, permissions: u32) -> Attributes {
     let time = Timestamp { seconds: 0, nanoseconds: 0 };
-    let attributes = Attributes {
-        inode: ALIAS_DIRECTORY,
-        file_type: FileType::Directory,
-        permissions: libc::S_IXUSR,
+    Attributes {
+        inode,
+        file_type,
+        permissions,
         uid: rustix::process::geteuid().as_raw(),
         gid: rustix::process::getegid().as_raw(),
         link_count: 1,
@@ -103,7 +103,11 @@ pub fn send_alias_directory(reply: ReplyEntry) {
         atime: time,
         mtime: time,
         ctime: time,
-    };
+    }
+}
+
+pub fn send_alias_directory(reply: ReplyEntry) {
+    let attributes = build_placeholder_attributes(ALIAS_DIRECTORY, FileType::Directory, libc::S_IXUSR);
     reply.entry(&ALIAS_DIRECTORY_TTL, &to_fuse_attributes(&attributes), GENERATION);
 }
 
@@ -221,6 +225,13 @@ impl Context {
     /// Answers a LOOKUP by one of the `OwnThreads`, so that no dentry moves or is unhashed. The name gets no TTL.
     pub async fn lookup_cached_entry(&self, parent: InodeNumber, name: &OsStr) -> Result<Attributes> {
         let (locations, is_alias) = (&self.state.directory_locations, parent == ALIAS_DIRECTORY);
+        if let Some(InodeUse { inode, is_refresh: false }) = self.state.own_threads.get_use(self.thread_id())
+            && is_alias
+            && self.state.sizes.has_had_reader(inode)
+        {
+            // The kernel discards them, and the holder of the file's lock may be waiting for this thread.
+            return Ok(build_placeholder_attributes(inode, FileType::Regular, 0));
+        }
         let inode = match is_alias {
             true => self.state.own_threads.get_use(self.thread_id()).map(|usage| usage.inode),
             false => locations.get_directory(parent, name),

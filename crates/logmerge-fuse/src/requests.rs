@@ -578,6 +578,7 @@ impl Filesystem for Adapter {
     fn removexattr(&self, request: &Request, inode: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         if name == crate::watchdog::LOCK_XATTR_NAME {
             return self.respond_under_inode_lock(request, inode, reply, send_empty, |context| async move {
+                context.hold_lock_until_lowered(to_inode(inode)).await;
                 context.delay_unlock(to_inode(inode)).await;
                 Err::<(), _>(Error::from_errno(libc::EOPNOTSUPP))
             });

@@ -7,22 +7,26 @@
 //!    requests keep their pages locked. It detects that, and the announcement is repeated `WithoutLock`.
 //!
 //! The size is then raised instead, to an unbounded one with the right low 32 bits, and the refresh continues afterward.
-//! An append must not see that size.
+//! An append must not see that size, so a writable file needs the kernel's inode lock. In case 1 the truncation holds it.
 
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use logmerge_fs::{InodeNumber, SizeCache, SizeUpdate, SizeUpdateMode};
+use logmerge_fs::{InodeNumber, Result, SizeCache, SizeUpdate, SizeUpdateMode};
 use tokio::time::{sleep, sleep_until, timeout};
 
 use super::table::{Resize, SizeTable};
-use super::{KernelSizes, SHORT_WAITS_PER_LEASE};
+use super::{KernelSizes, SHORT_WAITS_PER_LEASE, SizeHandle};
 use crate::dispatch::{Context, MountState};
 use crate::notifications::{POLL_INTERVAL, drop_pages, run_until_blocked};
+use crate::own_mount::InodeUse;
+use crate::process::identify_sleep;
+use crate::watchdog::hold_inode_lock;
 
-/// An invalidation that waits this long for a page counts as blocked.
-const BLOCKED_PAGE_TIMEOUT: Duration = Duration::from_millis(20);
+/// A thread that waits this long for a page or an inode lock counts as blocked.
+const BLOCKED_THREAD_TIMEOUT: Duration = Duration::from_millis(20);
 
 pub struct KernelSizeCache {
     sizes: Arc<KernelSizes>,
@@ -66,23 +70,49 @@ impl SizeCache for KernelSizeCache {
             let _ = raise.await;
             let Some(state) = state.and_then(|state| state.upgrade()) else { return };
             let _handle = state.sizes.add_handle(&mut state.sizes.lock_table(), inode);
+            let context = state.create_context();
             tokio::select! {
-                _ = tokio::spawn(state.create_context().lower_announced_size(inode)) => {}
-                () = state.sizes.raise_instead_of_lowering(inode, mode) => {}
+                _ = tokio::spawn(async move { context.lower_announced_size(inode).await }) => {}
+                () = state.avoid_wait_cycle(inode, mode) => {}
             }
         })
     }
 }
 
+struct InodeLockGuard(SizeHandle);
+
+impl Drop for InodeLockGuard {
+    fn drop(&mut self) {
+        self.0.sizes.lock_table().get_open_inode(self.0.inode).is_locked_until_lowered = false;
+    }
+}
+
 impl Context {
-    async fn lower_announced_size(self, inode: InodeNumber) {
+    async fn lower_announced_size(&self, inode: InodeNumber) -> Result<()> {
         let sizes = &self.state.sizes;
         let _handle = sizes.add_handle(&mut sizes.lock_table(), inode);
         // The watcher's `open` may not have registered its handle yet.
         let lowering = async { self.lower_size(&self.file_system.open(inode).await?, 0).await };
-        if let Err(error) = lowering.await {
-            tracing::debug!(%inode, %error, "lowering an announced size failed");
+        lowering
+            .await
+            .inspect_err(|error| tracing::debug!(%inode, %error, "lowering an announced size failed"))
+    }
+
+    /// Called for the request of [`hold_inode_lock`].
+    pub async fn hold_lock_until_lowered(&self, inode: InodeNumber) {
+        if !self.state.own_threads.contains(self.thread_id()) {
+            return;
         }
+        let sizes = &self.state.sizes;
+        let _guard = InodeLockGuard(sizes.add_handle(&mut sizes.lock_table(), inode));
+        let keeps_lock = || {
+            let mut table = sizes.lock_table();
+            let open_inode = table.get_open_inode(inode);
+            open_inode.is_locked_until_lowered = open_inode.needs_lowering;
+            sizes.size_updated.notify_waiters();
+            open_inode.needs_lowering
+        };
+        while keeps_lock() && self.lower_announced_size(inode).await.is_ok() {}
     }
 }
 
@@ -92,23 +122,18 @@ impl KernelSizes {
         self.lock_table().open_inodes.get(&inode).is_some_and(|open| open.first_lowering_time.is_some())
     }
 
-    /// Returns only in the two cases in which the announcement must not wait for the refresh.
+    /// Makes a size that is still too large unbounded, as soon as `mode` permits that and no append can see it.
     async fn raise_instead_of_lowering(self: &Arc<Self>, inode: InodeNumber, mode: SizeUpdateMode) {
-        let Some(start_time) = self.lock_table().get_open_inode(inode).first_lowering_time else { return };
-        // Lets a thread that has found the cached attributes valid read the size.
-        sleep_until((start_time + self.lease / SHORT_WAITS_PER_LEASE).into()).await;
         let mut raise = None;
         let try_start_raise = |table: &mut SizeTable| {
-            let open_inode = table.get_open_inode(inode);
-            let is_truncating = open_inode.running_resize == Some(Resize::Truncation);
-            let is_blocked = is_truncating || mode == SizeUpdateMode::WithoutLock;
-            if is_blocked
-                && open_inode.needs_lowering
-                && (is_truncating || open_inode.writable_handle_count == 0)
-            {
+            let open = table.get_open_inode(inode);
+            let may_raise = open.running_resize == Some(Resize::Truncation)
+                || mode == SizeUpdateMode::WithoutLock
+                    && (open.is_locked_until_lowered || open.writable_handle_count == 0);
+            if may_raise && open.needs_lowering {
                 raise = Some(self.start_unbounded_raise(table, inode));
             }
-            is_blocked
+            may_raise
         };
         self.wait_until(try_start_raise).await;
         futures::future::OptionFuture::from(raise).await;
@@ -116,6 +141,52 @@ impl KernelSizes {
 }
 
 impl MountState {
+    /// Returns only in the two cases in which the announcement must not wait for the refresh.
+    async fn avoid_wait_cycle(self: &Arc<Self>, inode: InodeNumber, mode: SizeUpdateMode) {
+        let sizes = &self.sizes;
+        let Some(start_time) = sizes.lock_table().get_open_inode(inode).first_lowering_time else { return };
+        // Lets a thread that has found the cached attributes valid read the size.
+        sleep_until((start_time + sizes.lease / SHORT_WAITS_PER_LEASE).into()).await;
+        let needs_inode_lock = |table: &mut SizeTable| {
+            let open = table.get_open_inode(inode);
+            open.writable_handle_count > 0
+                && open.running_resize != Some(Resize::Truncation)
+                && !open.is_locked_until_lowered
+        };
+        let lock_failure = async {
+            sizes.wait_until(needs_inode_lock).await;
+            let _ = timeout(sizes.lease / 4, self.lock_inode_until_failure(inode)).await;
+        };
+        tokio::select! {
+            () = sizes.raise_instead_of_lowering(inode, mode) => {}
+            () = lock_failure, if mode == SizeUpdateMode::WithoutLock => {}
+        }
+    }
+
+    /// Starts a thread in [`hold_inode_lock`]. Returns only if another caller keeps that lock, and so may be waiting for the
+    /// announcing node. Later appends then queue behind the thread.
+    async fn lock_inode_until_failure(self: &Arc<Self>, inode: InodeNumber) {
+        let thread_id = Arc::new(AtomicU32::new(0));
+        let published_id = thread_id.clone();
+        let hold_lock = move |descriptor: BorrowedFd<'_>| {
+            published_id.store(rustix::thread::gettid().as_raw_pid() as u32, Ordering::Release);
+            hold_inode_lock(descriptor)
+        };
+        let detect_blocking = async {
+            loop {
+                let sleep_id = identify_sleep(thread_id.load(Ordering::Acquire));
+                sleep(BLOCKED_THREAD_TIMEOUT).await;
+                if sleep_id.is_some() && sleep_id == identify_sleep(thread_id.load(Ordering::Acquire)) {
+                    return;
+                }
+            }
+        };
+        tokio::select! {
+            Err(_) = self.use_kernel_inode(InodeUse { inode, is_refresh: false }, 0, hold_lock) => {}
+            () = detect_blocking => {}
+        }
+    }
+
     /// Returns when another node's refresh of `inode` may be waiting for a running request of this one.
     pub async fn wait_until_release_is_blocked(&self, inode: InodeNumber) {
         let sizes = &self.sizes;
@@ -147,7 +218,7 @@ impl MountState {
         };
         self.sizes.has_filled_pages(inode, 0)
             && !run_until_blocked(invalidate).await
-            && timeout(BLOCKED_PAGE_TIMEOUT, end_receiver).await.is_err()
+            && timeout(BLOCKED_THREAD_TIMEOUT, end_receiver).await.is_err()
             && self.file_system.has_pending_revocation(inode)
     }
 }

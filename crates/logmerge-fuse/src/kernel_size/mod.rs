@@ -273,7 +273,9 @@ impl KernelSizes {
         tokio::spawn(async move {
             let SizeHandle { sizes, .. } = &handle;
             if size_bytes >= UNBOUNDED_BYTES {
-                sizes.wait_for_replies(|reply| reply.inode == inode).await;
+                sizes
+                    .wait_for_replies(|reply| reply.inode == inode && reply.effect == ReplyEffect::SizeRead)
+                    .await;
             }
             if size_bytes > 0 {
                 sizes.wait_for_unapplied_replies(inode).await;

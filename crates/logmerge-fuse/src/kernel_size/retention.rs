@@ -90,6 +90,7 @@ impl KernelSizes {
     /// Called for a request whose sender holds the kernel's lock of `inode`, so that no other caller is changing its size.
     /// That excludes GETXATTR, which a truncation sends before it takes that lock.
     pub fn end_caller_retention(&self, inode: InodeNumber) {
+        self.confirm_extensions(inode);
         if self.caller_retentions.has_entries.load(Ordering::Relaxed) {
             self.caller_retentions.remove_if(inode, |_, _| true);
         }

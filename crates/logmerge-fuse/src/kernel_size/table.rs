@@ -80,6 +80,8 @@ pub struct OpenInode {
     pub needs_lowering: bool,
     /// When `needs_lowering` was first set. Later attribute replies have no TTL.
     pub first_lowering_time: Option<Instant>,
+    /// Whether a request holds the kernel's lock of the inode until `needs_lowering` is cleared.
+    pub is_locked_until_lowered: bool,
     pub is_refreshing: bool,
     pub has_queued_setattr: bool,
     pub running_resize: Option<Resize>,

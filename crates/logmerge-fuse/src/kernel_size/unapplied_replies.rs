@@ -7,7 +7,7 @@ use fuser::RequestId;
 use logmerge_fs::InodeNumber;
 
 use super::table::{ReplyEffect, SizeTable, UnappliedReply};
-use super::{KernelSizes, SHORT_WAITS_PER_LEASE};
+use super::{IDLE_PERIODS_PER_LEASE, KernelSizes, SHORT_WAITS_PER_LEASE};
 use crate::dispatch::Context;
 use crate::notifications::POLL_INTERVAL;
 use crate::process::ProgressProbe;
@@ -18,7 +18,12 @@ const MAX_POLL_DURATION: Duration = Duration::from_millis(10);
 
 impl KernelSizes {
     fn get_reply_timeout(&self, effect: ReplyEffect) -> Duration {
-        self.lease / if effect == ReplyEffect::Padding { SHORT_WAITS_PER_LEASE } else { LONG_WAITS_PER_LEASE }
+        self.lease
+            / match effect {
+                ReplyEffect::Padding => SHORT_WAITS_PER_LEASE,
+                ReplyEffect::SizeRead => IDLE_PERIODS_PER_LEASE,
+                _ => LONG_WAITS_PER_LEASE,
+            }
     }
 
     pub(super) fn add_unapplied_reply(
@@ -33,6 +38,19 @@ impl KernelSizes {
         let reply =
             UnappliedReply { inode, deadline, request_id: context.request_id, is_sent: false, effect };
         table.add_unapplied_reply(context.thread_id(), reply);
+    }
+
+    /// Called for a request that its thread waits for. That wait may depend on a refresh, on this node or another.
+    pub fn confirm_reply(&self, thread_id: u32) {
+        self.lock_table().record_request(thread_id);
+    }
+
+    /// Called for a request whose sender holds the kernel's lock of `inode`, under which every extension is applied.
+    pub fn confirm_extensions(&self, inode: InodeNumber) {
+        let replies = &mut self.lock_table().unapplied_replies;
+        replies.retain(|_, reply| {
+            !(reply.inode == inode && reply.is_sent && reply.effect == ReplyEffect::Extension)
+        });
     }
 
     /// Called after each reply is written, by when the thread may have sent its next request.

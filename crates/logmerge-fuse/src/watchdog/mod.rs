@@ -38,7 +38,7 @@ use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-pub use self::inode_locks::LOCK_XATTR_NAME;
+pub use self::inode_locks::{LOCK_XATTR_NAME, hold_inode_lock};
 use self::memory::{SLOT_COUNT, SharedMemory};
 pub use self::process::run_watchdog;
 use self::timer::{ExpiryTimer, read_clock};
