@@ -18,7 +18,7 @@ use crate::frame::{FrameDecoder, encode_frame};
 use crate::{Credentials, Role, RpcError};
 
 /// Messages have no field tags, so any change to one needs a new version.
-pub const PROTOCOL_VERSION: u32 = 3;
+pub const PROTOCOL_VERSION: u32 = 4;
 const MAX_HANDSHAKE_FRAME_BYTES: usize = 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

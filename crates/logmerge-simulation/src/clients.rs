@@ -1,5 +1,5 @@
 //! The client processes. The first runs the model workload. Each of the others runs threads of the history workload,
-//! on contended names and on private files. Some seeds add the lock workload, or `fsck`.
+//! on contended names and on private files. Some seeds add the lock workload, the size workload or `fsck`.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -11,15 +11,16 @@ use futures::future::{BoxFuture, join_all};
 use logmerge_check::fsck::{FsckOptions, ProblemKind, check_cluster};
 use logmerge_check::history::{ProcessId, Record, ThreadId};
 use logmerge_check::workload::{LibraryBackend, Recorder, WorkloadOptions, WorkloadThread};
-use logmerge_fs::{FileSystem, Options};
+use logmerge_fs::{Caller, FileSystem, Options};
 use logmerge_merge::Worker;
 use logmerge_rpc::{Role, Transport};
 use rand::prelude::*;
 use tokio::time::{sleep, timeout};
 
-use crate::lock_workload::{COUNTER_PATH, run_increments};
+use crate::lock_workload::{COUNTER_PATH, increment_counter};
 use crate::model_workload::run_models;
 use crate::options::choose_value;
+use crate::size_workload::{SizeWorkload, WATCHED_PATH};
 use crate::{History, LEASE, Random, Simulation, connect_client};
 
 const WORKLOAD_DIRECTORY: &str = "/history";
@@ -35,6 +36,7 @@ struct Workload {
     is_stopped: Arc<AtomicBool>,
     /// `None` if the seed does not run the lock workload.
     increment_count: Option<Arc<AtomicU64>>,
+    sizes: Option<Arc<SizeWorkload>>,
 }
 
 impl Workload {
@@ -73,17 +75,44 @@ impl Workload {
         let poll_object = async |index| {
             self.create_thread(&client, process_id, thread_count + index).poll_until(&self.is_stopped).await;
         };
-        let increments = self
-            .increment_count
-            .as_ref()
-            .map(|count| run_increments(&client, count, can_fill, &self.is_stopped));
+        let [counting_client, resizing_client] =
+            [u32::MAX, u32::MAX - 1].map(|id| client.with_caller(Caller { id, ..client.caller() }));
+        let increments = self.increment_count.as_ref().map(|count| {
+            repeat_until_stopped(&client, can_fill, &self.is_stopped, || {
+                increment_counter(&counting_client, count)
+            })
+        });
+        let resizes =
+            self.sizes.as_ref().map(|sizes| sizes.run_resizes(&resizing_client, can_fill, &self.is_stopped));
         futures::join!(
             join_all(increments),
+            join_all(resizes),
             join_all((0..thread_count).map(run_thread)),
             join_all((0..POLLING_THREAD_COUNT).map(poll_object))
         );
         // The history check decides whether a fence may have discarded the last changes.
         client.close().await.ok();
+    }
+}
+
+/// Repeats `operation`, which may fail only by a refusal or a fence.
+pub(crate) async fn repeat_until_stopped<F: Future<Output = logmerge_fs::Result<()>>>(
+    client: &FileSystem,
+    can_fill_stores: bool,
+    is_stopped: &AtomicBool,
+    operation: impl Fn() -> F,
+) {
+    while !is_stopped.load(Ordering::Relaxed) {
+        let fence_count = client.fence_count();
+        let result = operation().await;
+        sleep(LEASE / 4).await;
+        if let Err(error) = result {
+            let is_refusal = error.is_retryable() || error.errno() == libc::ENOSPC && can_fill_stores;
+            assert!(
+                is_refusal || client.fence_count() > fence_count,
+                "an operation failed without a fence: {error}"
+            );
+        }
     }
 }
 
@@ -117,6 +146,7 @@ impl<'a> Clients<'a> {
         let client = connect_client(&simulation.cluster).await;
         client.create_dir(WORKLOAD_DIRECTORY).await.expect("create the workload's directory");
         client.write(COUNTER_PATH, "").await.expect("create the counter");
+        client.write(WATCHED_PATH, "").await.expect("create the watched file");
         client.close().await.expect("close");
 
         let (history_client_count, thread_count) = (random.random_range(2..=4), random.random_range(1..=3));
@@ -135,6 +165,7 @@ impl<'a> Clients<'a> {
                 options,
                 is_stopped: Arc::default(),
                 increment_count: random.random_bool(0.3).then(Arc::default),
+                sizes: options.seed.is_multiple_of(3).then(Arc::default),
             },
             client_count: history_client_count as usize + 1,
             thread_count,

@@ -13,6 +13,7 @@ mod history;
 mod lock_workload;
 mod model_workload;
 mod options;
+mod size_workload;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -1,9 +1,9 @@
 //! Increments a counter in one file under an advisory lock. A fence fails the handle of a holder, so every increment
 //! that is acknowledged must exceed all earlier ones.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 
-use logmerge_fs::{Caller, FileLock, FileSystem, LockOwner};
+use logmerge_fs::{FileLock, FileSystem, LockOwner};
 use tokio::time::sleep;
 
 use crate::LEASE;
@@ -11,7 +11,10 @@ use crate::LEASE;
 /// The counter is the file's size.
 pub(crate) const COUNTER_PATH: &str = "/counter";
 
-async fn increment_counter(client: &FileSystem, acknowledged_count: &AtomicU64) -> logmerge_fs::Result<()> {
+pub(crate) async fn increment_counter(
+    client: &FileSystem,
+    acknowledged_count: &AtomicU64,
+) -> logmerge_fs::Result<()> {
     let file = client.open_path(COUNTER_PATH).await?;
     let lock = FileLock::for_whole_file(LockOwner::Flock(client.environment().random.generate_u64()), true);
     if !file.try_lock(lock).await? {
@@ -29,25 +32,4 @@ async fn increment_counter(client: &FileSystem, acknowledged_count: &AtomicU64) 
         "an advisory lock had two holders (count={count}, previous_count={previous_count})"
     );
     Ok(())
-}
-
-pub(crate) async fn run_increments(
-    client: &FileSystem,
-    acknowledged_count: &AtomicU64,
-    can_fill_stores: bool,
-    is_stopped: &AtomicBool,
-) {
-    let client = client.with_caller(Caller { id: u32::MAX, ..client.caller() });
-    while !is_stopped.load(Ordering::Relaxed) {
-        let fence_count = client.fence_count();
-        let result = increment_counter(&client, acknowledged_count).await;
-        sleep(LEASE / 4).await;
-        if let Err(error) = result {
-            let is_refusal = error.is_retryable() || error.errno() == libc::ENOSPC && can_fill_stores;
-            assert!(
-                is_refusal || client.fence_count() > fence_count,
-                "increment failed without a fence: {error}"
-            );
-        }
-    }
 }
