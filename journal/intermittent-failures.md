@@ -79,6 +79,9 @@ SIGKILL ended them. A bind mount reproduces that, and showed two more defects. T
 
 An unmount without a signal has no timeout, since waiting loses nothing. A second signal does not shorten the wait: `timeout` sends two.
 
+An audit then found that `logmerge umount` succeeded after a fence had discarded another process's writes, because its `fsync` reports only the losses of its own process and of the root.
+Failing every `fsync` of the root for any loss would give `EIO` to programs that lost nothing. So the command reads the losses from an xattr.
+
 ## The watchdog's thread count (1a6a042)
 
 `watchdog_locks_a_limited_number_of_files_and_prefers_those_with_an_appender` counted 1,330 threads in CI and 1,435 locally. The intended bound was 1,024 lock threads, 64 search

@@ -1,5 +1,6 @@
 //! The client's life cycle: connect, commit, close, and the callbacks of the layer below.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
@@ -8,6 +9,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use logmerge_client::{
     AdvisoryLock, BacklogPolicy, Client, ClientListener, ClientOptions, LockMode, Operation,
+    TransactionStatus,
 };
 use logmerge_format::{InodeNumber, Sequence};
 use logmerge_rpc::messages::{InodeSet, ServerRequest, ServerResponse, SpaceStatus};
@@ -17,7 +19,7 @@ use parking_lot::Mutex;
 
 use crate::advisory::LockHolders;
 use crate::inode::Inode;
-use crate::losses::{LossTracker, Removal, UncommittedChanges};
+use crate::losses::{LossTracker, Removal};
 use crate::orphans::Orphans;
 use crate::pages::{BypassingWrites, PageWriters};
 use crate::{Error, FileType, Owner, Result};
@@ -216,9 +218,14 @@ impl FileSystem {
         self.shared.losses.take_processes()
     }
 
-    /// The changes of every caller that an exit of this process could lose.
-    pub fn get_uncommitted_changes(&self) -> UncommittedChanges {
-        self.shared.losses.get_uncommitted_changes()
+    /// The files and directories with a change that is not known to be committed or lost.
+    pub fn list_uncommitted_inodes(&self) -> BTreeSet<InodeNumber> {
+        self.shared.losses.list_inodes(TransactionStatus::Pending)
+    }
+
+    /// The files and directories whose next [`sync_inode`](Self::sync_inode) would report a lost change.
+    pub fn list_inodes_with_losses(&self) -> BTreeSet<InodeNumber> {
+        self.shared.losses.list_inodes(TransactionStatus::Lost)
     }
 
     /// Commits, releases every lock and unregisters the client. Later operations fail with `ENOTCONN`.

@@ -52,7 +52,6 @@ pub use file_system::{Caller, FileSystem, Kernel, Options};
 pub use logmerge_client::{MetadataCache, SizeCache, SizeUpdate, SizeUpdateMode};
 pub use logmerge_format::{CHUNK_BYTES, InodeNumber, MAX_NAME_BYTES, Sequence, Timestamp};
 pub use logmerge_rpc::messages::{InodeSet, SpaceStatus};
-pub use losses::UncommittedChanges;
 pub use pages::RetainedLock;
 pub use pins::InodePin;
 pub use types::*;

@@ -54,26 +54,6 @@ fn is_committed(transaction: &TransactionHandle) -> bool {
     matches!(transaction.get_status(), TransactionStatus::Committed(_))
 }
 
-/// The changes that were waiting for a commit at one time.
-#[derive(Debug, Default)]
-pub struct UncommittedChanges {
-    transactions: Vec<TransactionHandle>,
-    /// The changed files and directories.
-    pub inodes: BTreeSet<InodeNumber>,
-}
-
-impl UncommittedChanges {
-    /// Whether no change was waiting.
-    pub fn is_empty(&self) -> bool {
-        self.transactions.is_empty() && self.inodes.is_empty()
-    }
-
-    /// Whether a fence has since discarded one of them.
-    pub fn has_loss(&self) -> bool {
-        self.transactions.iter().any(|transaction| transaction.get_status() == TransactionStatus::Lost)
-    }
-}
-
 /// An operation may be rerun and must have no side effects, so it returns a guard for its caller to report.
 pub(crate) enum Removal<T> {
     Done(T),
@@ -153,15 +133,10 @@ impl LossTracker {
         Error::new(libc::EIO, message)
     }
 
-    pub fn get_uncommitted_changes(&self) -> UncommittedChanges {
-        let mut uncommitted = UncommittedChanges::default();
-        for changes in self.0.lock().iter() {
-            if changes.transaction.get_status() == TransactionStatus::Pending {
-                uncommitted.transactions.push(changes.transaction.clone());
-                uncommitted.inodes.extend(&changes.inodes);
-            }
-        }
-        uncommitted
+    pub fn list_inodes(&self, status: TransactionStatus) -> BTreeSet<InodeNumber> {
+        let history = self.0.lock();
+        let matching_changes = history.iter().filter(|changes| changes.transaction.get_status() == status);
+        matching_changes.flat_map(|changes| &changes.inodes).copied().collect()
     }
 
     pub fn take_processes(&self) -> Vec<u32> {

@@ -54,6 +54,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::dispatch::{Adapter, MountState};
 use crate::request_buffer::REQUEST_BUFFER_BYTES;
+pub use crate::shutdown::LOSSES_XATTR_NAME;
 pub use crate::watchdog::{WATCHDOG_ARGUMENT, run_watchdog};
 
 const MAX_DEFAULT_THREAD_COUNT: usize = 4;

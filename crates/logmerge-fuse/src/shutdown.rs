@@ -2,29 +2,32 @@
 //!
 //! In an outage, only uncommitted changes keep the process waiting. It abandons them only after a shutdown request.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::time::Duration;
 
 use futures::FutureExt;
-use logmerge_fs::UncommittedChanges;
+use logmerge_fs::InodeNumber;
 use tokio::time::{sleep, timeout};
 
 use crate::Mount;
 use crate::dispatch::MountState;
 use crate::own_mount::identify_file;
 
+/// An unlisted xattr of the root. It describes the lost changes that no `fsync` has reported, and is absent if there are none.
+pub const LOSSES_XATTR_NAME: &str = "system.logmerge.losses";
 const MAX_LOGGED_INODE_COUNT: usize = 20;
 
-fn describe_changes(UncommittedChanges { inodes, .. }: &UncommittedChanges) -> String {
+fn describe_inodes(inodes: &BTreeSet<InodeNumber>) -> Option<String> {
     let first_inodes = Vec::from_iter(inodes.iter().take(MAX_LOGGED_INODE_COUNT).map(|inode| inode.0));
-    format!("inode_count={}, first_inodes={first_inodes:?}", inodes.len())
+    (!inodes.is_empty()).then(|| format!("inode_count={}, first_inodes={first_inodes:?}", inodes.len()))
 }
 
 impl Mount {
     /// Waits for an external unmount, or unmounts when `shutdown` completes. Then commits and closes the client.
     /// Processes that still have files open after a shutdown get `ENOTCONN`.
     ///
-    /// Fails if a fence discards the last changes, or if they are uncommitted `commit_timeout` after `shutdown`.
+    /// Fails if a lost change has not been reported, or if changes are uncommitted `commit_timeout` after `shutdown`.
     pub async fn serve_until(
         mut self,
         shutdown: impl Future<Output = ()>,
@@ -38,7 +41,6 @@ impl Mount {
             }
             signal = shutdown.clone() => signal.ok_or_else(|| io::Error::other("the watchdog could not be restarted")),
         };
-        let last_changes = state.get_uncommitted_changes();
         let deadline = shutdown.then(|_| sleep(commit_timeout)).shared();
         // Starts the timeout, if `shutdown` has completed.
         deadline.clone().now_or_never();
@@ -49,11 +51,8 @@ impl Mount {
         // If the cluster is unreachable, the watchdog takes over at the end of the lease.
         let _ = timeout(lease, state.create_context().invalidate_open_files()).await;
         state.close_client(deadline).await?;
-        if last_changes.has_loss() {
-            return Err(io::Error::other(format!(
-                "a fence discarded the last changes ({})",
-                describe_changes(&last_changes)
-            )));
+        if let Some(message) = state.describe_losses() {
+            return Err(io::Error::other(message));
         }
         unmount.map_or(Ok(()), |result| result?).and(result)
     }
@@ -79,24 +78,25 @@ impl Drop for Mount {
 }
 
 impl MountState {
-    fn get_uncommitted_changes(&self) -> UncommittedChanges {
+    /// The value of [`LOSSES_XATTR_NAME`].
+    pub fn describe_losses(&self) -> Option<String> {
+        let inodes = describe_inodes(&self.file_system.list_inodes_with_losses())?;
+        Some(format!("a fence discarded changes of this mount ({inodes})"))
+    }
+
+    fn describe_uncommitted_inodes(&self) -> Option<String> {
         // A deferred write becomes a change before it leaves its queue.
-        let deferred_inodes = self.page_cache.writebacks.list_deferred_inodes();
-        let mut changes = self.file_system.get_uncommitted_changes();
-        changes.inodes.extend(deferred_inodes);
-        changes
+        let mut inodes = BTreeSet::from_iter(self.page_cache.writebacks.list_deferred_inodes());
+        inodes.extend(self.file_system.list_uncommitted_inodes());
+        describe_inodes(&inodes)
     }
 
     /// Checks once in each lease, and logs what is uncommitted.
     async fn wait_until_committed(&self) {
         loop {
             sleep(self.file_system.environment().settings.lease).await;
-            match self.get_uncommitted_changes() {
-                changes if changes.is_empty() => return,
-                changes => {
-                    tracing::warn!(changes = describe_changes(&changes), "waiting for the last commit")
-                }
-            }
+            let Some(inodes) = self.describe_uncommitted_inodes() else { return };
+            tracing::warn!(inodes, "waiting for the last commit");
         }
     }
 
@@ -110,12 +110,8 @@ impl MountState {
             () = self.wait_until_committed() => {}
             () = deadline => {}
         }
-        let changes = self.get_uncommitted_changes();
-        if !changes.is_empty() {
-            let message = format!(
-                "the last commit timed out; its changes may be lost ({})",
-                describe_changes(&changes)
-            );
+        if let Some(inodes) = self.describe_uncommitted_inodes() {
+            let message = format!("the last commit timed out; its changes may be lost ({inodes})");
             return Err(io::Error::new(io::ErrorKind::TimedOut, message));
         }
         tracing::warn!("unregistering timed out; no change is uncommitted");

@@ -3,12 +3,15 @@
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 
-use logmerge_fs::{Bytes, InodeNumber, Result};
+use logmerge_fs::{Bytes, Error, InodeNumber, Result};
 
 use crate::dispatch::Context;
 
 impl Context {
     pub async fn get_xattr(&self, inode: InodeNumber, name: &OsStr) -> Result<Bytes> {
+        if inode == InodeNumber::ROOT && name == crate::LOSSES_XATTR_NAME {
+            return self.state.describe_losses().map(Bytes::from).ok_or(Error::from_errno(libc::ENODATA));
+        }
         self.file_system.get_xattr(inode, name).await.inspect_err(|error| {
             // `truncate` and `chown` read `security.capability`, and `cap_inode_need_killpriv` ignores an error.
             if error.errno() == libc::ESTALE && name.as_bytes().starts_with(b"security.") {

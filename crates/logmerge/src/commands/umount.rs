@@ -6,14 +6,18 @@ use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use rustix::fs::inotify;
+use rustix::io::Errno;
 use rustix::mount::UnmountFlags;
 
 use crate::mount_table::{is_mounted, resolve_mount_point, unmount_file_system};
 
+const MAX_LOSS_DESCRIPTION_BYTES: usize = 4096;
+
 const EXAMPLES: &str =
     "Returns after the mount's last commit. Fails, and leaves the mount in service, if it is in use or cannot commit.
+Also fails, after unmounting, if a fence has discarded changes and no fsync has reported that.
 
 Examples:
   logmerge umount /mnt/shared";
@@ -43,9 +47,27 @@ pub async fn run(Arguments { mount_point, timeout }: Arguments) -> anyhow::Resul
         }
         result => result.with_context(|| format!("commit failed (mount_point={path})"))?,
     }
+    let losses =
+        read_losses(&mount_point).with_context(|| format!("read losses failed (mount_point={path})"))?;
+    unmount_and_wait(&mount_point, timeout).await?;
+    losses.map_or(Ok(()), |message| bail!("unmounted, but {message}"))
+}
+
+fn read_losses(mount_point: &Path) -> rustix::io::Result<Option<String>> {
+    let mut buffer = [0; MAX_LOSS_DESCRIPTION_BYTES];
+    match rustix::fs::getxattr(mount_point, logmerge_fuse::LOSSES_XATTR_NAME, &mut buffer) {
+        // A mount of an earlier version does not support the name.
+        Err(Errno::NODATA | Errno::OPNOTSUPP) => Ok(None),
+        length => Ok(Some(String::from_utf8_lossy(&buffer[..length?]).into_owned())),
+    }
+}
+
+/// Waits for the exit of the mount's process, unless it still serves a copy of the mount.
+async fn unmount_and_wait(mount_point: &Path, timeout: Duration) -> anyhow::Result<()> {
+    let path = mount_point.display();
     let shutdown_events =
-        watch_shutdown(&mount_point).with_context(|| format!("inotify watch failed (mount_point={path})"))?;
-    unmount_file_system(&mount_point, UnmountFlags::empty())?;
+        watch_shutdown(mount_point).with_context(|| format!("inotify watch failed (mount_point={path})"))?;
+    unmount_file_system(mount_point, UnmountFlags::empty())?;
     if rustix::io::ioctl_fionread(&shutdown_events)? == 0 {
         eprintln!(
             "note: the mount's process still serves a bind mount or another mount namespace (mount_point={path})"
@@ -53,7 +75,7 @@ pub async fn run(Arguments { mount_point, timeout }: Arguments) -> anyhow::Resul
         return Ok(());
     }
     // The daemon holds a shared lock on the uncovered directory until it exits.
-    call_with_timeout(&mount_point, File::lock, timeout)
+    call_with_timeout(mount_point, File::lock, timeout)
         .await
         .with_context(|| format!("wait for the mount's process failed (mount_point={path})"))
 }

@@ -112,7 +112,6 @@ impl Cluster {
         name.split('.').fold(&self.get_status(), |object, key| &object[key]).as_u64().expect(name)
     }
 
-    /// `node` is `ROLE-INDEX`.
     /// The HTTP response of a node that was started with `LOGMERGE_METRICS_ADDRESS`.
     pub fn get_metrics_page(&self, node: &str, path: &str) -> String {
         let address = self.run_script(&format!(r#"grep -oP '"metrics_address":"\K[^"]+' {node}/log"#));
@@ -122,19 +121,14 @@ impl Cluster {
         std::io::read_to_string(stream).unwrap()
     }
 
+    /// `node` is `ROLE-INDEX`.
     pub fn get_process_id(&self, node: &str) -> Pid {
         let text = std::fs::read_to_string(self.get_path(node).join("pid")).unwrap();
         Pid::from_raw(text.trim().parse().unwrap()).unwrap()
     }
 
-    /// Waits until SIGSTOP has taken effect: every thread runs on until one has been scheduled to handle that signal.
     pub fn send_signal(&self, node: &str, signal: Signal) {
-        let process_id = self.get_process_id(node);
-        kill_process(process_id, signal).unwrap();
-        if signal == Signal::STOP {
-            let status_path = format!("/proc/{process_id}/status");
-            wait_until(|| std::fs::read_to_string(&status_path).unwrap().contains("State:\tT"));
-        }
+        send_signal(self.get_process_id(node), signal);
     }
 
     /// Runs `logmerge umount` and waits for the mount's process to exit, whatever parallel tests have inherited.
@@ -176,6 +170,15 @@ impl Drop for Cluster {
         }
         // `wait` closes the script's standard input.
         self.cleanup_process.wait().unwrap();
+    }
+}
+
+/// Waits until SIGSTOP has taken effect: every thread runs on until one has been scheduled to handle that signal.
+pub fn send_signal(process_id: Pid, signal: Signal) {
+    kill_process(process_id, signal).unwrap();
+    if signal == Signal::STOP {
+        let status_path = format!("/proc/{process_id}/status");
+        wait_until(|| std::fs::read_to_string(&status_path).unwrap().contains("State:\tT"));
     }
 }
 

@@ -4,9 +4,9 @@ use std::fs::{self, File};
 use std::os::unix::fs::MetadataExt;
 use std::process::Child;
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal};
 
-use crate::fixture::{Cluster, wait_until};
+use crate::fixture::{Cluster, send_signal, wait_until};
 use crate::isolation::run_as_root;
 
 /// A child process, so that its exit code is available.
@@ -28,7 +28,7 @@ impl MountProcess {
     }
 
     fn terminate_process(&mut self) -> Option<i32> {
-        kill_process(Pid::from_child(&self.0), Signal::TERM).unwrap();
+        send_signal(Pid::from_child(&self.0), Signal::TERM);
         self.wait_for_exit()
     }
 }
@@ -36,7 +36,7 @@ impl MountProcess {
 impl Drop for MountProcess {
     fn drop(&mut self) {
         if let Ok(None) = self.0.try_wait() {
-            let _ = kill_process(Pid::from_child(&self.0), Signal::TERM);
+            send_signal(Pid::from_child(&self.0), Signal::TERM);
         }
     }
 }
@@ -113,5 +113,23 @@ fn sigterm_to_a_detached_mount_leaves_its_successor_mounted() {
         assert_eq!(process.terminate_process(), Some(0));
         assert_eq!(cluster.run_script("cat extra/file"), "text");
         assert_eq!(successor.terminate_process(), Some(0));
+    });
+}
+
+#[test]
+fn umount_and_the_mount_process_report_a_change_that_a_fence_discarded() {
+    run_with_uncommitted_file("5min", |cluster, mut process| {
+        let inode = cluster.run_script("sync extra; echo lost >> extra/file; stat --printf %i extra/file");
+        send_signal(Pid::from_child(&process.0), Signal::STOP);
+        let contents = fs::read(cluster.get_path("mnt/0/file"));
+        send_signal(Pid::from_child(&process.0), Signal::CONT);
+        assert_eq!(contents.unwrap(), b"text");
+
+        let expected =
+            format!("a fence discarded changes of this mount (inode_count=1, first_inodes=[{inode}])");
+        cluster.assert_command_fails("umount extra", &expected);
+        // Another test's mount namespace may keep the process running.
+        assert_eq!(process.terminate_process(), Some(1));
+        assert!(read_log(cluster).contains(&expected));
     });
 }
