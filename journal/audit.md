@@ -2,7 +2,7 @@
 
 The auditor, a model, wrote none of the system. The recorder and checker were throwaway Python scripts that share no code with `logmerge faults`.
 Everything ran on real mounts of `cluster up`, on one overloaded 32-core host with Linux 7.3. The [second audit](#second-audit) gives the
-state of these findings, and the [fifth](#fifth-audit) is the latest.
+state of these findings, and the [sixth](#sixth-audit) is the latest.
 
 ## Promises and checks
 
@@ -418,3 +418,47 @@ Every open case is in a mount's kernel interface. None is caused by merging, the
 | G6 (the hole), G22 | **Open**, documented and reproduced |
 | G9, G11 | **Open** and documented. No run showed G11, and none tests G9 across nodes |
 | The others | As at 2afa08e; not seen again |
+
+## Sixth audit
+
+A sixth model, which wrote no product code, checked 1a6a042 for what the earlier audits had omitted. Its labels and judgments are model-made. **The audit failed.**
+No committed change was lost and no deleted one returned, but it found a stale read (G28) and two losses of uncommitted changes (G26, G33).
+
+| History | Seed | Faults | Requests | Violations |
+|---|---|---|---|---|
+| An ordinary user's mounts (`fusermount3`), with frequent Raft snapshots | 679694 | 52 | 61,655 | 0 |
+| An ordinary user's mounts, `--legacy-kernel` | 117797 | 35 | 51,506 | 0 |
+| Two library clients and two mounts | 95644 | 32 | 41,307 | 0 |
+| Outages of 4 to 5 leases, corrupt store and server files, `fsck` under load | 844908 | 16 | 36,435 | 20 (G33) |
+
+The 214 earlier scenario runs that need no privilege pass on an ordinary user's mounts. The 45 new scenarios, most with several variants, cover:
+
+- The tables of limits and durability, SQLite, running programs, containers, signals, resource limits, and the return of space.
+- Cancelled library calls, and the library's reports of losses.
+- Damaged, swapped, reformatted, full, failing and hung disks; `recover`; interrupted drains; clock jumps; unwritable logs; metrics; leaks.
+
+The checker detected all 17 mutations of the library's history. Each new scenario fails when its results are falsified, though one first needed another mutation, and one
+runs only as an ordinary user. Four expectations were corrected after failures:
+
+- An idle dead client stays registered for 18 leases, as documented.
+- A write at the position 2^63 - 1 gives `EINVAL` on tmpfs too. An append from another position gives `EFBIG`.
+- The injected read errors miss the store's page cache, so the variant that needed them was removed.
+- The `syncfs` variants are off unless the kernel forwards the call (G32).
+
+Not checked: a forwarded `syncfs`, the limits of links and open files, 32-bit callers, a frozen watchdog, disk read errors, the package and its units, election
+times, and more than four clients. Unsynced writes were never dropped, but a commit does wait while `fdatasync` hangs on two servers or two stores.
+
+### Findings
+
+All are open at 1a6a042.
+
+| | Finding | Cause |
+|---|---|---|
+| G26 | `logmerge umount` and the mount process exit 0 after a fence has discarded writes, even if the fence interrupts that `umount` | Its `fsync` reports only its own process's losses |
+| G27 | `status` is healthy while a store's disk is full (1,015 blocks missing), fails or hangs, while a server's disk hangs, and while all stores are full and writes do not complete | `caught_up` only covers the time until the node came up |
+| G28 | A rolling restart lowers `lease`. The new leader fences a cut-off mount, which then **reads old data after a remote `fsync`**. And a mount with a lease of 20 s, against the servers' 3 s, mounts and then hangs without a log line | A leader assumes that its predecessor had the same lease. Inferred for the hang: the mount's margin exceeds the granted lease |
+| G29 | After a rename of the mount point's parent and an outage, an open file gives `ENOTCONN` and `SIGBUS` | The mount reaches itself by its original path |
+| G30 | The library's `read_dir` gives `ENOENT` while another node replaces the directory by `rename` | Inferred: it resolves and lists in two operations |
+| G31 | A name of 256 `@` in the root is a directory, instead of giving `ENAMETOOLONG` | Every caller finds the alias directory's dentry |
+| G32 | `syncfs` and `sync -f` return 0 and commit nothing, even for root on Linux 7.3. semantics.md is correct, but gives only a protocol version | This kernel has FUSE protocol 7.46 |
+| G33 | An outage of two stores for over two leases **fences healthy clients**. With no fault of a client, one history had 20 fences, 85 lost writes and 73 `EIO`. semantics.md says that calls wait | A revocation becomes overdue although no client can commit |
