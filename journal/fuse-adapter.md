@@ -104,3 +104,15 @@ One thread replaced a name and raised its mtime for 12 s. Four threads on two mo
 | Also occupy the 16 MiB buffer that `fuser` frees after the handshake (debug build) | 6.2 MiB |
 
 What huge pages would gain for a large item cache is not measured.
+
+## `sync` and `syncfs` before protocol 7.47
+
+An audit on Linux 7.3 (protocol 7.46) found that `sync -f` returned 0 and committed nothing, also for root. `fuse_sync_fs` sends a request only if the connection's
+`sync_fs` flag is set. Two ways around that were considered from the kernel's patches, and neither was built.
+
+| Option | Why not |
+|---|---|
+| Mount as `fuseblk`, which sets the flag | Needs root and a loop device for each mount, and `fuser` has no such mount option |
+| Keep one page of a hidden file dirty, and delay its WRITE until a commit | Its mapping keeps the mount busy. Kernels with `SB_I_NO_DATA_INTEGRITY` or `AS_NO_DATA_INTEGRITY` do not wait for FUSE writeback in `sync` |
+
+So the commit timer bounds what `sync` leaves uncommitted. Where SYNCFS arrives, it fails once after any caller's loss. That is tested only through the library.

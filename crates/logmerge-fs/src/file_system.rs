@@ -207,6 +207,12 @@ impl FileSystem {
         self.commit_and_report_loss(Some(inode)).await
     }
 
+    /// `syncfs`: like [`commit`](Self::commit), and also fails, once, if anybody's change was lost.
+    pub async fn sync_file_system(&self) -> Result<Sequence> {
+        let result = self.commit().await;
+        self.shared.losses.report_loss_to_syncfs().and(result)
+    }
+
     async fn commit_and_report_loss(&self, inode: Option<InodeNumber>) -> Result<Sequence> {
         let result = self.shared.client.commit().await;
         self.shared.losses.report_loss(self.caller.id, inode)?;
@@ -229,10 +235,13 @@ impl FileSystem {
     }
 
     /// Commits, releases every lock and unregisters the client. Later operations fail with `ENOTCONN`.
+    ///
+    /// Fails with `EIO` if a fence discarded a change of any caller, and no commit has reported that.
     pub async fn close(&self) -> Result<()> {
         self.shared.orphans.reclaim_tracked(&self.shared.client).await;
         self.shared.client.close().await?;
-        self.shared.losses.report_loss(self.caller.id, None)
+        self.shared.losses.report_loss(self.caller.id, None)?;
+        self.shared.losses.check_losses_reported()
     }
 
     /// `statfs`. Bytes count one replica.

@@ -30,6 +30,7 @@ struct TransactionChanges {
     /// Callers whose next rename or removal fails if the transaction is lost.
     guarded_caller_ids: HashSet<u32>,
     guard_start_time: Option<Instant>,
+    is_reported_by_syncfs: bool,
 }
 
 impl TransactionChanges {
@@ -52,6 +53,10 @@ impl TransactionChanges {
 
 fn is_committed(transaction: &TransactionHandle) -> bool {
     matches!(transaction.get_status(), TransactionStatus::Committed(_))
+}
+
+fn fail_if_lost(has_loss: bool) -> Result<()> {
+    if has_loss { Err(ClientError::Fenced.into()) } else { Ok(()) }
 }
 
 /// An operation may be rerun and must have no side effects, so it returns a guard for its caller to report.
@@ -92,6 +97,7 @@ impl LossTracker {
                     inodes,
                     guarded_caller_ids,
                     guard_start_time,
+                    is_reported_by_syncfs: false,
                 });
                 history.len() - 1
             });
@@ -110,7 +116,25 @@ impl LossTracker {
             has_loss |= changes.caller_ids.remove(&caller_id);
             has_loss |= inode.is_some_and(|inode| changes.inodes.remove(&inode));
         }
-        if has_loss { Err(ClientError::Fenced.into()) } else { Ok(()) }
+        fail_if_lost(has_loss)
+    }
+
+    /// Fails once for each lost transaction, whoever made its changes.
+    pub fn report_loss_to_syncfs(&self) -> Result<()> {
+        let mut has_loss = false;
+        for changes in
+            self.0.lock().iter_mut().filter(|changes| changes.is_lost() && !changes.inodes.is_empty())
+        {
+            has_loss |= !std::mem::replace(&mut changes.is_reported_by_syncfs, true);
+        }
+        fail_if_lost(has_loss)
+    }
+
+    /// Fails if a lost transaction has both a caller and an inode that have not been told.
+    pub fn check_losses_reported(&self) -> Result<()> {
+        let history = self.0.lock();
+        let mut lost_changes = history.iter().filter(|changes| changes.is_lost());
+        fail_if_lost(lost_changes.any(|changes| !changes.caller_ids.is_empty() && !changes.inodes.is_empty()))
     }
 
     /// Whether a removal, or a rename of `source`, by this caller must fail.

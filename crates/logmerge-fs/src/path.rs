@@ -1,7 +1,8 @@
 //! Operations by path, named as in [`std::fs`].
 //!
 //! Paths and absolute symlink targets start at the root of this file system. A walk reads only directory entries,
-//! so it takes no lock on the inodes or times of the directories that it crosses.
+//! so it takes no lock on the inodes or times of the directories that it crosses. A call whose directory is replaced
+//! after the walk is repeated, so it does not fail with `ENOENT` on a path that always existed.
 
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
@@ -54,6 +55,11 @@ fn walk_from(
     Ok(current)
 }
 
+fn split_path(path: &Path) -> Result<(&Path, &OsStr)> {
+    (path.parent().zip(path.file_name()))
+        .ok_or_else(|| Error::new(libc::EINVAL, format!("path does not end in a name (path={path:?})")))
+}
+
 impl FileSystem {
     /// Returns the inode at `path`, following symlinks.
     pub async fn resolve_path(&self, path: impl AsRef<Path>) -> Result<InodeNumber> {
@@ -68,10 +74,38 @@ impl FileSystem {
 
     /// Returns the directory that contains `path`, and the last component.
     pub async fn resolve_parent<'a>(&self, path: &'a Path) -> Result<(InodeNumber, &'a OsStr)> {
-        let (Some(parent), Some(name)) = (path.parent(), path.file_name()) else {
-            return Err(Error::new(libc::EINVAL, format!("path does not end in a name (path={path:?})")));
-        };
+        let (parent, name) = split_path(path)?;
         Ok((self.resolve_directory(parent).await?, name))
+    }
+
+    /// Passes the directories at `paths` to `call`. After `ENOENT`, repeats it if a path now names another directory.
+    async fn call_with_directories<const COUNT: usize, T, F: Future<Output = Result<T>>>(
+        &self,
+        paths: [&Path; COUNT],
+        call: impl Fn([InodeNumber; COUNT]) -> F,
+    ) -> Result<T> {
+        let mut previous_directories = None;
+        loop {
+            let mut directories = [InodeNumber::ROOT; COUNT];
+            for (directory, path) in directories.iter_mut().zip(paths) {
+                *directory = self.resolve_directory(path).await?;
+            }
+            ensure(previous_directories.replace(directories) != Some(directories), libc::ENOENT)?;
+            match call(directories).await {
+                Err(error) if error.is_not_found() => {}
+                result => return result,
+            }
+        }
+    }
+
+    /// Like [`Self::call_with_directories`], for the parent and the last component of `path`.
+    async fn call_with_parent<'a, T, F: Future<Output = Result<T>>>(
+        &self,
+        path: &'a Path,
+        call: impl Fn(InodeNumber, &'a OsStr) -> F,
+    ) -> Result<T> {
+        let (parent_path, name) = split_path(path)?;
+        self.call_with_directories([parent_path], move |[parent]| call(parent, name)).await
     }
 
     /// `stat`.
@@ -97,14 +131,33 @@ impl FileSystem {
     /// Opens a file as `O_CREAT | O_TRUNC` does, except that a dangling symlink fails with `ENOENT`.
     pub async fn create_path(&self, path: impl AsRef<Path>) -> Result<File> {
         let path = path.as_ref();
-        let (parent, name) = self.resolve_parent(path).await?;
-        let file = match self.open_or_create(parent, name, FILE_PERMISSIONS).await {
-            Ok((file, _, true)) => return Ok(file),
-            Err(error) if error.errno() == libc::EEXIST => self.open_path(path).await?,
-            result => result?.0,
+        let open_or_create = |parent, name| self.open_or_create(parent, name, FILE_PERMISSIONS);
+        let file = loop {
+            match self.call_with_parent(path, open_or_create).await {
+                Ok((file, _, true)) => return Ok(file),
+                Err(error) if error.errno() == libc::EEXIST => {}
+                result => break result?.0,
+            }
+            if let Some(file) = self.open_if_named(path).await? {
+                break file;
+            }
         };
         file.set_size(0).await?;
         Ok(file)
+    }
+
+    /// Like [`Self::open_path`], but distinguishes an absent name, `None`, from a dangling symlink.
+    async fn open_if_named(&self, path: &Path) -> Result<Option<File>> {
+        let (parent_path, name) = split_path(path)?;
+        let open = |operation: &mut Operation<'_>| {
+            let key = Entry::build_key(walk_path(operation, parent_path)?.inode, name)?;
+            if Entry::find(operation, &key, LockMode::Shared)?.is_none() {
+                return Ok(None);
+            }
+            let entry = walk_path(operation, path)?;
+            Inode::open_regular(operation, entry.inode).map(Some)
+        };
+        Ok(self.run(open).await?.map(|inode| File::new(self, inode)))
     }
 
     /// Returns the contents of a file.
@@ -119,8 +172,8 @@ impl FileSystem {
 
     /// Creates a directory with the permissions 0o755. Its parent must exist.
     pub async fn create_dir(&self, path: impl AsRef<Path>) -> Result<InodeNumber> {
-        let (parent, name) = self.resolve_parent(path.as_ref()).await?;
-        Ok(self.mkdir(parent, name, DIRECTORY_PERMISSIONS).await?.inode)
+        let mkdir = |parent, name| self.mkdir(parent, name, DIRECTORY_PERMISSIONS);
+        Ok(self.call_with_parent(path.as_ref(), mkdir).await?.inode)
     }
 
     /// `mkdir -p`. Succeeds if other clients create the same directories at the same time.
@@ -130,14 +183,10 @@ impl FileSystem {
         for component in path.components() {
             prefix.push(component);
             directory = match self.resolve_directory(&prefix).await {
-                Err(error) if error.is_not_found() => {
-                    match self.mkdir(directory, component, DIRECTORY_PERMISSIONS).await {
-                        Err(error) if error.errno() == libc::EEXIST => {
-                            self.resolve_directory(&prefix).await?
-                        }
-                        result => result?.inode,
-                    }
-                }
+                Err(error) if error.is_not_found() => match self.create_dir(&prefix).await {
+                    Err(error) if error.errno() == libc::EEXIST => self.resolve_directory(&prefix).await?,
+                    result => result?,
+                },
                 result => result?,
             };
         }
@@ -146,25 +195,29 @@ impl FileSystem {
 
     /// Returns every entry of a directory. [`list_entries`](Self::list_entries) lists in bounded memory.
     pub async fn read_dir(&self, path: impl AsRef<Path>) -> Result<Vec<DirectoryEntry>> {
-        self.list_entries(self.resolve_directory(path.as_ref()).await?, None, usize::MAX).await
+        self.call_with_directories([path.as_ref()], |[directory]| {
+            self.list_entries(directory, None, usize::MAX)
+        })
+        .await
     }
 
     /// Removes a name that is not a directory. A symlink is removed itself, and its target stays.
     pub async fn remove_file(&self, path: impl AsRef<Path>) -> Result<()> {
-        let (parent, name) = self.resolve_parent(path.as_ref()).await?;
-        self.unlink(parent, name).await
+        self.call_with_parent(path.as_ref(), |parent, name| self.unlink(parent, name)).await
     }
 
     /// Removes an empty directory.
     pub async fn remove_dir(&self, path: impl AsRef<Path>) -> Result<()> {
-        let (parent, name) = self.resolve_parent(path.as_ref()).await?;
-        self.rmdir(parent, name).await
+        self.call_with_parent(path.as_ref(), |parent, name| self.rmdir(parent, name)).await
     }
 
     /// Renames `from` to `to`, replacing `to` if it exists.
     pub async fn rename_path(&self, from: impl AsRef<Path>, to: impl AsRef<Path>) -> Result<()> {
-        let (parent, name) = self.resolve_parent(from.as_ref()).await?;
-        let (new_parent, new_name) = self.resolve_parent(to.as_ref()).await?;
-        self.rename(parent, name, new_parent, new_name, RenameMode::Replace).await
+        let ((parent_path, name), (new_parent_path, new_name)) =
+            (split_path(from.as_ref())?, split_path(to.as_ref())?);
+        self.call_with_directories([parent_path, new_parent_path], |[parent, new_parent]| {
+            self.rename(parent, name, new_parent, new_name, RenameMode::Replace)
+        })
+        .await
     }
 }

@@ -437,13 +437,16 @@ impl Filesystem for Adapter {
         _data_only: bool,
         reply: ReplyEmpty,
     ) {
-        self.syncfs(request, inode, reply);
-    }
-
-    fn syncfs(&self, request: &Request, inode: INodeNo, reply: ReplyEmpty) {
         self.respond(request, reply, send_empty, |context| async move {
             context.state.page_cache.writebacks.wait_for_all_deferred_writes().await;
             context.report_process_loss(context.file_system.sync_inode(to_inode(inode)).await)
+        });
+    }
+
+    fn syncfs(&self, request: &Request, _: INodeNo, reply: ReplyEmpty) {
+        self.respond(request, reply, send_empty, |context| async move {
+            context.state.page_cache.writebacks.wait_for_all_deferred_writes().await;
+            context.report_process_loss(context.file_system.sync_file_system().await)
         });
     }
 

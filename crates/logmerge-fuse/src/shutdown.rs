@@ -50,9 +50,10 @@ impl Mount {
         let unmount = timeout(lease, tokio::task::spawn_blocking(self.prepare_unmount())).await;
         // If the cluster is unreachable, the watchdog takes over at the end of the lease.
         let _ = timeout(lease, state.create_context().invalidate_open_files()).await;
-        state.close_client(deadline).await?;
-        if let Some(message) = state.describe_losses() {
-            return Err(io::Error::other(message));
+        match (state.close_client(deadline).await, state.describe_losses()) {
+            (Ok(()), Some(losses)) => return Err(io::Error::other(losses)),
+            (Err(error), Some(losses)) => return Err(io::Error::other(format!("{losses}; {error}"))),
+            (close_result, None) => close_result?,
         }
         unmount.map_or(Ok(()), |result| result?).and(result)
     }

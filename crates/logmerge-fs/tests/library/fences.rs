@@ -160,3 +160,31 @@ async fn handle_that_fails_during_a_writeback_does_not_refuse_it() {
     assert_eq!((current.unwrap(), get_errno(outdated)), (0, libc::EIO));
     assert_eq!(other.read("file").await.unwrap(), b"new");
 }
+
+#[tokio::test(start_paused = true)]
+async fn close_fails_unless_another_caller_has_been_told_of_its_loss() {
+    for is_reported in [false, true] {
+        let (cluster, [client, other]) = start_cluster().await;
+        let writer = client.with_caller(Caller { id: 1, uid: 0 });
+        writer.create_dir("lost").await.unwrap();
+        fence_first_client(&cluster, &client, &other).await;
+        if is_reported {
+            assert_eq!(get_errno(writer.commit().await), libc::EIO);
+        }
+        assert_eq!(
+            client.close().await.err().map(|error| error.errno()),
+            (!is_reported).then_some(libc::EIO)
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn sync_of_the_file_system_reports_the_loss_of_another_caller_once() {
+    let (cluster, [client, other]) = start_cluster().await;
+    let writer = client.with_caller(Caller { id: 1, uid: 0 });
+    writer.create_dir("lost").await.unwrap();
+    fence_first_client(&cluster, &client, &other).await;
+    assert_eq!(get_errno(client.sync_file_system().await), libc::EIO);
+    client.sync_file_system().await.unwrap();
+    assert_eq!(get_errno(writer.commit().await), libc::EIO);
+}

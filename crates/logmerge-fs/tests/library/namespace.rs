@@ -179,3 +179,66 @@ async fn directory_removed_elsewhere_accepts_no_entry_and_is_deleted_after_its_c
     reader.sweep_orphans().await.unwrap();
     assert_empty(&cluster, &[&reader]).await;
 }
+
+/// Repeats `change` and `call` concurrently, with different intervals in each round.
+async fn race_with_change(change: impl AsyncFn(), call: impl AsyncFn()) {
+    async fn repeat_function(function: &impl AsyncFn(), interval_milliseconds: u64) {
+        for _ in 0..15 {
+            tokio::time::sleep(std::time::Duration::from_millis(interval_milliseconds)).await;
+            function().await;
+        }
+    }
+    for round in 0..16 {
+        tokio::join!(repeat_function(&change, 1 << (round % 4)), repeat_function(&call, round / 4));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn path_calls_find_a_directory_that_is_being_replaced() {
+    let (cluster, [client, other]) = start_cluster().await;
+    cluster.network().set_latency(std::time::Duration::ZERO..=std::time::Duration::from_millis(3));
+    client.create_dir("name").await.unwrap();
+    client.create_dir("source").await.unwrap();
+    client.write("source/file", "").await.unwrap();
+    let replace_directory = async || {
+        other.create_dir_all("new").await.unwrap();
+        let result = other.rename_path("new", "name").await.map_err(|error| error.errno());
+        assert!(matches!(result, Ok(()) | Err(libc::ENOTEMPTY)), "{result:?}");
+    };
+    race_with_change(replace_directory, async || assert_eq!(client.read_dir("name").await, Ok(vec![]))).await;
+    race_with_change(replace_directory, async || {
+        client.create_dir("name/child").await.unwrap();
+        client.remove_dir("name/child").await.unwrap();
+    })
+    .await;
+    race_with_change(replace_directory, async || {
+        client.create_dir_all("name/child").await.unwrap();
+        client.remove_dir("name/child").await.unwrap();
+    })
+    .await;
+    race_with_change(replace_directory, async || {
+        client.write("name/file", "").await.unwrap();
+        client.remove_file("name/file").await.unwrap();
+    })
+    .await;
+    race_with_change(replace_directory, async || {
+        client.rename_path("source/file", "name/file").await.unwrap();
+        client.rename_path("name/file", "source/file").await.unwrap();
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn create_path_succeeds_while_a_symlink_of_that_name_is_removed() {
+    let (_cluster, [client, other]) = start_cluster().await;
+    other.symlink(ROOT, "name", "target", None).await.unwrap();
+    assert_eq!(get_errno(client.write("name", "").await), libc::ENOENT);
+    client.write("target", "").await.unwrap();
+    let create_and_remove_symlink = async || {
+        other.symlink(ROOT, "new", "target", None).await.unwrap();
+        other.rename_path("new", "name").await.unwrap();
+        other.commit().await.unwrap();
+        other.remove_file("name").await.unwrap();
+    };
+    race_with_change(create_and_remove_symlink, async || client.write("name", "").await.unwrap()).await;
+}
