@@ -1,27 +1,33 @@
 //! Announces this client's renames of directories and changes of owners, and passes those of other clients to the listener.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use logmerge_format::{InodeGroup, InodeNumber};
-use logmerge_rpc::messages::{ClientMessage, InodeChange, InodeSet, RequestId};
+use logmerge_rpc::messages::{ChangeKind, ClientMessage, InodeChange, InodeSet, RequestId};
 use rangemap::RangeInclusiveSet;
 
 use crate::client::Shared;
 use crate::state::State;
-use crate::{Client, Operation};
+use crate::{Client, MoveLock, Operation};
 
 /// Beyond this many ranges of private inodes, the lowest counts as shared (I12).
 const MAX_PRIVATE_RANGES: usize = 4096;
 
 #[derive(Default)]
-pub(crate) struct ChangedInodes {
-    /// Unanswered, oldest first. Each belongs to a call that has not returned or was cancelled.
-    announcements: VecDeque<(RequestId, InodeChange)>,
+struct Notifications {
     /// What the listener has not received.
     unhandled: InodeSet,
-    /// The tick at which the current stream's unanswered `InodesChanged` arrived.
-    notification_tick: Option<u64>,
+    /// The tick at which the current stream's unanswered notification arrived.
+    tick: Option<u64>,
+}
+
+#[derive(Default)]
+pub(crate) struct ChangedInodes {
+    /// Unanswered. Each belongs to a call that has not returned or was cancelled.
+    announcements: BTreeMap<RequestId, InodeChange>,
+    /// By `ChangeKind`.
+    notifications: [Notifications; 2],
     /// The inodes of this client's groups whose exclusive lock it has never given up.
     private_inodes: RangeInclusiveSet<u64>,
 }
@@ -58,23 +64,18 @@ impl Client {
         self.shared.state.lock().open_inodes.to_vec()
     }
 
-    pub fn is_announcing_change(&self) -> bool {
-        !self.shared.state.lock().changed_inodes.announcements.is_empty()
-    }
-
-    /// Returns when the other clients' listeners have handled `changes`, or have timed out.
-    pub async fn announce_changes(&self, changes: impl IntoIterator<Item = InodeChange>) {
-        let mut last_request_id = 0;
-        for change in changes {
-            last_request_id = self.shared.state.lock().announce_change(change);
-        }
+    /// Returns when each other client that may be using the inodes has handled `changes` or has lost its lease.
+    /// Releases `move_lock` once they are sent.
+    pub async fn announce_changes(
+        &self,
+        changes: impl IntoIterator<Item = InodeChange>,
+        move_lock: Option<MoveLock>,
+    ) {
+        let request_ids: Vec<_> =
+            changes.into_iter().map(|change| self.shared.state.lock().announce_change(change)).collect();
+        drop(move_lock);
         let is_answered = |state: &mut State| {
-            state
-                .changed_inodes
-                .announcements
-                .front()
-                .is_none_or(|(id, _)| *id > last_request_id)
-                .then_some(())
+            (!request_ids.iter().any(|id| state.changed_inodes.announcements.contains_key(id))).then_some(())
         };
         self.shared.wait_until(is_answered).await.ok();
     }
@@ -83,45 +84,47 @@ impl Client {
 impl State {
     fn announce_change(&mut self, change: InodeChange) -> RequestId {
         let request_id = self.advance_tick();
-        self.changed_inodes.announcements.push_back((request_id, change));
+        self.changed_inodes.announcements.insert(request_id, change);
         self.send(&ClientMessage::AnnounceChange { request_id, change });
         request_id
     }
 
-    pub fn finish_change_announcements(&mut self, last_request_id: RequestId) {
-        self.changed_inodes.announcements.retain(|(request_id, _)| *request_id > last_request_id);
+    pub fn finish_change_announcement(&mut self, request_id: RequestId) {
+        self.changed_inodes.announcements.remove(&request_id);
         self.signals.state_changed.notify_waiters();
     }
 
-    pub fn receive_changed_inodes(&mut self, inodes: InodeSet) {
-        self.changed_inodes.unhandled.add_all(inodes);
-        self.changed_inodes.notification_tick = Some(self.advance_tick());
-        self.signals.inodes_changed.notify_one();
+    pub fn receive_changed_inodes(&mut self, kind: ChangeKind, inodes: InodeSet) {
+        let tick = self.advance_tick();
+        let notifications = &mut self.changed_inodes.notifications[kind as usize];
+        notifications.unhandled.add_all(inodes);
+        notifications.tick = Some(tick);
+        self.signals.inodes_changed[kind as usize].notify_one();
     }
 
     /// Call it on a new stream. Messages in both directions may have been lost, and so may this client's own changes.
     pub fn resynchronize_changed_inodes(&mut self) {
-        for &(request_id, change) in &self.changed_inodes.announcements {
+        for (&request_id, &change) in &self.changed_inodes.announcements {
             self.send(&ClientMessage::AnnounceChange { request_id, change });
         }
-        self.receive_changed_inodes(InodeSet::All);
-        self.changed_inodes.notification_tick = None;
+        ChangeKind::ALL.into_iter().for_each(|kind| self.receive_changed_inodes(kind, InodeSet::All));
     }
 }
 
-pub(crate) async fn forward_changed_inodes(shared: Arc<Shared>) {
+pub(crate) async fn forward_changed_inodes(shared: Arc<Shared>, kind: ChangeKind) {
     loop {
-        shared.signals.inodes_changed.notified().await;
-        let (inodes, notification_tick) = {
-            let changed = &mut shared.state.lock().changed_inodes;
-            (std::mem::take(&mut changed.unhandled), changed.notification_tick)
+        shared.signals.inodes_changed[kind as usize].notified().await;
+        let (inodes, handled_tick) = {
+            let notifications = &mut shared.state.lock().changed_inodes.notifications[kind as usize];
+            (std::mem::take(&mut notifications.unhandled), notifications.tick)
         };
         if let Some(listener) = shared.get_listener() {
-            listener.handle_changed_inodes(inodes).await;
+            listener.handle_changed_inodes(kind, inodes).await;
         }
         let mut state = shared.state.lock();
-        if state.changed_inodes.notification_tick.take_if(|tick| Some(*tick) == notification_tick).is_some() {
-            state.send(&ClientMessage::ChangesHandled);
+        let notifications = &mut state.changed_inodes.notifications[kind as usize];
+        if notifications.tick.take_if(|tick| Some(*tick) == handled_tick).is_some() {
+            state.send(&ClientMessage::ChangesHandled(kind));
         }
     }
 }

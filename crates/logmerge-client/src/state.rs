@@ -34,7 +34,8 @@ pub(crate) struct Signals {
     pub commit_needed: Notify,
     pub sweep_requested: Notify,
     pub confirmation_requested: Notify,
-    pub inodes_changed: Notify,
+    /// By `ChangeKind`.
+    pub inodes_changed: [Notify; 2],
     /// Holds at most one entry for each revocation, announced size, lease expiry and fence.
     pub invalidations: mpsc::UnboundedSender<Invalidation>,
 }
@@ -48,7 +49,7 @@ impl Signals {
             commit_needed,
             sweep_requested,
             confirmation_requested: Notify::new(),
-            inodes_changed: Notify::new(),
+            inodes_changed: Default::default(),
             invalidations,
         }
     }

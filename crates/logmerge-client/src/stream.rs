@@ -26,6 +26,7 @@ pub(crate) enum PendingRequest {
     OpenElsewhere(oneshot::Sender<bool>),
     SizeAnnouncement(crate::sizes::SizeAnnouncement),
     Advisory(AdvisoryAction, AdvisoryLock, oneshot::Sender<Option<AdvisoryLock>>),
+    MoveLock(oneshot::Sender<bool>),
     Segments,
     InodeGroup,
 }
@@ -192,9 +193,12 @@ impl State {
                     .for_each(|stream| stream.confirmations.push((confirmation_id, inode, false)));
                 self.signals.confirmation_requested.notify_one();
             }
-            ServerMessage::InodesChanged(inodes) => self.receive_changed_inodes(inodes),
-            ServerMessage::ChangesAnnounced { last_request_id } => {
-                self.finish_change_announcements(last_request_id)
+            ServerMessage::InodesChanged(kind, inodes) => self.receive_changed_inodes(kind, inodes),
+            ServerMessage::ChangeAnnounced { request_id } => self.finish_change_announcement(request_id),
+            ServerMessage::MovesLocked { request_id, is_granted } => {
+                if let Some(PendingRequest::MoveLock(reply)) = self.remove_request(request_id) {
+                    let _ = reply.send(is_granted);
+                }
             }
             ServerMessage::ProbeWriter(directory) => self.answer_writer_probe(directory),
             ServerMessage::UpdateSize { announcement_id, inode, size_bytes } => {

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use logmerge_client::{LockMode, Operation};
 use logmerge_format::{InodeNumber, InodeValue, Key, Timestamp};
-use logmerge_rpc::messages::InodeChange;
+use logmerge_rpc::messages::{ChangeKind, InodeChange};
 
 use crate::chunks::compute_end;
 use crate::error::ensure;
@@ -104,12 +104,6 @@ impl FileSystem {
         self.shared.client.list_open_inodes()
     }
 
-    /// Whether a rename or `chown` waits for other clients. That wait may last until the running
-    /// [`Kernel::update_inodes`](crate::Kernel::update_inodes) has returned.
-    pub fn is_announcing_change(&self) -> bool {
-        self.shared.client.is_announcing_change()
-    }
-
     /// `stat`.
     pub async fn get_attributes(&self, inode: InodeNumber) -> Result<Attributes> {
         self.run(|operation| Inode::load(operation, inode, LockMode::Shared)?.read_attributes(operation))
@@ -167,7 +161,11 @@ impl FileSystem {
                     // These cannot be opened.
                     _ => false,
                 };
-            let owner_change = announces_owner.then_some(InodeChange { inode: number, is_regular_file });
+            let owner_change = announces_owner.then_some(InodeChange {
+                kind: ChangeKind::Owner,
+                inode: number,
+                is_regular_file,
+            });
             Ok(Some((output, is_truncating, announcement, owner_change, operation.get_transaction())))
         };
         loop {
@@ -184,7 +182,7 @@ impl FileSystem {
                 Box::pin(self.wait_for_watchers(number, reply)).await?;
             }
             if let Some(change) = owner_change {
-                Box::pin(self.shared.client.announce_changes([change])).await;
+                Box::pin(self.shared.client.announce_changes([change], None)).await;
             }
             if is_truncating {
                 self.finish_cleanup(Cleanup::MoreChunks(number)).await;

@@ -12,7 +12,7 @@ use logmerge_client::{
     TransactionStatus,
 };
 use logmerge_format::{InodeNumber, Sequence};
-use logmerge_rpc::messages::{InodeSet, ServerRequest, ServerResponse, SpaceStatus};
+use logmerge_rpc::messages::{ChangeKind, InodeSet, ServerRequest, ServerResponse, SpaceStatus};
 use logmerge_rpc::{Role, ServerClient, Transport};
 use logmerge_runtime::{ClusterConfig, Environment};
 use parking_lot::Mutex;
@@ -75,7 +75,7 @@ pub trait Kernel: Send + Sync {
     async fn deliver_closes(&self, has_closed_descriptor: bool);
 
     /// Other clients may have renamed the directories among `changed`, or changed owners or groups. They wait for this call.
-    async fn update_inodes(self: Arc<Self>, changed: InodeSet);
+    async fn update_inodes(self: Arc<Self>, kind: ChangeKind, changed: InodeSet);
 
     /// The process of the thread `caller_id`, which is making a change.
     fn get_process_id(&self, caller_id: u32) -> Option<u32>;
@@ -312,9 +312,9 @@ impl ClientListener for Shared {
         self.lock_holders.wait_for_releases().await;
     }
 
-    async fn handle_changed_inodes(&self, inodes: InodeSet) {
+    async fn handle_changed_inodes(&self, kind: ChangeKind, inodes: InodeSet) {
         if let Some(kernel) = self.get_kernel() {
-            kernel.update_inodes(inodes).await;
+            kernel.update_inodes(kind, inodes).await;
         }
     }
 

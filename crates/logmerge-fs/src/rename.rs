@@ -5,10 +5,11 @@
 //! form a cycle therefore conflict on a lock, and the later one finds its source among the ancestors.
 
 use std::ffi::OsStr;
+use std::ops::ControlFlow::{Break, Continue};
 
-use logmerge_client::{LockMode, Operation};
+use logmerge_client::{LockMode, MoveLock, Operation};
 use logmerge_format::{FormatError, InodeNumber, Key};
-use logmerge_rpc::messages::InodeChange;
+use logmerge_rpc::messages::{ChangeKind, InodeChange, MoveLockMode};
 use logmerge_runtime::HashSet;
 
 use crate::error::ensure;
@@ -16,6 +17,18 @@ use crate::inode::{Entry, Inode};
 use crate::losses::Removal;
 use crate::remove::check_expected_directory;
 use crate::{FileSystem, RenameMode, Result, UnlinkedInode};
+
+/// What a mount adds to a rename.
+#[derive(Default)]
+pub struct RenameOptions {
+    /// The directory that was at the new name. The rename fails with `EBUSY` if it has another name by now.
+    pub expected_directory: Option<InodeNumber>,
+    /// From [`FileSystem::lock_directory_moves`]. It is released as soon as the rename has been applied.
+    pub move_lock: Option<MoveLock>,
+    /// Whether to fail with `EDEADLK` if the rename could wait for a client that waits for this one's
+    /// [`Kernel::update_inodes`](crate::Kernel::update_inodes).
+    pub avoids_deadlock: bool,
+}
 
 /// Whether `entry`, a child of `entry_parent`, is `directory` or one of its ancestors.
 fn is_ancestor(
@@ -47,11 +60,28 @@ impl FileSystem {
         new_name: impl AsRef<OsStr>,
         mode: RenameMode,
     ) -> Result<()> {
-        self.rename_entry(parent, name.as_ref(), new_parent, new_name.as_ref(), mode, None).await.map(drop)
+        self.rename_entry(
+            parent,
+            name.as_ref(),
+            new_parent,
+            new_name.as_ref(),
+            mode,
+            RenameOptions::default(),
+        )
+        .await
+        .map(drop)
+    }
+
+    /// Waits until this client has handled the other clients' renames of directories, and delays their further ones.
+    pub async fn lock_directory_moves(&self) -> Result<MoveLock> {
+        self.shared
+            .client
+            .lock_moves(MoveLockMode::Retry)
+            .await?
+            .ok_or(crate::Error::from_errno(libc::EDEADLK))
     }
 
     /// Like [`rename`](Self::rename). Returns the inode that it replaced.
-    /// Fails with `EBUSY` if `expected_directory`, which was at `new_name`, has another name by now.
     pub async fn rename_entry(
         &self,
         parent: InodeNumber,
@@ -59,11 +89,13 @@ impl FileSystem {
         new_parent: InodeNumber,
         new_name: &OsStr,
         mode: RenameMode,
-        expected_directory: Option<InodeNumber>,
+        options: RenameOptions,
     ) -> Result<Option<UnlinkedInode>> {
+        let RenameOptions { expected_directory, mut move_lock, avoids_deadlock } = options;
         let source_key = Entry::build_key(parent, name)?;
         let target_key = Entry::build_key(new_parent, new_name)?;
-        let rename = |operation: &mut Operation<'_>| {
+        // `Continue` has the directories for which `move_lock` must be acquired first.
+        let rename = |operation: &mut Operation<'_>, move_lock: Option<&MoveLock>| {
             Entry::declare_change(operation, parent, &source_key);
             Entry::declare_change(operation, new_parent, &target_key);
             let source_directory = Inode::load_directory(operation, parent)?;
@@ -75,12 +107,21 @@ impl FileSystem {
             ensure(mode != RenameMode::Exchange || target.is_some(), libc::ENOENT)?;
             check_expected_directory(operation, expected_directory, target)?;
             if target == Some(source) {
-                return Ok(Removal::Done((None, [None; 2])));
+                return Ok(Removal::Done(Break((None, [None; 2]))));
             }
             if self.shared.losses.is_removal_guarded(self.caller.id, Some(source.inode)) {
                 return Ok(Removal::Guarded { source: Some(source.inode) });
             }
             ensure(!is_ancestor(operation, source, parent, new_parent)?, libc::EINVAL)?;
+            let moved = [Some(source), target.filter(|_| mode == RenameMode::Exchange)].map(|entry| {
+                Some(
+                    entry.filter(|entry| entry.is_directory() && operation.may_be_shared(entry.inode))?.inode,
+                )
+            });
+            let is_locked = |directory| move_lock.is_some_and(|lock| lock.permits_move(directory));
+            if let Some(unlocked) = moved.into_iter().flatten().find(|directory| !is_locked(*directory)) {
+                return Ok(Removal::Done(Continue(moved.map(|directory| directory.unwrap_or(unlocked)))));
+            }
 
             operation
                 .record_rename([&source_key, &target_key], [source.inode, target.unwrap_or(source).inode]);
@@ -107,17 +148,26 @@ impl FileSystem {
             if new_parent != parent {
                 operation.touch_directory(new_parent)?;
             }
-            let moved_directories =
-                [Some(source), target.filter(|_| mode == RenameMode::Exchange)].map(|entry| {
-                    let entry =
-                        entry.filter(|entry| entry.is_directory() && operation.may_be_shared(entry.inode))?;
-                    Some(InodeChange { inode: entry.inode, is_regular_file: false })
-                });
-            Ok(Removal::Done((replaced, moved_directories)))
+            Ok(Removal::Done(Break((replaced, moved))))
         };
-        let (replaced, moved) = self.finish_removal(self.run_change(&[parent, new_parent], rename).await?)?;
-        if moved != [None; 2] {
-            Box::pin(self.shared.client.announce_changes(moved.into_iter().flatten())).await;
+        let (replaced, moved) = loop {
+            let parents = [parent, new_parent];
+            let removal =
+                self.run_change(&parents, |operation| rename(operation, move_lock.as_ref())).await?;
+            let directories = match self.finish_removal(removal)? {
+                Break(output) => break output,
+                Continue(directories) => directories,
+            };
+            drop(move_lock.take());
+            let lock_mode = MoveLockMode::Move { directories, waits: !avoids_deadlock };
+            move_lock = Box::pin(self.shared.client.lock_moves(lock_mode)).await?;
+            ensure(move_lock.is_some(), libc::EDEADLK)?;
+        };
+        if let (move_lock, true) = (move_lock, moved != [None; 2]) {
+            let changes = moved.map(|inode| {
+                Some(InodeChange { kind: ChangeKind::Path, inode: inode?, is_regular_file: false })
+            });
+            Box::pin(self.shared.client.announce_changes(changes.into_iter().flatten(), move_lock)).await;
         }
         let Some((unlinked, cleanup)) = replaced else { return Ok(None) };
         self.finish_cleanup(cleanup).await;

@@ -22,7 +22,9 @@ use crate::future_slots::poll_once;
 use crate::handles::HandleTable;
 use crate::kernel_size::KernelSizes;
 use crate::link_counts::PendingRemovals;
+use crate::lookup_barrier::LookupBarrier;
 use crate::metadata_cache::KernelMetadataCache;
+use crate::move_retries::MoveRetries;
 use crate::moved_directories::DirectoryLocations;
 use crate::open::OpenFile;
 use crate::own_mount::OwnThreads;
@@ -96,6 +98,8 @@ pub struct MountState {
     pub mount_point: PathBuf,
     pub own_threads: OwnThreads,
     pub directory_locations: DirectoryLocations,
+    pub lookup_barrier: LookupBarrier,
+    pub move_retries: MoveRetries,
     pub resolved_names: ResolvedNames,
     pub request_barrier: Arc<RequestBarrier>,
     pub retries: Arc<Retries>,
@@ -145,6 +149,8 @@ impl MountState {
             mount_point,
             own_threads: OwnThreads::default(),
             directory_locations: DirectoryLocations::default(),
+            lookup_barrier: LookupBarrier::default(),
+            move_retries: MoveRetries::default(),
             resolved_names: ResolvedNames::default(),
             request_barrier: Arc::default(),
             retries: Arc::default(),

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use logmerge_fs::{InodeNumber, InodeSet, Kernel};
+use logmerge_fs::{ChangeKind, InodeNumber, InodeSet, Kernel};
 
 use crate::dispatch::MountState;
 
@@ -42,10 +42,20 @@ impl Kernel for MountState {
         }
     }
 
-    async fn update_inodes(self: Arc<Self>, changed: InodeSet) {
-        let directories = self.list_used_directories(changed.clone()).await;
-        self.create_context().update_owners(changed, &directories).await;
-        self.update_directory_paths(directories).await;
+    async fn update_inodes(self: Arc<Self>, kind: ChangeKind, changed: InodeSet) {
+        self.lookup_barrier.start_notification().await;
+        let directories = match &changed {
+            InodeSet::Listed(inodes) => inodes
+                .iter()
+                .copied()
+                .filter(|inode| self.directory_locations.may_be_cached(*inode))
+                .collect(),
+            InodeSet::All => self.list_used_directories(InodeNumber::ROOT).await,
+        };
+        match kind {
+            ChangeKind::Path => self.update_directory_paths(directories).await,
+            ChangeKind::Owner => self.create_context().update_owners(changed, &directories).await,
+        }
     }
 
     fn get_process_id(&self, caller_id: u32) -> Option<u32> {

@@ -2,8 +2,8 @@
 //!
 //! The kernel keeps one dentry per directory. When a lookup finds the directory under a new parent, the kernel moves
 //! that dentry, for which it needs the mount's rename mutex without waiting. During a cross-directory rename the
-//! mutex is taken, so the lookup fails with `ESTALE`, and so would the kernel's retry. The retry starts with a
-//! GETATTR, under no kernel lock. Before answering it, this process looks up the new path, which moves the dentry.
+//! mutex is taken, so the lookup fails with `ESTALE`, which `move_retries` handles. This process moves a dentry by
+//! repeating the lookup of its new path.
 
 use std::ffi::{OsStr, OsString};
 use std::path::PathBuf;
@@ -12,8 +12,9 @@ use std::time::{Duration, Instant};
 
 use fuser::Generation;
 use logmerge_fs::{Attributes, FileType, InodeNumber};
-use logmerge_runtime::{HashMap, HashSet};
+use logmerge_runtime::HashMap;
 use parking_lot::Mutex;
+use rustix::fs::{AtFlags, CWD, StatxFlags};
 use rustix::io::Errno;
 
 use crate::own_mount::run_without_descriptors;
@@ -35,8 +36,6 @@ pub type Location = (InodeNumber, OsString);
 pub enum Revalidation {
     /// The kernel keeps the directory that it has under that name.
     Succeeds,
-    /// The reply to the thread's previous LOOKUP has made the kernel unhash this directory.
-    FollowsFailure(InodeNumber),
     /// The kernel unhashes the directory that it has under that name.
     Fails,
     Other,
@@ -49,8 +48,14 @@ struct References {
     last_lookup_number: u64,
     /// The kernel marks a removed directory as dead. If a fence discards the removal, it needs a new generation.
     removal_count: u64,
-    /// The kernel may still have the dentry under a previous parent.
-    is_moving: bool,
+    /// A previous parent under which the kernel may still have the dentry.
+    old_parent: Option<InodeNumber>,
+}
+
+struct DentryMove {
+    start_time: Instant,
+    /// The directory whose kernel lock the move needs, besides the rename mutex.
+    old_parent: Option<InodeNumber>,
 }
 
 #[derive(Default)]
@@ -65,13 +70,13 @@ struct Dentries {
     former_directories: HashMap<Location, (InodeNumber, Instant)>,
     /// The directory that each thread's last LOOKUP may unhash. The kernel then always sends another.
     unhashed_by_thread: HashMap<u32, InodeNumber>,
-    /// The moved directory that each thread has looked up since its last GETATTR.
-    moved_by_thread: HashMap<u32, InodeNumber>,
-    /// The threads of `move_dentry`.
-    mover_ids: HashSet<u32>,
+    /// The directory whose dentry the reply to each thread's last LOOKUP creates or moves.
+    spliced_by_thread: HashMap<u32, InodeNumber>,
+    /// By the id of the thread of `move_dentry`.
+    moves: HashMap<u32, DentryMove>,
 }
 
-fn insert_transient<K: Eq + std::hash::Hash, V>(table: &mut HashMap<K, V>, key: K, value: V) {
+pub fn insert_transient<K: Eq + std::hash::Hash, V>(table: &mut HashMap<K, V>, key: K, value: V) {
     if table.len() >= MAX_TRANSIENT_COUNT {
         table.clear();
     }
@@ -114,6 +119,16 @@ impl Dentries {
         ancestors.take(libc::PATH_MAX as usize).collect()
     }
 
+    /// Records whether the kernel has put the dentry of the thread's last LOOKUP at its new path.
+    fn finish_splice(&mut self, thread_id: u32, is_successful: bool) {
+        let Some(directory) = self.spliced_by_thread.remove(&thread_id) else { return };
+        if is_successful {
+            self.references.entry(directory).and_modify(|references| references.old_parent = None);
+        } else {
+            self.unhash_directory(directory);
+        }
+    }
+
     fn remove_location(&mut self, location: &Location) -> Option<InodeNumber> {
         self.directories.remove(location).inspect(|directory| _ = self.locations.remove(directory))
     }
@@ -147,31 +162,83 @@ impl DirectoryLocations {
         let references = dentries.references.entry(directory).or_default();
         *references =
             References { lookup_count: references.lookup_count + 1, last_lookup_number, ..*references };
-        let (location, mut is_moving) = ((parent, name.to_owned()), references.is_moving);
+        let (location, mut old_parent) = ((parent, name.to_owned()), references.old_parent);
+        let was_referenced = references.lookup_count > 1;
         if dentries.directories.get(&location) != Some(&directory) {
             if let Some(old_location) = dentries.remove_directory(directory) {
-                is_moving |= old_location.0 != parent;
+                old_parent = old_parent.or(Some(old_location.0).filter(|old_parent| *old_parent != parent));
                 insert_transient(&mut dentries.former_directories, old_location, (directory, Instant::now()));
+            } else if was_referenced {
+                // The old parent is unknown.
+                old_parent = old_parent.or(Some(parent));
             }
             dentries.insert_directory(directory, location);
+            dentries.references.entry(directory).and_modify(|references| references.old_parent = old_parent);
         }
-        if is_moving {
-            dentries.references.entry(directory).and_modify(|references| references.is_moving = true);
-            insert_transient(&mut dentries.moved_by_thread, thread_id, directory);
+        if let Some(dentry_move) = dentries.moves.get_mut(&thread_id) {
+            dentry_move.old_parent = old_parent.or(dentry_move.old_parent);
         }
-        is_moving
+        old_parent.is_some()
     }
 
-    /// Called at a GETATTR of `inode`. Returns a directory whose dentry may not have moved, and its path within the mount.
-    pub fn take_moved_path(&self, thread_id: u32, inode: InodeNumber) -> Option<(InodeNumber, PathBuf)> {
-        let mut dentries = self.0.lock();
-        let directory = dentries.moved_by_thread.remove(&thread_id)?;
-        if directory == inode {
-            dentries.references.get_mut(&directory)?.is_moving = false;
-        }
-        let needs_move = directory != inode && !dentries.mover_ids.contains(&thread_id);
-        drop(dentries);
-        needs_move.then(|| Some((directory, self.get_relative_path(InodeNumber::ROOT, directory)?)))?
+    /// Whether the kernel lacks a dentry of `directory` at `name`, and may have one under another parent.
+    pub fn needs_move(&self, directory: InodeNumber, parent: InodeNumber, name: &OsStr) -> bool {
+        let dentries = self.0.lock();
+        let has_other_parent = dentries
+            .locations
+            .get(&directory)
+            .is_some_and(|location| location.0 != parent)
+            || dentries.references.get(&directory).is_some_and(|references| references.old_parent.is_some());
+        has_other_parent && dentries.directories.get(&(parent, name.to_owned())) != Some(&directory)
+    }
+
+    /// Records that the kernel gives `directory` no dentry, because the reply fails a revalidation.
+    pub fn record_discarded_reply(&self, directory: InodeNumber) {
+        self.0.lock().unhash_directory(directory);
+    }
+
+    pub fn is_move_thread(&self, thread_id: u32) -> bool {
+        self.0.lock().moves.contains_key(&thread_id)
+    }
+
+    /// Whether `move_dentry` has yet to learn the result of an attempt to move `directory`.
+    pub fn has_unfinished_attempt(&self, directory: InodeNumber) -> bool {
+        let dentries = self.0.lock();
+        dentries.moves.keys().any(|thread_id| dentries.spliced_by_thread.get(thread_id) == Some(&directory))
+    }
+
+    /// Records that the reply to the thread's LOOKUP may create or move the dentry of `directory`.
+    pub fn start_splice(&self, thread_id: u32, directory: InodeNumber) {
+        insert_transient(&mut self.0.lock().spliced_by_thread, thread_id, directory);
+    }
+
+    /// The threads that may not have applied a reply that puts the dentry of `directory` at an earlier path.
+    pub fn list_splicing_threads(&self, directory: InodeNumber) -> Vec<u32> {
+        let dentries = self.0.lock();
+        dentries
+            .spliced_by_thread
+            .iter()
+            .filter(|(_, other)| **other == directory)
+            .map(|(id, _)| *id)
+            .collect()
+    }
+
+    pub fn confirm_splice(&self, thread_id: u32, directory: InodeNumber) {
+        self.0.lock().spliced_by_thread.retain(|id, other| (*id, *other) != (thread_id, directory));
+    }
+
+    /// Records that `directory` cannot be looked up, so that later lookups do not try to move it again.
+    pub fn cancel_move(&self, directory: InodeNumber) {
+        self.0.lock().references.entry(directory).and_modify(|references| references.old_parent = None);
+    }
+
+    /// Whether `move_dentry` is moving a dentry out of a parent that matches `predicate`.
+    pub fn has_move_from(&self, predicate: impl Fn(InodeNumber) -> bool) -> bool {
+        self.0.lock().moves.values().filter_map(|dentry_move| dentry_move.old_parent).any(predicate)
+    }
+
+    pub fn has_move_older_than(&self, age: Duration) -> bool {
+        self.0.lock().moves.values().any(|dentry_move| dentry_move.start_time.elapsed() > age)
     }
 
     pub fn record_removal(&self, directory: InodeNumber) {
@@ -207,6 +274,18 @@ impl DirectoryLocations {
         self.0.lock().directories.get(&(parent, name.to_owned())).copied()
     }
 
+    /// Called at the start of each LOOKUP. Returns the directory that the reply to the thread's previous one has unhashed.
+    pub fn take_unhashed_directory(&self, thread_id: u32, parent: InodeNumber) -> Option<InodeNumber> {
+        let mut dentries = self.0.lock();
+        if dentries.moves.contains_key(&thread_id) {
+            // After a failure, the kernel restarts the walk.
+            let is_successful = dentries.spliced_by_thread.get(&thread_id) == Some(&parent);
+            dentries.finish_splice(thread_id, is_successful);
+        }
+        dentries.spliced_by_thread.remove(&thread_id);
+        dentries.unhashed_by_thread.remove(&thread_id)
+    }
+
     /// Called before the reply to each LOOKUP. The kernel unhashes a dentry whose revalidation fails, wherever it is by then.
     pub fn revalidate_name(
         &self,
@@ -216,9 +295,6 @@ impl DirectoryLocations {
         found_inode: Option<InodeNumber>,
     ) -> Revalidation {
         let (location, mut dentries) = ((parent, name.to_owned()), self.0.lock());
-        if let Some(directory) = dentries.unhashed_by_thread.remove(&thread_id) {
-            return Revalidation::FollowsFailure(directory);
-        }
         let is_cached = dentries.directories.contains_key(&location);
         let failed_directory = match dentries.directories.get(&location) {
             Some(directory) if found_inode == Some(*directory) => return Revalidation::Succeeds,
@@ -243,13 +319,10 @@ impl DirectoryLocations {
         self.0.lock().locations.get(&directory).cloned()
     }
 
-    /// Returns those of `directories` that the kernel may have cached.
-    pub fn filter_cached(&self, directories: Vec<InodeNumber>) -> HashSet<InodeNumber> {
+    /// Whether `inode` may be a directory in the kernel's cache.
+    pub fn may_be_cached(&self, inode: InodeNumber) -> bool {
         let dentries = self.0.lock();
-        directories
-            .into_iter()
-            .filter(|directory| dentries.has_evicted || dentries.references.contains_key(directory))
-            .collect()
+        inode == InodeNumber::ROOT || dentries.has_evicted || dentries.references.contains_key(&inode)
     }
 
     /// `directory` and its ancestors in the kernel's cache, as far as they are known.
@@ -257,10 +330,10 @@ impl DirectoryLocations {
         self.0.lock().list_ancestors(directory)
     }
 
-    /// Whether the kernel may have `directory` at or below one of `ancestors`.
-    pub fn is_within(&self, directory: InodeNumber, ancestors: &HashSet<InodeNumber>) -> bool {
+    /// Whether the kernel may have `directory` at or below `ancestor`.
+    pub fn is_within(&self, directory: InodeNumber, ancestor: InodeNumber) -> bool {
         let path = self.list_ancestors(directory);
-        path.last() != Some(&InodeNumber::ROOT) || path.iter().any(|inode| ancestors.contains(inode))
+        path.last() != Some(&InodeNumber::ROOT) || path.contains(&ancestor)
     }
 
     /// The kernel moves the dentries of a rename on this mount by itself.
@@ -284,21 +357,27 @@ impl DirectoryLocations {
         }
     }
 
-    /// Looks up `path`, which is on this process's own mount, until the kernel has moved its dentry.
-    pub async fn move_dentry(&self, path: PathBuf, timeout: Duration) -> Result<(), Errno> {
+    /// Looks up `path` on this process's own mount until the kernel has moved its dentry. Returns the inode that it names.
+    pub async fn move_dentry(&self, path: PathBuf, timeout: Duration) -> Result<InodeNumber, Errno> {
         let (dentries, deadline) = (self.0.clone(), Instant::now() + timeout);
         let lookup = tokio::spawn(run_without_descriptors(move || {
             let thread_id = rustix::thread::gettid().as_raw_pid() as u32;
-            dentries.lock().mover_ids.insert(thread_id);
+            dentries
+                .lock()
+                .moves
+                .insert(thread_id, DentryMove { start_time: Instant::now(), old_parent: None });
             let result = loop {
-                match rustix::fs::lstat(&path) {
+                let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::STATX_DONT_SYNC;
+                let result = rustix::fs::statx(CWD, &path, flags, StatxFlags::INO);
+                dentries.lock().finish_splice(thread_id, !matches!(result, Err(Errno::STALE)));
+                match result {
                     Err(Errno::STALE) if Instant::now() < deadline => {
                         std::thread::sleep(LOOKUP_RETRY_INTERVAL)
                     }
-                    result => break result.map(drop),
+                    result => break result.map(|status| InodeNumber(status.stx_ino)),
                 }
             };
-            dentries.lock().mover_ids.remove(&thread_id);
+            dentries.lock().moves.remove(&thread_id);
             result
         }));
         let Ok(Ok(Some(result))) = tokio::time::timeout(timeout, lookup).await else {

@@ -3,7 +3,7 @@
 use std::ffi::{OsStr, OsString};
 use std::pin::pin;
 
-use logmerge_fs::{Attributes, InodeNumber, RenameMode, Result};
+use logmerge_fs::{Attributes, InodeNumber, RenameMode, RenameOptions, Result};
 
 use crate::dispatch::Context;
 use crate::link_counts::RemovalGuard;
@@ -19,12 +19,14 @@ impl Context {
         is_directory: bool,
     ) -> Result<Option<RemovalGuard>> {
         let resolved = self.state.resolved_names.resolve_name(self.thread_id(), (parent, name));
+        let _move_lock = self.state.move_retries.finish_retry(self.thread_id());
         let remove = |file_system: logmerge_fs::FileSystem| async move {
             file_system.remove_entry(parent, name, is_directory, resolved.get_directory()).await
         };
         let fence_count = self.file_system.fence_count();
         let unlinked = self.run_removal(remove).await?;
         self.retain_if_directory(unlinked, resolved.get_directory(), fence_count).await;
+        self.yield_to_dentry_moves([parent; 2]);
         self.prepare_unknown_unlocks().await;
         Ok(self.prepare_removal_reply(resolved, Some(unlinked.attributes)).await)
     }
@@ -43,13 +45,31 @@ impl Context {
             RenameMode::Exchange => (ResolvedName::Absent, target),
             _ => (target, ResolvedName::Absent),
         };
-        let rename = |file_system: logmerge_fs::FileSystem| async move {
-            file_system
-                .rename_entry(*parent, name, *new_parent, new_name, mode, removed.get_directory())
-                .await
+        let may_restart = self.may_restart_call();
+        let mut move_lock = self.state.move_retries.finish_retry(self.thread_id());
+        let rename = |file_system: logmerge_fs::FileSystem| {
+            let mut move_lock = move_lock.take();
+            async move {
+                let mut refusal_guard = None;
+                loop {
+                    let options = RenameOptions {
+                        expected_directory: removed.get_directory(),
+                        move_lock: move_lock.take(),
+                        avoids_deadlock: refusal_guard.is_none(),
+                    };
+                    match file_system.rename_entry(*parent, name, *new_parent, new_name, mode, options).await
+                    {
+                        Err(error) if error.errno() == libc::EDEADLK && !may_restart => {
+                            refusal_guard = Some(self.state.move_retries.refused_renames.clone())
+                        }
+                        result => return result,
+                    }
+                }
+            }
         };
         let fence_count = self.file_system.fence_count();
         let replaced = self.run_removal(rename).await?;
+        self.yield_to_dentry_moves([*parent, *new_parent]);
         names.record_cached_name((*parent, name), exchanged);
         names.record_cached_name((*new_parent, new_name), source);
         self.state.directory_locations.record_rename(from, to, mode == RenameMode::Exchange);

@@ -97,6 +97,7 @@ impl Context {
         reply_flags
             .set(FopenFlags::FOPEN_NOFLUSH, state.options.local_posix_locks && !state.options.legacy_kernel);
         state.retries.finish_retry(self.thread_id());
+        state.move_retries.finish_retry(self.thread_id());
         let handle = state.files.insert(OpenFile {
             file,
             uses_page_cache,

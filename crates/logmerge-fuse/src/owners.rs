@@ -9,7 +9,7 @@ use logmerge_runtime::HashSet;
 use crate::dispatch::Context;
 
 impl Context {
-    /// `directories` are the working directories and open directories that may be at or below one of `changed`.
+    /// Updates those of `changed` that are open, among `directories`, or ancestors of those.
     pub async fn update_owners(&self, changed: InodeSet, directories: &HashSet<InodeNumber>) {
         let mut inodes = HashSet::from_iter([InodeNumber::ROOT]);
         inodes.extend(self.file_system.list_open_inodes());

@@ -152,6 +152,24 @@ impl ProgressProbe {
         }
     }
 
+    /// Whether the thread has finished the path walk that it was in at the first call. A walk needs only microseconds of CPU
+    /// time, and sleeps interruptibly only for a reply.
+    pub fn has_finished_walk(&mut self) -> bool {
+        let count_sleeps =
+            || ThreadStatus::read(self.thread_id).parse_field("voluntary_ctxt_switches", 10).next();
+        let (sleep_count, statistics) = (count_sleeps(), ThreadStatistics::read(self.thread_id));
+        let Some(cpu_ticks) = statistics.get_cpu_ticks() else { return true };
+        let function = read_short_file(self.thread_id, "wchan");
+        // The function is "0" if the thread is running or may not be inspected.
+        let is_sleeping_elsewhere = statistics.get_state() == Some("S")
+            && function.len() > 1
+            && !["fuse", "request_wait"].iter().any(|part| function.contains(part))
+            && count_sleeps() == sleep_count;
+        is_sleeping_elsewhere
+            || matches!(statistics.get_state(), Some("T" | "t" | "Z"))
+            || cpu_ticks >= *self.first_cpu_ticks.get_or_insert(cpu_ticks) + MIN_PROGRESS_TICKS
+    }
+
     /// From the reply until it is applied, the thread is runnable or in an uninterruptible sleep within FUSE, and
     /// it needs only microseconds of CPU time. It waits for no page before it has applied the reply.
     pub fn has_progressed(&mut self) -> bool {

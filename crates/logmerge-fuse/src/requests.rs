@@ -90,14 +90,15 @@ impl Filesystem for Adapter {
         }
         let name = name.to_owned();
         let (state, thread_id, request_id) = (self.0.clone(), request.pid(), request.request_id());
-        let send = move |reply, attributes| {
+        let send = move |reply, (attributes, _guard)| {
             let generation = state.directory_locations.get_generation(&attributes);
             state.metadata_cache.send_entry(thread_id, request_id, reply, &attributes, generation)
         };
         // No caller is refused, since the kernel would unhash the dentry and detach the mounts below it.
         self.begin_synchronous_request(request);
         self.respond_with_policy(SignalPolicy::AbortIfFatal, request, reply, send, |context| async move {
-            Ok(context.protect_link_count(context.lookup_entry(to_inode(parent), &name).await?, true).await)
+            let (attributes, guard) = context.lookup_entry(to_inode(parent), &name).await?;
+            Ok((context.protect_link_count(attributes, true).await, guard))
         });
     }
 

@@ -112,6 +112,11 @@ impl Retries {
         }
     }
 
+    /// Does nothing if the thread has been sent another error since `error`.
+    pub fn finish_retry_of(&self, thread_id: u32, error: &Error) {
+        self.by_thread.lock().retain(|id, retry| *id != thread_id || retry.error != *error);
+    }
+
     pub fn finish_retry(&self, thread_id: u32) {
         if self.is_active.load(Ordering::Acquire) {
             let mut by_thread = self.by_thread.lock();

@@ -143,13 +143,27 @@ impl KernelMetadataCache {
         }
     }
 
-    /// Gives the reply to the thread's current request no TTL, nor the attributes of `inode` for a while.
-    pub fn force_getattr(&self, thread_id: u32, inode: InodeNumber) {
-        self.confirm_reply(thread_id);
-        let key = Key::for_inode(inode);
-        self.table.lock().suspensions.insert(key.clone(), read_coarse_clock() + self.lease / 10);
+    /// Makes the thread's next path walk start with a GETATTR. No attributes are cached until `finish_forced_getattr`, or for an
+    /// eighth of the lease.
+    pub fn force_getattr(&self, thread_id: u32) {
+        let (mut table, now) = (self.table.lock(), read_coarse_clock());
+        if table.suspensions.is_empty() {
+            let cached = table
+                .items
+                .iter()
+                .filter(|(key, item)| key.kind() == Some(KeyKind::Inode) && item.is_cached(now));
+            cached.for_each(|(key, _)| self.invalidate_attributes(key));
+        }
+        table.suspensions.insert(thread_id, now + self.lease / 8);
         self.first_item_added.notify_one();
-        self.invalidate_attributes(&key);
+    }
+
+    pub fn is_forcing_getattr(&self, thread_id: u32) -> bool {
+        self.table.lock().suspensions.contains_key(&thread_id)
+    }
+
+    pub fn finish_forced_getattr(&self, thread_id: u32) {
+        self.table.lock().suspensions.remove(&thread_id);
     }
 
     fn compute_expiry(&self) -> Duration {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use logmerge_format::{InodeNumber, Key, KeyRange};
+use logmerge_format::{InodeNumber, Key, KeyKind, KeyRange};
 use logmerge_runtime::HashMap;
 use smallvec::SmallVec;
 
@@ -40,8 +40,8 @@ pub struct CacheTable {
     pub items: BTreeMap<Key, CachedItem>,
     /// By thread id. A thread has one synchronous request at a time.
     pub replies: HashMap<u32, UnconfirmedReply>,
-    /// Items that get no TTL until the given time.
-    pub suspensions: HashMap<Key, Duration>,
+    /// Attributes get no TTL while this has an entry. Each has a thread id and an expiry.
+    pub suspensions: HashMap<u32, Duration>,
     /// The names of new files get no TTL until this time.
     pub uncached_creates_end: Duration,
     /// When `remove_expired` last ran.
@@ -62,7 +62,7 @@ fn iter_distinct([first, second]: [InodeNumber; 2]) -> impl Iterator<Item = Inod
 impl CacheTable {
     pub fn accepts_items(&self, keys: &[Key]) -> bool {
         self.items.len() + self.replies.len() + self.suspensions.len() < MAX_ITEM_COUNT
-            && !keys.iter().any(|key| self.suspensions.contains_key(key))
+            && (self.suspensions.is_empty() || keys.iter().all(|key| key.kind() != Some(KeyKind::Inode)))
     }
 
     pub fn is_empty(&self) -> bool {

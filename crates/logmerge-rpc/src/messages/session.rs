@@ -240,9 +240,31 @@ pub struct ReleasedLocks {
 /// A change that kernels must learn of, because they use their copy of the inode without a request.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct InodeChange {
+    pub kind: ChangeKind,
     pub inode: InodeNumber,
     /// Clients report the regular files that they have open. Any client that has seen another inode may be using it.
     pub is_regular_file: bool,
+}
+
+/// Each kind has its own notifications, because the update of a path can wait for a kernel lock that a `chown` holds.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ChangeKind {
+    /// The rename of a directory.
+    Path,
+    /// A change of the owner or group.
+    Owner,
+}
+
+impl ChangeKind {
+    pub const ALL: [Self; 2] = [Self::Path, Self::Owner];
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum MoveLockMode {
+    /// Held from before the rename of `directories`, which may be equal, until its `AnnounceChange` has been sent.
+    Move { directories: [InodeNumber; 2], waits: bool },
+    /// Keeps other clients from renaming the directories that this one may be using, and permits any rename.
+    Retry,
 }
 
 /// A larger [`InodeSet`] becomes `All` (I12).
@@ -386,7 +408,17 @@ pub enum ClientMessage {
         request_id: RequestId,
         change: InodeChange,
     },
-    ChangesHandled,
+    /// Answers `InodesChanged`. `Open` counts as one of each kind, for all inodes.
+    ChangesHandled(ChangeKind),
+    /// Answered by `MovesLocked`.
+    LockMoves {
+        request_id: RequestId,
+        mode: MoveLockMode,
+    },
+    /// Releases the lock of a `LockMoves`, or cancels the request.
+    UnlockMoves {
+        request_id: RequestId,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -460,10 +492,13 @@ pub enum ServerMessage {
     /// Answered by `WriterProbed`.
     ProbeWriter(InodeNumber),
     /// Other clients may have announced changes of these inodes. Answered by `ChangesHandled`.
-    InodesChanged(InodeSet),
-    /// Answers each `AnnounceChange` up to `last_request_id`.
-    ChangesAnnounced {
-        last_request_id: RequestId,
+    InodesChanged(ChangeKind, InodeSet),
+    ChangeAnnounced {
+        request_id: RequestId,
+    },
+    MovesLocked {
+        request_id: RequestId,
+        is_granted: bool,
     },
     /// A hint that a further client has looked up the `walked_directory` of a recent release.
     DirectoryWalked(InodeNumber),

@@ -76,6 +76,12 @@ impl LockStream {
         self.history.lock().group_filter[word_index] & mask != 0
     }
 
+    /// Call it before the first grant on this stream.
+    pub fn copy_used_groups(&self, previous: &Self) {
+        let group_filter = previous.history.lock().group_filter.clone();
+        self.history.lock().group_filter = group_filter;
+    }
+
     pub(super) fn record_groups(&self, groups: impl Iterator<Item = InodeGroup>) {
         let mut history = self.history.lock();
         groups.for_each(|group| history.record_group(group));

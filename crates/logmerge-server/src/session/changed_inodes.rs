@@ -1,137 +1,141 @@
 //! Tells the clients that may be using an inode before its rename or `chown` returns, so that mounts can update their kernels.
 //!
-//! Announcements are batched into **rounds**. One round runs at a time and rounds are paced, so the number of messages is
-//! bounded whatever the rate of changes. A client has at most one unanswered notification. A round waits for it until the timeout,
-//! and for up to a lease while it renews. Later rounds skip it, and after its answer the next one tells it to check all its inodes.
+//! An announcement is answered when each of its recipients has answered or has lost its lease, so it waits for no other
+//! client. A client has at most one unanswered notification, and later changes are batched into its next one. Notifications
+//! are paced, so their number is bounded whatever the rate of changes.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use logmerge_format::{ClientId, InodeNumber};
-use logmerge_rpc::messages::{InodeSet, RequestId, ServerMessage};
+use logmerge_rpc::messages::{ChangeKind, InodeSet, RequestId, ServerMessage};
 
-/// No further round starts in a timer tick after this many notifications.
+/// No further batches are sent in a timer tick after this many.
 const NOTIFICATIONS_PER_TICK: usize = 500;
-/// The wait for a client that renews its lease, in timeouts.
-const MAX_TIMEOUT_COUNT: u32 = 10;
 
-#[derive(Default)]
-struct Batch {
-    inodes: InodeSet,
-    recipient_ids: BTreeSet<ClientId>,
-    /// The last request of each announcing client.
-    requests: BTreeMap<ClientId, RequestId>,
-}
-
-struct Round {
-    requests: BTreeMap<ClientId, RequestId>,
+struct Announcement {
+    number: u64,
+    client_id: ClientId,
+    request_id: RequestId,
     awaited_ids: BTreeSet<ClientId>,
-    start_time: Duration,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Recipient {
-    Idle,
-    Notified,
-    Skipped,
-    /// Has answered after it was skipped.
-    Outdated,
 }
 
 #[derive(Default)]
+struct Notification {
+    inodes: InodeSet,
+    /// 0 for the check of all inodes that a client starts unasked on each stream.
+    last_announcement_number: u64,
+}
+
+/// The changes of one kind.
 pub(super) struct ChangedInodes {
-    timeout: Duration,
-    now: Duration,
+    kind: ChangeKind,
     tick_notification_count: usize,
-    /// The connected clients. One that connects checks all its inodes unasked, and thereby locks them again.
-    recipients: BTreeMap<ClientId, Recipient>,
-    next_batch: Batch,
-    round: Option<Round>,
+    last_announcement_number: u64,
+    announcements: Vec<Announcement>,
+    unsent: BTreeMap<ClientId, InodeSet>,
+    unanswered: BTreeMap<ClientId, Notification>,
+    /// The clients that have finished a check of all their inodes, and have thereby locked them under this leader.
+    checked_ids: BTreeSet<ClientId>,
     pub messages: Vec<(ClientId, ServerMessage)>,
 }
 
 impl ChangedInodes {
-    pub fn new(timeout: Duration, now: Duration) -> Self {
-        Self { timeout, now, ..Self::default() }
+    pub fn new(kind: ChangeKind) -> Self {
+        Self {
+            kind,
+            tick_notification_count: 0,
+            last_announcement_number: 0,
+            announcements: Vec::new(),
+            unsent: BTreeMap::new(),
+            unanswered: BTreeMap::new(),
+            checked_ids: BTreeSet::new(),
+            messages: Vec::new(),
+        }
     }
 
+    /// Call it for a new stream. The previous stream's unanswered notification is repeated.
     pub fn replace_client(&mut self, client_id: ClientId) {
-        self.remove_client(client_id);
-        self.recipients.insert(client_id, Recipient::Idle);
+        let previous = self.unanswered.insert(client_id, Notification::default());
+        if let Some(lost) = previous.filter(|previous| previous.last_announcement_number > 0) {
+            self.unsent.entry(client_id).or_default().add_all(lost.inodes);
+        }
     }
 
     pub fn remove_client(&mut self, client_id: ClientId) {
-        self.recipients.remove(&client_id);
-        self.record_answer(client_id);
+        self.unsent.remove(&client_id);
+        self.unanswered.remove(&client_id);
+        self.checked_ids.remove(&client_id);
+        self.stop_waiting(client_id, u64::MAX);
     }
 
+    pub fn has_checked_inodes(&self, client_id: ClientId) -> bool {
+        self.checked_ids.contains(&client_id)
+    }
+
+    pub fn iter_announcers(&self) -> impl Iterator<Item = ClientId> {
+        self.announcements.iter().map(|announcement| announcement.client_id)
+    }
+
+    pub fn is_awaited(&self, client_id: ClientId) -> bool {
+        self.announcements.iter().any(|announcement| announcement.awaited_ids.contains(&client_id))
+    }
+
+    /// `recipients` has each client's id, and whether its lease may be valid.
     pub fn announce_change(
         &mut self,
         client_id: ClientId,
         request_id: RequestId,
         inode: InodeNumber,
-        recipient_ids: impl Iterator<Item = ClientId>,
+        recipients: impl IntoIterator<Item = (ClientId, bool)>,
     ) {
-        self.next_batch.recipient_ids.extend(recipient_ids);
-        self.next_batch.inodes.add_all(InodeSet::Listed(vec![inode]));
-        self.next_batch.requests.insert(client_id, request_id);
-        self.advance_rounds();
+        let mut awaited_ids = BTreeSet::new();
+        for (recipient_id, has_lease) in recipients {
+            self.unsent.entry(recipient_id).or_default().add_all(InodeSet::Listed(vec![inode]));
+            awaited_ids.extend(has_lease.then_some(recipient_id));
+        }
+        self.last_announcement_number += 1;
+        let number = self.last_announcement_number;
+        self.announcements.push(Announcement { number, client_id, request_id, awaited_ids });
+        self.queue_messages();
     }
 
     pub fn record_answer(&mut self, client_id: ClientId) {
-        match self.recipients.get_mut(&client_id) {
-            Some(recipient @ Recipient::Skipped) => {
-                *recipient = Recipient::Outdated;
-                self.next_batch.recipient_ids.insert(client_id);
-            }
-            Some(recipient) => *recipient = Recipient::Idle,
-            None => {}
-        }
-        self.round.iter_mut().for_each(|round| _ = round.awaited_ids.remove(&client_id));
-        self.advance_rounds();
-    }
-
-    pub fn advance_time(&mut self, now: Duration, is_renewing: impl Fn(ClientId) -> bool) {
-        (self.now, self.tick_notification_count) = (now, 0);
-        if let Some(round) = self.round.as_mut().filter(|round| now >= round.start_time + self.timeout) {
-            let deadline = round.start_time + self.timeout * MAX_TIMEOUT_COUNT;
-            round.awaited_ids.retain(|client_id| now < deadline && is_renewing(*client_id));
-        }
-        self.advance_rounds();
-    }
-
-    fn advance_rounds(&mut self) {
-        loop {
-            let finished = self.round.take_if(|round| round.awaited_ids.is_empty());
-            for (client_id, last_request_id) in finished.into_iter().flat_map(|round| round.requests) {
-                self.messages.push((client_id, ServerMessage::ChangesAnnounced { last_request_id }));
-            }
-            if self.round.is_some()
-                || self.next_batch.requests.is_empty() && self.next_batch.recipient_ids.is_empty()
-                || self.tick_notification_count >= NOTIFICATIONS_PER_TICK
-            {
-                return;
-            }
-            self.start_round();
+        if let Some(notification) = self.unanswered.remove(&client_id) {
+            self.checked_ids.insert(client_id);
+            self.stop_waiting(client_id, notification.last_announcement_number);
         }
     }
 
-    fn start_round(&mut self) {
-        let Batch { inodes, recipient_ids, requests } = std::mem::take(&mut self.next_batch);
-        let mut awaited_ids = BTreeSet::new();
-        for client_id in recipient_ids {
-            let Some(recipient) = self.recipients.get_mut(&client_id) else { continue };
-            if matches!(recipient, Recipient::Idle | Recipient::Outdated) {
-                let inodes = if *recipient == Recipient::Idle { inodes.clone() } else { InodeSet::All };
-                *recipient = Recipient::Notified;
-                awaited_ids.insert(client_id);
-                self.messages.push((client_id, ServerMessage::InodesChanged(inodes)));
-            } else {
-                *recipient = Recipient::Skipped;
-            }
+    pub fn start_tick(&mut self, has_lease: impl Fn(ClientId) -> bool) {
+        self.tick_notification_count = 0;
+        let expired_ids: Vec<_> = self.unanswered.keys().copied().filter(|id| !has_lease(*id)).collect();
+        expired_ids.into_iter().for_each(|client_id| self.stop_waiting(client_id, u64::MAX));
+        self.queue_messages();
+    }
+
+    fn stop_waiting(&mut self, client_id: ClientId, last_number: u64) {
+        for announcement in self.announcements.iter_mut().take_while(|entry| entry.number <= last_number) {
+            announcement.awaited_ids.remove(&client_id);
         }
-        self.tick_notification_count += awaited_ids.len();
-        self.round = Some(Round { requests, awaited_ids, start_time: self.now });
+        self.queue_messages();
+    }
+
+    fn queue_messages(&mut self) {
+        for Announcement { client_id, request_id, .. } in
+            self.announcements.extract_if(.., |announcement| announcement.awaited_ids.is_empty())
+        {
+            self.messages.push((client_id, ServerMessage::ChangeAnnounced { request_id }));
+        }
+        if self.tick_notification_count >= NOTIFICATIONS_PER_TICK {
+            return;
+        }
+        let batches: Vec<_> = self.unsent.extract_if(.., |id, _| !self.unanswered.contains_key(id)).collect();
+        self.tick_notification_count += batches.len();
+        for (client_id, inodes) in batches {
+            self.messages.push((client_id, ServerMessage::InodesChanged(self.kind, inodes.clone())));
+            let last_announcement_number = self.last_announcement_number;
+            self.unanswered.insert(client_id, Notification { inodes, last_announcement_number });
+        }
     }
 }
 
@@ -139,43 +143,57 @@ impl ChangedInodes {
 mod tests {
     use super::*;
 
-    const TIMEOUT: Duration = Duration::from_secs(1);
+    fn announce_change(table: &mut ChangedInodes, number: u64, recipient_ids: std::ops::Range<u64>) {
+        let recipients = recipient_ids.map(|id| (ClientId(id), true));
+        table.announce_change(ClientId(0), number, InodeNumber(number), recipients);
+    }
 
-    fn create_table(client_count: u64) -> ChangedInodes {
-        let mut table = ChangedInodes::new(TIMEOUT, Duration::ZERO);
-        (0..client_count).for_each(|id| table.replace_client(ClientId(id)));
-        table
+    fn create_reply(request_id: RequestId) -> (ClientId, ServerMessage) {
+        (ClientId(0), ServerMessage::ChangeAnnounced { request_id })
+    }
+
+    fn create_notification(client_id: u64, inode: u64) -> (ClientId, ServerMessage) {
+        let inodes = InodeSet::Listed(vec![InodeNumber(inode)]);
+        (ClientId(client_id), ServerMessage::InodesChanged(ChangeKind::Path, inodes))
     }
 
     #[test]
-    fn silent_client_delays_one_round_and_then_checks_all_inodes() {
-        let mut table = create_table(2);
-        let create_reply =
-            |last_request_id| (ClientId(0), ServerMessage::ChangesAnnounced { last_request_id });
-        let create_notification = |inodes| (ClientId(1), ServerMessage::InodesChanged(inodes));
-        table.announce_change(ClientId(0), 1, InodeNumber(10), (1..2).map(ClientId));
+    fn silent_client_delays_only_its_announcements_until_its_lease_ends() {
+        let mut table = ChangedInodes::new(ChangeKind::Path);
+        announce_change(&mut table, 10, 1..2);
+        announce_change(&mut table, 11, 1..2);
+        announce_change(&mut table, 12, 2..3);
+        table.record_answer(ClientId(2));
+        table.start_tick(|_| true);
         assert_eq!(
             table.messages.split_off(0),
-            [create_notification(InodeSet::Listed(vec![InodeNumber(10)]))]
+            [create_notification(1, 10), create_notification(2, 12), create_reply(12)]
         );
-        table.advance_time(TIMEOUT, |_| true);
-        assert_eq!(table.messages, []);
-        table.advance_time(TIMEOUT, |_| false);
-        table.announce_change(ClientId(0), 2, InodeNumber(11), (1..2).map(ClientId));
+        table.start_tick(|_| false);
         table.record_answer(ClientId(1));
-        assert_eq!(table.messages, [create_reply(1), create_reply(2), create_notification(InodeSet::All)]);
+        assert_eq!(table.messages, [create_reply(10), create_reply(11), create_notification(1, 11)]);
+    }
+
+    #[test]
+    fn notification_is_repeated_on_a_new_stream() {
+        let mut table = ChangedInodes::new(ChangeKind::Path);
+        announce_change(&mut table, 10, 1..2);
+        table.replace_client(ClientId(1));
+        table.record_answer(ClientId(1));
+        assert_eq!(table.messages.split_off(0), [create_notification(1, 10), create_notification(1, 10)]);
+        table.record_answer(ClientId(1));
+        assert_eq!(table.messages, [create_reply(10)]);
     }
 
     #[test]
     fn burst_of_renames_costs_one_round_per_tick_and_drops_none() {
-        let mut table = create_table(600);
-        (0..5000).for_each(|number| {
-            table.announce_change(ClientId(0), number, InodeNumber(number), (1..600).map(ClientId))
-        });
+        let mut table = ChangedInodes::new(ChangeKind::Path);
+        (0..5000).for_each(|number| announce_change(&mut table, number, 1..600));
         (1..600).for_each(|id| table.record_answer(ClientId(id)));
         assert_eq!(table.messages.split_off(0).len(), 600);
-        table.advance_time(TIMEOUT / 10, |_| true);
-        let expected = (1..600).map(|id| (ClientId(id), ServerMessage::InodesChanged(InodeSet::All)));
+        table.start_tick(|_| true);
+        let expected =
+            (1..600).map(|id| (ClientId(id), ServerMessage::InodesChanged(ChangeKind::Path, InodeSet::All)));
         assert_eq!(table.messages, Vec::from_iter(expected));
     }
 }

@@ -65,6 +65,11 @@ impl Lease {
         now.saturating_sub(self.renewed_at)
     }
 
+    /// Includes a margin for clock drift.
+    pub fn has_expired(&self, now: Duration) -> bool {
+        self.get_age(now) > self.duration + self.duration / 10
+    }
+
     pub fn mark_awaited(&mut self) {
         self.is_awaited = true;
     }
@@ -86,14 +91,12 @@ impl Lease {
 
     /// `blocks_locks` is whether a lock request or lock recovery waits for the client.
     pub fn is_fence_due(&self, now: Duration, blocks_locks: bool) -> bool {
-        let silence = self.get_age(now);
-        let drift_margin = self.duration / 10;
         match self.state {
             LeaseState::FenceProposed => false,
             LeaseState::Renewable if !blocks_locks && !self.is_awaited => {
-                silence > self.duration * SILENT_LEASE_LIMIT
+                self.get_age(now) > self.duration * SILENT_LEASE_LIMIT
             }
-            _ => silence > self.duration + drift_margin,
+            _ => self.has_expired(now),
         }
     }
 }

@@ -5,6 +5,7 @@ mod changed_inodes;
 mod held_releases;
 mod lease;
 mod metrics;
+mod move_locks;
 mod recovery;
 mod soft_state;
 mod stream;

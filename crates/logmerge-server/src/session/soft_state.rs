@@ -7,14 +7,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use logmerge_format::{ClientId, KeyRange, TreeId};
-use logmerge_rpc::messages::{ClientMessage, ClientReport, InodeChange, LockMode, Release, ServerMessage};
+use logmerge_format::{ClientId, InodeNumber, KeyRange, TreeId};
+use logmerge_rpc::messages::{
+    ChangeKind, ClientMessage, ClientReport, InodeChange, LockMode, Release, ServerMessage,
+};
 use logmerge_runtime::Settings;
 use tokio::sync::mpsc;
 
 use super::admission::{Admission, ClusterLoad, CreditRequest};
 use super::changed_inodes::ChangedInodes;
 use super::lease::SharedLease;
+use super::move_locks::{MoveContext, MoveLocks};
 use super::recovery::Recovery;
 use super::validation::MAX_REQUEST_COUNT;
 use crate::locks::{
@@ -59,6 +62,13 @@ struct ClientState {
 impl ClientState {
     fn get_lock_stream(&self) -> &Arc<LockStream> {
         self.lock_stream.as_ref().expect("a client that has sent a message has a stream")
+    }
+
+    /// Whether the client's kernel may have `inode`, whose opens are not all reported.
+    fn may_use_inode(&self, inode: InodeNumber, changes: &ChangedInodes) -> bool {
+        self.lock_stream.as_ref().is_some_and(|stream| {
+            stream.has_used_group(inode.group()) || !changes.has_checked_inodes(stream.client_id)
+        })
     }
 
     fn is_connected(&self) -> bool {
@@ -107,7 +117,9 @@ pub(super) struct SoftState {
     locks: Arc<LockTable>,
     advisory: AdvisoryTable,
     pub sizes: SizeWatchTable,
-    changed_inodes: ChangedInodes,
+    /// By `ChangeKind`.
+    changed_inodes: [ChangedInodes; 2],
+    move_locks: MoveLocks,
     pub admission: Admission,
     announced_tree_id: TreeId,
     advanced_at: Duration,
@@ -130,7 +142,8 @@ impl SoftState {
             locks,
             advisory: AdvisoryTable::default(),
             sizes: SizeWatchTable::default(),
-            changed_inodes: ChangedInodes::new(settings.lease / 10, now),
+            changed_inodes: ChangeKind::ALL.map(ChangedInodes::new),
+            move_locks: MoveLocks::default(),
             admission: Admission::new(settings.clone()),
             announced_tree_id: TreeId::default(),
             advanced_at: now,
@@ -161,7 +174,8 @@ impl SoftState {
         self.advisory.replace_client(client_id, &[]);
         self.sizes.replace_client(client_id, &[]);
         self.admission.remove_client(client_id);
-        self.changed_inodes.remove_client(client_id);
+        self.changed_inodes.iter_mut().for_each(|changes| changes.remove_client(client_id));
+        self.move_locks.remove_client(client_id);
         self.mark_reported(client_id);
     }
 
@@ -188,7 +202,10 @@ impl SoftState {
         }
         client.stream_number = Some(stream_number);
         let lock_stream = Arc::new(LockStream::new(client_id, &outgoing));
-        client.lock_stream.replace(lock_stream.clone()).inspect(|previous| previous.close());
+        if let Some(previous) = client.lock_stream.replace(lock_stream.clone()) {
+            previous.close();
+            lock_stream.copy_used_groups(&previous);
+        }
         // Checked only now, since until it was closed the previous stream could pass these locks on.
         if !report.released.is_empty() {
             let last_applied = get_last_applied_transaction();
@@ -200,7 +217,8 @@ impl SoftState {
         client.deferred.clear();
         client.released_ranges.clear();
 
-        self.changed_inodes.replace_client(client_id);
+        self.changed_inodes.iter_mut().for_each(|changes| changes.replace_client(client_id));
+        self.move_locks.remove_client(client_id);
         self.admission.replace_client(client_id, report.credit);
         self.advisory.replace_client(client_id, &report.advisory_locks);
         self.sizes.replace_client(client_id, &report.watched_inodes);
@@ -266,18 +284,32 @@ impl SoftState {
         }
     }
 
-    /// The other connected clients that have a regular file open, or that may have locked another inode on their current
-    /// streams.
-    fn list_possible_users(&self, changer_id: ClientId, change: InodeChange) -> Vec<ClientId> {
-        if change.is_regular_file {
-            let mut opener_ids = self.locks.list_other_openers(changer_id, change.inode);
-            opener_ids.retain(|id| self.clients.get(id).is_some_and(ClientState::is_connected));
-            return opener_ids;
-        }
-        let others = self.clients.iter().filter(|(id, client)| **id != changer_id && client.is_connected());
-        let users =
-            others.filter(|(_, client)| client.get_lock_stream().has_used_group(change.inode.group()));
-        users.map(|(id, _)| *id).collect()
+    fn announce_change(&mut self, changer_id: ClientId, request_id: u64, change: InodeChange) {
+        let changes = &mut self.changed_inodes[change.kind as usize];
+        let recipient_ids = if change.is_regular_file {
+            self.locks.list_other_openers(changer_id, change.inode)
+        } else {
+            let others = self.clients.iter().filter(|(id, _)| **id != changer_id);
+            others
+                .filter(|(_, client)| client.may_use_inode(change.inode, changes))
+                .map(|(id, _)| *id)
+                .collect()
+        };
+        let recipients = recipient_ids
+            .into_iter()
+            .filter_map(|id| Some((id, !self.clients.get(&id)?.lease.lock().has_expired(self.advanced_at))));
+        changes.announce_change(changer_id, request_id, change.inode, recipients);
+    }
+
+    fn answer_move_requests(&mut self) {
+        let announced_moves = &self.changed_inodes[ChangeKind::Path as usize];
+        let may_use_directory = &|client_id, directory| {
+            self.clients
+                .get(&client_id)
+                .is_some_and(|client| client.may_use_inode(directory, announced_moves))
+        };
+        let context = MoveContext { announced_moves, may_use_directory };
+        self.move_locks.answer_requests(&context, self.advanced_at, self.lease_duration / 4);
     }
 
     /// Handles a message that needs neither the clock nor the replicated state.
@@ -288,6 +320,13 @@ impl SoftState {
         let waiter_count = match message {
             ClientMessage::Advisory { .. } => waiter_count + self.advisory.count_client_requests(client_id),
             ClientMessage::AnnounceSize { .. } => waiter_count + self.sizes.count_client_requests(client_id),
+            ClientMessage::AnnounceChange { change, .. } => self.changed_inodes[change.kind as usize]
+                .iter_announcers()
+                .filter(|id| *id == client_id)
+                .count(),
+            ClientMessage::LockMoves { .. } => {
+                waiter_count + self.move_locks.count_client_requests(client_id)
+            }
             _ => waiter_count,
         };
         let client = self.get_client(stream)?;
@@ -309,11 +348,10 @@ impl SoftState {
             ClientMessage::ExtendRevocations => {
                 self.locks.restart_revocation_deadlines(self.advanced_at, |holder_id| holder_id == client_id)
             }
-            ClientMessage::AnnounceChange { request_id, change } => {
-                let recipient_ids = self.list_possible_users(client_id, change).into_iter();
-                self.changed_inodes.announce_change(client_id, request_id, change.inode, recipient_ids)
+            ClientMessage::ChangesHandled(kind) => {
+                self.changed_inodes[kind as usize].record_answer(client_id);
+                self.answer_move_requests();
             }
-            ClientMessage::ChangesHandled => self.changed_inodes.record_answer(client_id),
             ClientMessage::WriterProbed { directory, is_writing } => {
                 self.locks.record_probe_answer(&lock_stream, directory, is_writing)
             }
@@ -342,6 +380,17 @@ impl SoftState {
             }
             ClientMessage::ReleaseBlocked(inode) => {
                 return self.sizes.record_blocked_release(client_id, inode);
+            }
+            ClientMessage::AnnounceChange { request_id, change } => {
+                return self.announce_change(client_id, request_id, change);
+            }
+            ClientMessage::LockMoves { request_id, mode } => {
+                self.move_locks.add_request(client_id, request_id, mode);
+                return self.answer_move_requests();
+            }
+            ClientMessage::UnlockMoves { request_id } => {
+                self.move_locks.remove_request(client_id, request_id);
+                return self.answer_move_requests();
             }
             ClientMessage::CheckOpenElsewhere { request_id, inode } => {
                 let holder_id = self.locks.list_other_openers(client_id, inode).first().copied();
@@ -393,10 +442,12 @@ impl SoftState {
             self.clients.entry(client_id).and_modify(|client| client.lease.lock().mark_awaited());
         }
         self.announce_cut(last_finalized_tree_id);
-        self.changed_inodes.advance_time(now, |client_id| {
-            let client = self.clients.get(&client_id);
-            client.is_some_and(|client| client.lease.lock().get_age(now) < self.lease_duration / 4)
-        });
+        for changes in &mut self.changed_inodes {
+            changes.start_tick(|id| {
+                self.clients.get(&id).is_some_and(|client| !client.lease.lock().has_expired(now))
+            });
+        }
+        self.answer_move_requests();
         if now >= self.last_sweep.1 + self.lease_duration / 4 && self.recovery.is_none() {
             self.request_orphan_sweep(now);
         }
@@ -441,7 +492,8 @@ impl SoftState {
         for (client_id, message) in (self.sizes.take_messages().into_iter())
             .chain(self.advisory.take_messages())
             .chain(self.admission.messages.drain(..))
-            .chain(self.changed_inodes.messages.drain(..))
+            .chain(self.changed_inodes.iter_mut().flat_map(|changes| changes.messages.drain(..)))
+            .chain(self.move_locks.messages.drain(..))
         {
             if let Some(client) = self.clients.get(&client_id) {
                 client.send_message(message);

@@ -7,6 +7,7 @@ mod contents;
 #[cfg(target_arch = "x86_64")]
 mod delayed_replies;
 mod deletion;
+mod directory_moves;
 mod fences;
 mod hard_links;
 mod kernel_cache;

@@ -1,0 +1,55 @@
+//! The leader's locks that order the renames of directories.
+
+use std::sync::Arc;
+
+use logmerge_format::InodeNumber;
+use logmerge_rpc::messages::{ClientMessage, MoveLockMode, RequestId};
+use tokio::sync::oneshot;
+
+use crate::client::Shared;
+use crate::stream::PendingRequest;
+use crate::{Client, ClientError};
+
+/// Dropping it releases the lock. The lock also ends with its stream, and after a quarter of the lease.
+pub struct MoveLock {
+    shared: Arc<Shared>,
+    request_id: RequestId,
+    mode: MoveLockMode,
+}
+
+impl MoveLock {
+    pub fn permits_move(&self, directory: InodeNumber) -> bool {
+        match self.mode {
+            MoveLockMode::Move { directories, .. } => directories.contains(&directory),
+            MoveLockMode::Retry => true,
+        }
+    }
+}
+
+impl Drop for MoveLock {
+    fn drop(&mut self) {
+        self.shared.state.lock().send(&ClientMessage::UnlockMoves { request_id: self.request_id });
+    }
+}
+
+impl Client {
+    /// Returns `None` if `mode` does not wait and the leader refuses it.
+    pub async fn lock_moves(&self, mode: MoveLockMode) -> Result<Option<MoveLock>, ClientError> {
+        loop {
+            let mut request_id = 0;
+            let sent = self.shared.wait_until(|state| {
+                let (sender, receiver) = oneshot::channel();
+                let create_message = |id| {
+                    request_id = id;
+                    ClientMessage::LockMoves { request_id, mode }
+                };
+                state.send_request(PendingRequest::MoveLock(sender), create_message).map(|()| receiver)
+            });
+            let reply = sent.await?;
+            let lock = MoveLock { shared: self.shared.clone(), request_id, mode };
+            if let Ok(is_granted) = reply.await {
+                return Ok(is_granted.then_some(lock));
+            }
+        }
+    }
+}
