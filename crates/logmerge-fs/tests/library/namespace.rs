@@ -89,9 +89,10 @@ async fn rename_of_a_directory_waits_only_for_clients_that_may_have_seen_it() {
     };
     assert_eq!(count_round_trips("0", "1").await, 0);
     reader.get_attributes(directory).await.unwrap();
-    assert_eq!(count_round_trips("1", "2").await, 2);
+    // One for the move lock, one for the announcement, and one for the notification of `reader`.
+    assert_eq!(count_round_trips("1", "2").await, 3);
     reader.close().await.unwrap();
-    assert_eq!(count_round_trips("2", "3").await, 1);
+    assert_eq!(count_round_trips("2", "3").await, 2);
 }
 
 #[tokio::test(start_paused = true)]
