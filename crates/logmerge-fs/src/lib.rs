@@ -49,7 +49,7 @@ pub use directory::Directory;
 pub use error::{Error, Result};
 pub use file::{File, MAX_ATOMIC_BYTES, ReadMode, WriteMode};
 pub use file_system::{Caller, FileSystem, Kernel, Options};
-pub use logmerge_client::{MetadataCache, MoveLock, SizeCache, SizeUpdate, SizeUpdateMode};
+pub use logmerge_client::{LockMode, MetadataCache, MoveLock, SizeCache, SizeUpdate, SizeUpdateMode};
 pub use logmerge_format::{CHUNK_BYTES, InodeNumber, MAX_NAME_BYTES, Sequence, Timestamp};
 pub use logmerge_rpc::messages::{ChangeKind, InodeSet, SpaceStatus};
 pub use pages::RetainedLock;

@@ -104,9 +104,13 @@ impl Drop for RetainedLock {
 }
 
 impl File {
-    /// Takes the lock that a read of pages needs. Other clients wait for the result, so its holder must not wait for them.
-    pub async fn retain_lock(&self) -> Result<RetainedLock> {
+    /// Takes the lock that a read of pages needs, in at least `min_mode`. Other clients wait for the result, so its holder must
+    /// not wait for their use of the lock.
+    pub async fn retain_lock(&self, min_mode: LockMode) -> Result<RetainedLock> {
         let retain = |operation: &mut Operation<'_>| {
+            if min_mode == LockMode::Exclusive {
+                Inode::find(operation, self.inode(), min_mode)?;
+            }
             self.load_for_read(operation, ReadMode::CachedPages)
                 .map(|inode| operation.retain_lock(inode.number))
         };

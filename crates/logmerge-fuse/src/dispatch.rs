@@ -258,6 +258,7 @@ impl Adapter {
         send: impl FnOnce(R, T) + Send + 'static,
         operation: impl FnOnce(Context) -> F,
     ) {
+        self.0.sizes.confirm_locked_replies(InodeNumber(inode.0));
         let policy = SignalPolicy::AbortAndUnlockIfFatal(InodeNumber(inode.0));
         self.respond_to_visible_caller(policy, request, reply, send, operation);
     }

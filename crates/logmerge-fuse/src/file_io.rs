@@ -7,7 +7,6 @@ use logmerge_fs::{Bytes, Error, InodeNumber, ReadMode, Result, Sequence, WriteMo
 use rustix::thread::CapabilitySet;
 
 use crate::dispatch::Context;
-use crate::kernel_size::Resize;
 use crate::metadata_cache::EncodedReply;
 use crate::open::has_flag;
 use crate::process::ThreadStatus;
@@ -135,11 +134,7 @@ impl Context {
             file.punch_hole(offset, length).await?;
         }
         if !mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE) {
-            self.state.sizes.end_caller_retention(file.inode());
-            self.state
-                .sizes
-                .run_resize(file.inode(), Resize::Allocation, file.extend_to(offset.saturating_add(length)))
-                .await?;
+            self.extend_file(&file, offset.saturating_add(length)).await?;
             self.prepare_extension_reply(&file, offset + length).await;
         }
         Ok(())

@@ -15,6 +15,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use logmerge_fs::{InodeNumber, Result, SizeCache, SizeUpdate, SizeUpdateMode};
+use tokio::task::JoinHandle;
 use tokio::time::{sleep, sleep_until, timeout};
 
 use super::table::{Resize, SizeTable};
@@ -70,9 +71,8 @@ impl SizeCache for KernelSizeCache {
             let _ = raise.await;
             let Some(state) = state.and_then(|state| state.upgrade()) else { return };
             let _handle = state.sizes.add_handle(&mut state.sizes.lock_table(), inode);
-            let context = state.create_context();
             tokio::select! {
-                _ = tokio::spawn(async move { context.lower_announced_size(inode).await }) => {}
+                _ = state.start_lowering(inode) => {}
                 () = state.avoid_wait_cycle(inode, mode) => {}
             }
         })
@@ -141,6 +141,11 @@ impl KernelSizes {
 }
 
 impl MountState {
+    pub(super) fn start_lowering(self: &Arc<Self>, inode: InodeNumber) -> JoinHandle<Result<()>> {
+        let context = self.create_context();
+        tokio::spawn(async move { context.lower_announced_size(inode).await })
+    }
+
     /// Returns only in the two cases in which the announcement must not wait for the refresh.
     async fn avoid_wait_cycle(self: &Arc<Self>, inode: InodeNumber, mode: SizeUpdateMode) {
         let sizes = &self.sizes;

@@ -1,18 +1,18 @@
 //! Replies after which the kernel assigns a size whenever the caller next runs, even over a later raise.
 
-use logmerge_fs::{Attributes, InodeNumber, Result};
+use logmerge_fs::{Attributes, InodeNumber, LockMode, Result};
 
 use super::table::ReplyEffect;
 use crate::dispatch::Context;
 
 impl Context {
-    /// Makes later raises wait until the caller has assigned `assigned_bytes`, and restores `size_bytes` if that is larger.
+    /// Makes later raises wait until the caller has assigned a size. A `Creation` assigns 0, and `size_bytes` is then restored.
     /// Returns `false`, and updates `announcement_count`, if `size_bytes` may be outdated.
     fn try_record_assignment(
         &self,
         inode: InodeNumber,
         announcement_count: &mut u64,
-        assigned_bytes: u64,
+        effect: ReplyEffect,
         size_bytes: u64,
     ) -> bool {
         let sizes = &self.state.sizes;
@@ -21,8 +21,9 @@ impl Context {
         if std::mem::replace(announcement_count, current_count) != current_count {
             return false;
         }
+        let assigned_bytes = if effect == ReplyEffect::Creation { 0 } else { size_bytes };
         table.get_bounds(inode).add_size(assigned_bytes);
-        sizes.add_unapplied_reply(&mut table, self, inode, ReplyEffect::Assignment);
+        sizes.add_unapplied_reply(&mut table, self, inode, effect);
         if size_bytes > assigned_bytes {
             sizes.start_raise(&mut table, inode, size_bytes);
         }
@@ -36,7 +37,7 @@ impl Context {
         mut announcement_count: u64,
         mut size_bytes: u64,
     ) {
-        while !self.try_record_assignment(inode, &mut announcement_count, 0, size_bytes) {
+        while !self.try_record_assignment(inode, &mut announcement_count, ReplyEffect::Creation, size_bytes) {
             size_bytes = Box::pin(self.read_size(inode)).await.unwrap_or(size_bytes);
         }
     }
@@ -68,7 +69,7 @@ impl Context {
             && sizes.has_had_reader(inode)
             && let Some(file) = self.find_usable_file(inode)
         {
-            let _ = Box::pin(self.retain_lock_for_caller(&file)).await;
+            let _ = Box::pin(self.retain_lock_for_caller(&file, LockMode::Shared)).await;
             attributes.size_bytes = Box::pin(self.read_size(inode)).await.unwrap_or(attributes.size_bytes);
         }
         loop {
@@ -77,7 +78,8 @@ impl Context {
                 self.raise_size(inode, attributes.size_bytes).await;
             }
             let size_bytes = attributes.size_bytes;
-            if self.try_record_assignment(inode, &mut announcement_count, size_bytes, size_bytes) {
+            if self.try_record_assignment(inode, &mut announcement_count, ReplyEffect::Assignment, size_bytes)
+            {
                 break;
             }
             attributes.size_bytes = Box::pin(self.read_size(inode)).await.unwrap_or(size_bytes);

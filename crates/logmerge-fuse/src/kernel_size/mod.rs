@@ -204,6 +204,10 @@ impl KernelSizes {
         if is_readable {
             self.add_unapplied_reply(&mut table, context, inode, ReplyEffect::Extension);
         }
+        // The refresh after another node's truncation may have ended before this reply.
+        if table.get_true_size(inode).is_some_and(|true_bytes| true_bytes < end_offset) {
+            context.state.start_lowering(inode);
+        }
         is_readable
     }
 

@@ -5,6 +5,7 @@
 //! 2. While a write through the page cache extends the file, the kernel accepts no smaller size. If that write waits for a
 //!    page whose READ needs one, neither can finish. The file must not shrink meanwhile. The only earlier request of such a
 //!    write is a GETXATTR of its capabilities.
+//! 3. The same holds for `fallocate`, which locks the old last page after its reply.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,13 +13,13 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use fuser::RequestId;
-use logmerge_fs::{File, InodeNumber, Result, RetainedLock};
+use logmerge_fs::{File, InodeNumber, LockMode, Result, RetainedLock};
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::KernelSizes;
+use super::{KernelSizes, Resize};
 use crate::dispatch::{Context, MountState};
 use crate::notifications::POLL_INTERVAL;
 use crate::process::{ProgressProbe, identify_sleep};
@@ -90,7 +91,6 @@ impl KernelSizes {
     /// Called for a request whose sender holds the kernel's lock of `inode`, so that no other caller is changing its size.
     /// That excludes GETXATTR, which a truncation sends before it takes that lock.
     pub fn end_caller_retention(&self, inode: InodeNumber) {
-        self.confirm_extensions(inode);
         if self.caller_retentions.has_entries.load(Ordering::Relaxed) {
             self.caller_retentions.remove_if(inode, |_, _| true);
         }
@@ -137,7 +137,7 @@ impl MountState {
 
 impl Context {
     pub(super) async fn retain_lock(&self, file: &File) -> Result<Retention> {
-        let lock = Arc::new(Mutex::new(Some(file.retain_lock().await?)));
+        let lock = Arc::new(Mutex::new(Some(file.retain_lock(LockMode::Shared).await?)));
         let (weak_lock, lease) = (Arc::downgrade(&lock), self.state.sizes.lease);
         let expiry_task = tokio::spawn(async move {
             sleep(lease / RETENTION_TIMEOUTS_PER_LEASE).await;
@@ -147,9 +147,9 @@ impl Context {
     }
 
     /// Locks `file` until the sender of this request has left its system call.
-    pub(super) async fn retain_lock_for_caller(&self, file: &File) -> Result<()> {
+    pub(super) async fn retain_lock_for_caller(&self, file: &File, min_mode: LockMode) -> Result<()> {
         let (sizes, inode) = (&self.state.sizes, file.inode());
-        self.add_caller_retention(inode, file.retain_lock().await?);
+        self.add_caller_retention(inode, file.retain_lock(min_mode).await?);
         // While the caller is in its system call, the kernel may not let a refresh undo a raise to an earlier, larger size.
         sizes
             .wait_until(|table| {
@@ -185,8 +185,21 @@ impl Context {
             sleep(POLL_INTERVAL).await;
         }
         let Some(file) = self.find_buffered_writer(inode) else { return Ok(()) };
-        self.retain_lock_for_caller(&file).await?;
+        self.retain_lock_for_caller(&file, LockMode::Exclusive).await?;
         self.restore_size(&file).await
+    }
+
+    /// Runs a FALLOCATE that makes the size of `file` at least `size_bytes`.
+    pub async fn extend_file(&self, file: &File, size_bytes: u64) -> Result<()> {
+        let (sizes, inode) = (&self.state.sizes, file.inode());
+        sizes.end_caller_retention(inode);
+        let extension = async {
+            if sizes.has_had_reader(inode) {
+                Box::pin(self.retain_lock_for_caller(file, LockMode::Exclusive)).await?;
+            }
+            file.extend_to(size_bytes).await
+        };
+        sizes.run_resize(inode, Resize::Allocation, extension).await
     }
 
     /// Runs `write` for a WRITE through the page cache that ends at `end_offset`.

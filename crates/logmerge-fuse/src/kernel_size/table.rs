@@ -119,8 +119,10 @@ pub struct UnappliedReply {
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum ReplyEffect {
-    /// Sets the size.
+    /// Sets the size, under the kernel's lock of the inode.
     Assignment,
+    /// Sets it without that lock.
+    Creation,
     /// Pads the last page.
     Padding,
     /// Only raises the size, so only a refresh waits for it.
@@ -131,7 +133,7 @@ pub enum ReplyEffect {
 
 impl UnappliedReply {
     pub fn is_unsent_assignment(&self) -> bool {
-        !self.is_sent && self.effect == ReplyEffect::Assignment
+        !self.is_sent && matches!(self.effect, ReplyEffect::Assignment | ReplyEffect::Creation)
     }
 }
 

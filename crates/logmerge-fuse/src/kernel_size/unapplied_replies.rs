@@ -45,11 +45,10 @@ impl KernelSizes {
         self.lock_table().record_request(thread_id);
     }
 
-    /// Called for a request whose sender holds the kernel's lock of `inode`, under which every extension is applied.
-    pub fn confirm_extensions(&self, inode: InodeNumber) {
-        let replies = &mut self.lock_table().unapplied_replies;
-        replies.retain(|_, reply| {
-            !(reply.inode == inode && reply.is_sent && reply.effect == ReplyEffect::Extension)
+    /// Called for a request whose sender holds the kernel's lock of `inode`. Earlier holders may now be waiting for it.
+    pub fn confirm_locked_replies(&self, inode: InodeNumber) {
+        self.lock_table().unapplied_replies.retain(|_, reply| {
+            reply.inode != inode || !matches!(reply.effect, ReplyEffect::Assignment | ReplyEffect::Extension)
         });
     }
 

@@ -88,6 +88,26 @@ fn fionread_omits_the_old_size_when_one_of_two_concurrent_truncations_has_return
     });
 }
 
+/// The kernel raises its size to the end of a write after the reply, even if the file has been truncated since.
+#[test]
+fn fionread_recovers_without_a_request_from_a_write_that_overlaps_a_remote_truncation() {
+    run_in_each_kernel_mode("", |cluster, mounts| {
+        let writers = [0, 1].map(|index| File::create(mounts[index].join("file")).unwrap());
+        let readers = mounts.each_ref().map(|mount| File::open(mount.join("file")).unwrap());
+        writers[0].set_len(1).unwrap();
+        // Both calls wait for this reader, which now has no lock.
+        cluster.send_signal("mount-2", Signal::STOP);
+        std::thread::scope(|scope| {
+            scope.spawn(|| writers[0].write_all_at(&[1; 1000], 0).unwrap());
+            wait_until(|| count_available_bytes(&readers[1]) == 1000);
+            scope.spawn(|| writers[1].set_len(10).unwrap());
+            wait_until(|| count_available_bytes(&readers[0]) == 10);
+            cluster.send_signal("mount-2", Signal::CONT);
+        });
+        wait_until(|| readers.each_ref().map(count_available_bytes) == [10; 3]);
+    });
+}
+
 #[test]
 fn append_after_a_remote_truncation_has_the_true_position_and_passes_the_file_size_limit() {
     run_in_each_kernel_mode("", |cluster, _| {

@@ -136,7 +136,7 @@ fn truncations_and_appends_on_two_nodes_wait_for_no_timeout() {
 
 /// Runs rounds of concurrent calls on several files. `call` receives a random number, a path and a readable descriptor.
 /// Each timeout that ends a wait cycle is 10 s or more.
-fn run_random_calls(call: impl Fn(usize, &Path, &File) + Sync) {
+fn run_random_calls(round_count: usize, call: impl Fn(usize, &Path, &File) + Sync) {
     run_in_each_kernel_mode("--set lease=200s", |_, mounts| {
         super::run_threads(4, |file_index| {
             let paths = mounts.each_ref().map(|mount| mount.join(file_index.to_string()));
@@ -146,7 +146,7 @@ fn run_random_calls(call: impl Fn(usize, &Path, &File) + Sync) {
                 .each_ref()
                 .map(|path| File::options().read(true).write(file_index < 2).open(path).unwrap());
             let mut random = SmallRng::seed_from_u64(file_index as u64);
-            for round in 0..get_round_count(500) / 2 {
+            for round in 0..round_count {
                 let (values, start_time) = ([(); 8].map(|()| random.next_u64() as usize), Instant::now());
                 super::run_threads(values.len(), |index| {
                     std::thread::sleep(Duration::from_micros(values[index] as u64 % 4001));
@@ -165,7 +165,7 @@ fn run_random_calls(call: impl Fn(usize, &Path, &File) + Sync) {
 
 #[test]
 fn extending_writes_and_reads_during_remote_truncations_wait_for_no_timeout() {
-    run_random_calls(|value, path, file| match value % 7 {
+    run_random_calls(get_round_count(500) / 2, |value, path, file| match value % 7 {
         0 | 1 => File::options().write(true).open(path).unwrap().set_len(value as u64 % 9000).unwrap(),
         2 | 3 => {
             let write = |file: &File| file.write_all_at(&vec![2; 1 + value % 5003], value as u64 % 12_000);
@@ -178,10 +178,22 @@ fn extending_writes_and_reads_during_remote_truncations_wait_for_no_timeout() {
     });
 }
 
+#[test]
+fn allocations_and_reads_during_remote_truncations_wait_for_no_timeout() {
+    run_random_calls(get_round_count(500) / 8, |value, path, file| {
+        let (writer, size) = (File::options().write(true).open(path).unwrap(), 1 + value as u64 % 9001);
+        match value % 5 {
+            0 => writer.set_len(size).unwrap(),
+            1 | 2 => rustix::fs::fallocate(writer, rustix::fs::FallocateFlags::empty(), 0, size).unwrap(),
+            _ => drop(read_with_sendfile(file, 0, MAX_READ_BYTES).unwrap()),
+        }
+    });
+}
+
 /// The kernel raises its size to the end of an append at its own offset, even if the file has been truncated since.
 #[test]
 fn append_that_overlaps_a_remote_truncation_exposes_no_padding() {
-    run_random_calls(|value, path, file| {
+    run_random_calls(get_round_count(500) / 2, |value, path, file| {
         let open_appender = || File::options().append(true).open(path).unwrap();
         match value % 5 {
             0 => open_appender().set_len(10).unwrap(),
