@@ -25,8 +25,8 @@ Each of these was reproduced before the change. The tests are `posix/sizes.rs`, 
 |---|---|
 | Implement COPY_FILE_RANGE | Useless: the length is clamped first |
 | Raise to an upper bound at each revocation | Rejected from the source. A thread that has just found its attributes or the last page valid then reads the bound, so `stat` returns 2^63 or a read returns padding. An append leaves the position at the bound |
-| Announce each new size to the nodes that read the file | Right, since `i_size` takes only real values. But one forgotten `less` costs every append two round trips |
-| **Announce, and give an idle read-only node the bound** | Kept. The idle time is the grace period that the second option lacks |
+| **Announce each new size to the nodes that read the file** | Kept. Right, since `i_size` takes only real values. But one forgotten `less` costs every append two round trips |
+| Announce, and give an idle read-only node the bound | Used until 1a6a042, and [removed](#announced-truncations) for `FIONREAD`. The idle time is the grace period that the second option lacks |
 | Announce to write-only descriptors too | Would fix the position after `O_APPEND`. Rejected: each append to a shared log would cost a message for each writer |
 
 An announcement needs no commit: a size that is lost with its writer is only too large. Before a reply whose result depends on the size, the mount
@@ -105,7 +105,7 @@ revocation without an invalidation. A refresh takes one before it starts any thr
 | Answer the READ regardless | Rejected: the reader gets zeros up to the kernel's size |
 | Fail the READ | Rejected: the kernel repeats only readahead. The error of the following synchronous READ reaches the caller |
 | Lower the size by SETATTR | Impossible: the writer holds the inode's lock |
-| Make a truncation wait until other nodes have lowered their sizes | Rejected: they need the lock for that, whose release waits for a READ, which waits for the truncation |
+| Make a truncation wait until other nodes have lowered their sizes | Rejected [at first](#announced-truncations): they need the lock for that, whose release waits for a READ, which waits for the truncation |
 | **Make the size exact, and retain the lock, before the write starts** | Kept. The write's only earlier request is the GETXATTR of `file_remove_privs`, which `FUSE_HANDLE_KILLPRIV_V2` suppresses. So legacy mode uses version 1, and pays one request for each write through the page cache. It also replaces the dropping of pages after a write past the end |
 
 The first version ended a retention early if the reply to the caller's previous request was recorded late, and the two new tests each stalled once, at a load average of 800.
@@ -174,6 +174,46 @@ read the new size while a local `sendfile` stopped at the old one.
 | Retain the lock until the reply | Rejected: the write waits for other nodes, and further appends would postpone the release |
 | **Raise it during the release, after the pages are dropped** | Kept. Only for a file that is open for reading and was extended under that lock. Its cost was not measured |
 
+## Announced truncations
+
+`do_vfs_ioctl` answers `FIONREAD` with `i_size` minus the position, without calling the file system. It was stale after a remote truncation and for an idle reader. Now every size is
+announced, and a reader answers after its refresh. The tests are in `posix/size_announcements.rs`. A refresh needs the lock, which gives two wait cycles:
+
+1. Two nodes truncate at once, and each kernel has `FUSE_I_SIZE_UNSTABLE`.
+2. The truncating node cannot release the lock. `fuse_set_nowrite` holds back its modified pages, and its READ requests wait for the reply with their pages locked.
+
+| Option | Outcome |
+|---|---|
+| Wait after the SETATTR reply | Impossible: a truncation sends no later request |
+| Lower the size without the lock | Rejected from the source: that thread zeros a page that is read after a later append. It also leaves cycle 1 |
+| Stop waiting after a timeout | Rejected: a slow commit would give a stale answer |
+| **In a cycle, raise the size to a bound with the true low 32 bits** | Kept. `FIONREAD` returns an `int`, and the kernel refuses no raise. For a writable file, the truncation or a thread of the mount holds the inode's lock meanwhile |
+
+The announcing node detects cycle 2 by an invalidation that waits 20 ms for a page, and sends `ReleaseBlocked`. The client also passes each size that it reads to the mount, which limits
+every raise to it. That replaced the limit during retentions, and gives the watchdog its low 32 bits.
+
+Six random calls on three mounts, followed by `FIONREAD` on each, found these:
+
+| Symptom | Cause | Change |
+|---|---|---|
+| Too large until the next request, in 2 of 1,064 rounds | The reply to a write raised the size after the refresh | That reply starts another refresh |
+| `sendfile` failed with `EIO`, about once in 1,000 rounds | Stacks: after its reply, `fallocate` waits for the last page with `FUSE_I_SIZE_UNSTABLE` set | It retains the exclusive lock |
+| In a separate test, each append took 1.23 s | A refresh waited for the previous writer, which waited for the inode's lock | A request under that lock confirms earlier replies. Then 57 ms |
+
+**Not closed.** In 3% of rounds the size was too large after all calls had returned, and right 0.3 s later. Each printed case had an append that overlapped a remote truncation.
+`fuse_write_update_attr` raises `i_size` to the kernel's own offset plus the length, after the reply and with no later request. Only an unbounded size would hide that, and the next append
+could take the inode's lock and read it. For the same reason, cycle 2 leaves the old size while another caller holds that lock.
+
+One run each on loopback, at a load average of about 100. The old binary is a release build, and the new one an optimized debug build.
+
+| With an idle reader on another node | Before | After |
+|---|---|---|
+| Appends of 100 bytes a second (without a reader: 33,400 and 44,200) | 45,800 | 1,390 |
+| Writing 1 GiB in calls of 128 KiB, with `fsync` (without a reader: 4.0 and 3.3 s) | 2.9 s | 7.5 s |
+| `ftruncate` with two such nodes, median | 4.9 ms | 18 ms |
+
+An exact `FIONREAD` needs a round trip to the reader for each change, so only its length could be reduced.
+
 ## The watchdog
 
 This is the first design. [Its successor](lease-expiry.md) covers writable files and modified pages.
@@ -228,7 +268,5 @@ The functions named in this file were read in Linux 6.12, and those of the paddi
   size raised in between, they return its zeros. An invalidation ignores references, a store cannot reach a dropped page, and a thread that finds the page cached sends no request. So no
   daemon can know of it. A raise waits only for the thread that last read that page. Not observed.
   A grace period between the invalidation and the raise would only lengthen the preemption that it needs, and would delay each append to a file that is being read.
-- **`FIONREAD`.** `do_vfs_ioctl` returns `i_size` minus the position without calling the file system. Only announcing every change to every reader would make it exact. That slows the appends to a file
-  with an idle reader tenfold on loopback (see above), and for truncations it forms the cycle above.
 - **`O_TRUNC`** sets the size to 0 a second time, under the inode's lock and without a request. A raise is lost if it comes while the caller waits for that lock, until
   the next announcement or attribute reply. Not observed, and gone with `FUSE_ATOMIC_O_TRUNC` ([intermittent failures](intermittent-failures.md)).
