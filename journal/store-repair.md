@@ -37,3 +37,26 @@ With three servers and one dead, restarting another to read the new address lose
 Replicating the addresses does not help a node that starts with an old file, so the file must be copied anyway. Each process
 therefore reads `servers` again once in each lease, and the transport redirects connections. A reordered list is refused, since one
 server could then answer under two indexes.
+
+## When a store has caught up
+
+The audit filled a store's disk. The store lacked 1,015 blocks and `status` said healthy, because the leader compared its progress only
+with the ledger version at which it had come up. Servers had the same rule, so a follower whose `fdatasync` hung was caught up too.
+
+| Rule | Why not, or why |
+|---|---|
+| `missing_blocks == 0` | A block is published with two replicas, so under load the third store often lacks one |
+| At most N versions behind | A version is no unit of time: N is too small for a busy cluster and never reached in an idle one |
+| Reach the leader's position within a timeout, repeatedly | Chosen, for stores and servers. It needs one position for each node. Detection takes one to two timeouts |
+
+Lag alone misses three cases, so the store's report has a field for each:
+
+- With all disks full nothing is published, so no store lags. The store reports its last write error, or a write that hangs. The error expires
+  after a lease instead of at the next success, since a full disk accepts some writes, and an idle cluster may have no next write.
+- A store that one client cannot reach fetches each block in time. The leader watches its count of fetched blocks. A client that commits less
+  often than once in a lease is not noticed.
+- A corrupt block is older than the store's progress.
+
+Drain, removal and replacement never used `caught_up`; they compare reconciled epochs, which a full store cannot reach. They did share the
+third gap: a leaving store was released although a current one had found corrupt blocks after reconciling. The release now waits. Lowering the
+reported epoch instead would also have stopped the replacement of a dead store, for as long as one block is lost.

@@ -11,12 +11,22 @@ groups:
         expr: max(logmerge_cluster_unwritable_groups) > 0
         for: 1m
         labels: {severity: critical}
-        annotations: {summary: "Too many stores are down. Run logmerge status."}
+        annotations: {summary: "Too many stores are down or cannot write. Run logmerge status."}
       - alert: LogmergeDegraded
         expr: max(logmerge_cluster_healthy) == 0
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "A server or store is down or catching up. Run logmerge status."}
+      - alert: LogmergeStoreDegraded
+        expr: max(logmerge_cluster_degraded_stores) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "A store is up but lacks blocks or writes. Stop no other store, and run logmerge status."}
+      - alert: LogmergeStoreCannotWrite
+        expr: logmerge_store_has_write_error == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "The disk of {{ $labels.instance }} is full, failing or hung. Free space, replace it, or drain the store."}
       - alert: LogmergeNodeDown
         expr: up{job="logmerge"} == 0
         for: 5m

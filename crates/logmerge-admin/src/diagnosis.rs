@@ -8,6 +8,7 @@ use logmerge_runtime::{ByteSize, Settings};
 const LOW_SPACE_PERCENT: u64 = 10;
 /// Merging counts as stalled when a commit stays unmerged for this long after its cut was due.
 const MERGE_STALL_SECONDS: f64 = 300.0;
+const STORE_WARNING: &str = "Stop no other store until `logmerge status --wait` returns.";
 
 /// Returns one message for each problem, the most severe first.
 pub fn list_problems(status: &ClusterStatus, settings: &Settings) -> Vec<String> {
@@ -19,13 +20,14 @@ pub fn list_problems(status: &ClusterStatus, settings: &Settings) -> Vec<String>
     }
     if status.unwritable_groups > 0 {
         problems.push(format!(
-            "Commits are blocked: {} placement groups have no majority of their stores. Start the stores that are down.",
+            "Commits are blocked: {} placement groups have no majority of writable stores. Start or repair the stores below.",
             status.unwritable_groups
         ));
     }
     for server in status.servers.iter().filter(|server| !server.caught_up) {
         let advice = if server.up {
-            "is catching up. Stop no other server until `logmerge status --wait` returns."
+            "is catching up. If this lasts, check its disk and network. Stop no other server until \
+             `logmerge status --wait` returns."
         } else {
             "is down. Start it, on an empty data directory if its disk is lost. Restart no other server until then."
         };
@@ -50,8 +52,18 @@ fn describe_store_problem(store: &StoreStatus, active_count: usize, settings: &S
     let index = store.index;
     let advice = match (store.membership, store.up) {
         (StoreMembership::Active, true) if store.caught_up => return None,
+        (StoreMembership::Active, true) if let Some(error) = &store.write_error => format!(
+            "cannot write, and lacks {} blocks: {error}. Free space on its disk, replace the disk, or run \
+             `logmerge stores drain {index}`. {STORE_WARNING}",
+            store.missing_blocks
+        ),
+        (StoreMembership::Active, true) if store.misses_writes => format!(
+            "misses writes, and copies them from other stores. Check that every client and worker reaches it, and \
+             that its disk and network are not overloaded. {STORE_WARNING}"
+        ),
         (StoreMembership::Active, true) => format!(
-            "is catching up, with {} blocks to copy. Stop no other store until `logmerge status --wait` returns.",
+            "is catching up, with {} blocks to copy. If that number does not fall, check its log, its disk, \
+             `repair_rate`, and that every node reaches it. {STORE_WARNING}",
             store.missing_blocks
         ),
         (StoreMembership::Active, false) if active_count > REPLICA_COUNT => format!(
@@ -141,6 +153,10 @@ pub(crate) async fn describe_missing_leader(transport: &Transport) -> String {
 mod tests {
     use super::*;
 
+    fn add_store(status: &mut ClusterStatus) -> &mut StoreStatus {
+        status.stores.push_mut(StoreStatus { up: true, ..StoreStatus::default() })
+    }
+
     #[test]
     fn each_limit_is_reported_once_with_its_remedy() {
         let assert_problem = |change_status: fn(&mut ClusterStatus), expected_text: &str| {
@@ -150,6 +166,9 @@ mod tests {
             assert!(matches!(&problems[..], [problem] if problem.contains(expected_text)), "{problems:?}");
         };
         assert_problem(|status| status.unwritable_groups = 1, "Commits are blocked");
+        assert_problem(|status| add_store(status).write_error = Some("EIO".into()), "EIO. Free space");
+        assert_problem(|status| add_store(status).misses_writes = true, "every client and worker reaches it");
+        assert_problem(|status| add_store(status).missing_blocks = 7, "7 blocks to copy");
         assert_problem(|status| status.space.capacity_bytes = 1000, "add a store");
         assert_problem(|status| status.backlog.trees = 7000, "throttled");
         assert_problem(|status| status.backlog.index_bytes = 1 << 40, "has reached log_index_limit");

@@ -181,6 +181,16 @@ impl<S: StateMachine> Leadership<S> {
         self.0.peers.live_ids.lock().iter().map(get_health).collect()
     }
 
+    /// Returns the index of the last applied entry, and for each server index that of the last entry that it has stored.
+    pub fn get_log_indexes(&self) -> (u64, Vec<u64>) {
+        let metrics = self.0.raft_metrics.borrow_watched().clone();
+        let get_index = |id: &Option<RaftId>| id.and_then(|id| get_matched_index(&metrics, id)).unwrap_or(0);
+        (
+            metrics.last_applied.index().unwrap_or(0),
+            self.0.peers.live_ids.lock().iter().map(get_index).collect(),
+        )
+    }
+
     fn has_caught_up(&self, metrics: &RaftMetrics, id: RaftId) -> bool {
         let membership = &metrics.membership_config;
         membership.get_joint_config().iter().all(|voters| voters.contains(&id))

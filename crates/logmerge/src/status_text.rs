@@ -66,7 +66,13 @@ pub fn format_nodes(status: &ClusterStatus) -> impl Iterator<Item = String> {
         format_row(&format!("server {}", server.index), format!("{}  {state}", server.address))
     });
     let stores = status.stores.iter().map(|store| {
-        let state = describe_node(store.up, store.caught_up);
+        let state = if store.write_error.is_some() {
+            "CANNOT WRITE"
+        } else if store.misses_writes {
+            "MISSES WRITES"
+        } else {
+            describe_node(store.up, store.caught_up)
+        };
         let membership = match store.membership {
             StoreMembership::Active => "",
             _ if store.is_drained() => ", drained",

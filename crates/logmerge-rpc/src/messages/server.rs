@@ -94,4 +94,10 @@ pub struct StoreReport {
     pub lost_blocks: u64,
     /// Live blocks that the store has yet to fetch.
     pub missing_block_count: u64,
+    /// Blocks copied from peers since the store started.
+    pub fetched_block_count: u64,
+    /// A block was found corrupt or unreadable and is not repaired yet. It may precede `reconciled_epoch`.
+    pub has_corrupt_blocks: bool,
+    /// Set if a write has failed or hung within the last lease.
+    pub write_error: Option<String>,
 }

@@ -13,6 +13,8 @@ pub struct ClusterStatus {
     pub healthy: bool,
     /// A server index.
     pub leader: Option<u32>,
+    /// The leader's `lease` setting.
+    pub lease_seconds: f64,
     /// The number of registered clients.
     pub clients: u64,
     pub backlog: BacklogStatus,
@@ -26,7 +28,7 @@ pub struct ClusterStatus {
     pub ledger_version: u64,
     /// Placement groups with a replica that is moving to another store.
     pub moving_groups: u64,
-    /// Placement groups in which no majority of the stores is up.
+    /// Placement groups in which no majority of the stores is up and accepts writes.
     pub unwritable_groups: u64,
     pub servers: Vec<ServerStatus>,
     pub stores: Vec<StoreStatus>,
@@ -112,6 +114,10 @@ pub struct StoreStatus {
     pub leaving_groups: u64,
     /// Live blocks that it has yet to fetch.
     pub missing_blocks: u64,
+    /// Set if a write has failed or hung within the last lease.
+    pub write_error: Option<String>,
+    /// For over a lease it has been copying new blocks from its peers, because their writers did not deliver them.
+    pub misses_writes: bool,
 }
 
 impl StoreStatus {

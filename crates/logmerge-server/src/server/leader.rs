@@ -14,17 +14,11 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::Node;
+use super::health::{LagDetector, StoreHealth};
 use super::snapshots::HeldSnapshots;
 use crate::merge::MergeScheduler;
 use crate::session::SessionService;
 use crate::state::{ClusterState, Command, StoreSpec};
-
-pub(super) struct LastStoreReport {
-    pub report: StoreReport,
-    arrival_time: Instant,
-    /// The ledger version when the store was last found up again. It may have missed writes up to that version.
-    pub catch_up_version: u64,
-}
 
 pub(super) struct Leader {
     pub transport: Transport,
@@ -34,7 +28,9 @@ pub(super) struct Leader {
     pub merge_scheduler: MergeScheduler,
     pub merge_request: Arc<Notify>,
     /// Of each store in the cluster map.
-    pub store_reports: Mutex<BTreeMap<StoreId, LastStoreReport>>,
+    pub store_health: Mutex<BTreeMap<StoreId, StoreHealth>>,
+    /// By server index.
+    server_lags: Mutex<BTreeMap<u32, LagDetector>>,
     pub held_snapshots: Mutex<HeldSnapshots>,
     start_time: Instant,
 }
@@ -72,7 +68,8 @@ impl Leader {
             server_index: node.server_index,
             leadership,
             merge_request,
-            store_reports: Mutex::default(),
+            store_health: Mutex::default(),
+            server_lags: Mutex::default(),
             held_snapshots: Mutex::default(),
             start_time: Instant::now(),
         })
@@ -83,21 +80,34 @@ impl Leader {
     }
 
     pub fn is_store_up(&self, store_id: StoreId) -> bool {
-        self.store_reports.lock().get(&store_id).is_some_and(|last| self.is_report_recent(last))
+        self.store_health.lock().get(&store_id).is_some_and(StoreHealth::is_up)
     }
 
-    fn is_report_recent(&self, last: &LastStoreReport) -> bool {
-        last.arrival_time.elapsed() < self.lease() / 2
+    pub fn record_store_report(&self, report: StoreReport, state: &ClusterState) {
+        let ledger_version = state.ledger.version();
+        let mut stores = self.store_health.lock();
+        let health =
+            stores.entry(report.store_id).or_insert_with(|| StoreHealth::new(self.lease(), ledger_version));
+        health.record_report(report, ledger_version, state.cluster_map().epoch);
     }
 
-    pub fn record_store_report(&self, report: StoreReport, ledger_version: u64) {
-        let mut reports = self.store_reports.lock();
-        let recent = reports.get(&report.store_id).filter(|last| self.is_report_recent(last));
-        let catch_up_version = recent.map_or(ledger_version, |last| last.catch_up_version);
-        reports.insert(
-            report.store_id,
-            LastStoreReport { report, arrival_time: Instant::now(), catch_up_version },
-        );
+    pub fn is_server_lagging(&self, server_index: u32) -> bool {
+        self.server_lags.lock().get(&server_index).is_some_and(LagDetector::is_lagging)
+    }
+
+    /// Detects servers that answer probes but store the log too slowly or not at all.
+    pub async fn monitor_server_lag(&self) -> Result<(), NotLeader> {
+        loop {
+            let (applied_index, matched_indexes) = self.leadership.get_log_indexes();
+            for (server_index, matched_index) in (0..).zip(matched_indexes) {
+                let mut lags = self.server_lags.lock();
+                let lag = lags
+                    .entry(server_index)
+                    .or_insert_with(|| LagDetector::new(self.lease() / 2, applied_index));
+                lag.record_position(matched_index, applied_index);
+            }
+            tokio::time::sleep(self.lease() / 50).await;
+        }
     }
 
     /// Returns the usage of the fullest store that is up, scaled to the cluster's capacity.
@@ -105,7 +115,7 @@ impl Leader {
         let store_ids =
             state.cluster_map().store_addresses.keys().filter(|store_id| self.is_store_up(**store_id));
         let scaled_sizes = store_ids.filter_map(|store_id| {
-            let used_bytes = self.store_reports.lock().get(store_id)?.report.used_bytes;
+            let used_bytes = self.store_health.lock().get(store_id)?.report.used_bytes;
             (u128::from(used_bytes) * u128::from(state.get_capacity_bytes()))
                 .checked_div(state.get_store_capacity_bytes(*store_id).ok()?.into())
         });
@@ -114,7 +124,7 @@ impl Leader {
 
     /// Returns the time since the store's last report, or since the start of this term.
     pub fn get_store_silence(&self, store_id: StoreId) -> Duration {
-        self.store_reports.lock().get(&store_id).map_or(self.start_time, |last| last.arrival_time).elapsed()
+        self.store_health.lock().get(&store_id).map_or(self.start_time, |health| health.report_time).elapsed()
     }
 
     /// Proposes one step at a time, so that commits are applied between the steps.

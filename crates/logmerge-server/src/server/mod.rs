@@ -1,5 +1,6 @@
 //! A server process: its Raft replica, its listener, and the services that it runs during each term as leader.
 
+mod health;
 mod leader;
 mod relay;
 mod repair;
@@ -168,6 +169,7 @@ impl Node {
                 futures::try_join!(
                     leader.sweep_log_index(),
                     leader.repair_placement(),
+                    leader.monitor_server_lag(),
                     leader.monitor_store_reachability()
                 )
             };

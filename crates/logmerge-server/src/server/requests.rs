@@ -94,7 +94,7 @@ impl Leader {
             ServerRequest::ReportStore(report) => {
                 let state = self.leadership.read(ClusterState::clone);
                 check_store(&state, report.store_id)?;
-                self.record_store_report(report, state.ledger.version());
+                self.record_store_report(report, &state);
                 if let Some(request_time) =
                     self.sessions.update_stored_bytes(self.compute_stored_bytes(&state))
                 {

@@ -7,6 +7,7 @@ use logmerge_rpc::messages::{
 };
 use logmerge_runtime::{Environment, Gauge};
 
+use super::health::StoreHealth;
 use super::store_probe::count_writable_groups;
 use super::{Leader, Node};
 use crate::ClusterState;
@@ -54,14 +55,19 @@ impl Leader {
     pub(super) fn build_status(&self, state: &ClusterState) -> ClusterStatus {
         let mut status = build_replicated_status(state, self.transport.environment());
         status.leader = Some(self.server_index);
+        status.lease_seconds = self.lease().as_secs_f64();
         status.space.available_bytes = self.sessions.get_available_bytes();
         status.throttled_count = self.sessions.get_throttled_count();
         status.servers = self.list_servers();
         status.stores = self.list_stores(state);
         let map = state.cluster_map();
-        let up_stores: Vec<_> =
-            status.stores.iter().filter(|store| store.up).map(|store| store.index).collect();
-        status.unwritable_groups = (map.groups.len() - count_writable_groups(map, &up_stores)) as u64;
+        let writable_stores: Vec<_> = status
+            .stores
+            .iter()
+            .filter(|store| store.up && store.write_error.is_none())
+            .map(|store| store.index)
+            .collect();
+        status.unwritable_groups = (map.groups.len() - count_writable_groups(map, &writable_stores)) as u64;
         status.healthy = status.servers.iter().all(|server| server.caught_up)
             && status.stores.iter().all(|store| store.caught_up);
         status
@@ -73,7 +79,7 @@ impl Leader {
             index,
             address: self.transport.resolve_server_address(address),
             up: health.up,
-            caught_up: health.up && health.caught_up,
+            caught_up: health.up && health.caught_up && !self.is_server_lagging(index),
         });
         statuses.collect()
     }
@@ -90,13 +96,10 @@ impl Leader {
     fn list_stores(&self, state: &ClusterState) -> Vec<StoreStatus> {
         let map = state.cluster_map();
         let statuses = map.store_addresses.iter().map(|(&store_id, address)| {
-            let up = self.is_store_up(store_id);
-            let (report, catch_up_version) = self
-                .store_reports
-                .lock()
-                .get(&store_id)
-                .map(|last| (last.report.clone(), last.catch_up_version))
-                .unwrap_or_default();
+            let stores = self.store_health.lock();
+            let report = stores.get(&store_id).map(|health| health.report.clone()).unwrap_or_default();
+            let health = stores.get(&store_id).filter(|health| health.is_up());
+            let up = health.is_some();
             let mut groups = map.groups.iter().filter(|group| group.stores.contains(&store_id));
             StoreStatus {
                 index: store_id,
@@ -110,14 +113,15 @@ impl Leader {
                     .count() as u64,
                 missing_blocks: report.missing_block_count,
                 up,
-                caught_up: up
-                    && report.lost_blocks == 0
-                    && catch_up_version <= report.reconciled_version
+                caught_up: health.is_some_and(|health| !health.lacks_blocks() && !health.misses_writes())
+                    && report.write_error.is_none()
                     && groups.all(|group| group.epoch <= report.reconciled_epoch),
                 used_bytes: report.used_bytes,
                 capacity_bytes: state.get_store_capacity_bytes(store_id).unwrap_or_default(),
                 reconciled_version: report.reconciled_version,
                 lost_blocks: report.lost_blocks,
+                write_error: report.write_error.filter(|_| up),
+                misses_writes: health.is_some_and(StoreHealth::misses_writes),
             }
         });
         statuses.collect()
@@ -143,6 +147,8 @@ fn set_gauges(environment: &Environment, status: &ClusterStatus) {
     let ClusterStatus { backlog, main_tree, space, merge, .. } = status;
     let server_count = status.servers.iter().filter(|server| server.caught_up).count() as u64;
     let store_count = status.stores.iter().filter(|store| store.caught_up).count() as u64;
+    let degraded_store_count =
+        status.stores.iter().filter(|store| store.up && !store.caught_up).count() as u64;
     let settings = &environment.settings;
     let age_seconds = backlog.oldest_commit_seconds as u64;
     for (name, help, value) in [
@@ -150,10 +156,11 @@ fn set_gauges(environment: &Environment, status: &ClusterStatus) {
         ("cluster_healthy", "1 if every server and store has caught up", status.healthy.into()),
         ("cluster_healthy_servers", "Servers that are up and have caught up", server_count),
         ("cluster_healthy_stores", "Stores that are up and have caught up", store_count),
+        ("cluster_degraded_stores", "Stores that are up but lack blocks or writes", degraded_store_count),
         ("cluster_moving_groups", "Placement groups with a replica that is moving", status.moving_groups),
         (
             "cluster_unwritable_groups",
-            "Placement groups without a majority of stores",
+            "Placement groups without a majority of writable stores",
             status.unwritable_groups,
         ),
         ("cluster_clients", "Registered clients", status.clients),

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use logmerge_format::{BlockId, SegmentId};
-use logmerge_runtime::Counter;
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 use tokio::time::Instant;
@@ -18,9 +17,7 @@ use crate::protocol::{Block, MAX_READ_BLOCKS, ReadResult, RequestError, StoreReq
 const MAX_CONCURRENT_FETCHES: usize = 8;
 
 pub(super) async fn run_fetcher(state: Arc<NodeState>) {
-    let fetched_blocks =
-        state.environment.metrics.register_metric("store_fetched_blocks", "Blocks copied from peers");
-    let fetcher = Fetcher { state, fetched_blocks, next_fetch_time: Instant::now().into() };
+    let fetcher = Fetcher { state, next_fetch_time: Instant::now().into() };
     let state = &fetcher.state;
     let mut next_warning_time = Instant::now();
     loop {
@@ -45,7 +42,6 @@ pub(super) async fn run_fetcher(state: Arc<NodeState>) {
 
 struct Fetcher {
     state: Arc<NodeState>,
-    fetched_blocks: Counter,
     /// The time at which `repair_rate` covers all bytes fetched so far.
     next_fetch_time: Mutex<Instant>,
 }
@@ -113,7 +109,7 @@ impl Fetcher {
             let block_count = blocks.len() as u64;
             let next_fetch_time = self.charge_bytes(blocks.iter().map(|block| block.contents.len()).sum());
             state.storage.write_blocks(blocks).await?;
-            self.fetched_blocks.inc_by(block_count);
+            state.fetched_blocks.inc_by(block_count);
             tokio::time::sleep_until(next_fetch_time).await;
             if ids.is_empty() {
                 return Ok(());

@@ -22,6 +22,8 @@ struct MissingSegment {
     fetch_time: Instant,
     /// The blocks that every peer lacked at the last fetch. They are lost, unless they had been freed.
     absent_indexes: RoaringBitmap,
+    /// Blocks from before `progress` may be missing too.
+    may_be_corrupt: bool,
 }
 
 pub struct FetchTask {
@@ -58,6 +60,7 @@ impl MissingBlocks {
                 progress: self.examined,
                 fetch_time,
                 absent_indexes: RoaringBitmap::new(),
+                may_be_corrupt: false,
             },
         };
         self.segments.insert(segment_id, segment);
@@ -97,6 +100,15 @@ impl MissingBlocks {
         }
     }
 
+    /// Called after the full pass that follows a failed read, which has listed the corrupt blocks.
+    pub fn mark_segments_corrupt(&mut self) {
+        self.segments.values_mut().for_each(|segment| segment.may_be_corrupt = true);
+    }
+
+    pub fn has_corrupt_segments(&self) -> bool {
+        self.segments.values().any(|segment| segment.may_be_corrupt)
+    }
+
     pub fn count_blocks(&self) -> u64 {
         self.segments.values().map(|segment| segment.block_indexes.len()).sum()
     }
@@ -115,7 +127,7 @@ impl MissingBlocks {
         self.lost_block_count = counts.sum();
     }
 
-    /// The point up to which no live block is missing.
+    /// The point up to which every live block was received. It does not fall when one is found corrupt.
     pub fn compute_progress(&self) -> Progress {
         self.segments.values().fold(self.examined, |lowest, segment| Progress {
             map_epoch: lowest.map_epoch.min(segment.progress.map_epoch),

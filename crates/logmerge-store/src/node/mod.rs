@@ -5,6 +5,7 @@ mod maintenance;
 mod missing;
 mod reconcile;
 mod service;
+mod write_monitor;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -14,7 +15,7 @@ use futures::future::BoxFuture;
 use logmerge_format::StoreId;
 use logmerge_rpc::messages::{ServerRequest, ServerResponse};
 use logmerge_rpc::{ServerClient, Transport};
-use logmerge_runtime::{Disk, Environment, run_blocking};
+use logmerge_runtime::{Counter, Disk, Environment, run_blocking};
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 
@@ -41,6 +42,7 @@ struct NodeState {
     /// The highest epoch of any map or write. It is raised before the write reaches `storage`.
     highest_epoch: AtomicU64,
     missing_blocks: Mutex<MissingBlocks>,
+    fetched_blocks: Counter,
 }
 
 impl NodeState {
@@ -102,6 +104,9 @@ impl StoreNode {
             let server_client = ServerClient::new(transport.clone());
             let state = Arc::new(NodeState {
                 store_id,
+                fetched_blocks: environment
+                    .metrics
+                    .register_metric("store_fetched_blocks", "Blocks copied from peers"),
                 environment,
                 storage,
                 block_client: BlockClient::new(transport, server_client.clone()),

@@ -23,6 +23,7 @@ use tokio::time::Instant;
 
 use super::NodeState;
 use super::missing::Progress;
+use super::write_monitor::WriteMonitor;
 
 /// The time between periodic full passes as a multiple of their duration, which bounds the load on the leader.
 const FULL_PASS_INTERVAL_FACTOR: u32 = 200;
@@ -51,6 +52,10 @@ struct Reconciler {
     address: String,
     /// `None` if a full pass is required.
     full_pass: Option<FullPass>,
+    /// A block was found corrupt, and no full pass has listed it yet.
+    has_unlisted_corruption: bool,
+    write_monitor: WriteMonitor,
+    has_write_error: Gauge,
     used_bytes: Gauge,
     missing_block_count: Gauge,
 }
@@ -63,6 +68,12 @@ pub(super) async fn run_reconciliation(state: Arc<NodeState>, address: String) {
         state: state.clone(),
         address,
         full_pass: None,
+        has_unlisted_corruption: false,
+        write_monitor: WriteMonitor::default(),
+        has_write_error: register(
+            "store_has_write_error",
+            "1 if a write has failed or hung within the last lease",
+        ),
         used_bytes: register("store_used_bytes", "Space that blocks occupy"),
         missing_block_count: register("store_missing_blocks", "Live blocks that the store lacks"),
     };
@@ -80,10 +91,10 @@ pub(super) async fn run_reconciliation(state: Arc<NodeState>, address: String) {
 impl Reconciler {
     async fn read_ledger(&mut self) -> Result<(), ReconcileError> {
         let absent_blocks = self.state.missing_blocks.lock().list_absent_blocks();
-        let has_new_corruption = self.state.storage.take_corruption_flag();
+        self.has_unlisted_corruption |= self.state.storage.take_corruption_flag();
         let is_current = match &self.full_pass {
-            Some(pass) if !has_new_corruption && Instant::now() < pass.expiry_time => {
-                self.apply_changes(&pass.map).await?
+            Some(pass) if !self.has_unlisted_corruption && Instant::now() < pass.expiry_time => {
+                self.apply_changes(&pass.map.clone()).await?
             }
             _ => false,
         };
@@ -92,14 +103,18 @@ impl Reconciler {
             self.full_pass = self.run_full_pass().await?;
         }
         if self.full_pass.is_some() {
-            self.state.missing_blocks.lock().confirm_lost_blocks(&absent_blocks);
+            let mut missing_blocks = self.state.missing_blocks.lock();
+            missing_blocks.confirm_lost_blocks(&absent_blocks);
+            if std::mem::take(&mut self.has_unlisted_corruption) {
+                missing_blocks.mark_segments_corrupt();
+            }
         }
         Ok(())
     }
 
     /// Returns `None` if the map changed during the pass.
-    async fn run_full_pass(&self) -> Result<Option<FullPass>, ReconcileError> {
-        let state = &self.state;
+    async fn run_full_pass(&mut self) -> Result<Option<FullPass>, ReconcileError> {
+        let state = self.state.clone();
         let map = state.block_client.refresh_map().await?;
         state.highest_epoch.fetch_max(map.epoch, Ordering::SeqCst);
         let start_time = Instant::now();
@@ -128,8 +143,8 @@ impl Reconciler {
     }
 
     /// Returns false if the map is no longer `map`, or the leader no longer has the changes.
-    async fn apply_changes(&self, map: &ClusterMap) -> Result<bool, ReconcileError> {
-        let state = &self.state;
+    async fn apply_changes(&mut self, map: &ClusterMap) -> Result<bool, ReconcileError> {
+        let state = self.state.clone();
         loop {
             let after_version = state.missing_blocks.lock().examined.version;
             let request = ServerRequest::ReadLedgerChanges { store_id: state.store_id, after_version };
@@ -180,7 +195,7 @@ impl Reconciler {
         }
     }
 
-    async fn report_progress(&self) -> Result<(), ReconcileError> {
+    async fn report_progress(&mut self) -> Result<(), ReconcileError> {
         let state = &self.state;
         // The leader would take this process's progress for that of its replacement.
         if let Some(placement) = state.block_client.get_cached_placement()
@@ -191,6 +206,8 @@ impl Reconciler {
         }
         let progress = state.missing_blocks.lock().compute_progress();
         let missing_block_count = state.missing_blocks.lock().count_blocks();
+        let has_corrupt_blocks =
+            self.has_unlisted_corruption || state.missing_blocks.lock().has_corrupt_segments();
         let report = StoreReport {
             store_id: state.store_id,
             used_bytes: state.storage.get_used_bytes(),
@@ -198,7 +215,11 @@ impl Reconciler {
             reconciled_version: progress.version,
             lost_blocks: state.missing_blocks.lock().lost_block_count,
             missing_block_count,
+            fetched_block_count: state.fetched_blocks.get(),
+            has_corrupt_blocks,
+            write_error: self.write_monitor.poll_error(&state.storage, state.get_lease()),
         };
+        self.has_write_error.set(report.write_error.is_some().into());
         self.used_bytes.set(report.used_bytes as i64);
         self.missing_block_count.set(report.missing_block_count as i64);
         state.server_client.call(ServerRequest::ReportStore(report)).await?;

@@ -47,6 +47,8 @@ pub struct WriteQueue {
     small: RequestQueue,
     large: RequestQueue,
     is_job_running: bool,
+    batch_number: u64,
+    last_error: Option<RequestError>,
 }
 
 impl BlockStorage {
@@ -74,11 +76,23 @@ impl BlockStorage {
         result_receiver.await.unwrap_or_else(|_| Err(super::create_closed_error()))
     }
 
+    /// Returns `None` if no write is queued or running.
+    pub fn get_running_batch_number(&self) -> Option<u64> {
+        let queues = self.write_queue.lock();
+        queues.is_job_running.then_some(queues.batch_number)
+    }
+
+    /// Returns the error of the latest write that has failed since the last call.
+    pub fn take_write_error(&self) -> Option<RequestError> {
+        self.write_queue.lock().last_error.take()
+    }
+
     fn drain_write_queue(&self) {
         loop {
             let mut batch = Vec::new();
             {
                 let mut queues = self.write_queue.lock();
+                queues.batch_number += 1;
                 queues.small.drain_into(&mut batch);
                 queues.large.drain_into(&mut batch);
                 if batch.is_empty() {
@@ -103,7 +117,9 @@ impl BlockStorage {
                 let _ = result_sender.send(Ok(()));
             } else if used_bytes + size_bytes > self.get_capacity_bytes() {
                 self.metrics.refused_writes.inc();
-                let _ = result_sender.send(Err(self.create_full_error()));
+                let error = self.create_full_error();
+                self.write_queue.lock().last_error = Some(error.clone());
+                let _ = result_sender.send(Err(error));
             } else {
                 used_bytes += size_bytes;
                 new_blocks.append(&mut blocks);
@@ -114,6 +130,9 @@ impl BlockStorage {
         if let Err(error @ RequestError::Disk(_)) = &result {
             self.metrics.disk_errors.inc();
             tracing::error!(%error, block_count = new_blocks.len(), "write blocks failed");
+        }
+        if let Err(error) = &result {
+            self.write_queue.lock().last_error = Some(error.clone());
         }
         for result_sender in result_senders {
             let _ = result_sender.send(result.clone());

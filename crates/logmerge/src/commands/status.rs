@@ -64,12 +64,15 @@ pub async fn run(
 }
 
 /// The leader counts a stopped node as up for half a lease, so the cluster must stay healthy for longer than that.
+/// A healthy store may lack the latest blocks, so each must also reach the ledger version of the start of that period.
 async fn wait_until_healthy(admin: &AdminClient, settings: &Settings) -> anyhow::Result<ClusterStatus> {
     let mut healthy_since = None;
     wait_with_progress(admin, |status| {
         if status.healthy && status.moving_groups == 0 {
-            let is_confirmed =
-                healthy_since.get_or_insert_with(Instant::now).elapsed() > settings.lease * 6 / 10;
+            let (start_time, ledger_version) =
+                *healthy_since.get_or_insert((Instant::now(), status.ledger_version));
+            let is_confirmed = start_time.elapsed().as_secs_f64() > status.lease_seconds * 0.6
+                && status.stores.iter().all(|store| store.reconciled_version >= ledger_version);
             return (!is_confirmed).then(|| "confirming that every node is up".into());
         }
         healthy_since = None;

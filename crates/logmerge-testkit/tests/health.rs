@@ -1,0 +1,194 @@
+//! The status of nodes that are up but do not store what they should.
+
+use std::time::Duration;
+
+use logmerge_fs::{FileSystem, Options};
+use logmerge_rpc::messages::{ClusterStatus, StoreMembership};
+use logmerge_runtime::{ByteSize, Settings};
+use logmerge_testkit::{ClusterOptions, NodeId, TestCluster};
+use tokio::time::{Instant, sleep, timeout};
+
+const LEASE: Duration = Duration::from_secs(10);
+const STORES: [NodeId; 3] = [NodeId::Store(0), NodeId::Store(1), NodeId::Store(2)];
+const FILE_BYTES: usize = 64 << 10;
+
+struct Fixture {
+    cluster: TestCluster,
+    client: FileSystem,
+}
+
+impl Fixture {
+    async fn start(settings: Settings) -> Self {
+        let settings = Settings { lease: LEASE, ..settings };
+        let options = ClusterOptions { settings, spare_store_count: 1, ..ClusterOptions::default() };
+        let cluster = TestCluster::start_with_options(options).await;
+        cluster.network().set_latency(Duration::ZERO..=Duration::from_millis(2));
+        let client = FileSystem::connect(cluster.create_client_transport(), Options::for_mount("client"));
+        Self { client: client.await.unwrap(), cluster }
+    }
+
+    async fn commit_file(&self) {
+        let random = &self.client.environment().random;
+        let contents: Vec<u8> =
+            (0..FILE_BYTES / 8).flat_map(|_| random.generate_u64().to_le_bytes()).collect();
+        self.client.write(format!("/{}", random.generate_u64()), contents).await.unwrap();
+        self.client.commit().await.unwrap();
+    }
+
+    /// Returns the status after each commit.
+    async fn run_commits(&self, duration: Duration) -> Vec<ClusterStatus> {
+        let (deadline, mut statuses) = (Instant::now() + duration, Vec::new());
+        while Instant::now() < deadline {
+            self.commit_file().await;
+            statuses.push(self.cluster.get_status().await);
+            sleep(LEASE / 40).await;
+        }
+        statuses
+    }
+
+    /// Asserts that `condition` holds throughout two leases of commits.
+    async fn assert_stable_status(&self, condition: impl Fn(&ClusterStatus) -> bool) {
+        for status in self.run_commits(LEASE * 2).await {
+            assert!(condition(&status), "{status:#?}");
+        }
+    }
+
+    async fn assert_recovery(&self) {
+        let status = self.cluster.wait_until_healthy().await;
+        assert!(status.stores.iter().all(|store| store.missing_blocks == 0), "{status:#?}");
+        self.assert_stable_status(|status| status.healthy).await;
+    }
+
+    fn fill_disk(&self, node: NodeId) {
+        let disk = self.cluster.get_disk(node);
+        disk.set_capacity(Some(disk.get_allocated_bytes()));
+    }
+
+    fn set_disk_latency(&self, node: NodeId, latency: Duration) {
+        self.cluster.get_disk(node).set_latency(latency..=latency);
+    }
+}
+
+fn is_only_first_store_degraded(status: &ClusterStatus) -> bool {
+    let states = status.stores.iter().map(|store| (store.up, store.caught_up));
+    !status.healthy && status.unwritable_groups == 0 && states.eq([(true, false), (true, true), (true, true)])
+}
+
+fn has_first_store_write_error(status: &ClusterStatus) -> bool {
+    is_only_first_store_degraded(status) && status.stores[0].write_error.is_some()
+}
+
+#[tokio::test(start_paused = true)]
+async fn cluster_stays_healthy_under_load_with_unequal_disks() {
+    let test = Fixture::start(Settings::default()).await;
+    for node in [STORES[0], NodeId::Server(0)] {
+        test.cluster.get_disk(node).set_latency(Duration::ZERO..=LEASE / 50);
+    }
+    for _ in 0..3 {
+        test.assert_stable_status(|status| status.healthy).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn store_with_a_full_disk_is_degraded_in_status_and_metrics() {
+    let test = Fixture::start(Settings::default()).await;
+    test.fill_disk(STORES[0]);
+    test.run_commits(LEASE / 2).await;
+    test.assert_stable_status(has_first_store_write_error).await;
+    sleep(LEASE * 5).await;
+    assert!(has_first_store_write_error(&test.cluster.get_status().await), "in an idle cluster");
+    let leader = test.cluster.wait_for_leader().await;
+    for (node, line) in [(leader, "cluster_degraded_stores 1\n"), (STORES[0], "store_has_write_error 1\n")] {
+        assert!(
+            test.cluster.get_transport(node).environment().metrics.encode_text().contains(line),
+            "{line}"
+        );
+    }
+    test.cluster.get_disk(STORES[0]).set_capacity(None);
+    test.assert_recovery().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn store_with_a_hanging_disk_is_degraded() {
+    let test = Fixture::start(Settings::default()).await;
+    test.set_disk_latency(STORES[0], LEASE * 4);
+    test.run_commits(LEASE * 3 / 4).await;
+    test.assert_stable_status(has_first_store_write_error).await;
+    test.set_disk_latency(STORES[0], Duration::ZERO);
+    test.assert_recovery().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn groups_are_unwritable_while_every_disk_fails() {
+    let test = Fixture::start(Settings::default()).await;
+    STORES.iter().for_each(|&store| test.cluster.get_disk(store).inject_errors(0, u64::MAX));
+    let mut commit = std::pin::pin!(test.commit_file());
+    for _ in 0..20 {
+        timeout(LEASE / 4, &mut commit).await.unwrap_err();
+        let status = test.cluster.get_status().await;
+        assert_eq!((status.healthy, status.unwritable_groups), (false, 256));
+    }
+    STORES.iter().for_each(|&store| test.cluster.get_disk(store).inject_errors(0, 0));
+    commit.await;
+    test.assert_recovery().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn store_that_one_client_cannot_reach_is_degraded() {
+    // The lower rate is a quarter of the client's, so the store falls behind.
+    for (repair_rate, expected_misses_writes) in [(ByteSize::mib(128), true), (ByteSize::kib(64), false)] {
+        let test = Fixture::start(Settings { repair_rate, ..Settings::default() }).await;
+        test.cluster.network().add_partition(Some("client-0"), Some("store-0"));
+        test.run_commits(LEASE * 2).await;
+        for _ in 0..2 {
+            test.assert_stable_status(is_only_first_store_degraded).await;
+        }
+        assert_eq!(test.cluster.get_status().await.stores[0].misses_writes, expected_misses_writes);
+        test.cluster.network().heal_partitions();
+        test.assert_recovery().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn follower_with_a_hanging_disk_has_not_caught_up() {
+    let test = Fixture::start(Settings::default()).await;
+    let index = (test.cluster.get_status().await.leader.unwrap() + 1) % 3;
+    test.set_disk_latency(NodeId::Server(index), LEASE * 4);
+    test.run_commits(LEASE * 3 / 4).await;
+    test.assert_stable_status(|status| !status.healthy && !status.servers[index as usize].caught_up).await;
+    test.set_disk_latency(NodeId::Server(index), Duration::ZERO);
+    test.assert_recovery().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn drain_keeps_its_replicas_while_another_store_is_full_or_has_unreadable_blocks() {
+    let test = Fixture::start(Settings { scrub_interval: LEASE, ..Settings::default() }).await;
+    let (cluster, new_store) = (&test.cluster, NodeId::Store(3));
+    test.run_commits(LEASE / 2).await;
+    cluster.merge_and_wait().await;
+    cluster.start_node(new_store).await;
+    test.fill_disk(new_store);
+    cluster.wait_for_status(|status| status.stores.len() == 4).await;
+    let used_bytes = cluster.get_store_used_bytes(STORES[0]);
+    cluster.set_store_membership(0, StoreMembership::Draining).await.unwrap();
+    let assert_drain_waits = async || {
+        sleep(LEASE * 3).await;
+        let status = cluster.get_status().await;
+        let store = &status.stores[0];
+        assert_eq!(
+            (status.healthy, store.groups + store.leaving_groups, store.used_bytes),
+            (false, 256, used_bytes)
+        );
+        cluster.set_store_membership(0, StoreMembership::Removed).await.unwrap_err();
+    };
+    assert_drain_waits().await;
+
+    // Store 1 has already reconciled past the epoch of the moves.
+    cluster.get_disk(STORES[1]).inject_errors(0, u64::MAX);
+    cluster.wait_for_status(|status| status.stores[1].missing_blocks > 0).await;
+    cluster.get_disk(new_store).set_capacity(None);
+    assert_drain_waits().await;
+
+    cluster.get_disk(STORES[1]).inject_errors(0, 0);
+    cluster.wait_for_status(|status| status.healthy && status.stores[0].is_drained()).await;
+}
