@@ -199,7 +199,7 @@ async fn run_stream(shared: &Shared, connection: LeaderConnection) -> StreamEnd 
     let open_time = clock.get_monotonic_time();
     shared.state.lock().open_stream(sender, shared.options.name.clone());
 
-    let mut lease = shared.settings().lease;
+    let lease = shared.settings().lease;
     let mut renewal_timer = std::pin::pin!(sleep(lease / 10));
     let mut is_open = false;
     // `Open` counts as a renewal.
@@ -237,9 +237,9 @@ async fn run_stream(shared: &Shared, connection: LeaderConnection) -> StreamEnd 
                 let mut state = shared.state.lock();
                 match message {
                     Ok(ServerMessage::RelayHeartbeat) => {}
-                    Ok(ServerMessage::Opened { client_id, lease: granted_lease }) => {
+                    Ok(ServerMessage::Opened { client_id }) => {
                         tracing::debug!(%client_id, server_index, "session opened");
-                        (lease, is_open, unanswered_renewal_count, search) = (granted_lease, true, 0, None);
+                        (is_open, unanswered_renewal_count, search) = (true, 0, None);
                         state.client_id = Some(client_id);
                         state.extend_lease(open_time + lease);
                         // Renewals carry idle releases, which clients that connected together would send in bursts.

@@ -65,7 +65,8 @@ impl State {
         };
         self.open_inodes.mark_reported(&report.open_inodes);
         let stream_number = self.advance_tick();
-        self.send(&ClientMessage::Open { client_id: self.client_id, stream_number, name, report });
+        let lease = self.environment.settings.lease;
+        self.send(&ClientMessage::Open { client_id: self.client_id, stream_number, name, lease, report });
         self.resynchronize_changed_inodes();
         for pending in &self.pending_records {
             self.send(&pending.message);

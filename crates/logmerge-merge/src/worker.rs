@@ -96,8 +96,11 @@ impl AttemptRunner {
     }
 
     async fn run_next_attempt(&mut self) -> Result<(), WorkerError> {
-        let poll =
-            WorkerRequest::PollTask { worker_name: self.name.clone(), is_dedicated: self.is_dedicated };
+        let poll = WorkerRequest::PollTask {
+            worker_name: self.name.clone(),
+            is_dedicated: self.is_dedicated,
+            lease: self.settings.lease,
+        };
         let WorkerResponse::Assignment(assignment) = call_leader(&self.server, poll).await? else {
             return Ok(());
         };

@@ -337,7 +337,7 @@ impl<S: StateMachine> Leadership<S> {
     /// Runs a round for the callers that wait, and at least one per heartbeat interval to extend the lease.
     async fn run_confirmation_rounds(&self, raft: &Raft<S>) -> Result<(), NotLeader> {
         let timeouts = self.0.peers.timeouts;
-        let lease_nanos = (timeouts.leader_lease * 4 / 5).as_nanos() as u64;
+        let lease_nanos = timeouts.read_lease.as_nanos() as u64;
         loop {
             let senders =
                 std::mem::take(&mut self.0.queues.lock().as_mut().ok_or(NotLeader)?.confirmation_senders);

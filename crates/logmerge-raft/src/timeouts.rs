@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
+use logmerge_rpc::MAX_LEASE_RATIO;
 use logmerge_runtime::Settings;
 
 /// Shorter leases do not shorten the timeouts further, because scheduling delays would then cause elections.
 const MIN_LEASE: Duration = Duration::from_secs(3);
+const LEADER_LEASE_UNITS: u32 = 18;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Timeouts {
@@ -15,17 +17,23 @@ pub(crate) struct Timeouts {
     pub heartbeat_interval: Duration,
     /// 900 ms. A follower refuses votes for this long after a message from its leader.
     pub leader_lease: Duration,
+    /// 216 ms. A leader reads without a round trip for this long after a heartbeat that a quorum acknowledged. It is four
+    /// fifths of the shortest `leader_lease` that a connected server can have.
+    pub read_lease: Duration,
     /// 1.8 s. A follower campaigns between five sixths of this time and all of it after the last such message.
     pub election: Duration,
 }
 
 impl Timeouts {
     pub fn new(settings: &Settings) -> Self {
-        let unit = Duration::from_millis(settings.lease.max(MIN_LEASE).as_millis() as u64 / 200);
+        let compute_unit =
+            |lease: Duration| Duration::from_millis(lease.max(MIN_LEASE).as_millis() as u64 / 200);
+        let unit = compute_unit(settings.lease);
         Self {
             retry_interval: unit,
             heartbeat_interval: unit * 5,
-            leader_lease: unit * 18,
+            leader_lease: unit * LEADER_LEASE_UNITS,
+            read_lease: compute_unit(settings.lease / MAX_LEASE_RATIO) * LEADER_LEASE_UNITS * 4 / 5,
             election: unit * 36,
         }
     }
@@ -50,5 +58,19 @@ impl Timeouts {
             ..Default::default()
         };
         config.validate().expect("the timeouts have fixed, valid ratios")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn read_lease_ends_before_a_follower_with_the_shortest_accepted_lease_votes() {
+        let create_timeouts = |lease| Timeouts::new(&Settings { lease, ..Settings::default() });
+        for lease in [2, 3, 10, 12, 3600].map(Duration::from_secs) {
+            let (leader, follower) = (create_timeouts(lease), create_timeouts(lease / MAX_LEASE_RATIO));
+            assert!(leader.read_lease * 6 / 5 < follower.leader_lease, "lease={lease:?}");
+        }
     }
 }

@@ -7,6 +7,7 @@
 //! The version frame and the answer have the same encoding in every protocol version.
 
 use std::io;
+use std::time::Duration;
 
 use logmerge_runtime::{ByteStream, ClusterId};
 use serde::de::DeserializeOwned;
@@ -18,7 +19,10 @@ use crate::frame::{FrameDecoder, encode_frame};
 use crate::{Credentials, Role, RpcError};
 
 /// Messages have no field tags, so any change to one needs a new version.
-pub const PROTOCOL_VERSION: u32 = 4;
+pub const PROTOCOL_VERSION: u32 = 5;
+/// The `lease` settings of two connected nodes differ by at most this factor. So a worker's or fsck's renewals, five in each
+/// of its leases, arrive within the leader's lease, and a leader knows how soon its followers may vote.
+pub const MAX_LEASE_RATIO: u32 = 4;
 const MAX_HANDSHAKE_FRAME_BYTES: usize = 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -58,6 +62,7 @@ impl Service {
 pub(crate) struct Hello {
     pub(crate) cluster_id: ClusterId,
     pub(crate) service: Service,
+    pub(crate) lease: Duration,
 }
 
 pub(crate) type TlsStream = tokio_rustls::TlsStream<Box<dyn ByteStream>>;
@@ -101,13 +106,14 @@ impl SecureStream {
         self.read_message::<Result<(), String>>().await?.map_err(RpcError::Refused)
     }
 
-    /// Returns the role of the peer and the service that it requested.
+    /// Returns the role of the peer and its `Hello`.
     pub(crate) async fn answer_hello(
         &mut self,
         cluster_id: ClusterId,
         local_role: Role,
-    ) -> Result<(Role, Service), RpcError> {
-        let result = self.check_hello(cluster_id, local_role).await;
+        lease: Duration,
+    ) -> Result<(Role, Hello), RpcError> {
+        let result = self.check_hello(cluster_id, local_role, lease).await;
         let mut frame = Vec::new();
         encode_frame(&result.as_ref().map(drop).map_err(RpcError::to_string), &mut frame)?;
         let write_result = self.write_frames(&frame).await;
@@ -118,7 +124,8 @@ impl SecureStream {
         &mut self,
         cluster_id: ClusterId,
         local_role: Role,
-    ) -> Result<(Role, Service), RpcError> {
+        lease: Duration,
+    ) -> Result<(Role, Hello), RpcError> {
         let refuse = |reason| Err(RpcError::Refused(reason));
         let peer_version: u32 = self.read_message().await?;
         if peer_version != PROTOCOL_VERSION {
@@ -126,7 +133,8 @@ impl SecureStream {
                 "protocol version mismatch (expected={PROTOCOL_VERSION}, actual={peer_version})"
             ));
         }
-        let Hello { cluster_id: peer_cluster_id, service } = self.read_message().await?;
+        let hello @ Hello { cluster_id: peer_cluster_id, service, lease: peer_lease } =
+            self.read_message().await?;
         if peer_cluster_id != cluster_id {
             return refuse(format!("cluster id mismatch (expected={cluster_id}, actual={peer_cluster_id})"));
         }
@@ -135,9 +143,15 @@ impl SecureStream {
                 "role does not provide the service (role={local_role}, service={service:?})"
             ));
         }
+        if lease.max(peer_lease) > lease.min(peer_lease) * MAX_LEASE_RATIO {
+            return refuse(format!(
+                "the lease settings differ by more than a factor of {MAX_LEASE_RATIO} \
+                 ({local_role}_lease={lease:?}, connecting_node_lease={peer_lease:?})"
+            ));
+        }
         let certificates = self.stream.get_ref().1.peer_certificates().unwrap_or_default();
         match certificates.first().and_then(Role::from_certificate) {
-            Some(role) if service.admits_role(role) => Ok((role, service)),
+            Some(role) if service.admits_role(role) => Ok((role, hello)),
             Some(role) => refuse(format!("role may not use the service (role={role}, service={service:?})")),
             None => refuse("the certificate has no role".into()),
         }

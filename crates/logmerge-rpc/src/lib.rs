@@ -24,7 +24,7 @@ pub use channel::{Receiver, Sender};
 pub use credentials::{ClusterCredentials, Credentials, Role};
 pub use error::RpcError;
 pub use frame::MAX_FRAME_BYTES;
-pub use handshake::{PROTOCOL_VERSION, Service};
+pub use handshake::{MAX_LEASE_RATIO, PROTOCOL_VERSION, Service};
 pub use multiplexer::*;
 pub use rpc_client::{PendingResponse, RpcClient};
 pub use server_client::ServerClient;

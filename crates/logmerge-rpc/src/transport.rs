@@ -121,8 +121,9 @@ impl Transport {
         let handshake = Box::pin(async {
             let stream = self.environment().network.connect(address).await?;
             let mut stream = SecureStream::connect(stream, &self.0.credentials, service).await?;
+            let lease = self.environment().settings.lease;
             stream
-                .send_hello(PROTOCOL_VERSION, Hello { cluster_id: self.config().cluster_id, service })
+                .send_hello(PROTOCOL_VERSION, Hello { cluster_id: self.config().cluster_id, service, lease })
                 .await?;
             Ok(stream)
         });
@@ -146,13 +147,20 @@ impl Transport {
         stream: Box<dyn ByteStream>,
         peer_address: String,
     ) -> Result<Incoming, RpcError> {
+        let lease = self.environment().settings.lease;
         let handshake = async {
             let mut stream = SecureStream::accept(stream, &self.0.credentials).await?;
-            Ok((stream.answer_hello(self.config().cluster_id, self.role()).await?, stream))
+            Ok((stream.answer_hello(self.config().cluster_id, self.role(), lease).await?, stream))
         };
-        let ((role, service), stream) =
-            run_handshake(&peer_address, self.environment().settings.lease, handshake).await?;
-        Ok(Incoming { role, service, peer_address, stream, transport: self })
+        let ((role, hello), stream) = run_handshake(&peer_address, lease, handshake).await?;
+        Ok(Incoming {
+            role,
+            service: hello.service,
+            peer_lease: hello.lease,
+            peer_address,
+            stream,
+            transport: self,
+        })
     }
 }
 
@@ -212,6 +220,7 @@ pub struct Incoming {
     pub role: Role,
     pub service: Service,
     pub peer_address: String,
+    pub peer_lease: Duration,
     stream: SecureStream,
     transport: Transport,
 }

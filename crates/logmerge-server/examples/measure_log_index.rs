@@ -99,7 +99,7 @@ impl Workload {
         let store = StoreSpec { store_id: StoreId(0), address: String::new(), capacity_bytes: 1 << 40 };
         self.apply_command(Command::InitializeMap { stores: vec![store] });
         for _ in 0..CLIENT_COUNT {
-            self.apply_command(Command::RegisterClient { name: String::new() });
+            self.apply_command(Command::RegisterClient { name: String::new(), lease: Default::default() });
         }
         let (mut commit_times, mut cut_time) = (Vec::new(), Duration::ZERO);
         for tree_ids in Vec::from_iter(1..=self.tree_count).chunks(CLIENT_COUNT as usize) {

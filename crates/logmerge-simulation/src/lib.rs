@@ -28,7 +28,7 @@ pub use self::checks::{assert_clean_and_reclaimable, assert_fsck_clean, connect_
 use self::clients::Clients;
 use self::faults::FaultInjector;
 pub use self::history::History;
-use self::options::{can_fill_stores, choose_value, generate_options};
+use self::options::{can_fill_stores, choose_value, generate_options, generate_process_settings};
 
 /// The shortest lease with which every timeout has its default proportion.
 pub const LEASE: Duration = Duration::from_secs(3);
@@ -94,6 +94,10 @@ pub fn run_seed(seed: u64) -> SeedReport {
         tracing::info!(config = ?cluster.config(), "cluster started");
         let max_latency = Duration::from_millis(choose_value(&mut random, &[1, 3, 10]));
         cluster.network().set_latency(Duration::ZERO..=max_latency);
+        if seed % 4 == 3 {
+            let (configured, mut random) = (cluster.config().settings.clone(), Random::seed_from_u64(!seed));
+            cluster.override_settings(move || generate_process_settings(&configured, &mut random));
+        }
 
         let clients = Clients::start(simulation, &mut random).await;
         let load_duration = LEASE

@@ -12,7 +12,7 @@ pub(crate) fn choose_value<T: Copy>(random: &mut Random, values: &[T]) -> T {
     *values.choose(random).expect("values is not empty")
 }
 
-pub(crate) fn generate_options(seed: u64, random: &mut Random) -> ClusterOptions {
+fn generate_settings(random: &mut Random) -> Settings {
     let choose_size = |random: &mut Random, sizes: &[u64]| ByteSize(choose_value(random, sizes));
     let choose_millis =
         |random: &mut Random, millis: &[u64]| Duration::from_millis(choose_value(random, millis));
@@ -47,6 +47,21 @@ pub(crate) fn generate_options(seed: u64, random: &mut Random) -> ClusterOptions
         ..Settings::default()
     };
     settings.validate().expect("each choice is in its range");
+    settings
+}
+
+/// Returns settings for one process that are independent of those of the others. Two leases differ by at most `MAX_LEASE_RATIO`.
+pub(crate) fn generate_process_settings(configured: &Settings, random: &mut Random) -> Settings {
+    Settings {
+        lease: choose_value(random, &[LEASE / 3, LEASE, LEASE * 4 / 3]),
+        // The fault injector reads this from the configuration.
+        store_failure_timeout: configured.store_failure_timeout,
+        ..generate_settings(random)
+    }
+}
+
+pub(crate) fn generate_options(seed: u64, random: &mut Random) -> ClusterOptions {
+    let settings = generate_settings(random);
     ClusterOptions {
         spare_store_count: 0,
         seed,

@@ -109,13 +109,15 @@ struct TransportFactory {
     /// By role.
     credentials: [Credentials; Role::ALL.len()],
     network: SimulatedNetwork,
+    /// Called for each new process.
+    generate_settings: Mutex<Box<dyn FnMut() -> Settings + Send>>,
     /// Of every process that was started.
     metrics: Mutex<Vec<Arc<Metrics>>>,
 }
 
 impl TransportFactory {
     fn create_transport(&self, host: &str, role: Role) -> Transport {
-        let environment = self.network.create_environment(host, self.config.settings.clone());
+        let environment = self.network.create_environment(host, self.generate_settings.lock()());
         self.metrics.lock().push(environment.metrics.clone());
         Transport::new(environment, self.config.clone(), self.credentials[role as usize].clone())
     }
@@ -169,7 +171,7 @@ impl TestCluster {
                 .clone()
                 .map(|node| StoreConfig { address: node.to_address(), capacity: options.store_capacity })
                 .collect(),
-            options.settings,
+            options.settings.clone(),
         );
         let credentials = ClusterCredentials::generate(config.cluster_id);
         let factory = TransportFactory {
@@ -178,6 +180,7 @@ impl TestCluster {
                     .get_credentials_with_provider(role, null_crypto::disable_public_key_algorithms),
                 None => credentials.get_credentials(role),
             }),
+            generate_settings: Mutex::new(Box::new(move || options.settings.clone())),
             config: Arc::new(config),
             network,
             metrics: Mutex::default(),
@@ -245,6 +248,11 @@ impl TestCluster {
             *sums.entry(name).or_default() += value;
         }
         sums
+    }
+
+    /// Each process that starts from now on gets its settings from `generate_settings`, as with `--set`.
+    pub fn override_settings(&self, generate_settings: impl FnMut() -> Settings + Send + 'static) {
+        *self.factory.generate_settings.lock() = Box::new(generate_settings);
     }
 
     /// Applies to each store from its next start.

@@ -1,5 +1,7 @@
 //! Messages between merge workers and the leader. Each request is safe to repeat.
 
+use std::time::Duration;
+
 use logmerge_format::{AttemptId, Child, KeyRange, NodeRef, SegmentId};
 use serde::{Deserialize, Serialize};
 
@@ -7,8 +9,8 @@ use super::SegmentWrite;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum WorkerRequest {
-    /// A long poll. Answered by `Assignment`, or by `NoTask` within one lease.
-    PollTask { worker_name: String, is_dedicated: bool },
+    /// A long poll. Answered by `Assignment`, or by `NoTask` within `lease`, the worker's setting.
+    PollTask { worker_name: String, is_dedicated: bool, lease: Duration },
     /// Answered by `Segment` or `Obsolete`.
     AllocateSegment(AttemptId),
     /// Answered by `Accepted` or `Obsolete`.

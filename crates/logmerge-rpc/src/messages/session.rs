@@ -317,6 +317,8 @@ pub enum ClientMessage {
         /// Rises with each report that the client builds.
         stream_number: u64,
         name: String,
+        /// The client's setting. It is stored at registration, and every leader uses it for this client.
+        lease: Duration,
         report: ClientReport,
     },
     /// Unregisters the client after its last commit. Answered by `Fenced`.
@@ -433,7 +435,6 @@ pub enum ServerMessage {
     /// Also a lease renewal, counted from the time at which `Open` was sent.
     Opened {
         client_id: ClientId,
-        lease: Duration,
     },
     /// Ends the stream. `leader` is a server index.
     NotLeader {

@@ -32,7 +32,7 @@ async fn run_handshake(
     tokio::join!(connect, accept).into()
 }
 
-const SESSION_HELLO: Hello = Hello { cluster_id: CLUSTER_ID, service: Service::Session };
+const SESSION_HELLO: Hello = Hello { cluster_id: CLUSTER_ID, service: Service::Session, lease: LEASE };
 
 #[track_caller]
 fn assert_refused(results: [Result<(), RpcError>; 2], expected: &str) {

@@ -3,6 +3,8 @@
 //! A poll waits in a channel that is read only while a task can start. So an idle worker costs the leader one
 //! request and one timer per poll timeout, and a new task wakes one worker.
 
+use std::time::Duration;
+
 use std::pin::pin;
 
 use logmerge_format::{AttemptId, SegmentId};
@@ -65,10 +67,13 @@ impl DispatcherHandle {
         &self,
         worker_name: String,
         is_dedicated: bool,
+        worker_lease: Duration,
     ) -> Result<WorkerResponse, NotLeader> {
         let channel = if is_dedicated { &self.dedicated_polls } else { &self.mount_polls };
         let call = call_dispatcher(channel, |reply| TaskPoll { worker_name, reply });
-        timeout(self.timeouts.get_poll_timeout(), call).await.unwrap_or(Ok(WorkerResponse::NoTask))
+        timeout(self.timeouts.get_poll_timeout(worker_lease), call)
+            .await
+            .unwrap_or(Ok(WorkerResponse::NoTask))
     }
 
     pub async fn send_report(

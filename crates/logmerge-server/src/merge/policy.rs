@@ -83,9 +83,9 @@ impl Timeouts {
         self.lease / 20
     }
 
-    /// Below the lease, after which a worker would resend its poll.
-    pub fn get_poll_timeout(self) -> Duration {
-        self.lease * 4 / 5
+    /// Below `worker_lease`, after which the worker would resend its poll.
+    pub fn get_poll_timeout(self, worker_lease: Duration) -> Duration {
+        self.lease.min(worker_lease) * 4 / 5
     }
 
     pub fn get_retry_delay(self, failure_count: u32) -> Duration {

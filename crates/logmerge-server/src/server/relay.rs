@@ -74,6 +74,7 @@ impl Node {
         incoming: Incoming,
         relay: &RelayThread,
     ) -> Result<std::convert::Infallible, RpcError> {
+        let heartbeat_interval = self.transport.environment().settings.lease.min(incoming.peer_lease) / 100;
         let (client_sender, mut client_receiver) = incoming.into_channel::<ServerMessage, ClientMessage>();
         let timeout = self.transport.environment().settings.lease / 2;
         let multiplexer =
@@ -81,10 +82,10 @@ impl Node {
                 RpcError::TimedOut(format!("connect to the leader timed out (timeout={timeout:?})"))
             })??;
         let (leader_sender, mut leader_receiver) = multiplexer.open_stream()?;
-        let Environment { settings, metrics, .. } = self.transport.environment();
+        let Environment { metrics, .. } = self.transport.environment();
         let commit_seconds = metrics
             .register_histogram("relayed_commit_seconds", "Time from a commit to its outcome, at a relay");
-        let mut heartbeat_timer = tokio::time::interval(settings.lease / 100);
+        let mut heartbeat_timer = tokio::time::interval(heartbeat_interval);
         heartbeat_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
         client_sender.send(&leader_receiver.receive().await?)?;
         let (mut is_idle, mut commit_time) = (false, Instant::now());

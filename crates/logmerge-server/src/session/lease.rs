@@ -2,7 +2,8 @@
 //!
 //! The client counts a renewal from its send time and the leader from its arrival, so the client's lease ends
 //! first. A renewal is recorded before it is confirmed, and none is recorded once a fence is proposed. A new leader
-//! starts every lease anew, which outlasts any that its predecessor confirmed.
+//! starts every lease anew, which outlasts any that its predecessor confirmed. The duration is the client's own setting, kept
+//! in the replicated state, so no server's setting affects it.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,7 +25,7 @@ enum LeaseState {
 pub(super) type SharedLease = Arc<Mutex<Lease>>;
 
 pub(super) struct Lease {
-    duration: Duration,
+    pub duration: Duration,
     renewed_at: Duration,
     state: LeaseState,
     /// Another client has needed something that this one holds since its last renewal.

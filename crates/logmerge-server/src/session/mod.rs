@@ -11,7 +11,7 @@ mod soft_state;
 mod stream;
 mod validation;
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
@@ -103,8 +103,8 @@ impl Context {
         self.leases.lock().get(&client_id).cloned()
     }
 
-    fn add_client(&self, client_id: ClientId) {
-        let lease = Arc::new(Mutex::new(Lease::new(self.environment.settings.lease, self.get_time())));
+    fn add_client(&self, client_id: ClientId, lease_duration: Duration) {
+        let lease = Arc::new(Mutex::new(Lease::new(lease_duration, self.get_time())));
         self.leases.lock().insert(client_id, lease.clone());
         self.update_state(|state| state.add_client(client_id, lease));
     }
@@ -190,11 +190,11 @@ impl SessionService {
         leadership: Leadership<ClusterState>,
         merge_request: Arc<Notify>,
     ) -> Self {
-        let registered: BTreeSet<_> =
-            leadership.read(|state| state.get_clients().map(|(client_id, _)| client_id).collect());
+        let registered: BTreeMap<_, _> = leadership.read(|state| state.get_client_leases().collect());
         let now = environment.clock.get_monotonic_time();
         let locks = Arc::new(LockTable::new(&environment.settings, &environment.metrics, now));
-        let state = SoftState::new(&environment.settings, locks.clone(), registered.clone(), now);
+        let state =
+            SoftState::new(&environment.settings, locks.clone(), registered.keys().copied().collect(), now);
         let context = Arc::new(Context {
             is_recovering: AtomicBool::new(state.recovery.is_some()),
             reports_complete: Notify::new(),
@@ -209,7 +209,7 @@ impl SessionService {
             environment,
             leadership,
         });
-        registered.into_iter().for_each(|client_id| context.add_client(client_id));
+        registered.into_iter().for_each(|(client_id, lease)| context.add_client(client_id, lease));
         let timers = tokio::spawn(context.clone().run_timers(merge_request));
         Self { context, _timers: AbortOnDropHandle::new(timers) }
     }

@@ -111,6 +111,8 @@ pub(super) fn apply_lock_message(
 
 pub(super) struct SoftState {
     lease_duration: Duration,
+    /// Of this leader and the clients that it has had.
+    shortest_lease: Duration,
     clients: BTreeMap<ClientId, ClientState>,
     /// `None` once it has finished.
     pub recovery: Option<Recovery>,
@@ -137,6 +139,7 @@ impl SoftState {
     ) -> Self {
         Self {
             lease_duration: settings.lease,
+            shortest_lease: settings.lease,
             clients: BTreeMap::new(),
             recovery: (!registered.is_empty()).then(|| Recovery::new(registered)),
             locks,
@@ -152,6 +155,7 @@ impl SoftState {
     }
 
     pub fn add_client(&mut self, client_id: ClientId, lease: SharedLease) {
+        self.shortest_lease = self.shortest_lease.min(lease.lock().duration);
         self.clients.insert(
             client_id,
             ClientState {
@@ -410,7 +414,7 @@ impl SoftState {
 
     /// Starts a tick. If the last is long ago, this leader could not receive messages, so all deadlines start anew.
     pub fn start_tick(&mut self, now: Duration) {
-        if now > std::mem::replace(&mut self.advanced_at, now) + self.lease_duration / 2 {
+        if now > std::mem::replace(&mut self.advanced_at, now) + self.shortest_lease / 2 {
             self.clients.values().for_each(|client| client.lease.lock().extend_after_pause(now));
             // First, so that a revocation that another thread sends meanwhile has the new time.
             self.locks.set_time(now);

@@ -130,14 +130,14 @@ impl<'a> Stream<'a> {
         })?;
         let message = receiver.receive().await?;
         validate_message(&message).map_err(StreamError::Protocol)?;
-        let ClientMessage::Open { client_id, stream_number, name, report } = message else {
+        let ClientMessage::Open { client_id, stream_number, name, lease, report } = message else {
             return Err(StreamError::Protocol("the first message is not Open".into()));
         };
         let client_id = match client_id {
             Some(client_id) => context.leadership.confirm_leadership().await.map(|()| client_id)?,
-            None => match context.leadership.propose(Command::RegisterClient { name }).await? {
+            None => match context.leadership.propose(Command::RegisterClient { name, lease }).await? {
                 Output::Registered(client_id) => {
-                    context.add_client(client_id);
+                    context.add_client(client_id, lease);
                     client_id
                 }
                 output => return Err(convert_refusal(output)),
@@ -161,7 +161,7 @@ impl<'a> Stream<'a> {
         if !is_renewed {
             return Err(StreamError::NotRenewable);
         }
-        self.sender.send(&ServerMessage::Opened { client_id, lease: context.environment.settings.lease })?;
+        self.sender.send(&ServerMessage::Opened { client_id })?;
         Ok((lease, outgoing))
     }
 

@@ -4,6 +4,7 @@ use logmerge_format::KeyRange;
 use logmerge_rpc::messages::{
     AdvisoryLock, ClientMessage, ItemRange, LockMode, LockSpec, MAX_TRANSFER_BYTES, Transfer,
 };
+use logmerge_runtime::Settings;
 
 use super::admission::MAX_CREDIT_BYTES;
 
@@ -64,7 +65,10 @@ fn check_advisory_lock(AdvisoryLock { first_byte, last_byte, .. }: &AdvisoryLock
 
 pub(super) fn validate_message(message: &ClientMessage) -> Result<(), String> {
     match message {
-        ClientMessage::Open { report, .. } => {
+        ClientMessage::Open { lease, report, .. } => {
+            Settings { lease: *lease, ..Settings::default() }
+                .validate()
+                .map_err(|error| error.to_string())?;
             report
                 .locks
                 .iter()

@@ -4,6 +4,7 @@
 //! A client has at most two records outstanding, and a repeat of either returns its outcome (I5).
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use imbl::{OrdMap, Vector};
 use logmerge_format::{ClientId, HybridTime, InodeGroup, SegmentId, Sequence, TreeId};
@@ -23,6 +24,8 @@ pub(super) const MAX_FENCED_CLIENTS: usize = if cfg!(test) { 64 } else { 1 << 16
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Client {
     name: Arc<str>,
+    /// How long the client may use its caches after a renewal.
+    lease: Duration,
     active_tree: Option<TreeId>,
     /// The transaction number and outcome of the last record, applied or refused.
     last_outcome: Option<(u64, CommitOutcome)>,
@@ -62,6 +65,10 @@ impl ClusterState {
         self.clients.registered.iter().map(|(client_id, client)| (*client_id, &*client.name))
     }
 
+    pub fn get_client_leases(&self) -> impl Iterator<Item = (ClientId, Duration)> {
+        self.clients.registered.iter().map(|(client_id, client)| (*client_id, client.lease))
+    }
+
     pub fn is_registered(&self, client_id: ClientId) -> bool {
         self.clients.registered.contains_key(&client_id)
     }
@@ -95,7 +102,7 @@ impl ClusterState {
         self.clients.last_inode_group
     }
 
-    pub(super) fn register_client(&mut self, name: &str) -> Result<ClientId, String> {
+    pub(super) fn register_client(&mut self, name: &str, lease: Duration) -> Result<ClientId, String> {
         if self.cluster_map().groups.is_empty() {
             return Err("the cluster map is not initialized".to_owned());
         }
@@ -107,6 +114,7 @@ impl ClusterState {
             (self.clients.last_client_id, &name[..name.floor_char_boundary(MAX_CLIENT_NAME_BYTES)]);
         let client = Client {
             name: name.into(),
+            lease,
             active_tree: None,
             last_outcome: None,
             last_applied_transaction: 0,

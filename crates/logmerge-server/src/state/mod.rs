@@ -16,6 +16,7 @@ pub(crate) mod tests;
 mod trees;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use logmerge_format::{ClientId, InodeGroup, KeyRange, NodeRef, SegmentId, StoreId};
 use logmerge_raft::StateMachine;
@@ -42,7 +43,7 @@ pub enum Command {
     /// Applies only to the map of `map_epoch`. Output: `Done`.
     ChangePlacement { map_epoch: u64, changes: Vec<PlacementChange> },
     /// Output: `Registered`.
-    RegisterClient { name: String },
+    RegisterClient { name: String, lease: Duration },
     /// Unregisters the client, freezes its tree and seals its segments. Output: `Fenced`.
     FenceClient { client_id: ClientId },
     /// Output: `Committed`.
@@ -124,7 +125,9 @@ impl ClusterState {
                     last_applied_transaction: self.get_last_applied_transaction(client_id),
                 });
             }
-            Command::RegisterClient { name } => return self.register_client(&name).map(Output::Registered),
+            Command::RegisterClient { name, lease } => {
+                return self.register_client(&name, lease).map(Output::Registered);
+            }
             Command::FenceClient { client_id } => return Ok(self.fence_client(client_id)),
             Command::Commit { client_id, record } => {
                 return self.apply_commit(client_id, &record).map(Output::Committed);

@@ -129,7 +129,11 @@ impl Fixture {
 
     pub async fn poll_task(&self) -> Option<Assignment> {
         match self
-            .call_leader(WorkerRequest::PollTask { worker_name: "test".to_owned(), is_dedicated: true })
+            .call_leader(WorkerRequest::PollTask {
+                worker_name: "test".to_owned(),
+                is_dedicated: true,
+                lease: LEASE,
+            })
             .await
         {
             WorkerResponse::Assignment(assignment) => Some(*assignment),

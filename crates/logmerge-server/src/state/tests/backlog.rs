@@ -30,7 +30,7 @@ fn commit_trees(state: &mut ClusterState, cut_number: u64) -> u64 {
 fn commit_and_view_costs_are_logarithmic_up_to_100_000_trees_and_the_backlog_retires() {
     let mut state = ClusterState::with_stores(&[1 << 30; 3]);
     for _ in 0..CLIENT_COUNT {
-        state.apply_next_command(Command::RegisterClient { name: String::new() });
+        state.apply_next_command(Command::RegisterClient { name: String::new(), lease: Default::default() });
     }
     let commit_bytes: Vec<_> =
         (1..=CUT_COUNT).map(|cut_number| commit_trees(&mut state, cut_number)).collect();

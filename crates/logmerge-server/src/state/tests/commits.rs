@@ -21,7 +21,10 @@ fn create_state() -> (ClusterState, Box<CommitRecord>) {
     let mut state = ClusterState::with_stores(&[1 << 30; 3]);
     for client_id in [CLIENT, OTHER_CLIENT] {
         assert_eq!(
-            state.apply_next_command(Command::RegisterClient { name: "€".repeat(100) }),
+            state.apply_next_command(Command::RegisterClient {
+                name: "€".repeat(100),
+                lease: Default::default()
+            }),
             Output::Registered(client_id)
         );
         state.apply_next_command(Command::AllocateSegments { client_id });
@@ -148,7 +151,7 @@ fn fence_keeps_committed_blocks_and_refuses_later_commands() {
 fn fence_records_expire_in_fence_order() {
     let (mut state, _) = create_state();
     for client_id in (3..).map(ClientId).take(MAX_FENCED_CLIENTS) {
-        state.apply_next_command(Command::RegisterClient { name: String::new() });
+        state.apply_next_command(Command::RegisterClient { name: String::new(), lease: Default::default() });
         let batch = state.ledger.allocate_segments(Writer::Client(client_id), 1);
         let record = state.build_record(1, None, build_root(SegmentId(batch.start), 0));
         state.apply_next_command(Command::Commit { client_id, record });

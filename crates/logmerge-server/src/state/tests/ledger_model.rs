@@ -80,7 +80,9 @@ impl Model {
 
     fn generate_command(&self, state: &ClusterState, random: &mut StdRng) -> Command {
         match (random.random_range(0..40), state.get_clients().choose(random)) {
-            (0, _) | (_, None) => Command::RegisterClient { name: "node".to_owned() },
+            (0, _) | (_, None) => {
+                Command::RegisterClient { name: "node".to_owned(), lease: Default::default() }
+            }
             (1, _) => Command::RegisterStore(build_store(random.random_range(0..STORE_COUNT), 1 << 30)),
             (2..5, _) => Command::MakeCut,
             (5, _) => Command::SweepLogIndex,
