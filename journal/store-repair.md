@@ -60,3 +60,10 @@ Lag alone misses three cases, so the store's report has a field for each:
 Drain, removal and replacement never used `caught_up`; they compare reconciled epochs, which a full store cannot reach. They did share the
 third gap: a leaving store was released although a current one had found corrupt blocks after reconciling. The release now waits. Lowering the
 reported epoch instead would also have stopped the replacement of a dead store, for as long as one block is lost.
+
+## Fences during a store outage
+
+A client that answers no revocation is fenced, so that one that reaches no store does not block the others. With two stores down that hit every
+healthy client whose change was awaited: the audit counted 20 fences and 85 lost writes in 200 s. A client cannot tell its own partition from an
+outage, but the leader can, from the stores' reports. It now restarts all revocation deadlines while any group is unwritable. It does not know which
+groups a commit needs, so during a partial outage a stuck client that still renews its lease has to be evicted by the operator.

@@ -74,7 +74,7 @@ impl State {
     }
 
     /// Called before each lease renewal. The writeback of a large mapping can outlast a revocation's deadline. A
-    /// client that cannot commit gets no extension, so it is still fenced.
+    /// client that cannot commit gets no extension, so it is still fenced unless the stores are the cause.
     pub fn extend_revocations(&mut self) {
         let commit_start_time = self.items.frozen.front().and_then(|frozen| frozen.contents.first_write_time);
         let can_commit = commit_start_time

@@ -1,4 +1,4 @@
-//! The status of nodes that are up but do not store what they should.
+//! The status of nodes that are up but do not store what they should, and what the leader does meanwhile.
 
 use std::time::Duration;
 
@@ -12,6 +12,10 @@ const LEASE: Duration = Duration::from_secs(10);
 const STORES: [NodeId; 3] = [NodeId::Store(0), NodeId::Store(1), NodeId::Store(2)];
 const FILE_BYTES: usize = 64 << 10;
 
+async fn connect_client(cluster: &TestCluster) -> FileSystem {
+    FileSystem::connect(cluster.create_client_transport(), Options::for_mount("client")).await.unwrap()
+}
+
 struct Fixture {
     cluster: TestCluster,
     client: FileSystem,
@@ -23,8 +27,7 @@ impl Fixture {
         let options = ClusterOptions { settings, spare_store_count: 1, ..ClusterOptions::default() };
         let cluster = TestCluster::start_with_options(options).await;
         cluster.network().set_latency(Duration::ZERO..=Duration::from_millis(2));
-        let client = FileSystem::connect(cluster.create_client_transport(), Options::for_mount("client"));
-        Self { client: client.await.unwrap(), cluster }
+        Self { client: connect_client(&cluster).await, cluster }
     }
 
     async fn commit_file(&self) {
@@ -191,4 +194,28 @@ async fn drain_keeps_its_replicas_while_another_store_is_full_or_has_unreadable_
 
     cluster.get_disk(STORES[1]).inject_errors(0, 0);
     cluster.wait_for_status(|status| status.healthy && status.stores[0].is_drained()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn client_whose_change_is_awaited_is_not_fenced_during_a_store_outage() {
+    let faults: [fn(&Fixture, NodeId); 3] = [
+        |test, store| test.cluster.network().isolate_host(&store.to_host()),
+        |test, store| test.cluster.get_disk(store).inject_errors(0, u64::MAX),
+        |test, store| test.set_disk_latency(store, LEASE * 7),
+    ];
+    for inject_fault in faults {
+        let test = Fixture::start(Settings::default()).await;
+        let reader = connect_client(&test.cluster).await;
+        test.client.write("/file", "uncommitted").await.unwrap();
+        STORES[..2].iter().for_each(|&store| inject_fault(&test, store));
+        let mut read = std::pin::pin!(reader.read("/file"));
+        timeout(LEASE * 6, &mut read).await.unwrap_err();
+        test.cluster.network().heal_partitions();
+        for store in STORES {
+            test.cluster.get_disk(store).inject_errors(0, 0);
+            test.set_disk_latency(store, Duration::ZERO);
+        }
+        assert_eq!(read.await.unwrap(), b"uncommitted");
+        assert_eq!(test.cluster.sum_counters()["client_fences"], 0);
+    }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use logmerge_format::StoreId;
 use logmerge_raft::{Leadership, NotLeader};
 use logmerge_rpc::Transport;
-use logmerge_rpc::messages::StoreReport;
+use logmerge_rpc::messages::{ClusterMap, StoreReport};
 use logmerge_runtime::Disk;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -16,6 +16,7 @@ use tokio::time::Instant;
 use super::Node;
 use super::health::{LagDetector, StoreHealth};
 use super::snapshots::HeldSnapshots;
+use super::store_probe::count_writable_groups;
 use crate::merge::MergeScheduler;
 use crate::session::SessionService;
 use crate::state::{ClusterState, Command, StoreSpec};
@@ -89,6 +90,25 @@ impl Leader {
         let health =
             stores.entry(report.store_id).or_insert_with(|| StoreHealth::new(self.lease(), ledger_version));
         health.record_report(report, ledger_version, state.cluster_map().epoch);
+    }
+
+    pub fn count_unwritable_groups(&self, map: &ClusterMap) -> usize {
+        let store_ids: Vec<_> = (self.store_health.lock().iter())
+            .filter(|(_, health)| health.is_up() && health.report.write_error.is_none())
+            .map(|(&store_id, _)| store_id)
+            .collect();
+        map.groups.len() - count_writable_groups(map, &store_ids)
+    }
+
+    /// While a group is unwritable, a healthy client may be unable to commit and release a lock. A fence would only
+    /// discard its changes. Silent and evicted clients are still fenced.
+    pub async fn extend_revocations_during_store_outages(&self) -> Result<(), NotLeader> {
+        loop {
+            tokio::time::sleep(self.lease() / 50).await;
+            if self.count_unwritable_groups(self.leadership.read(ClusterState::clone).cluster_map()) > 0 {
+                self.sessions.restart_revocation_deadlines();
+            }
+        }
     }
 
     pub fn is_server_lagging(&self, server_index: u32) -> bool {

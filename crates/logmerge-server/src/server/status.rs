@@ -8,7 +8,6 @@ use logmerge_rpc::messages::{
 use logmerge_runtime::{Environment, Gauge};
 
 use super::health::StoreHealth;
-use super::store_probe::count_writable_groups;
 use super::{Leader, Node};
 use crate::ClusterState;
 
@@ -60,14 +59,7 @@ impl Leader {
         status.throttled_count = self.sessions.get_throttled_count();
         status.servers = self.list_servers();
         status.stores = self.list_stores(state);
-        let map = state.cluster_map();
-        let writable_stores: Vec<_> = status
-            .stores
-            .iter()
-            .filter(|store| store.up && store.write_error.is_none())
-            .map(|store| store.index)
-            .collect();
-        status.unwritable_groups = (map.groups.len() - count_writable_groups(map, &writable_stores)) as u64;
+        status.unwritable_groups = self.count_unwritable_groups(state.cluster_map()) as u64;
         status.healthy = status.servers.iter().all(|server| server.caught_up)
             && status.stores.iter().all(|store| store.caught_up);
         status

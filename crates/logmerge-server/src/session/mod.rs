@@ -229,6 +229,10 @@ impl SessionService {
         self.context.get_lease(client_id).map(|lease| lease.lock().stop_renewals()).is_some()
     }
 
+    pub fn restart_revocation_deadlines(&self) {
+        self.context.locks.restart_revocation_deadlines(self.context.get_time(), |_| true);
+    }
+
     /// Returns when space was last short.
     pub fn update_stored_bytes(&self, stored_bytes: u64) -> Option<Instant> {
         self.context.stored_bytes.store(stored_bytes, Ordering::Relaxed);
