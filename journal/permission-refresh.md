@@ -41,6 +41,21 @@ again, since a `chown` between the lookup and the open notifies nobody. The test
 The alias directory is below the root. A descriptor of it would keep the mount busy, and a false mode for the root would apply to every caller.
 The last resort is now the working directories and descriptors of every process in `/proc`.
 
+## A mount point that has moved
+
+Every walk started at the path given to `mount`. After a rename of its parent and an outage, open files gave `ENOTCONN` and `SIGBUS`, and `..` ignored remote renames.
+
+| Option | Result |
+|---|---|
+| Hold a descriptor of the root | `umount` would fail with `EBUSY` |
+| Hold a detached clone (`open_tree`) | Needs privileges, and keeps the connection alive, so the process would not notice an unmount |
+| Hold a descriptor of the mount point's parent | Covers renames, but not a moved, covered or lazily unmounted mount |
+| **One lazy list of start paths**: the original path, the mount table, the links in `/proc` | Reads nothing more while the original path works. It replaced the separate fallback for unsearchable directories |
+
+`fuser` unmounts by the original path, so SIGTERM now unmounts by the mount's id and current path.
+
+Any caller could `stat` the alias directory, because its dentry never expires. Refusing a revalidation would remove that dentry, so its name is now random.
+
 ## Late SETATTR and LINK replies
 
 The kernel applies them unconditionally. A refresh now waits for such a reply, as a raise of the size does, and a reply reads the permissions again if a

@@ -72,7 +72,7 @@ pub trait Kernel: Send + Sync {
     /// Returns when [`File::unlock_all`](crate::File::unlock_all) has started for each file that was closed before
     /// the call. `has_closed_descriptor` is whether a file in question has had a call of
     /// [`File::close_descriptor`](crate::File::close_descriptor). Calls do not overlap.
-    async fn deliver_closes(&self, has_closed_descriptor: bool);
+    async fn deliver_closes(self: Arc<Self>, has_closed_descriptor: bool);
 
     /// Other clients may have renamed the directories among `changed`, or changed owners or groups. They wait for this call.
     async fn update_inodes(self: Arc<Self>, kind: ChangeKind, changed: InodeSet);

@@ -34,11 +34,10 @@ impl Kernel for MountState {
         self.wait_for_tlb_flushes(inode, bytes.start).await;
     }
 
-    async fn deliver_closes(&self, has_closed_descriptor: bool) {
+    async fn deliver_closes(self: Arc<Self>, has_closed_descriptor: bool) {
         // Without FLUSH requests, no closed descriptor is reported.
         if has_closed_descriptor || self.options.local_posix_locks {
-            let thread_count = self.options.thread_count.expect("mount sets thread_count");
-            self.request_barrier.wait_for_queued_requests(&self.mount_point, thread_count).await;
+            self.wait_for_queued_requests().await;
         }
     }
 

@@ -16,6 +16,7 @@ mod link_counts;
 mod lookup_barrier;
 mod lookups;
 mod metadata_cache;
+mod mount_paths;
 mod move_retries;
 mod moved_directories;
 mod name_changes;
@@ -50,12 +51,13 @@ use std::os::fd::AsFd;
 use std::path::Path;
 use std::sync::Arc;
 
-use fuser::{Config, MountOption, Session, SessionACL, SessionUnmounter};
+use fuser::{Config, MountOption, Session, SessionACL};
 use logmerge_fs::{FileSystem, TEMPORARY_DIRECTORY};
 use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::dispatch::{Adapter, MountState};
+pub use crate::mount_paths::unmount_path;
 use crate::request_buffer::REQUEST_BUFFER_BYTES;
 pub use crate::shutdown::LOSSES_XATTR_NAME;
 pub use crate::watchdog::{WATCHDOG_ARGUMENT, run_watchdog};
@@ -80,7 +82,8 @@ pub struct MountOptions {
 /// A mounted file system. Dropping it unmounts, which blocks the thread.
 pub struct Mount {
     state: Arc<MountState>,
-    unmounter: Option<SessionUnmounter>,
+    /// `None` once an unmount has started.
+    mount_id: Option<u64>,
     session_result: oneshot::Receiver<io::Result<()>>,
     _metadata_cache_task: AbortOnDropHandle<()>,
     _lease_task: AbortOnDropHandle<()>,
@@ -126,7 +129,7 @@ pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountO
         })?;
         io::Result::Ok((session, Vec::with_capacity(REQUEST_BUFFER_BYTES)))
     };
-    let (mut session, handshake_memory) = tokio::task::spawn_blocking(start_session).await??;
+    let (session, handshake_memory) = tokio::task::spawn_blocking(start_session).await??;
     core_dumps::disable_core_dumps();
     let lease_task = state.publish_lease()?;
     state
@@ -143,14 +146,14 @@ pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountO
         device,
     )));
 
-    let unmounter = Some(session.unmount_callable());
+    let mount_id = mount_paths::get_mount_id(&state.mount_point);
     let (sender, session_result) = oneshot::channel();
     std::thread::Builder::new().name("fuse-session".into()).spawn(move || sender.send(session.run()))?;
     state.cache_alias_directory();
     Ok(Mount {
         _fifo_task: AbortOnDropHandle::new(tokio::spawn(state.clone().release_unused_fifos())),
         state,
-        unmounter,
+        mount_id,
         session_result,
         _metadata_cache_task: metadata_cache_task,
         _lease_task: lease_task,

@@ -5,16 +5,16 @@
 //!
 //! - A file gets a temporary second dentry in the **alias directory**, which exists only in the kernel's cache.
 //! - A directory has one dentry, and a second name would move it. It is opened by the path that the kernel has cached.
-//! - Below an unsearchable directory, the walk starts at a working directory or descriptor of the sender, or else of any process.
+//! - The walk starts at the first path of [`crate::mount_paths`] from which it succeeds.
 //!
 //! See `journal/permission-refresh.md`.
 
 use std::ffi::OsStr;
+use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use fuser::ReplyEntry;
@@ -29,8 +29,9 @@ use crate::replies::GENERATION;
 
 /// The root is the only inode of its group.
 pub const ALIAS_DIRECTORY: InodeNumber = InodeNumber(2);
-/// Too long to be the name of a file.
-const ALIAS_DIRECTORY_NAME: &[u8] = &[b'@'; MAX_NAME_BYTES + 1];
+/// Too long to be the name of a file. Random, because the kernel shows the cached dentry to any caller that names it.
+static ALIAS_DIRECTORY_NAME: LazyLock<String> =
+    LazyLock::new(|| format!("{:@<1$x}", RandomState::new().hash_one(()), MAX_NAME_BYTES + 1));
 const ALIAS_DIRECTORY_TTL: Duration = Duration::from_secs(u32::MAX as u64);
 
 #[derive(Clone, Copy)]
@@ -114,19 +115,49 @@ pub fn send_alias_directory(reply: ReplyEntry) {
 impl MountState {
     pub fn is_alias_directory_lookup(&self, thread_id: u32, parent: InodeNumber, name: &OsStr) -> bool {
         parent == InodeNumber::ROOT
-            && name.as_bytes() == ALIAS_DIRECTORY_NAME
+            && name == ALIAS_DIRECTORY_NAME.as_str()
             && self.own_threads.contains(thread_id)
     }
 
-    fn get_alias_path(&self, thread_id: u32) -> PathBuf {
-        self.mount_point.join(OsStr::from_bytes(ALIAS_DIRECTORY_NAME)).join(thread_id.to_string())
+    /// Extends one of [`Self::list_start_paths`] by the cached names that lead to `target`.
+    fn extend_path(&self, (path, start): &(PathBuf, InodeNumber), target: InodeNumber) -> Option<PathBuf> {
+        Some(path.iter().chain(&self.directory_locations.get_relative_path(*start, target)?).collect())
+    }
+
+    /// Returns an `O_PATH` descriptor if `path` leads to `inode`.
+    fn open_expected_inode(
+        &self,
+        directory: impl AsFd,
+        path: impl AsRef<Path>,
+        flags: OFlags,
+        inode: InodeNumber,
+    ) -> Option<OwnedFd> {
+        let descriptor =
+            rustix::fs::openat(directory, path.as_ref(), OFlags::PATH | flags, Mode::empty()).ok()?;
+        (identify_file(&descriptor, "")? == (self.watchdog.memory.get_device(), inode)).then_some(descriptor)
+    }
+
+    fn open_alias_directory(&self, start: &(PathBuf, InodeNumber)) -> Option<OwnedFd> {
+        let path = self.extend_path(start, InodeNumber::ROOT)?.join(&*ALIAS_DIRECTORY_NAME);
+        self.open_expected_inode(CWD, path, OFlags::empty(), ALIAS_DIRECTORY)
+    }
+
+    /// Returns a path that now leads to the root.
+    pub async fn find_root_path(self: &Arc<Self>) -> io::Result<PathBuf> {
+        let find_path = |state: &Self, _| {
+            (state.list_start_paths(0))
+                .filter_map(|start| state.extend_path(&start, InodeNumber::ROOT))
+                .find(|path| state.identify_own_inode(path) == Some(InodeNumber::ROOT))
+                .ok_or_else(|| io::Error::other("no path reaches the root"))
+        };
+        self.runtime.spawn(self.clone().run_own_thread(find_path)).await?
     }
 
     /// Creating the alias directory's dentry needs the root's kernel lock. So call this when mounting, and when the
     /// kernel has evicted it.
     pub fn cache_alias_directory(self: &Arc<Self>) {
-        self.runtime.spawn(self.clone().run_own_thread(|state, thread_id| {
-            Ok(rustix::fs::lstat(state.get_alias_path(thread_id)).map(drop)?)
+        self.runtime.spawn(self.clone().run_own_thread(|state, _| {
+            Ok(state.list_start_paths(0).any(|start| state.open_alias_directory(&start).is_some()))
         }));
     }
 
@@ -147,21 +178,24 @@ impl MountState {
         caller_id: u32,
         use_inode: impl FnOnce(BorrowedFd<'_>) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
-        let run_thread = move |state: &Self, thread_id| {
+        let run_thread = move |state: &Self, thread_id: u32| {
             state.own_threads.0.write().insert(thread_id, Some(usage));
+            let (alias_name, mut alias_directory) = (thread_id.to_string(), None);
             let result = state
-                .open_inode(inode, thread_id, caller_id)
+                .open_inode(inode, caller_id, &alias_name, &mut alias_directory)
                 .and_then(|descriptor| use_inode(descriptor.as_fd()));
             // A failed revalidation removes the alias.
             state.own_threads.0.write().insert(thread_id, None);
-            let _ = rustix::fs::lstat(state.get_alias_path(thread_id));
+            if let Some(directory) = alias_directory {
+                let _ = rustix::fs::statat(directory, alias_name, AtFlags::SYMLINK_NOFOLLOW);
+            }
             result
         };
         self.runtime.spawn(self.clone().run_own_thread(run_thread)).await?
     }
 
     /// `system_calls` receives the id of its thread.
-    async fn run_own_thread<T: Send + 'static>(
+    pub async fn run_own_thread<T: Send + 'static>(
         self: Arc<Self>,
         system_calls: impl FnOnce(&Self, u32) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
@@ -178,30 +212,25 @@ impl MountState {
         .ok_or_else(|| io::Error::other("the thread for a call on the mount failed"))?
     }
 
-    fn open_inode(&self, inode: InodeNumber, thread_id: u32, caller_id: u32) -> io::Result<OwnedFd> {
-        let (device, _) = identify_file(CWD, &self.mount_point)
-            .filter(|(_, root)| *root == InodeNumber::ROOT)
-            .ok_or(io::ErrorKind::NotConnected)?;
-        let open_path = |path: PathBuf, flags| {
-            let descriptor = rustix::fs::open(path, OFlags::PATH | flags, Mode::empty()).ok()?;
-            (identify_file(&descriptor, "")? == (device, inode)).then_some(descriptor)
+    /// Sets `alias_directory` if it looks up `alias_name` there.
+    fn open_inode(
+        &self,
+        inode: InodeNumber,
+        caller_id: u32,
+        alias_name: &str,
+        alias_directory: &mut Option<OwnedFd>,
+    ) -> io::Result<OwnedFd> {
+        let open_path = |path| self.open_expected_inode(CWD, path, OFlags::empty(), inode);
+        let mut open_alias = |start| {
+            alias_directory.is_none().then_some(())?;
+            let directory = alias_directory.insert(self.open_alias_directory(&start)?);
+            self.open_expected_inode(directory, alias_name, OFlags::NOFOLLOW, inode)
         };
-        let open_from = |start_path: PathBuf| {
-            let (_, start) = identify_file(CWD, &start_path).filter(|identity| identity.0 == device)?;
-            let relative_path = self.directory_locations.get_relative_path(start, inode)?;
-            open_path(start_path.iter().chain(&relative_path).collect(), OFlags::empty())
-        };
-        let open_from_process = |process_path: PathBuf| {
-            open_from(process_path.join("cwd")).or_else(|| {
-                process_path.join("fd").read_dir().ok()?.find_map(|entry| open_from(entry.ok()?.path()))
-            })
-        };
-        open_from(self.mount_point.clone())
-            .or_else(|| open_path(self.get_alias_path(thread_id), OFlags::NOFOLLOW))
-            .or_else(|| open_from_process(format!("/proc/{caller_id}").into()))
-            .or_else(|| {
-                std::fs::read_dir("/proc").ok()?.find_map(|entry| open_from_process(entry.ok()?.path()))
-            })
+        let descriptor = (self.list_start_paths(caller_id)).find_map(|start| {
+            self.extend_path(&start, inode).and_then(open_path).or_else(|| open_alias(start))
+        });
+        descriptor
+            .or_else(|| alias_directory.is_none().then(|| open_path(self.find_mapping_path(inode)?))?)
             .ok_or_else(|| {
                 io::Error::other(format!("no path reaches the inode (inode={inode}, caller_id={caller_id})"))
             })

@@ -4,15 +4,13 @@
 //! process sends one STATFS for each FUSE thread, and a thread that reads one blocks until all have been read. Each
 //! thread has then returned from every earlier request.
 
-use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use logmerge_runtime::HashSet;
 use parking_lot::{Condvar, Mutex};
-use tokio::task::JoinSet;
 
-use crate::own_mount::run_without_descriptors;
+use crate::dispatch::MountState;
 
 #[derive(Default)]
 struct Round {
@@ -27,22 +25,30 @@ pub struct RequestBarrier {
     all_read: Condvar,
 }
 
-impl RequestBarrier {
-    pub async fn wait_for_queued_requests(self: &Arc<Self>, mount_point: &Path, thread_count: usize) {
-        *self.round.lock() = Round { unread_count: thread_count, ..Round::default() };
+impl MountState {
+    pub async fn wait_for_queued_requests(self: &Arc<Self>) {
+        let thread_count = self.options.thread_count.expect("mount sets thread_count");
+        *self.request_barrier.round.lock() = Round { unread_count: thread_count, ..Round::default() };
         let calls = (0..thread_count).map(|_| {
-            let (barrier, mount_point) = (self.clone(), mount_point.to_owned());
-            run_without_descriptors(move || {
-                let caller_id = rustix::thread::gettid().as_raw_pid() as u32;
-                barrier.round.lock().caller_ids.insert(caller_id);
-                let _ = rustix::fs::statfs(mount_point);
-                // The request is not sent if the mount is no longer at `mount_point`.
-                barrier.block_thread(caller_id, Duration::ZERO);
+            self.clone().run_own_thread(|state, caller_id| {
+                state.request_barrier.round.lock().caller_ids.insert(caller_id);
+                let is_unread = || state.request_barrier.round.lock().caller_ids.contains(&caller_id);
+                let mut paths = state.list_start_paths(0);
+                while is_unread()
+                    && let Some((path, _)) = paths.next()
+                {
+                    let _ = rustix::fs::statfs(path);
+                }
+                // The request is not sent if no path reaches the mount.
+                state.request_barrier.block_thread(caller_id, Duration::ZERO);
+                Ok(())
             })
         });
-        JoinSet::from_iter(calls).join_all().await;
+        futures::future::join_all(calls.map(|call| self.runtime.spawn(call))).await;
     }
+}
 
+impl RequestBarrier {
     /// Called with each STATFS. Returns whether it belongs to the barrier, in which case the call blocks.
     pub fn block_thread(&self, caller_id: u32, timeout: Duration) -> bool {
         let mut round = self.round.lock();

@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use logmerge_fs::InodeNumber;
+use rustix::mount::UnmountFlags;
 use tokio::time::{sleep, timeout};
 
 use crate::Mount;
 use crate::dispatch::MountState;
-use crate::own_mount::identify_file;
+use crate::mount_paths::unmount_path;
 
 /// An unlisted xattr of the root. It describes the lost changes that no `fsync` has reported, and is absent if there are none.
 pub const LOSSES_XATTR_NAME: &str = "system.logmerge.losses";
@@ -58,14 +59,13 @@ impl Mount {
         unmount.map_or(Ok(()), |result| result?).and(result)
     }
 
-    /// Returns a call that blocks. It has no effect if this mount is no longer at the mount point: the connection outlasts
+    /// Returns a call that blocks. It has no effect if this mount is covered or detached: the connection outlasts
     /// an external unmount while a bind mount or another mount namespace has the file system.
     fn prepare_unmount(&mut self) -> impl FnOnce() -> io::Result<()> + use<> {
-        let (unmounter, state) = (self.unmounter.take(), self.state.clone());
+        let (mount_id, state) = (self.mount_id.take(), self.state.clone());
         move || {
-            let device = identify_file(rustix::fs::CWD, &state.mount_point).map(|(device, _)| device);
-            let is_attached = device == Some(state.watchdog.memory.get_device());
-            unmounter.filter(|_| is_attached).map_or(Ok(()), |mut unmounter| unmounter.unmount())
+            let mount_point = mount_id.and_then(|mount_id| state.find_mount_point(mount_id));
+            mount_point.map_or(Ok(()), |path| unmount_path(&path, UnmountFlags::DETACH))
         }
     }
 }

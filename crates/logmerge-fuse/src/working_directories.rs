@@ -3,36 +3,26 @@
 //! `getcwd` and `..` read dentries without a request, and only a lookup of its new path moves a dentry.
 //! See `journal/directory-moves.md`.
 
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
 
 use logmerge_fs::InodeNumber;
 use logmerge_runtime::HashSet;
-use rustix::fs::CWD;
 
 use crate::dispatch::{Context, MountState};
+use crate::mount_paths::list_processes;
 use crate::move_retries::wait_until;
 use crate::notifications::POLL_INTERVAL;
-use crate::own_mount::identify_file;
 use crate::process::ProgressProbe;
-
-/// The working directories, on the mount at `mount_point`, of the processes that this one may inspect.
-fn list_working_directories(mount_point: &Path) -> Option<HashSet<InodeNumber>> {
-    let (mount_device, _) =
-        identify_file(CWD, mount_point).filter(|(_, inode)| *inode == InodeNumber::ROOT)?;
-    let directories = std::fs::read_dir("/proc")
-        .ok()?
-        .filter_map(|entry| identify_file(CWD, entry.ok()?.path().join("cwd")));
-    Some(directories.filter_map(|(device, inode)| (device == mount_device).then_some(inode)).collect())
-}
 
 impl MountState {
     /// The working directories and open directories that may be at or below `ancestor`.
-    pub async fn list_used_directories(&self, ancestor: InodeNumber) -> HashSet<InodeNumber> {
-        let mount_point = self.mount_point.clone();
-        let listing = tokio::task::spawn_blocking(move || list_working_directories(&mount_point)).await;
-        let Ok(Some(mut directories)) = listing else { return HashSet::default() };
+    pub async fn list_used_directories(self: &Arc<Self>, ancestor: InodeNumber) -> HashSet<InodeNumber> {
+        let state = self.clone();
+        let list_working_directories = move || {
+            HashSet::from_iter(list_processes().filter_map(|path| state.identify_own_inode(&path.join("cwd"))))
+        };
+        let mut directories = tokio::task::spawn_blocking(list_working_directories).await.unwrap_or_default();
         directories.extend(self.directories.filter_map(|directory| Some(directory.inode())));
         directories.retain(|directory| {
             *directory != InodeNumber::ROOT && self.directory_locations.is_within(*directory, ancestor)
@@ -60,7 +50,7 @@ impl MountState {
         }
     }
 
-    async fn update_directory_path(&self, directory: InodeNumber) {
+    async fn update_directory_path(self: &Arc<Self>, directory: InodeNumber) {
         let (locations, lease) = (&self.directory_locations, self.file_system.environment().settings.lease);
         for thread_id in locations.list_splicing_threads(directory) {
             let is_splicing = || locations.list_splicing_threads(directory).contains(&thread_id);
@@ -73,9 +63,9 @@ impl MountState {
         let (deadline, mut previous_path) = (Instant::now() + timeout, None);
         let get_old_name = |directory| locations.get_location(directory).map(|(_, name)| name);
         // Each step can overlap another rename.
-        while self.file_system.get_parent(directory).await.is_ok() {
-            match self.file_system.find_directory_path(directory, get_old_name).await {
-                Ok(path) => match locations.move_dentry(self.mount_point.join(&path), timeout).await {
+        while self.file_system.get_parent(directory).await.is_ok() && let Ok(root_path) = self.find_root_path().await {
+            match self.file_system.find_directory_path(directory, get_old_name).await.map(|path| root_path.join(path)) {
+                Ok(path) => match locations.move_dentry(path.clone(), timeout).await {
                     Ok(found) if found == directory => return,
                     // The path is unsearchable or too long, or another mount covers it.
                     _ if previous_path.replace(path.clone()) == Some(path) => break,

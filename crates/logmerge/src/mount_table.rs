@@ -4,7 +4,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use rustix::mount::UnmountFlags;
 
 /// Fails if this user cannot mount a FUSE file system.
@@ -50,18 +50,6 @@ pub fn is_mounted(mount_point: &Path) -> anyhow::Result<bool> {
 
 /// Without `UnmountFlags::DETACH`, fails if the file system is in use.
 pub fn unmount_file_system(mount_point: &Path, flags: UnmountFlags) -> anyhow::Result<()> {
-    let unmount = || {
-        if rustix::process::geteuid().is_root() {
-            return Ok(rustix::mount::unmount(mount_point, flags)?);
-        }
-        let option = if flags.contains(UnmountFlags::DETACH) { "-uz" } else { "-u" };
-        let output = Command::new("fusermount3")
-            .arg(option)
-            .arg(mount_point)
-            .output()
-            .context("run fusermount3 failed")?;
-        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
-        Ok(())
-    };
-    unmount().with_context(|| format!("unmount failed (mount_point={})", mount_point.display()))
+    logmerge_fuse::unmount_path(mount_point, flags)
+        .with_context(|| format!("unmount failed (mount_point={})", mount_point.display()))
 }

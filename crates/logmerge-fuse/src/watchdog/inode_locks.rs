@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use rustix::fs::{CWD, Mode, OFlags};
 
 use super::memory::SharedState;
+use crate::mount_paths::list_paths;
 use crate::notifications::POLL_INTERVAL;
 use crate::own_mount::{identify_file, run_without_descriptors};
 use crate::process::ThreadStatus;
@@ -43,10 +44,6 @@ struct Search {
     device: (u32, u32),
     missing_inodes: Mutex<HashSet<InodeNumber>>,
     process_paths: Mutex<Vec<PathBuf>>,
-}
-
-fn list_paths(directory: &Path) -> impl Iterator<Item = PathBuf> + use<> {
-    directory.read_dir().into_iter().flatten().map_while(Result::ok).map(|entry| entry.path())
 }
 
 impl Search {

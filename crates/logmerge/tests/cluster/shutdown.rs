@@ -133,3 +133,12 @@ fn umount_and_the_mount_process_report_a_change_that_a_fence_discarded() {
         assert!(read_log(cluster).contains(&expected));
     });
 }
+
+#[test]
+fn sigterm_unmounts_after_a_rename_of_the_mount_points_parent() {
+    let cluster = Cluster::start("--mounts 1 --servers 1 --workers 0");
+    cluster.run_script("touch mnt/0/file; mv mnt renamed");
+    cluster.send_signal("mount-0", Signal::TERM);
+    let names = cluster.run_script("flock mount-0/pid true; ls -A renamed/0 2>&1 || true; mv renamed mnt");
+    assert_eq!(names, "");
+}

@@ -1,0 +1,105 @@
+//! Finds paths into this process's own mount.
+//!
+//! A descriptor of the mount would make `umount` fail, so the process holds none. The mount point can be renamed, moved,
+//! covered or detached while files are in use. The other paths come from the mount table, and from the links in `/proc` of
+//! the processes that use the mount. See `journal/permission-refresh.md`.
+
+use std::ffi::OsString;
+use std::io;
+use std::os::unix::ffi::OsStringExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use logmerge_fs::InodeNumber;
+use rustix::fs::{AtFlags, CWD, StatxFlags};
+use rustix::mount::UnmountFlags;
+
+use crate::dispatch::MountState;
+use crate::own_mount::identify_file;
+
+pub fn list_paths(directory: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+    directory.read_dir().into_iter().flatten().map_while(Result::ok).map(|entry| entry.path())
+}
+
+/// Reads `/proc` only when it is advanced.
+pub fn list_processes() -> impl Iterator<Item = PathBuf> {
+    std::iter::once(Path::new("/proc")).flat_map(list_paths)
+}
+
+/// The mount table writes a space, tab, newline or backslash as a backslash and three octal digits.
+fn unescape_path(field: &[u8]) -> Option<PathBuf> {
+    let mut parts = field.split(|byte| *byte == b'\\');
+    let mut path = parts.next()?.to_vec();
+    for part in parts {
+        let (digits, suffix) = part.split_at_checked(3)?;
+        path.push(u8::from_str_radix(str::from_utf8(digits).ok()?, 8).ok()?);
+        path.extend(suffix);
+    }
+    Some(OsString::from_vec(path).into())
+}
+
+/// Includes bind mounts.
+fn list_mount_points((major, minor): (u32, u32)) -> Vec<PathBuf> {
+    let device_field = format!("{major}:{minor}");
+    let parse_line = |line: &[u8]| {
+        let mut fields = line.split(|byte| *byte == b' ');
+        fields.nth(2).filter(|field| *field == device_field.as_bytes())?;
+        unescape_path(fields.nth(1)?)
+    };
+    let table = std::fs::read("/proc/self/mountinfo").unwrap_or_default();
+    table.split(|byte| *byte == b'\n').filter_map(parse_line).collect()
+}
+
+/// Distinguishes a mount from its bind mounts. Sends no request for the last component.
+pub fn get_mount_id(path: &Path) -> Option<u64> {
+    Some(rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::MNT_ID).ok()?.stx_mnt_id)
+}
+
+/// Unmounts a FUSE file system, with or without privileges. Without `UnmountFlags::DETACH`, fails if it is in use.
+pub fn unmount_path(mount_point: &Path, flags: UnmountFlags) -> io::Result<()> {
+    match rustix::mount::unmount(mount_point, flags) {
+        Err(rustix::io::Errno::PERM) => {}
+        result => return Ok(result?),
+    }
+    let option = if flags.contains(UnmountFlags::DETACH) { "-uz" } else { "-u" };
+    let output = (Command::new("fusermount3").arg(option).arg(mount_point).output())
+        .map_err(|error| io::Error::new(error.kind(), format!("run fusermount3 failed: {error}")))?;
+    match output.status.success() {
+        true => Ok(()),
+        false => Err(io::Error::other(String::from_utf8_lossy(&output.stderr).trim())),
+    }
+}
+
+impl MountState {
+    /// Returns the inode at `path`, if it belongs to this mount.
+    pub fn identify_own_inode(&self, path: &Path) -> Option<InodeNumber> {
+        let (device, inode) = identify_file(CWD, path)?;
+        (device == self.watchdog.memory.get_device()).then_some(inode)
+    }
+
+    /// Paths of this mount's inodes, cheapest first. `caller_id` is a thread that is using the mount, or 0.
+    pub fn list_start_paths(&self, caller_id: u32) -> impl Iterator<Item = (PathBuf, InodeNumber)> {
+        let list_links = |process_path: PathBuf| {
+            let directories = ["cwd", "root"].map(|name| process_path.join(name));
+            directories.into_iter().chain(list_paths(&process_path.join("fd")))
+        };
+        let processes = std::iter::once(format!("/proc/{caller_id}").into()).chain(list_processes());
+        std::iter::once(self.mount_point.clone())
+            .chain(std::iter::once(self.watchdog.memory.get_device()).flat_map(list_mount_points))
+            .chain(processes.flat_map(list_links))
+            .filter_map(|path| self.identify_own_inode(&path).map(|inode| (path, inode)))
+    }
+
+    /// Returns a link to a file that is mapped by some process. Needs `CAP_SYS_ADMIN`.
+    pub fn find_mapping_path(&self, inode: InodeNumber) -> Option<PathBuf> {
+        list_processes()
+            .flat_map(|process_path| list_paths(&process_path.join("map_files")))
+            .find(|path| self.identify_own_inode(path) == Some(inode))
+    }
+
+    /// Returns the current path of the mount `mount_id`, unless it is covered or detached.
+    pub fn find_mount_point(&self, mount_id: u64) -> Option<PathBuf> {
+        let mount_points = list_mount_points(self.watchdog.memory.get_device());
+        mount_points.into_iter().find(|path| get_mount_id(path) == Some(mount_id))
+    }
+}
