@@ -102,3 +102,17 @@ The watchdog now has its own workers, which take ranges from a queue. Peak threa
 In one run of the suite, both calls of `fsync` in `fence_discards_the_pages_that_were_written_back_past_the_lease` succeeded. They were right: the fence's log line shows a second applied
 transaction. Inferred: another test's child closed its copy of the descriptor, which wrote the pages back within the lease, and their commit waited in the stopped leader's socket.
 Several tests already worked around inherited descriptors. Each test of `run_in_each_kernel_mode` or `run_as_root` now has its own process.
+
+## An old page after the watchdog's kill
+
+With 32 tests on 4 cores of a host at a load average of 265, `mount_under_a_debugger_is_killed_if_it_has_modified_pages` read an old byte. The watchdog had killed the mount, but failed its
+writebacks only after the parent-death signal, for which the killed process needs a core. Six copies of the test ran beside 60 loops on two cores:
+
+| Version | Failed runs |
+|---|---|
+| One check, at four fifths of the margin | 3 of 12 |
+| Repeated checks from half of the margin on, and a niceness of -20 | 2 of 6. With autogroups, niceness has no effect across sessions |
+| **Also failing requests directly after the kill** | 0 of 12 |
+| Also a niceness of -20 for the autogroup | 0 of 6. No gain was measurable, so both changes of niceness were removed |
+
+Two tests in `bench.rs` failed in that run too, because their benchmarks did too little work in a fixed time: one created 2 files a second. They are unchanged.

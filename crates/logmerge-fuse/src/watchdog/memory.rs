@@ -70,6 +70,10 @@ impl SharedState {
         self.get_reply_error(phase - 1).store(1, Ordering::SeqCst);
     }
 
+    pub fn is_phase_acknowledged(&self) -> bool {
+        self.acknowledged_phase.load(Ordering::SeqCst) == self.phase.load(Ordering::SeqCst)
+    }
+
     pub fn get_expiry(&self) -> Duration {
         Duration::from_nanos(self.expiry_nanos.load(Ordering::SeqCst))
     }

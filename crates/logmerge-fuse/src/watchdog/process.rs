@@ -23,6 +23,7 @@ use crate::process::is_traced_or_frozen;
 pub const DEVICE: BorrowedFd<'static> = unsafe { BorrowedFd::borrow_raw(libc::STDOUT_FILENO) };
 const PARENT_EXIT_SIGNAL: Signal = Signal::USR1;
 const FUSE_NOTIFY_RESEND: i32 = 7;
+const RESUMPTIONS_PER_LEASE: u32 = 80;
 
 fn build_signal_set(signals: &[Signal]) -> libc::sigset_t {
     // SAFETY: zeros are the empty set, and `sigaddset` only writes to it.
@@ -165,43 +166,62 @@ async fn wait_until(interval: Duration, condition: impl Fn() -> bool) {
     }
 }
 
-/// Raises the sizes within the margin. `mount_process` is a pidfd.
+/// `mount_process` is a pidfd.
 async fn invalidate_after_expiry(state: &SharedState, expiry: Duration, mount_process: Option<&OwnedFd>) {
-    let send_signal = |signal| mount_process.map(|process| pidfd_send_signal(process, signal));
-    let margin = state.get_lease() / MARGINS_PER_LEASE;
-    let idle_period = state.get_lease() / IDLE_PERIODS_PER_LEASE;
     let pages = start_page_invalidation(state, |slot| slot.has_pages.load(SeqCst));
-    let resume_mount_until = async |condition: fn(&PageInvalidation) -> bool| {
-        while !condition(&pages) {
-            sleep(idle_period / 2).await;
-            if pages.needs_replies() {
-                send_signal(Signal::CONT);
+    let grace_end = expiry + state.get_lease() / MARGINS_PER_LEASE / 2;
+    tokio::select! {
+        biased;
+        () = resume_or_kill_mount(state, &pages, grace_end, mount_process) => {}
+        () = raise_sizes_within_margin(state, &pages, grace_end) => {}
+    }
+}
+
+/// Resumes the mount process while `pages` needs its replies. Returns if it has had to kill that process.
+async fn resume_or_kill_mount(
+    state: &SharedState,
+    pages: &PageInvalidation,
+    grace_end: Duration,
+    mount_process: Option<&OwnedFd>,
+) {
+    let send_signal = |signal| mount_process.map(|process| pidfd_send_signal(process, signal));
+    let process_id = state.mount_process_id.load(SeqCst) as u32;
+    loop {
+        sleep(state.get_lease() / RESUMPTIONS_PER_LEASE).await;
+        if pages.needs_replies() {
+            send_signal(Signal::CONT);
+            // A process that is merely short of CPU time keeps its uncommitted changes.
+            if read_clock() >= grace_end && !state.is_phase_acknowledged() && is_traced_or_frozen(process_id)
+            {
+                break;
             }
         }
-    };
-    let drop_pages = resume_mount_until(PageInvalidation::is_complete);
+    }
+    send_signal(Signal::KILL);
+    // The killed process runs no more of its code, but its exit may wait for a core.
+    let _ = rustix::process::kill_process(rustix::process::getpid(), PARENT_EXIT_SIGNAL);
+    let _ = writeln!(
+        io::stderr(),
+        "the watchdog killed the traced or frozen mount process, whose pages outlasted its lease"
+    );
+}
+
+async fn raise_sizes_within_margin(state: &SharedState, pages: &PageInvalidation, grace_end: Duration) {
+    let [margin, idle_period, interval] =
+        [MARGINS_PER_LEASE, IDLE_PERIODS_PER_LEASE, POLLS_PER_LEASE].map(|count| state.get_lease() / count);
+    let drop_pages = wait_until(interval, || pages.is_complete());
     let lock_inodes = lock_inodes(state.get_device(), choose_locked_inodes(state));
-    // A thread that got its reply just before `expiry`, or has just locked an inode, has yet to read the size.
-    let grace_period = sleep((expiry + margin / 2).saturating_sub(read_clock()));
+    // A thread that got its reply just before the expiry, or has just locked an inode, has yet to read the size.
+    let grace_period = sleep(grace_end.saturating_sub(read_clock()));
     let preparation = async { tokio::join!(drop_pages, lock_inodes, grace_period) };
     let _ = timeout(margin - 2 * idle_period, preparation).await;
-    let is_responsive = state.acknowledged_phase.load(SeqCst) == state.phase.load(SeqCst);
-    // A process that is merely short of CPU time keeps its uncommitted changes.
-    if pages.needs_replies()
-        && !is_responsive
-        && is_traced_or_frozen(state.mount_process_id.load(SeqCst) as u32)
-    {
-        send_signal(Signal::KILL);
-        let _ = writeln!(
-            io::stderr(),
-            "the watchdog killed the traced or frozen mount process, whose pages outlasted its lease"
-        );
-        return;
-    }
     // A thread that has just found the last page must not take its padding for data.
     sleep(idle_period).await;
     raise_sizes(state);
-    resume_mount_until(PageInvalidation::has_reached_every_page).await;
+    wait_until(interval, || {
+        pages.is_complete() || pages.has_reached_every_page() && state.is_phase_acknowledged()
+    })
+    .await;
 }
 
 async fn invalidate_after_exit(state: &SharedState) {
