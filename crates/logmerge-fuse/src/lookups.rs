@@ -19,7 +19,7 @@ impl Context {
         if self.state.own_threads.contains(thread_id) {
             return Ok((Box::pin(self.lookup_cached_entry(parent, name)).await?, None));
         }
-        let unhashed_directory = locations.take_unhashed_directory(thread_id, parent);
+        let unhashed_directory = locations.take_unhashed_directory(thread_id, parent, name);
         if let Some(directory) = unhashed_directory {
             Box::pin(self.restore_dentry(directory)).await;
         }
@@ -103,7 +103,7 @@ impl Context {
         }
         let may_splice = is_moving || revalidation != Revalidation::Succeeds;
         if revalidation == Revalidation::Fails {
-            locations.record_discarded_reply(directory);
+            locations.record_discarded_reply(parent, name);
         } else if may_splice {
             locations.start_splice(thread_id, directory);
         }

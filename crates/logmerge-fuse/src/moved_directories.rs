@@ -7,7 +7,7 @@
 
 use std::ffi::{OsStr, OsString};
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use fuser::Generation;
@@ -68,8 +68,10 @@ struct Dentries {
     has_evicted: bool,
     /// The locations that directories have left, with the time of each move.
     former_directories: HashMap<Location, (InodeNumber, Instant)>,
-    /// The directory that each thread's last LOOKUP may unhash. The kernel then always sends another.
-    unhashed_by_thread: HashMap<u32, InodeNumber>,
+    /// The directory that each thread's last LOOKUP may unhash. The kernel then always sends another for that location.
+    unhashed_by_thread: HashMap<u32, (InodeNumber, Location)>,
+    /// The two locations of each unanswered RENAME of a directory.
+    renames: Vec<Weak<[Location; 2]>>,
     /// The directory whose dentry the reply to each thread's last LOOKUP creates or moves.
     spliced_by_thread: HashMap<u32, InodeNumber>,
     /// By the id of the thread of `move_dentry`.
@@ -129,6 +131,16 @@ impl Dentries {
         }
     }
 
+    fn record_former_location(&mut self, directory: InodeNumber, location: Location) {
+        insert_transient(&mut self.former_directories, location, (directory, Instant::now()));
+    }
+
+    /// The kernel has then locked `parent`, so a LOOKUP of `name` is a revalidation and moves no dentry.
+    fn is_renaming(&self, parent: InodeNumber, name: &OsStr) -> bool {
+        let mut renames = self.renames.iter().filter_map(Weak::upgrade);
+        renames.any(|locations| locations.iter().any(|location| location.0 == parent && location.1 == name))
+    }
+
     fn remove_location(&mut self, location: &Location) -> Option<InodeNumber> {
         self.directories.remove(location).inspect(|directory| _ = self.locations.remove(directory))
     }
@@ -164,10 +176,13 @@ impl DirectoryLocations {
             References { lookup_count: references.lookup_count + 1, last_lookup_number, ..*references };
         let (location, mut old_parent) = ((parent, name.to_owned()), references.old_parent);
         let was_referenced = references.lookup_count > 1;
+        if dentries.is_renaming(parent, name) {
+            return false;
+        }
         if dentries.directories.get(&location) != Some(&directory) {
             if let Some(old_location) = dentries.remove_directory(directory) {
                 old_parent = old_parent.or(Some(old_location.0).filter(|old_parent| *old_parent != parent));
-                insert_transient(&mut dentries.former_directories, old_location, (directory, Instant::now()));
+                dentries.record_former_location(directory, old_location);
             } else if was_referenced {
                 // The old parent is unknown.
                 old_parent = old_parent.or(Some(parent));
@@ -189,12 +204,14 @@ impl DirectoryLocations {
             .get(&directory)
             .is_some_and(|location| location.0 != parent)
             || dentries.references.get(&directory).is_some_and(|references| references.old_parent.is_some());
-        has_other_parent && dentries.directories.get(&(parent, name.to_owned())) != Some(&directory)
+        has_other_parent
+            && !dentries.is_renaming(parent, name)
+            && dentries.directories.get(&(parent, name.to_owned())) != Some(&directory)
     }
 
-    /// Records that the kernel gives `directory` no dentry, because the reply fails a revalidation.
-    pub fn record_discarded_reply(&self, directory: InodeNumber) {
-        self.0.lock().unhash_directory(directory);
+    /// Records that the kernel has no dentry at `name`, because the reply fails its revalidation.
+    pub fn record_discarded_reply(&self, parent: InodeNumber, name: &OsStr) {
+        self.0.lock().directories.remove(&(parent, name.to_owned()));
     }
 
     pub fn is_move_thread(&self, thread_id: u32) -> bool {
@@ -275,7 +292,12 @@ impl DirectoryLocations {
     }
 
     /// Called at the start of each LOOKUP. Returns the directory that the reply to the thread's previous one has unhashed.
-    pub fn take_unhashed_directory(&self, thread_id: u32, parent: InodeNumber) -> Option<InodeNumber> {
+    pub fn take_unhashed_directory(
+        &self,
+        thread_id: u32,
+        parent: InodeNumber,
+        name: &OsStr,
+    ) -> Option<InodeNumber> {
         let mut dentries = self.0.lock();
         if dentries.moves.contains_key(&thread_id) {
             // After a failure, the kernel restarts the walk.
@@ -283,7 +305,8 @@ impl DirectoryLocations {
             dentries.finish_splice(thread_id, is_successful);
         }
         dentries.spliced_by_thread.remove(&thread_id);
-        dentries.unhashed_by_thread.remove(&thread_id)
+        let (directory, location) = dentries.unhashed_by_thread.remove(&thread_id)?;
+        (location.0 == parent && location.1 == name).then_some(directory)
     }
 
     /// Called before the reply to each LOOKUP. The kernel unhashes a dentry whose revalidation fails, wherever it is by then.
@@ -295,24 +318,22 @@ impl DirectoryLocations {
         found_inode: Option<InodeNumber>,
     ) -> Revalidation {
         let (location, mut dentries) = ((parent, name.to_owned()), self.0.lock());
-        let is_cached = dentries.directories.contains_key(&location);
-        let failed_directory = match dentries.directories.get(&location) {
-            Some(directory) if found_inode == Some(*directory) => return Revalidation::Succeeds,
-            Some(&directory) => {
+        let revalidation = match dentries.directories.get(&location).copied() {
+            None => Revalidation::Other,
+            cached if cached == found_inode => Revalidation::Succeeds,
+            Some(directory) => {
                 dentries.directories.remove(&location);
-                insert_transient(&mut dentries.former_directories, location, (directory, Instant::now()));
-                Some(directory)
+                dentries.record_former_location(directory, location.clone());
+                Revalidation::Fails
             }
-            None => (dentries.former_directories.get(&location))
-                .filter(|(directory, time)| {
-                    found_inode != Some(*directory) && time.elapsed() < FORMER_LOCATION_TTL
-                })
-                .map(|(directory, _)| *directory),
         };
-        if let Some(directory) = failed_directory {
-            insert_transient(&mut dentries.unhashed_by_thread, thread_id, directory);
+        if let Some(&(directory, time)) = dentries.former_directories.get(&location)
+            && found_inode != Some(directory)
+            && time.elapsed() < FORMER_LOCATION_TTL
+        {
+            insert_transient(&mut dentries.unhashed_by_thread, thread_id, (directory, location));
         }
-        if is_cached { Revalidation::Fails } else { Revalidation::Other }
+        revalidation
     }
 
     pub fn get_location(&self, directory: InodeNumber) -> Option<Location> {
@@ -336,13 +357,26 @@ impl DirectoryLocations {
         path.last() != Some(&InodeNumber::ROOT) || path.contains(&ancestor)
     }
 
-    /// The kernel moves the dentries of a rename on this mount by itself.
-    pub fn record_rename(&self, from: Location, to: Location, is_exchange: bool) {
+    /// The result must be kept until the RENAME is answered.
+    pub fn start_rename(&self, locations: [Location; 2]) -> Arc<[Location; 2]> {
+        let (guard, renames) = (Arc::new(locations), &mut self.0.lock().renames);
+        renames.retain(|rename| rename.strong_count() > 0);
+        renames.push(Arc::downgrade(&guard));
+        guard
+    }
+
+    /// The kernel moves the dentries of a rename on this mount by itself. `moves` has each new location.
+    pub fn record_rename(&self, moves: [(Option<InodeNumber>, Location); 2]) {
         let mut dentries = self.0.lock();
-        let (source, target) = (dentries.remove_location(&from), dentries.remove_location(&to));
-        for (directory, location) in [(source, to), (target.filter(|_| is_exchange), from)] {
-            if let Some(directory) = directory {
-                dentries.insert_directory(directory, location);
+        for directory in moves.iter().filter_map(|(directory, _)| *directory) {
+            if let Some(old_location) = dentries.remove_directory(directory) {
+                dentries.record_former_location(directory, old_location);
+            }
+        }
+        for (directory, location) in moves {
+            match directory.filter(|directory| dentries.references.contains_key(directory)) {
+                Some(directory) => dentries.insert_directory(directory, location),
+                None => drop(dentries.remove_location(&location)),
             }
         }
     }

@@ -45,6 +45,8 @@ impl Context {
             RenameMode::Exchange => (ResolvedName::Absent, target),
             _ => (target, ResolvedName::Absent),
         };
+        let _rename_guard = (source.get_directory().or(target.get_directory()))
+            .map(|_| self.state.directory_locations.start_rename([from.clone(), to.clone()]));
         let may_restart = self.may_restart_call();
         let mut move_lock = self.state.move_retries.finish_retry(self.thread_id());
         let rename = |file_system: logmerge_fs::FileSystem| {
@@ -72,7 +74,9 @@ impl Context {
         self.yield_to_dentry_moves([*parent, *new_parent]);
         names.record_cached_name((*parent, name), exchanged);
         names.record_cached_name((*new_parent, new_name), source);
-        self.state.directory_locations.record_rename(from, to, mode == RenameMode::Exchange);
+        self.state
+            .directory_locations
+            .record_rename([(source.get_directory(), to), (exchanged.get_directory(), from)]);
         if let Some(unlinked) = replaced {
             self.retain_if_directory(unlinked, removed.get_directory(), fence_count).await;
         }

@@ -15,6 +15,9 @@ use crate::move_retries::wait_until;
 use crate::notifications::POLL_INTERVAL;
 use crate::process::ProgressProbe;
 
+/// A lookup also fails if the directory has left its path and has returned since.
+const MAX_PATH_FAILURE_COUNT: u32 = 8;
+
 impl MountState {
     /// The working directories and open directories that may be at or below `ancestor`.
     pub async fn list_used_directories(self: &Arc<Self>, ancestor: InodeNumber) -> HashSet<InodeNumber> {
@@ -60,16 +63,17 @@ impl MountState {
         }
         // A local rename can hold the kernel's locks while it waits 1.1 leases for a dead node.
         let timeout = lease * 2;
-        let (deadline, mut previous_path) = (Instant::now() + timeout, None);
+        let (deadline, mut previous_path, mut failure_count) = (Instant::now() + timeout, None, 0);
         let get_old_name = |directory| locations.get_location(directory).map(|(_, name)| name);
         // Each step can overlap another rename.
         while self.file_system.get_parent(directory).await.is_ok() && let Ok(root_path) = self.find_root_path().await {
             match self.file_system.find_directory_path(directory, get_old_name).await.map(|path| root_path.join(path)) {
                 Ok(path) => match locations.move_dentry(path.clone(), timeout).await {
                     Ok(found) if found == directory => return,
+                    _ if previous_path.replace(path.clone()) != Some(path) => failure_count = 1,
+                    _ if failure_count < MAX_PATH_FAILURE_COUNT => failure_count += 1,
                     // The path is unsearchable or too long, or another mount covers it.
-                    _ if previous_path.replace(path.clone()) == Some(path) => break,
-                    _ => {}
+                    _ => break,
                 },
                 Err(error) if error.is_not_found() => tokio::time::sleep(POLL_INTERVAL).await,
                 Err(_) => break,
