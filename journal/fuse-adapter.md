@@ -59,7 +59,7 @@ A snapshot belongs to one thread and lasts a lease at most, but a later call of 
 In 8 seconds of replacement, `setxattr` of a directory failed in 436 of 487 calls before and in none after.
 [Orphan directories](#attributes-of-removed-inodes) later replaced the snapshots.
 
-G11 remains. `__d_unalias` returns `ESTALE` if it cannot take `s_vfs_rename_mutex` at once, and `retry_estale` allows one retry. Retaining the lock of the
+G11 remained until the [move lock](directory-moves.md). `__d_unalias` returns `ESTALE` if it cannot take `s_vfs_rename_mutex` at once, and `retry_estale` allows one retry. Retaining the lock of the
 name that failed is not enough, because the retry can reach a second moved directory. Not tried: a second node id for a moved directory, which needs no dentry move.
 A trace showed one avoidable case: the repeated move used a cached path whose ancestor had moved too. It now falls back to the current path.
 With nine threads that move six directories on three mounts, 6 of 69,955 calls failed before that and 2 of 68,991 after.

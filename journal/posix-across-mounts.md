@@ -38,6 +38,8 @@ was not fenced after its lease.
 
 ## `getcwd`
 
+The rounds and the early answer below were [replaced later](directory-moves.md).
+
 `getcwd` reads dentries and sends no request, and no notification moves a dentry. Only a lookup of the new path does. Doing that before the
 remote `rename` returns is impossible in general: the lookup needs this mount's rename mutex, and the renaming kernel holds its own while
 it waits, so two nodes that rename at once would wait for each other.

@@ -1,6 +1,6 @@
 //! Announces this client's renames of directories and changes of owners, and passes those of other clients to the listener.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use logmerge_format::{InodeGroup, InodeNumber};
@@ -26,6 +26,8 @@ struct Notifications {
 pub(crate) struct ChangedInodes {
     /// Unanswered. Each belongs to a call that has not returned or was cancelled.
     announcements: BTreeMap<RequestId, InodeChange>,
+    /// Those of `announcements` whose move lock may have ended before they reached the leader.
+    unordered_ids: BTreeSet<RequestId>,
     /// By `ChangeKind`.
     notifications: [Notifications; 2],
     /// The inodes of this client's groups whose exclusive lock it has never given up.
@@ -64,6 +66,10 @@ impl Client {
         self.shared.state.lock().open_inodes.to_vec()
     }
 
+    pub fn has_unordered_move(&self) -> bool {
+        !self.shared.state.lock().changed_inodes.unordered_ids.is_empty()
+    }
+
     /// Returns when each other client that may be using the inodes has handled `changes` or has lost its lease.
     /// Releases `move_lock` once they are sent.
     pub async fn announce_changes(
@@ -73,7 +79,11 @@ impl Client {
     ) {
         let request_ids: Vec<_> =
             changes.into_iter().map(|change| self.shared.state.lock().announce_change(change)).collect();
-        drop(move_lock);
+        if move_lock.is_some_and(|lock| lock.may_have_ended()) {
+            let ChangedInodes { announcements, unordered_ids, .. } =
+                &mut self.shared.state.lock().changed_inodes;
+            unordered_ids.extend(request_ids.iter().filter(|id| announcements.contains_key(id)));
+        }
         let is_answered = |state: &mut State| {
             (!request_ids.iter().any(|id| state.changed_inodes.announcements.contains_key(id))).then_some(())
         };
@@ -91,6 +101,7 @@ impl State {
 
     pub fn finish_change_announcement(&mut self, request_id: RequestId) {
         self.changed_inodes.announcements.remove(&request_id);
+        self.changed_inodes.unordered_ids.remove(&request_id);
         self.signals.state_changed.notify_waiters();
     }
 
@@ -105,6 +116,7 @@ impl State {
     /// Call it on a new stream. Messages in both directions may have been lost, and so may this client's own changes.
     pub fn resynchronize_changed_inodes(&mut self) {
         for (&request_id, &change) in &self.changed_inodes.announcements {
+            self.changed_inodes.unordered_ids.extend((change.kind == ChangeKind::Path).then_some(request_id));
             self.send(&ClientMessage::AnnounceChange { request_id, change });
         }
         ChangeKind::ALL.into_iter().for_each(|kind| self.receive_changed_inodes(kind, InodeSet::All));

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use logmerge_format::InodeNumber;
 use logmerge_rpc::messages::{ClientMessage, MoveLockMode, RequestId};
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 
 use crate::client::Shared;
 use crate::stream::PendingRequest;
@@ -15,9 +16,21 @@ pub struct MoveLock {
     shared: Arc<Shared>,
     request_id: RequestId,
     mode: MoveLockMode,
+    grant_time: Instant,
 }
 
 impl MoveLock {
+    pub(crate) fn may_have_ended(&self) -> bool {
+        self.grant_time.elapsed() > self.shared.settings().lease / 8
+            || self
+                .shared
+                .state
+                .lock()
+                .stream
+                .as_ref()
+                .is_none_or(|stream| stream.opened_tick >= self.request_id)
+    }
+
     pub fn permits_move(&self, directory: InodeNumber) -> bool {
         match self.mode {
             MoveLockMode::Move { directories, .. } => directories.contains(&directory),
@@ -46,8 +59,10 @@ impl Client {
                 state.send_request(PendingRequest::MoveLock(sender), create_message).map(|()| receiver)
             });
             let reply = sent.await?;
-            let lock = MoveLock { shared: self.shared.clone(), request_id, mode };
+            let mut lock =
+                MoveLock { shared: self.shared.clone(), request_id, mode, grant_time: Instant::now() };
             if let Ok(is_granted) = reply.await {
+                lock.grant_time = Instant::now();
                 return Ok(is_granted.then_some(lock));
             }
         }

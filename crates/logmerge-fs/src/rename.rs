@@ -81,6 +81,11 @@ impl FileSystem {
             .ok_or(crate::Error::from_errno(libc::EDEADLK))
     }
 
+    /// Whether a rename that has lost its move lock waits for other clients, which may be waiting for this one.
+    pub fn has_unordered_move(&self) -> bool {
+        self.shared.client.has_unordered_move()
+    }
+
     /// Like [`rename`](Self::rename). Returns the inode that it replaced.
     pub async fn rename_entry(
         &self,

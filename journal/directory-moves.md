@@ -1,0 +1,58 @@
+# Directory moves across mounts
+
+Linux 7.3, three mounts on a 32-core host with a load average of 140 to 450, so rates are rough.
+
+## The problem
+
+`__d_unalias` only tries the rename mutex and the old parent's lock, and the kernel repeats a call once. A rename looks up both names under that mutex, so
+`RENAME_EXCHANGE` of directories that other nodes exchange too is a far better reproduction of G11 than random moves (2 of 68,991 calls): with nine processes,
+102 of 433 rounds failed with `ESTALE`. Each of the five tests in `posix/directory_moves.rs` failed on the old code.
+
+| Option | Outcome |
+|---|---|
+| A second node id for the retry | Rejected by reading: a `chdir` or `open` would keep it. Only one of two dentries of a name is hashed, so `getcwd` fails in the other, and each has its own `flock` state |
+| `ENOENT` for a directory that arrived during the call | Rejected: after an exchange the name has always existed |
+| One exclusive lock for each rename of a shared directory | Rejected: all would wait for a dead node that one of them has to notify |
+| Delay the revocations of directory locks during a retry | Rejected: two retries can need each other's locks |
+| **Move locks at the leader**, which conflict only between clients that have used the directory's inode group | Closes G11, the `EBUSY` of `rmdir`, and the cycle of two renames |
+
+A retry is safe only if no dentry is misplaced when it starts. So a mount now moves every cached directory that is announced, which also covers `O_PATH` descriptors and
+threads' working directories, and needs no scan of `/proc`. Announcements no longer share a round, so waiting out a silent client's lease delays no unrelated rename.
+Owners have their own notifications, because a `chown` of the old parent holds a lock that a move needs.
+
+## What failed on the way
+
+| Symptom | Cause | Change |
+|---|---|---|
+| Stalls of over a second, and 11 `ESTALE` in 737 rounds | The mount let the caller's lookup try the move, and could not tell whether it had failed. A caller that had succeeded waited for the lock while it blocked a move | A first attempt gets `ESTALE` from the mount. The longest call fell from 9.0 to 1.3 s |
+| The same | Tried: probing the parent's kernel lock with `inval_entry`. It does not say which thread holds it | Removed |
+| `ESTALE` under the lock, with a lease of 3 s. Wrong guess: its timeout | Inferred from logs: a revalidation during a local rename's announcement looked like a remote move | Lookups of the two names leave the table of dentries alone until the reply |
+| Found by reading | A LOOKUP that was read before a move and answered after its notification moves the dentry back | `lookup_barrier`, and the update waits until such a reply is applied |
+| Found by reading | Threads that pass the rename mutex to each other starve a move | After a rename, a thread's next walk waits for a blocked move, for a hundredth of the lease at most |
+
+With the default lease, 1,000 rounds of the exchange then had no error in the two kernel modes. With a lease of 3 s at a load of 450, 6 of 1,307 failed, in two runs
+that logged a slow retry or a thread without CPU time.
+
+## Cost
+
+- The rename of a shared directory takes one more round trip: 3 with recipients and 2 without. A private one still takes none.
+- Clients that have used each other's groups rename shared directories one at a time, so the pacing limit of 10 a second at over 500 clients now applies to all of them
+  together (computed, not measured). Nine processes that each rename their own shared directory made 208 renames a second before (release build) and 56 after (test build, other load).
+  Finer recipient sets than inode groups would remove most conflicts.
+- A mount that has the directory cached lists the new parent if the name has changed. The notification could carry the name.
+
+## What remains
+
+- The kernel's one retry can be spent on a removal. Taking the lock after every `ESTALE` would make each reader of an atomically replaced file queue at the leader.
+  A rename that cannot be restarted, or has lost its lock, lets its mount answer notifications early, as all did before.
+- The lock has a timeout and does not survive its stream. Otherwise a retry that waits for a dead node's key would delay unrelated renames for a lease.
+
+## A mount past its lease (G22)
+
+`getcwd` in `fs/d_path.c` runs under `rcu_read_lock`. It tests `d_unlinked` and copies names. It calls no file system method and takes no lock that can be held during a
+request, so nothing in user space can make it wait. A cut-off mount cannot know the new path, and its only influence is to unhash the dentry, which gives `ENOENT`
+and detaches mounts in every server outage. `..` also follows `d_parent`. This code is common to all file systems, so NFS and CephFS clients return the old path too.
+
+`fuse_do_setattr` calls `setattr_prepare` before it sends a request, and skips that check only without `default_permissions`. `ceph_setattr` calls it first as well.
+From memory, NFS leaves the check to the server. This one is not impossible: the caller holds the inode's lock, so the watchdog could make it wait, as it does for appends.
+That needs a blocked thread for each open file and cached directory, and was not built.
