@@ -57,6 +57,9 @@ Lag alone misses three cases, so the store's report has a field for each:
   often than once in a lease is not noticed.
 - A corrupt block is older than the store's progress.
 
+During 45 s of `bench churn --clients 30` and repeated 150 MiB writes through a mount, on one 32-core machine at a load average of 240, all 55
+samples of `status` were healthy. Not measured: a ledger so large that a full pass takes a lease, which would show as lag.
+
 Drain, removal and replacement never used `caught_up`; they compare reconciled epochs, which a full store cannot reach. They did share the
 third gap: a leaving store was released although a current one had found corrupt blocks after reconciling. The release now waits. Lowering the
 reported epoch instead would also have stopped the replacement of a dead store, for as long as one block is lost.
