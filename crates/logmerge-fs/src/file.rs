@@ -29,30 +29,36 @@ pub enum ReadMode {
     TransientPages,
 }
 
+/// Where a write starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WritePosition {
+    /// At this file offset.
+    Offset(u64),
+    /// At the end of the file, which is determined under the exclusive lock.
+    End,
+    /// Like `End`, but the write fails with `EAGAIN` unless the file has this size.
+    EndAt(u64),
+}
+
+impl WritePosition {
+    fn to_offset(self, size_bytes: u64) -> Result<u64> {
+        match self {
+            Self::Offset(offset) => Ok(offset),
+            Self::End => Ok(size_bytes),
+            Self::EndAt(offset) => ensure(offset == size_bytes, libc::EAGAIN).map(|()| offset),
+        }
+    }
+}
+
 /// Where a write goes, and how it relates to the pages that the [`Kernel`](crate::Kernel) caches.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum WriteMode {
     /// The write bypasses the page cache.
-    Direct {
-        /// The file offset of the first byte.
-        offset: u64,
-    },
-    /// At the end of the file, which is determined under the exclusive lock.
-    Append,
-    /// Like `Direct`, but fails with `EAGAIN` unless `offset` is the end of the file.
-    AppendAt {
-        /// The expected size of the file.
-        offset: u64,
-    },
-    /// Like `Direct`, but fails with `EEXIST` if `offset` is before the end of the file.
-    NoReplace {
-        /// The file offset of the first byte.
-        offset: u64,
-    },
+    Direct(WritePosition),
     /// The page cache keeps the data.
     WriteThrough {
-        /// `None` is the end of the file.
-        offset: Option<u64>,
+        /// Where the write starts.
+        position: WritePosition,
         /// Whether it keeps pages that it did not have before.
         adds_pages: bool,
     },
@@ -239,7 +245,12 @@ impl File {
     pub async fn write_at(&self, mut offset: u64, data: &[u8]) -> Result<()> {
         compute_end(offset, data.len() as u64)?;
         for part in data.chunks(MAX_ATOMIC_BYTES) {
-            self.write_bytes(Bytes::copy_from_slice(part), WriteMode::Direct { offset }, false).await?;
+            self.write_bytes(
+                Bytes::copy_from_slice(part),
+                WriteMode::Direct(WritePosition::Offset(offset)),
+                false,
+            )
+            .await?;
             offset += part.len() as u64;
         }
         Ok(())
@@ -249,9 +260,10 @@ impl File {
     /// come between two parts of [`MAX_ATOMIC_BYTES`], never within one.
     pub async fn append(&self, data: &[u8]) -> Result<u64> {
         let mut parts = data.chunks(MAX_ATOMIC_BYTES).map(Bytes::copy_from_slice);
-        let offset = self.write_bytes(parts.next().unwrap_or_default(), WriteMode::Append, false).await?;
+        let mode = WriteMode::Direct(WritePosition::End);
+        let offset = self.write_bytes(parts.next().unwrap_or_default(), mode, false).await?;
         for part in parts {
-            self.write_bytes(part, WriteMode::Append, false).await?;
+            self.write_bytes(part, mode, false).await?;
         }
         Ok(offset)
     }
@@ -266,19 +278,12 @@ impl File {
         let write = |operation: &mut Operation<'_>, inode: &mut Inode| {
             let mut data = data.clone();
             let offset = match mode {
-                WriteMode::Direct { offset } => offset,
-                WriteMode::Append => inode.value.size_bytes,
-                WriteMode::AppendAt { offset } => {
-                    ensure(offset == inode.value.size_bytes, libc::EAGAIN).map(|()| offset)?
-                }
-                WriteMode::NoReplace { offset } => {
-                    ensure(offset >= inode.value.size_bytes, libc::EEXIST).map(|()| offset)?
-                }
-                WriteMode::WriteThrough { offset, adds_pages } => {
+                WriteMode::Direct(position) => position.to_offset(inode.value.size_bytes)?,
+                WriteMode::WriteThrough { position, adds_pages } => {
                     if adds_pages {
                         operation.mark_pages_cached(inode.number);
                     }
-                    offset.unwrap_or(inode.value.size_bytes)
+                    position.to_offset(inode.value.size_bytes)?
                 }
                 WriteMode::Writeback { offset, .. } => {
                     self.check_writeback(mode)?;

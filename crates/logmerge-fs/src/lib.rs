@@ -47,7 +47,7 @@ pub use bytes::Bytes;
 pub use cursors::TEMPORARY_DIRECTORY;
 pub use directory::Directory;
 pub use error::{Error, Result};
-pub use file::{File, MAX_ATOMIC_BYTES, ReadMode, WriteMode};
+pub use file::{File, MAX_ATOMIC_BYTES, ReadMode, WriteMode, WritePosition};
 pub use file_system::{Caller, FileSystem, Kernel, Options};
 pub use logmerge_client::{LockMode, MetadataCache, MoveLock, SizeCache, SizeUpdate, SizeUpdateMode};
 pub use logmerge_format::{CHUNK_BYTES, InodeNumber, MAX_NAME_BYTES, Sequence, Timestamp};

@@ -3,12 +3,12 @@
 use std::sync::atomic::Ordering;
 
 use fuser::{FallocateFlags, FileHandle, OpenFlags, RequestId, WriteFlags};
-use logmerge_fs::{Bytes, Error, InodeNumber, ReadMode, Result, Sequence, WriteMode};
+use logmerge_fs::{Bytes, Error, File, InodeNumber, ReadMode, Result, Sequence, WriteMode, WritePosition};
 use rustix::thread::CapabilitySet;
 
 use crate::dispatch::Context;
+use crate::kernel_size::WriteRequest;
 use crate::metadata_cache::EncodedReply;
-use crate::open::has_flag;
 use crate::process::ThreadStatus;
 use crate::writebacks::Writeback;
 
@@ -65,40 +65,33 @@ impl Context {
         write_flags: WriteFlags,
         flags: OpenFlags,
     ) -> Result<Option<u32>> {
-        let (file, page_cache) = (self.get_current_file(handle).await?, &self.state.page_cache);
-        self.record_write_start(file.inode());
+        let has_lock_owner = write_flags.contains(WriteFlags::FUSE_WRITE_LOCKOWNER);
+        let request = WriteRequest { offset, data, open_flags: flags.0, has_lock_owner };
+        self.record_write_request(&request);
+        let file = self.get_current_file(handle).await?;
         self.state.permissions.wait_for_refresh(file.inode()).await;
-        let (sizes, length) = (&self.state.sizes, data.len() as u64);
+        let (sizes, length) = (&self.state.sizes, request.data.len() as u64);
         sizes.wait_for_refresh(file.inode()).await;
         let clear_setid = write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
-        let is_append = has_flag(flags, libc::O_APPEND);
-        if is_append {
+        if request.has_flag(libc::O_APPEND) {
             self.check_append_offset(&file, offset).await?;
         }
         let uses_page_cache = self.state.files.inspect(handle, |open_file| open_file.uses_page_cache)?;
+        let position = self.predict_write_position(file.inode(), &request);
         let true_offset = if uses_page_cache {
-            let clear_setid = clear_setid || Box::pin(self.must_clear_setid(file.inode())).await?;
-            // `fcntl` can add `O_APPEND` to such a file.
-            let is_append = is_append || Box::pin(self.detect_buffered_append(&file, offset)).await?;
-            // A page that was read again before this request arrived lacks the data, and may be written back.
-            let _writeback_guard = (!is_append).then(|| file.override_writebacks(offset, data.clone()));
-            let write = |adds_pages| {
-                file.write_bytes(
-                    data,
-                    WriteMode::WriteThrough { offset: (!is_append).then_some(offset), adds_pages },
-                    clear_setid,
-                )
-            };
-            let write = page_cache.write_through(file.inode(), offset..offset + length, write);
-            let true_offset = Box::pin(self.run_buffered_write(file.inode(), offset + length, write)).await?;
-            if true_offset != offset {
-                // The pages have the data at the wrong offset, and one of them may be locked until the reply.
-                tokio::spawn(page_cache.clone().invalidate_inode(file.inode()));
+            let result = Box::pin(self.write_through_cache(&file, &request, position, clear_setid)).await;
+            if result.as_ref().ok() != Some(&offset) {
+                // The pages have data that the file lacks at that offset, and one of them may be locked until the reply.
+                tokio::spawn(self.state.page_cache.clone().invalidate_inode(file.inode()));
             }
+            let true_offset = result?;
             self.record_handle_fill(handle)?;
             true_offset
         } else {
-            self.write_directly(&file, offset, data, is_append, clear_setid).await?
+            sizes.end_caller_retention(file.inode());
+            let write =
+                |position| file.write_bytes(request.data.clone(), WriteMode::Direct(position), clear_setid);
+            self.write_at_position(&file, &request, position, write).await?
         };
         if true_offset > offset {
             self.raise_size(file.inode(), true_offset + length).await;
@@ -106,10 +99,11 @@ impl Context {
             Box::pin(self.lower_size_after_reply(file.inode())).await;
         }
         // The kernel sends no FSYNC for a direct write. `O_SYNC` includes the bit of `O_DSYNC`.
-        if has_flag(flags, libc::O_DSYNC) {
+        if request.has_flag(libc::O_DSYNC) {
             self.report_process_loss(Box::pin(file.sync()).await)?;
         }
         self.prepare_extension_reply(&file, offset + length).await;
+        sizes.record_successful_write(file.inode());
         // The kernel's size cannot be lowered during a write that extends the file through the page cache.
         if uses_page_cache {
             return Ok(Some(length as u32));
@@ -117,6 +111,52 @@ impl Context {
         // `fuse_write_out`
         let fields = [length as u32, 0];
         Ok(self.send_with_restored_size(request_id, file.inode(), &fields).await.map(|()| length as u32))
+    }
+
+    /// Calls `write` with `position`, and again with the resolved position if that was not the end of the file.
+    async fn write_at_position<F: Future<Output = Result<u64>>>(
+        &self,
+        file: &File,
+        request: &WriteRequest,
+        mut position: WritePosition,
+        write: impl Fn(WritePosition) -> F,
+    ) -> Result<u64> {
+        loop {
+            match (position, write(position).await) {
+                (WritePosition::EndAt(_), Err(error)) if error.errno() == libc::EAGAIN => {}
+                (_, result) => return result,
+            }
+            position = Box::pin(self.resolve_write_position(file, request)).await?;
+        }
+    }
+
+    /// Runs a WRITE whose data the page cache keeps, and returns the offset of its first byte.
+    async fn write_through_cache(
+        &self,
+        file: &File,
+        request: &WriteRequest,
+        mut position: WritePosition,
+        clear_setid: bool,
+    ) -> Result<u64> {
+        let (inode, offset, data) = (file.inode(), request.offset, &request.data);
+        let clear_setid = clear_setid || self.must_clear_setid(inode).await?;
+        // A failed attempt would end the caller's retention.
+        if position == WritePosition::EndAt(offset) && file.get_size().await? != offset {
+            position = Box::pin(self.resolve_write_position(file, request)).await?;
+        }
+        let end_offset = offset + data.len() as u64;
+        let write = |position| async move {
+            // A page that was read again before this request arrived lacks the data, and may be written back.
+            let _writeback_guard =
+                (position != WritePosition::End).then(|| file.override_writebacks(offset, data.clone()));
+            let write = |adds_pages| {
+                file.write_bytes(data.clone(), WriteMode::WriteThrough { position, adds_pages }, clear_setid)
+            };
+            let write = self.state.page_cache.write_through(inode, offset..end_offset, write);
+            let may_append = position != WritePosition::Offset(offset);
+            self.run_buffered_write(inode, end_offset, may_append, write).await
+        };
+        self.write_at_position(file, request, position, write).await
     }
 
     pub async fn allocate_range(

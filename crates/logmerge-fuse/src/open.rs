@@ -23,7 +23,7 @@ pub struct OpenFile {
 
 pub type OpenReply = (FileHandle, FopenFlags);
 
-pub fn has_flag(flags: OpenFlags, flag: i32) -> bool {
+fn has_flag(flags: OpenFlags, flag: i32) -> bool {
     flags.0 & flag != 0
 }
 
@@ -85,6 +85,9 @@ impl Context {
             && (is_appending || state.sizes.may_be_unbounded(file.inode()))
         {
             Box::pin(self.restore_size(&file)).await?;
+        }
+        if !resets_size && flags.acc_mode() != OpenAccMode::O_RDONLY {
+            self.prepare_first_write(&file).await;
         }
         let mut reply_flags = FopenFlags::empty();
         reply_flags.set(FopenFlags::FOPEN_DIRECT_IO, !uses_page_cache);
@@ -163,6 +166,7 @@ impl Context {
         if self.state.own_threads.contains(self.thread_id()) {
             return Ok((FileHandle(0), FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH));
         }
+        self.state.sizes.record_existing_file(inode);
         let file = self.file_system.open(inode).await?;
         // A `chown` since the lookup has not notified this node.
         self.refresh_permissions(&self.file_system.get_attributes(inode).await?, true).await;

@@ -567,6 +567,7 @@ impl Filesystem for Adapter {
         let name = name.to_owned();
         self.respond(request, reply, send_xattr, |context| async move {
             if name == "security.capability" {
+                context.record_truncation_start();
                 Box::pin(context.prepare_buffered_write(to_inode(inode))).await?;
             }
             Ok((capacity, context.get_xattr(to_inode(inode), &name).await?))

@@ -29,11 +29,8 @@ impl Context {
             None => None,
         };
         let is_truncation = changes.size_bytes.is_some();
-        if let Some(size_bytes) = handle.and(changes.size_bytes)
-            && let Some(file) = &file
-            && Box::pin(self.detect_write_rollback(file, size_bytes)).await?
-        {
-            changes.size_bytes = None;
+        if let Some(file) = file.as_ref().filter(|_| is_truncation && handle.is_some()) {
+            Box::pin(self.check_truncation(file, &mut changes)).await?;
         }
         let set_attributes = async {
             match &file {
@@ -54,6 +51,7 @@ impl Context {
         } else {
             self.state.permissions.record_reply(&attributes);
         }
+        self.state.sizes.record_successful_setattr(&attributes);
         let encode_reply =
             |attributes: &_| EncodedReply::for_getattr(self.request_id, attributes, Duration::ZERO);
         self.send_assignment(phase, attributes, encode_reply).await

@@ -58,7 +58,7 @@ async fn write_removes_capabilities_and_setid_bits() {
     for name in ["security.capability", "user.kept"] {
         client.set_xattr(file.inode(), name, b"value", XattrMode::Create).await.unwrap();
     }
-    file.write_bytes("x".into(), WriteMode::Append, true).await.unwrap();
+    file.write_bytes("x".into(), WriteMode::Direct(WritePosition::End), true).await.unwrap();
     assert_eq!(client.get_attributes(file.inode()).await.unwrap().permissions, 0o755);
     assert_eq!(client.list_xattrs(file.inode()).await.unwrap(), ["user.kept"]);
 }

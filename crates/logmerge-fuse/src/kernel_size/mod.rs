@@ -12,10 +12,12 @@
 //! See `journal/kernel-file-size.md`.
 
 mod announcements;
+mod append_offsets;
 mod appends;
 mod assignment;
 mod padding;
 mod refresh;
+mod request_origin;
 mod retention;
 mod system_calls;
 mod table;
@@ -33,6 +35,8 @@ use tokio::sync::Notify;
 use tokio::task::JoinHandle;
 
 pub use self::announcements::KernelSizeCache;
+pub use self::appends::WriteRequest;
+use self::request_origin::ThreadHistories;
 use self::retention::CallerRetentions;
 pub use self::table::Resize;
 use self::table::{OpenInode, ReplyEffect, SizeTable};
@@ -54,6 +58,7 @@ pub struct KernelSizes {
     refresh_count: AtomicU32,
     has_unsent_replies: AtomicBool,
     caller_retentions: CallerRetentions,
+    thread_histories: ThreadHistories,
     watchdog: Arc<Watchdog>,
     lease: Duration,
 }
@@ -97,6 +102,7 @@ impl KernelSizes {
             refresh_count: AtomicU32::new(0),
             has_unsent_replies: AtomicBool::new(false),
             caller_retentions: CallerRetentions::default(),
+            thread_histories: ThreadHistories::default(),
             watchdog,
             lease,
         }
@@ -150,8 +156,9 @@ impl KernelSizes {
         open_inode.has_had_appender |= flags.0 & libc::O_APPEND != 0;
         open_inode.slot_index = slot_index;
         // A new file has no recorded size.
-        open_inode.bounds.min_append_offset =
-            open_inode.bounds.min_append_offset.min(open_inode.bounds.max_bytes);
+        if open_inode.bounds.append_offsets.get_extremes().is_none() {
+            open_inode.bounds.append_offsets.insert(0);
+        }
         self.publish_writers(open_inode);
         handle.reader_slot_index = slot_index.filter(|_| flags.acc_mode() != OpenAccMode::O_WRONLY);
         if let Some(slot_index) = handle.reader_slot_index {
@@ -195,12 +202,11 @@ impl KernelSizes {
         let mut table = self.lock_table();
         table.unapplied_replies.remove(&context.thread_id());
         let open_inode = table.get_open_inode(inode);
-        open_inode.unfinished_writer_id = None;
         let is_readable = open_inode.slot_index.is_some();
         let bounds = &mut open_inode.bounds;
-        let min_append_offset = bounds.min_append_offset.min(bounds.max_bytes).max(end_offset);
+        let append_offsets = bounds.append_offsets.with_extension(end_offset);
         bounds.raise_size(end_offset);
-        (bounds.min_append_offset, bounds.has_new_mtime) = (min_append_offset, true);
+        (bounds.append_offsets, bounds.has_new_mtime) = (append_offsets, true);
         if is_readable {
             self.add_unapplied_reply(&mut table, context, inode, ReplyEffect::Extension);
         }

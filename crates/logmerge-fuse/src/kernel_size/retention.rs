@@ -207,6 +207,7 @@ impl Context {
         &self,
         inode: InodeNumber,
         end_offset: u64,
+        may_append: bool,
         write: F,
     ) -> F::Output {
         let sizes = &self.state.sizes;
@@ -215,11 +216,12 @@ impl Context {
             (retention.request_id, retention.is_answered) = (self.request_id, false);
         });
         sizes.record_fill(self.thread_id(), inode, end_offset);
-        // The kernel divides a write at page boundaries, and reads no page past its size.
-        let may_wait_for_page = end_offset.is_multiple_of(rustix::param::page_size() as u64)
-            && end_offset < sizes.get_max_bytes(inode);
+        // The kernel divides a write at page boundaries, and reads no page past its size. The next part of an append must
+        // find the end of the file unchanged.
+        let keeps_retention = end_offset.is_multiple_of(rustix::param::page_size() as u64)
+            && (may_append || end_offset < sizes.get_max_bytes(inode));
         let output = write.await;
-        sizes.caller_retentions.remove_if(inode, |_, _| !may_wait_for_page);
+        sizes.caller_retentions.remove_if(inode, |_, _| !keeps_retention);
         output
     }
 }

@@ -5,6 +5,9 @@ use std::time::Instant;
 use fuser::RequestId;
 use logmerge_fs::{InodeNumber, Timestamp};
 use logmerge_runtime::HashMap;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::append_offsets::AppendOffsets;
 
 /// Closed files in each of two generations (I12). A file in neither has no request that could overlap another, so the
 /// kernel applies its next reply.
@@ -19,9 +22,7 @@ pub struct SizeBounds {
     pub max_bytes: u64,
     /// The largest size that was added since the last refresh started.
     pub recent_max_bytes: u64,
-    /// These two contain every size that the next append may have read.
-    pub min_append_offset: u64,
-    pub max_append_offset: u64,
+    pub append_offsets: AppendOffsets,
     /// That of the last attribute reply.
     pub mtime: Option<Timestamp>,
     /// Whether the kernel may have an earlier one.
@@ -34,8 +35,7 @@ impl Default for SizeBounds {
             min_bytes: u64::MAX,
             max_bytes: 0,
             recent_max_bytes: 0,
-            min_append_offset: u64::MAX,
-            max_append_offset: 0,
+            append_offsets: AppendOffsets::default(),
             mtime: None,
             has_new_mtime: false,
         }
@@ -46,8 +46,7 @@ impl SizeBounds {
     /// The kernel may set this size.
     pub fn add_size(&mut self, size_bytes: u64) {
         self.min_bytes = self.min_bytes.min(size_bytes);
-        self.min_append_offset = self.min_append_offset.min(size_bytes);
-        self.max_append_offset = self.max_append_offset.max(size_bytes);
+        self.append_offsets.insert(size_bytes);
         self.max_bytes = self.max_bytes.max(size_bytes);
         self.recent_max_bytes = self.recent_max_bytes.max(size_bytes);
     }
@@ -85,8 +84,8 @@ pub struct OpenInode {
     pub is_refreshing: bool,
     pub has_queued_setattr: bool,
     pub running_resize: Option<Resize>,
-    /// The thread of the last WRITE, until that succeeds or a truncation follows.
-    pub unfinished_writer_id: Option<u32>,
+    /// Retains the lock from the rejection of an ambiguous request until the next write, or a timeout.
+    pub retry_retention: Option<AbortOnDropHandle<()>>,
     /// The end of the last page that a READ or WRITE has filled.
     pub fill_end_offset: u64,
 }

@@ -49,3 +49,14 @@ pub fn run_in_own_process(test: impl FnOnce()) {
 pub fn run_as_root(test: impl FnOnce()) {
     if geteuid().is_root() { run_in_own_process(test) } else { repeat_current_test(&["sudo", "env"]) }
 }
+
+/// Like [`run_in_own_process`]. Root becomes `nobody`, with a capability that gives access to Cargo's target directory.
+pub fn run_as_ordinary_user(test: impl FnOnce()) {
+    const LAUNCHER: &str = "setpriv --reuid=65534 --regid=65534 --clear-groups \
+        --inh-caps=+dac_read_search --ambient-caps=+dac_read_search env TMPDIR=/var/tmp";
+    if geteuid().is_root() {
+        repeat_current_test(&Vec::from_iter(LAUNCHER.split(' ')))
+    } else {
+        run_in_own_process(test)
+    }
+}

@@ -3,16 +3,18 @@
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, IoSlice, Write};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use io_uring::{IoUring, opcode, squeue, types};
 use rustix::io::ReadWriteFlags;
-use rustix::process::Signal;
+use rustix::process::{DumpableBehavior, Signal, set_dumpable_behavior};
 
 use super::sizes::read_with_sendfile;
-use super::{open_read_write, run_in_each_kernel_mode, run_threads};
+use super::{Mounts, open_read_write, run_in_each_kernel_mode, run_threads, run_with_background};
 use crate::fixture::wait_until;
+use crate::isolation::run_as_ordinary_user;
 
 /// Takes a file, data, an offset and `RWF_*` flags.
 type WriteFunction = fn(&File, &[u8], u64, i32) -> io::Result<usize>;
@@ -60,6 +62,12 @@ fn list_write_functions() -> Vec<WriteFunction> {
     functions
 }
 
+/// The mapping is past the end of its file, so the kernel cannot read it.
+fn map_unreadable_buffer() -> memmap2::Mmap {
+    // SAFETY: only the kernel accesses the mapping.
+    unsafe { memmap2::MmapOptions::new().len(8).map(&tempfile::tempfile().unwrap()) }.unwrap()
+}
+
 /// Returns the number of attempts that failed with `EINTR`.
 fn repeat_write(write: WriteFunction, file: &File, data: &[u8], offset: u64, flags: i32) -> usize {
     let is_complete = |_| match write(file, data, offset, flags) {
@@ -103,10 +111,7 @@ fn write_at_an_outdated_size_follows_its_append_flag() {
 #[test]
 fn failed_write_keeps_a_remote_append() {
     run_in_each_kernel_mode("", |_, [first, second, _]| {
-        // Past the end of its file, so the kernel cannot read it.
-        let empty_file = tempfile::tempfile().unwrap();
-        // SAFETY: only the kernel accesses the mapping.
-        let unreadable = unsafe { memmap2::MmapOptions::new().len(8).map(&empty_file) }.unwrap();
+        let unreadable = map_unreadable_buffer();
         for (index, write) in list_write_functions().into_iter().enumerate() {
             let name = index.to_string();
             let local = File::create(first.join(&name)).unwrap();
@@ -206,5 +211,342 @@ fn sendfile_succeeds_while_a_truncation_waits_for_a_dead_reader() {
         });
         drop(readers);
         cluster.restart_nodes(&[]);
+    });
+}
+
+fn run_without_root(test: impl Fn(&Mounts)) {
+    run_as_ordinary_user(|| run_in_each_kernel_mode("", |_, mounts| test(mounts)));
+}
+
+/// Calls `function` while an ordinary user's mount may not trace this process.
+fn run_untraceably(function: impl FnOnce()) {
+    set_dumpable_behavior(DumpableBehavior::NotDumpable).unwrap();
+    function();
+    set_dumpable_behavior(DumpableBehavior::Dumpable).unwrap();
+}
+
+fn open_with_flags(path: PathBuf, flags: i32) -> File {
+    let is_readable = flags & libc::O_ACCMODE == libc::O_RDWR;
+    File::options().read(is_readable).write(true).custom_flags(flags | libc::O_CREAT).open(path).unwrap()
+}
+
+/// Returns a file of 4 bytes on the first mount, whose contents another node has since replaced by `remote_text`.
+fn open_with_outdated_size(
+    [first, second, _]: &Mounts,
+    name: &str,
+    open_flags: i32,
+    remote_text: &str,
+) -> File {
+    let mut local = open_with_flags(first.join(name), open_flags | libc::O_TRUNC);
+    local.write_all(b"init").unwrap();
+    fs::write(second.join(name), remote_text).unwrap();
+    local
+}
+
+/// Compares each kind of write after a remote change of size with the same write on a local file system. Returns the most
+/// failures of one write.
+fn compare_with_local_writes(
+    mounts: &Mounts,
+    write: WriteFunction,
+    direct_flag: i32,
+    is_traceable: bool,
+) -> usize {
+    use libc::{O_APPEND, O_RDWR, O_WRONLY, RWF_APPEND, RWF_NOAPPEND};
+    let mut writes = vec![(0, 0, RWF_APPEND), (0, 4, 0), (O_APPEND, 0, 0), (O_APPEND, 1, RWF_NOAPPEND)];
+    writes.extend(is_traceable.then_some((O_APPEND, 4, RWF_NOAPPEND)));
+    let files = [O_WRONLY, O_RDWR].map(|mode| [(mode, "re"), (mode, "remote text")]).concat();
+    let failure_counts = run_threads(writes.len() * files.len(), |index| {
+        let (append_flag, offset, flags) = writes[index / files.len()];
+        let (access_mode, remote_text) = files[index % files.len()];
+        let reference_path = tempfile::NamedTempFile::new().unwrap().into_temp_path();
+        fs::write(&reference_path, remote_text).unwrap();
+        let reference = open_with_flags(reference_path.to_path_buf(), append_flag);
+        // `RWF_NOAPPEND` needs Linux 6.9.
+        write_with_pwritev2(&reference, b"local", offset, flags).ok()?;
+        let (name, open_flags) = (index.to_string(), access_mode | append_flag | direct_flag);
+        let local = open_with_outdated_size(mounts, &name, open_flags, remote_text);
+        let failure_count = repeat_write(write, &local, b"local", offset, flags);
+        let case = format!("open_flags={open_flags:#o}, offset={offset}, flags={flags}");
+        let actual = fs::read_to_string(mounts[1].join(name)).unwrap();
+        assert_eq!(actual, fs::read_to_string(reference_path).unwrap(), "{case}");
+        assert!(offset != 1 || failure_count == 0, "{case}");
+        Some(failure_count)
+    });
+    failure_counts.into_iter().flatten().max().unwrap()
+}
+
+fn check_writes_after_a_remote_resize(mounts: &Mounts) {
+    for (index, write) in list_write_functions().into_iter().enumerate() {
+        for (direct_flag, max_failure_counts) in [(0, [0, 0, 1]), (libc::O_DIRECT, [0, 1, 1])] {
+            println!("index={index}");
+            assert!(compare_with_local_writes(mounts, write, direct_flag, true) <= max_failure_counts[index]);
+        }
+    }
+}
+
+#[test]
+fn write_after_a_remote_resize_matches_a_local_file_system() {
+    run_in_each_kernel_mode("", |_, mounts| check_writes_after_a_remote_resize(mounts));
+}
+
+#[test]
+fn write_after_a_remote_resize_matches_a_local_file_system_without_root() {
+    run_without_root(|mounts| {
+        check_writes_after_a_remote_resize(mounts);
+        run_untraceably(|| assert_eq!(compare_with_local_writes(mounts, write_with_pwritev2, 0, false), 1));
+    });
+}
+
+#[cfg(target_arch = "x86_64")]
+#[test]
+fn write_of_a_32_bit_program_follows_its_append_flags() {
+    let write_with_i386_call: WriteFunction = |file, data, offset, flags| {
+        let (protection, mut result) = (libc::PROT_READ | libc::PROT_WRITE, 379);
+        // SAFETY: the `iovec` and the data fit in the mapping, and the reserved registers are restored.
+        unsafe {
+            let mapping_flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_32BIT;
+            let vector = libc::mmap(std::ptr::null_mut(), 8 + data.len(), protection, mapping_flags, -1, 0);
+            assert_ne!(vector, libc::MAP_FAILED);
+            vector.cast::<[u32; 2]>().write([vector as u32 + 8, data.len() as u32]);
+            vector.cast::<u8>().add(8).copy_from(data.as_ptr(), data.len());
+            std::arch::asm!(
+                "xchg rbx, r12", "xchg rbp, r13", "int 0x80", "xchg rbx, r12", "xchg rbp, r13",
+                inout("eax") result, in("r12") file.as_raw_fd(), in("rcx") vector, in("edx") 1, in("rsi") offset,
+                in("edi") 0, in("r13") flags, clobber_abi("C"),
+            );
+            libc::munmap(vector, 8 + data.len());
+        }
+        convert_result(result)
+    };
+    // SAFETY: the child only makes a system call, `getpid`, and exits.
+    let child_status = unsafe {
+        use std::os::unix::process::CommandExt;
+        let call_getpid = || {
+            std::arch::asm!("int 0x80", inout("eax") 20 => _, clobber_abi("C"));
+            Ok(())
+        };
+        std::process::Command::new("true").pre_exec(call_getpid).status().unwrap()
+    };
+    if !child_status.success() {
+        return println!("32-bit system calls are unavailable: {child_status}");
+    }
+    run_in_each_kernel_mode("", |_, mounts| {
+        assert_eq!(compare_with_local_writes(mounts, write_with_i386_call, 0, true), 0);
+    });
+}
+
+#[test]
+fn failed_write_keeps_a_remote_resize_without_root() {
+    run_without_root(|mounts| {
+        let unreadable = map_unreadable_buffer();
+        let check_writes = || {
+            for (index, write) in list_write_functions().into_iter().enumerate() {
+                for remote_text in ["re", "remote"] {
+                    let local = open_with_outdated_size(mounts, "file", libc::O_DIRECT, remote_text);
+                    write(&local, &unreadable, 0, 0).unwrap_err();
+                    assert_eq!(
+                        fs::read_to_string(mounts[1].join("file")).unwrap(),
+                        remote_text,
+                        "index={index}"
+                    );
+                }
+            }
+        };
+        check_writes();
+        run_untraceably(check_writes);
+    });
+}
+
+#[test]
+fn truncation_to_an_outdated_size_applies_without_root() {
+    run_without_root(|mounts| {
+        let check_truncations = |max_failure_count| {
+            for open_flags in [libc::O_WRONLY, libc::O_RDWR] {
+                let local = open_with_outdated_size(mounts, "file", open_flags, "");
+                for (remote_text, expected_text) in [("re", "re\0\0"), ("remote", "remo")].repeat(2) {
+                    fs::write(mounts[1].join("file"), remote_text).unwrap();
+                    assert!(
+                        (0..=max_failure_count)
+                            .any(|_| rustix::fs::ftruncate(&local, 4) != Err(rustix::io::Errno::INTR))
+                    );
+                    assert_eq!(fs::read_to_string(mounts[1].join("file")).unwrap(), expected_text);
+                }
+            }
+        };
+        check_truncations(0);
+        run_untraceably(|| check_truncations(1000));
+    });
+}
+
+#[test]
+fn untraceable_process_gets_no_error_unless_its_file_is_resized_while_open() {
+    run_without_root(|[first, second, _]| {
+        run_untraceably(|| {
+            for (index, (mount, text)) in [first, second]
+                .map(|mount| [(mount, "re"), (mount, "remote")])
+                .concat()
+                .into_iter()
+                .enumerate()
+            {
+                for is_truncation in [false, true] {
+                    let name = format!("{index}-{is_truncation}");
+                    fs::write(mount.join(&name), "init").unwrap();
+                    assert_eq!(fs::metadata(first.join(&name)).unwrap().len(), 4);
+                    fs::write(mount.join(&name), text).unwrap();
+                    let local = open_with_flags(first.join(&name), 0);
+                    match is_truncation {
+                        true => rustix::fs::ftruncate(&local, 4).expect(&name),
+                        false => assert_eq!(local.write_at(b"local", 4).expect(&name), 5),
+                    }
+                }
+            }
+        });
+    });
+}
+
+#[test]
+fn plain_appends_to_a_shared_log_never_fail_without_root() {
+    const RECORD_COUNT: usize = 100;
+    run_without_root(|mounts| {
+        let check_appends = |name: &str| {
+            run_threads(3, |node| {
+                let open_flags = libc::O_APPEND | [libc::O_WRONLY, libc::O_RDWR, libc::O_DIRECT][node];
+                let mut file = open_with_flags(mounts[node].join(name), open_flags);
+                (0..RECORD_COUNT).for_each(|_| assert_eq!(file.write(&[node as u8 + 1; 8]).unwrap(), 8));
+            });
+            let contents = fs::read(mounts[0].join(name)).unwrap();
+            let byte_counts = [1, 2, 3].map(|value| contents.iter().filter(|byte| **byte == value).count());
+            assert_eq!(
+                (byte_counts, contents.len()),
+                ([8 * RECORD_COUNT; 3], 24 * RECORD_COUNT),
+                "name={name}"
+            );
+        };
+        check_appends("traceable");
+        run_untraceably(|| check_appends("untraceable"));
+    });
+}
+
+#[test]
+fn retried_append_succeeds_during_continuous_remote_appends() {
+    run_without_root(|[first, second, _]| {
+        let (local, remote) =
+            (open_with_flags(first.join("file"), 0), open_with_flags(second.join("file"), libc::O_APPEND));
+        let append_locally = || {
+            (0..50)
+                .for_each(|_| _ = repeat_write(write_with_pwritev2, &local, b"local\n", 0, libc::RWF_APPEND))
+        };
+        let append_remotely = |_, round: usize| (&remote).write_all(format!("{round}\n").as_bytes()).unwrap();
+        run_with_background(1, append_remotely, || run_untraceably(append_locally));
+        let text = fs::read_to_string(second.join("file")).unwrap();
+        let (local_lines, remote_lines): (Vec<_>, Vec<_>) = text.lines().partition(|line| *line == "local");
+        assert_eq!(local_lines.len(), 50);
+        assert!(
+            remote_lines.iter().enumerate().all(|(round, line)| *line == round.to_string()),
+            "text={text:?}"
+        );
+    });
+}
+
+#[test]
+fn direct_writes_to_disjoint_ranges_never_fail_without_root() {
+    run_without_root(|[first, second, _]| {
+        for block_bytes in [4096, 3 << 19] {
+            let name = block_bytes.to_string();
+            let [mut local, remote] =
+                [first, second].map(|mount| open_with_flags(mount.join(&name), libc::O_DIRECT));
+            remote.write_all_at(b"remote", 1 << 30).unwrap();
+            for value in [1, 2] {
+                assert_eq!(local.write(&vec![value; block_bytes]).unwrap(), block_bytes);
+            }
+            // As `dd` does between two equal blocks.
+            fs::read("/dev/null").unwrap();
+            assert_eq!(local.write(&vec![2; block_bytes]).unwrap(), block_bytes);
+            assert_eq!(local.write_at(&vec![2; block_bytes], 3 * block_bytes as u64).unwrap(), block_bytes);
+        }
+    });
+}
+
+/// Appends `data` as task work at the end of the system call in `modify_file`, through a ring that has neither a descriptor
+/// nor a mapping by then. Returns `None` if the kernel has no such rings.
+fn append_after_modification(
+    file: &File,
+    data: &[u8],
+    modify_file: impl FnOnce(),
+) -> Option<io::Result<usize>> {
+    use rustix::fs::inotify;
+    // `IORING_SETUP_NO_MMAP`, `IORING_SETUP_REGISTERED_FD_ONLY` and `IORING_SETUP_NO_SQARRAY`
+    const SETUP_FLAGS: u64 = 0b111 << 14;
+    // `IORING_ENTER_GETEVENTS` and `IORING_ENTER_REGISTERED_RING`
+    const ENTER_FLAGS: u64 = 0b10001;
+    let watcher = inotify::init(inotify::CreateFlags::CLOEXEC).unwrap();
+    inotify::add_watch(&watcher, format!("/proc/self/fd/{}", file.as_raw_fd()), inotify::WatchFlags::MODIFY)
+        .unwrap();
+    let poll = opcode::PollAdd::new(types::Fd(watcher.as_raw_fd()), libc::POLLIN as u32);
+    let write = opcode::Write::new(types::Fd(file.as_raw_fd()), data.as_ptr(), data.len() as u32);
+    let mappings = [(); 2].map(|()| memmap2::MmapRaw::from(memmap2::MmapMut::map_anon(4096).unwrap()));
+    let [entries, queues] = mappings.each_ref().map(|mapping| mapping.as_mut_ptr());
+    // `io_uring_params`, with `flags` and each `user_addr`.
+    let mut parameters = [0u64; 15];
+    (parameters[1], parameters[9], parameters[14]) = (SETUP_FLAGS, entries as u64, queues as u64);
+    // SAFETY: the offsets are the kernel's, and `data` is borrowed until the completion.
+    unsafe {
+        let ring_index =
+            u64::try_from(libc::syscall(libc::SYS_io_uring_setup, 2u64, &raw mut parameters)).ok()?;
+        let enter_ring = |submit_count: u64, wait_count: u64| {
+            libc::syscall(
+                libc::SYS_io_uring_enter,
+                ring_index,
+                submit_count,
+                wait_count,
+                ENTER_FLAGS,
+                0u64,
+                0u64,
+            )
+        };
+        // `sq_off.tail`, `cq_off.tail` and `cq_off.cqes`
+        let [submission_tail, completion_tail, completions] =
+            [5, 10, 12].map(|index| queues.add((parameters[index] >> 32) as usize).cast::<i32>());
+        entries
+            .cast::<[squeue::Entry; 2]>()
+            .write([poll.build().flags(squeue::Flags::IO_LINK), write.rw_flags(libc::RWF_APPEND).build()]);
+        submission_tail.write(2);
+        assert_eq!(enter_ring(2, 0), 2);
+        modify_file();
+        while completion_tail.read_volatile() < 2 {
+            enter_ring(0, 2);
+        }
+        // `res` of the second `io_uring_cqe`
+        Some(convert_result(completions.add(6).read_volatile()))
+    }
+}
+
+#[test]
+fn append_that_runs_at_the_end_of_a_write_to_its_file_keeps_a_remote_append_without_root() {
+    run_without_root(|mounts| {
+        // The first writes at the file position, which then equals the append's offset.
+        let functions: [WriteFunction; 2] = [|mut file, data, _, _| file.write(data), write_with_pwritev2];
+        for (index, write) in functions.into_iter().enumerate() {
+            for (text, open_flags) in ["other", "local"]
+                .map(|text| [(text, libc::O_DIRECT), (text, libc::O_DIRECT | libc::O_NONBLOCK)])
+                .concat()
+            {
+                let local = open_with_outdated_size(mounts, "file", open_flags, "init-----remote");
+                let modify_file = || assert_eq!(write(&local, text.as_bytes(), 4, 0).unwrap(), 5);
+                match append_after_modification(&local, b"local", modify_file) {
+                    None => return println!("IORING_SETUP_NO_MMAP is unavailable"),
+                    Some(Err(error)) if error.kind() == ErrorKind::Interrupted => {
+                        repeat_write(write_with_io_uring, &local, b"local", 0, libc::RWF_APPEND);
+                    }
+                    Some(result) => assert_eq!(result.unwrap(), 5),
+                }
+                let actual = fs::read_to_string(mounts[1].join("file")).unwrap();
+                assert_eq!(
+                    actual,
+                    format!("init{text}remotelocal"),
+                    "index={index}, open_flags={open_flags:#o}"
+                );
+            }
+        }
     });
 }
