@@ -156,7 +156,37 @@ So an unidentified truncation that would remove data now fails like the write.
 
 A linked `io_uring` request can run at the end of another system call. It was given that call's flags, and overwrote an append (G24). A call now counts only if its
 output descriptor is that file and its stack has no `task_work_run`. Only root can read the stack, so another mount trusts no call of a process that has an `io_uring` descriptor.
-The audit then closed the descriptor and kept the mapping, so since 6afebfb a mapping counts too, and its four scenarios pass. A registered ring with neither is still missed.
+The audit then closed the descriptor and kept the mapping, so since 6afebfb a mapping counts too, and its four scenarios pass. A registered ring with neither was still missed.
+
+### One rule for ambiguous requests
+
+That search for rings could not be complete, and the rejection covered only offsets before the end. After a remote truncation `RWF_APPEND` left a hole, a rollback restored
+the old size, and an unknown `RWF_NOAPPEND` always appended. Now every request fails whose call is unknown and whose offset may be the kernel's size but is not the true one.
+The kernel ignores a rollback's error, so a rollback needs no identification.
+
+| Question | Option | Outcome |
+|---|---|---|
+| Which offsets may be the kernel's size? | One interval | Replaced. Its upper end never fell, and an untraceable `pwrite` got `EINTR` for a change from before its `open` |
+| | **Four intervals, reduced by each request that holds the inode's lock, and at the first writable `open`** | Kept. Any other offset on an `O_APPEND` descriptor proves `RWF_NOAPPEND` |
+| Does a retry succeed? | Only correct the size | Replaced: each retry races the next remote append |
+| | **Also retain the exclusive lock until the next write, for 50 ms at most** | Kept |
+| Can the kernel retry? | A count of 0, or `EAGAIN` | Not for a worker, whose attempt is already the blocking one. **`EAGAIN` is used for a write that is known to be inline** |
+| Is the thread's call the sender? | **Yes, unless the descriptor has `O_DIRECT`** | Kept. `io_write` hands every other write of a regular file to a worker, unless the file system has `FOP_BUFFER_WASYNC`, which FUSE lacks. Read in one 6.x source, and in patches to 5.x |
+| With `O_DIRECT` and no stack? | Compare the descriptor, the offset and the bytes | Not enough for `write`: afterward the file position is the kernel's size, which is the append's offset |
+| | **Also require that the call has not completed** | Kept. `/proc/TID/io` counts completed calls, and the mount keeps a checksum of each thread's last WRITE. `dd` reads between equal blocks, so it gets no error |
+| | Answer POLL, which precedes an inline write | Rejected: `O_NONBLOCK` skips it, and each `epoll_ctl` would cost a request |
+| Is an `ftruncate` the sender? | **Its arguments match, and a GETXATTR precedes a second equal request** | Kept |
+
+The audit's concurrent appends returned 96 of 100 bytes in legacy mode: the kernel divides a write at a page boundary, and another node appended between the parts. The caller's retention now
+covers the next part.
+
+What cannot be closed:
+
+- `fuse_write_flags` sends the descriptor's flags. So for an untraceable caller, a plain `O_APPEND` write and `RWF_NOAPPEND` at the kernel's size are the same request. It appends.
+  `io_uring` gets `EINTR` instead, also for a plain `O_APPEND` write.
+- Without a stack, `/proc` shows the same registers during a call and during the task work at its end. If both have the same bytes, a call with `O_APPEND` or an explicit offset
+  is trusted, since it must not fail. The offsets are equal only if that call failed, or the file was truncated to its offset meanwhile.
+- The flags are read when the request is sent. A concurrent `fcntl` can hide `O_DIRECT` or `O_APPEND`.
 
 ## A truncation that waits for a dead reader
 

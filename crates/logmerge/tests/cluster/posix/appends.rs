@@ -531,8 +531,12 @@ fn append_that_runs_at_the_end_of_a_write_to_its_file_keeps_a_remote_append_with
                 .map(|text| [(text, libc::O_DIRECT), (text, libc::O_DIRECT | libc::O_NONBLOCK)])
                 .concat()
             {
-                let local = open_with_outdated_size(mounts, "file", open_flags, "init-----remote");
-                let modify_file = || assert_eq!(write(&local, text.as_bytes(), 4, 0).unwrap(), 5);
+                let local = open_with_outdated_size(mounts, "file", open_flags, "init");
+                // Adding the watch updates the kernel's size, so the remote change comes later.
+                let modify_file = || {
+                    fs::write(mounts[1].join("file"), "init-----remote").unwrap();
+                    assert_eq!(write(&local, text.as_bytes(), 4, 0).unwrap(), 5);
+                };
                 match append_after_modification(&local, b"local", modify_file) {
                     None => return println!("IORING_SETUP_NO_MMAP is unavailable"),
                     Some(Err(error)) if error.kind() == ErrorKind::Interrupted => {
