@@ -31,7 +31,10 @@ Owners have their own notifications, because a `chown` of the old parent holds a
 | Found by reading | Threads that pass the rename mutex to each other starve a move | After a rename, a thread's next walk waits for a blocked move, for a hundredth of the lease at most |
 
 With the default lease, 1,000 rounds of the exchange then had no error in the two kernel modes. With a lease of 3 s at a load of 450, 6 of 1,307 failed, in two runs
-that logged a slow retry or a thread without CPU time.
+that logged a slow retry or a thread without CPU time. The lock's timeout was then a quarter of the lease, and is now a whole one.
+
+The exchange test then failed in 1 of 24 runs at a load of 380. An update had given up after eight lookups that found another inode. Inferred: they used the TTL of a
+dentry whose local rename was applied and unanswered. The lookups now back off for longer than a TTL.
 
 ## Cost
 
@@ -45,7 +48,7 @@ that logged a slow retry or a thread without CPU time.
 
 - The kernel's one retry can be spent on a removal. Taking the lock after every `ESTALE` would make each reader of an atomically replaced file queue at the leader.
   A rename that cannot be restarted, or has lost its lock, lets its mount answer notifications early, as all did before.
-- The lock has a timeout and does not survive its stream. Otherwise a retry that waits for a dead node's key would delay unrelated renames for a lease.
+- The lock ends after a lease, or with its stream. Until then, a holder that dies, or waits for a dead node's key, delays other retries and the renames that conflict with them.
 
 ## A mount past its lease (G22)
 

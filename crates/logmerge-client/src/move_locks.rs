@@ -11,7 +11,7 @@ use crate::client::Shared;
 use crate::stream::PendingRequest;
 use crate::{Client, ClientError};
 
-/// Dropping it releases the lock. The lock also ends with its stream, and after a quarter of the lease.
+/// Dropping it releases the lock. The lock also ends with its stream, and after the leader's lease duration.
 pub struct MoveLock {
     shared: Arc<Shared>,
     request_id: RequestId,

@@ -206,6 +206,6 @@ impl Context {
         };
         self.pin_retry_lookups();
         self.set_phase(Phase::Retrying(self.request_id, lock));
-        tokio::spawn(state.clone().release_after_retry(self.thread_id(), self.request_id, lease / 4));
+        tokio::spawn(state.clone().release_after_retry(self.thread_id(), self.request_id, lease));
     }
 }

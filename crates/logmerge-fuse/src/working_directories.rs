@@ -8,6 +8,7 @@ use std::time::Instant;
 
 use logmerge_fs::InodeNumber;
 use logmerge_runtime::HashSet;
+use rustix::io::Errno;
 
 use crate::dispatch::{Context, MountState};
 use crate::mount_paths::list_processes;
@@ -15,7 +16,7 @@ use crate::move_retries::wait_until;
 use crate::notifications::POLL_INTERVAL;
 use crate::process::ProgressProbe;
 
-/// A lookup also fails if the directory has left its path and has returned since.
+/// Until the kernel has applied a local rename, a lookup can find the old dentry for one TTL. The backoff lasts five.
 const MAX_PATH_FAILURE_COUNT: u32 = 8;
 
 impl MountState {
@@ -23,7 +24,9 @@ impl MountState {
     pub async fn list_used_directories(self: &Arc<Self>, ancestor: InodeNumber) -> HashSet<InodeNumber> {
         let state = self.clone();
         let list_working_directories = move || {
-            HashSet::from_iter(list_processes().filter_map(|path| state.identify_own_inode(&path.join("cwd"))))
+            HashSet::from_iter(
+                list_processes().filter_map(|path| state.identify_own_inode(&path.join("cwd"))),
+            )
         };
         let mut directories = tokio::task::spawn_blocking(list_working_directories).await.unwrap_or_default();
         directories.extend(self.directories.filter_map(|directory| Some(directory.inode())));
@@ -67,12 +70,22 @@ impl MountState {
         let (deadline, mut previous_path, mut failure_count) = (Instant::now() + timeout, None, 0);
         let get_old_name = |directory| locations.get_location(directory).map(|(_, name)| name);
         // Each step can overlap another rename.
-        while self.file_system.get_parent(directory).await.is_ok() && let Ok(root_path) = self.find_root_path().await {
-            match self.file_system.find_directory_path(directory, get_old_name).await.map(|path| root_path.join(path)) {
+        while self.file_system.get_parent(directory).await.is_ok()
+            && let Ok(root_path) = self.find_root_path().await
+        {
+            match self
+                .file_system
+                .find_directory_path(directory, get_old_name)
+                .await
+                .map(|path| root_path.join(path))
+            {
                 Ok(path) => match locations.move_dentry(path.clone(), timeout).await {
                     Ok(found) if found == directory => return,
                     _ if previous_path.replace(path.clone()) != Some(path) => failure_count = 1,
-                    _ if failure_count < MAX_PATH_FAILURE_COUNT => failure_count += 1,
+                    Ok(_) | Err(Errno::NOENT) if failure_count < MAX_PATH_FAILURE_COUNT => {
+                        tokio::time::sleep(lease / 10_000 * (1 << failure_count)).await;
+                        failure_count += 1;
+                    }
                     // The path is unsearchable or too long, or another mount covers it.
                     _ => break,
                 },

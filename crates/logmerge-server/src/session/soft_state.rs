@@ -313,7 +313,7 @@ impl SoftState {
                 .is_some_and(|client| client.may_use_inode(directory, announced_moves))
         };
         let context = MoveContext { announced_moves, may_use_directory };
-        self.move_locks.answer_requests(&context, self.advanced_at, self.lease_duration / 4);
+        self.move_locks.answer_requests(&context, self.advanced_at, self.lease_duration);
     }
 
     /// Handles a message that needs neither the clock nor the replicated state.
