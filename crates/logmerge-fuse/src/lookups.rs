@@ -101,10 +101,12 @@ impl Context {
         if is_moving {
             self.prepare_move_retry(Some(directory), false);
         }
-        let may_splice = is_moving || revalidation != Revalidation::Succeeds;
+        let may_splice =
+            is_moving || revalidation != Revalidation::Succeeds || locations.has_recently_moved(directory);
         if revalidation == Revalidation::Fails {
             locations.record_discarded_reply(parent, name);
-        } else if may_splice {
+        }
+        if may_splice {
             locations.start_splice(thread_id, directory);
         }
         Ok(may_splice)

@@ -188,7 +188,12 @@ impl Context {
             let lock = self.file_system.lock_directory_moves().await.ok()?;
             // A notification may have been lost with a leader, or answered early.
             let update_paths = async {
-                state.update_directory_paths(HashSet::from_iter(moved_directory)).await;
+                let recently_moved = state.directory_locations.list_recently_moved();
+                state
+                    .update_directory_paths(HashSet::from_iter(
+                        recently_moved.into_iter().chain(moved_directory),
+                    ))
+                    .await;
                 wait_until(|| Arc::strong_count(&state.move_retries.path_updates) == 1).await;
             };
             let _ = timeout(lease / 8, update_paths).await;

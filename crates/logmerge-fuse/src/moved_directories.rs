@@ -5,6 +5,7 @@
 //! mutex is taken, so the lookup fails with `ESTALE`, which `move_retries` handles. This process moves a dentry by
 //! repeating the lookup of its new path.
 
+use std::collections::VecDeque;
 use std::ffi::{OsStr, OsString};
 use std::path::PathBuf;
 use std::sync::{Arc, Weak};
@@ -26,6 +27,7 @@ const MAX_DIRECTORY_COUNT: usize = 1 << 17;
 const MAX_TRANSIENT_COUNT: usize = 1 << 12;
 /// How long a revalidation of a directory's old name may still arrive after its dentry has moved.
 const FORMER_LOCATION_TTL: Duration = Duration::from_secs(1);
+const MAX_RECENT_MOVE_COUNT: usize = 8;
 const LOOKUP_RETRY_INTERVAL: Duration = Duration::from_millis(1);
 
 /// A parent directory and a name in it.
@@ -70,6 +72,8 @@ struct Dentries {
     former_directories: HashMap<Location, (InodeNumber, Instant)>,
     /// The directory that each thread's last LOOKUP may unhash. The kernel then always sends another for that location.
     unhashed_by_thread: HashMap<u32, (InodeNumber, Location)>,
+    /// Distinct, and the latest is first.
+    recently_moved: VecDeque<InodeNumber>,
     /// The two locations of each unanswered RENAME of a directory.
     renames: Vec<Weak<[Location; 2]>>,
     /// The directory whose dentry the reply to each thread's last LOOKUP creates or moves.
@@ -132,6 +136,9 @@ impl Dentries {
     }
 
     fn record_former_location(&mut self, directory: InodeNumber, location: Location) {
+        self.recently_moved.retain(|other| *other != directory);
+        self.recently_moved.truncate(MAX_RECENT_MOVE_COUNT - 1);
+        self.recently_moved.push_front(directory);
         insert_transient(&mut self.former_directories, location, (directory, Instant::now()));
     }
 
@@ -212,6 +219,15 @@ impl DirectoryLocations {
     /// Records that the kernel has no dentry at `name`, because the reply fails its revalidation.
     pub fn record_discarded_reply(&self, parent: InodeNumber, name: &OsStr) {
         self.0.lock().directories.remove(&(parent, name.to_owned()));
+    }
+
+    /// The directories whose dentries have last moved or been unhashed. A late revalidation can outdate their entries here.
+    pub fn list_recently_moved(&self) -> Vec<InodeNumber> {
+        self.0.lock().recently_moved.iter().copied().collect()
+    }
+
+    pub fn has_recently_moved(&self, directory: InodeNumber) -> bool {
+        self.0.lock().recently_moved.contains(&directory)
     }
 
     pub fn is_move_thread(&self, thread_id: u32) -> bool {
@@ -387,6 +403,7 @@ impl DirectoryLocations {
         references.lookup_count = references.lookup_count.saturating_sub(forgotten_count);
         if references.lookup_count == 0 {
             dentries.references.remove(&inode);
+            dentries.recently_moved.retain(|other| *other != inode);
             dentries.remove_directory(inode);
         }
     }
