@@ -28,6 +28,7 @@ mod open_directories;
 mod own_mount;
 mod owners;
 mod page_cache;
+mod page_readers;
 mod permission_refresh;
 mod placement;
 mod process;

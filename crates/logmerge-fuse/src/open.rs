@@ -10,6 +10,7 @@ use logmerge_fs::{AttributeChanges, Attributes, CreateOptions, Error, File, Inod
 use crate::dispatch::Context;
 use crate::kernel_size::{IDLE_PERIODS_PER_LEASE, SizeHandle};
 use crate::page_cache::MappableHandle;
+use crate::page_readers::ReaderHandle;
 use crate::process::{ThreadStatus, wait_until_exiting};
 
 pub struct OpenFile {
@@ -17,6 +18,7 @@ pub struct OpenFile {
     pub uses_page_cache: bool,
     is_appending: bool,
     _mappable_handle: Option<MappableHandle>,
+    _reader_handle: Option<ReaderHandle>,
     size_handle: SizeHandle,
     opener_thread_id: u32,
 }
@@ -106,6 +108,8 @@ impl Context {
             uses_page_cache,
             is_appending,
             _mappable_handle: mappable_handle,
+            _reader_handle: (flags.acc_mode() != OpenAccMode::O_WRONLY)
+                .then(|| state.sizes.page_readers.register_handle(inode, self.thread_id())),
             size_handle,
             opener_thread_id: self.thread_id(),
         });

@@ -46,7 +46,7 @@ pub fn is_checking_permission(thread_id: u32) -> bool {
 
 /// If the thread is in an uninterruptible sleep, other than to unmap a file's pages, returns a number that differs for each sleep.
 pub fn identify_sleep(thread_id: u32) -> Option<u64> {
-    let count_sleeps = || ThreadStatus::read(thread_id).parse_field("voluntary_ctxt_switches", 10).next();
+    let count_sleeps = || ThreadStatus::read(thread_id).count_sleeps();
     count_sleeps().filter(|count| {
         ThreadStatistics::read(thread_id).get_state() == Some("D")
             && !read_short_file(thread_id, "wchan").contains("unmap_mapping")
@@ -224,6 +224,14 @@ impl ThreadStatus {
 
     pub fn get_process_id(&self) -> Option<u32> {
         self.parse_field("Tgid", 10).next().map(|process_id| process_id as u32)
+    }
+
+    pub fn is_runnable(&self) -> bool {
+        self.0.contains("\nState:\tR")
+    }
+
+    pub fn count_sleeps(&self) -> Option<u64> {
+        self.parse_field("voluntary_ctxt_switches", 10).next()
     }
 
     /// The kernel delivers every fatal signal that dumps no core as a pending `SIGKILL`.

@@ -4,6 +4,7 @@
 //! - A directory that this mount removes may be a working directory. If the removal deletes it, its attributes are final
 //!   and are kept here. Otherwise they can still change, so it is pinned.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use logmerge_fs::{Attributes, Error, FileType, InodeNumber, InodePin, Result, UnlinkedInode};
@@ -69,11 +70,15 @@ impl RetainedInodes {
 /// The inodes of `device` that have a descriptor in a process that this one may inspect.
 fn list_descriptor_inodes(device: (u32, u32)) -> HashSet<InodeNumber> {
     let processes = std::fs::read_dir("/proc").into_iter().flatten().map_while(Result::ok);
-    processes
-        .flat_map(|process| process.path().join("fd").read_dir().into_iter().flatten().map_while(Result::ok))
+    processes.flat_map(|process| list_process_inodes(process.path(), device)).collect()
+}
+
+/// The same for one process. `process_path` is its directory in `/proc`.
+pub fn list_process_inodes(process_path: PathBuf, device: (u32, u32)) -> impl Iterator<Item = InodeNumber> {
+    let descriptors = process_path.join("fd").read_dir().into_iter().flatten().map_while(Result::ok);
+    descriptors
         .filter_map(|descriptor| identify_file(CWD, descriptor.path()))
-        .filter_map(|(file_device, inode)| (file_device == device).then_some(inode))
-        .collect()
+        .filter_map(move |(file_device, inode)| (file_device == device).then_some(inode))
 }
 
 impl MountState {

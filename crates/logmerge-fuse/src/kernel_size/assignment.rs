@@ -71,6 +71,9 @@ impl Context {
         {
             let _ = Box::pin(self.retain_lock_for_caller(&file, LockMode::Shared)).await;
             attributes.size_bytes = Box::pin(self.read_size(inode)).await.unwrap_or(attributes.size_bytes);
+            if is_truncation {
+                Box::pin(self.prepare_truncation_reply(&file, attributes.size_bytes)).await;
+            }
         }
         loop {
             if !is_truncation && may_race_reads() {

@@ -42,6 +42,7 @@ pub use self::table::Resize;
 use self::table::{OpenInode, ReplyEffect, SizeTable};
 use crate::dispatch::Context;
 use crate::notifications::{raise_size, run_until_blocked};
+use crate::page_readers::PageReaders;
 use crate::watchdog::Watchdog;
 
 /// This size and every larger one stand for any size. Its low 32 bits are 0, and `FIONREAD` returns only those.
@@ -59,6 +60,7 @@ pub struct KernelSizes {
     has_unsent_replies: AtomicBool,
     caller_retentions: CallerRetentions,
     thread_histories: ThreadHistories,
+    pub page_readers: Arc<PageReaders>,
     watchdog: Arc<Watchdog>,
     lease: Duration,
 }
@@ -103,6 +105,7 @@ impl KernelSizes {
             has_unsent_replies: AtomicBool::new(false),
             caller_retentions: CallerRetentions::default(),
             thread_histories: ThreadHistories::default(),
+            page_readers: Arc::default(),
             watchdog,
             lease,
         }
@@ -289,6 +292,7 @@ impl KernelSizes {
             }
             if size_bytes > 0 {
                 sizes.wait_for_unapplied_replies(inode).await;
+                sizes.wait_for_page_readers(inode, size_bytes).await;
                 let watchdog = sizes.watchdog.clone();
                 run_until_blocked(move || raise_size(watchdog.device().as_fd(), inode, size_bytes)).await;
             }

@@ -12,7 +12,7 @@ use crate::dispatch::Context;
 use crate::notifications::POLL_INTERVAL;
 use crate::process::ProgressProbe;
 
-const LONG_WAITS_PER_LEASE: u32 = 8;
+pub(super) const LONG_WAITS_PER_LEASE: u32 = 8;
 /// The most that one poll counts toward a timeout. During a longer one, this process may have been stopped.
 const MAX_POLL_DURATION: Duration = Duration::from_millis(10);
 

@@ -18,6 +18,7 @@ mod mappings;
 mod mount_points;
 mod names;
 mod owners;
+mod padding;
 mod permissions;
 mod pid_namespaces;
 mod pipelines;

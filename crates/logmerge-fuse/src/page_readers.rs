@@ -1,0 +1,263 @@
+//! A grace period for the threads that may have found a file's padded last page and not yet read its size.
+//!
+//! The kernel's `read` and `splice` take a reference to a page and then read the size, with no lock and no request. If the
+//! page is dropped and the size rises in between, they return its padding. A thread does not sleep there, so it has passed
+//! once it has slept or used CPU time. Only runnable threads are waited for, so this forms no wait cycle.
+//!
+//! A file's **readers** are the processes that opened it for reading, inherited a descriptor or requested a padded page.
+//! See "Races in the kernel" in `journal/kernel-file-size.md`.
+
+use std::collections::BTreeMap;
+use std::os::unix::fs::DirEntryExt;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use logmerge_fs::InodeNumber;
+use logmerge_runtime::{HashMap, HashSet};
+use parking_lot::Mutex;
+
+use crate::notifications::POLL_INTERVAL;
+use crate::process::{ThreadStatus, read_short_file};
+use crate::retained_inodes::list_process_inodes;
+
+/// Far more than a thread needs to read the size.
+const MIN_CPU_TIME: Duration = Duration::from_millis(1);
+/// The limit of `padded_sizes` and of `filling_thread_ids` (I12).
+const MAX_RECORD_COUNT: usize = 64;
+
+#[derive(Default)]
+struct FileReaders {
+    handle_count: u32,
+    /// Each size past which a page has been padded, with the sequence of its last READ.
+    padded_sizes: BTreeMap<u64, u64>,
+    /// By the sequence of the handle, until the next search.
+    opening_thread_ids: HashMap<u64, u32>,
+    filling_thread_ids: HashSet<u32>,
+    process_ids: HashSet<u32>,
+    /// A process that was first listed after this sequence may have inherited a descriptor.
+    search_sequence: u64,
+    /// Held during a grace period.
+    grace_period_lock: Option<Arc<tokio::sync::Mutex<()>>>,
+}
+
+#[derive(Default)]
+struct ReaderTable {
+    /// Orders opens, READ requests and listings of processes.
+    sequence: u64,
+    /// The files that are open for reading.
+    files: HashMap<InodeNumber, FileReaders>,
+}
+
+impl ReaderTable {
+    fn advance_sequence(&mut self) -> u64 {
+        self.sequence += 1;
+        self.sequence
+    }
+}
+
+/// The last listing of `/proc`.
+#[derive(Default)]
+struct ProcessListing {
+    start_sequence: u64,
+    end_sequence: u64,
+    /// The end of each process's first listing, by its id and its inode in `/proc`, which differs for a reused id.
+    first_sequences: HashMap<(u32, u64), u64>,
+}
+
+#[derive(Default)]
+pub struct PageReaders {
+    table: Mutex<ReaderTable>,
+    listing: Mutex<ProcessListing>,
+}
+
+/// Counts one readable handle until it is dropped.
+pub struct ReaderHandle {
+    readers: Arc<PageReaders>,
+    inode: InodeNumber,
+    sequence: u64,
+}
+
+impl Drop for ReaderHandle {
+    fn drop(&mut self) {
+        let files = &mut self.readers.table.lock().files;
+        let file = files.get_mut(&self.inode).expect("a file stays until its last handle is dropped");
+        file.opening_thread_ids.remove(&self.sequence);
+        file.handle_count -= 1;
+        if file.handle_count == 0 {
+            files.remove(&self.inode);
+        }
+    }
+}
+
+struct RunnableThread {
+    thread_id: u32,
+    sleep_count: Option<u64>,
+    start_cpu_time: Duration,
+    /// The first CPU time of a running thread is that of the last scheduler tick.
+    is_start_exact: bool,
+}
+
+fn read_cpu_time(thread_id: u32) -> Duration {
+    let nanoseconds =
+        read_short_file(thread_id, "schedstat").split(' ').next().and_then(|text| text.parse().ok());
+    Duration::from_nanos(nanoseconds.unwrap_or(0))
+}
+
+impl RunnableThread {
+    fn read(thread_id: u32) -> Option<Self> {
+        let status = ThreadStatus::read(thread_id);
+        status.is_runnable().then(|| Self {
+            thread_id,
+            sleep_count: status.count_sleeps(),
+            start_cpu_time: read_cpu_time(thread_id),
+            is_start_exact: false,
+        })
+    }
+
+    fn has_progressed(&mut self) -> bool {
+        let Some(current) =
+            Self::read(self.thread_id).filter(|current| current.sleep_count == self.sleep_count)
+        else {
+            return true;
+        };
+        if !self.is_start_exact && current.start_cpu_time != self.start_cpu_time {
+            (self.start_cpu_time, self.is_start_exact) = (current.start_cpu_time, true);
+        }
+        current.start_cpu_time >= self.start_cpu_time + MIN_CPU_TIME
+    }
+}
+
+/// Returns the name and inode of each entry whose name is a number.
+fn list_numbered_entries(path: &str) -> impl Iterator<Item = (u32, u64)> + use<> {
+    let entries = std::fs::read_dir(path).into_iter().flatten().map_while(Result::ok);
+    entries.filter_map(|entry| Some((entry.file_name().to_str()?.parse().ok()?, entry.ino())))
+}
+
+fn wait_for_runnable_threads(process_ids: HashSet<u32>, deadline: Instant) {
+    let entries = process_ids.into_iter().flat_map(|id| list_numbered_entries(&format!("/proc/{id}/task")));
+    let mut threads = Vec::from_iter(entries.filter_map(|(thread_id, _)| RunnableThread::read(thread_id)));
+    while !threads.is_empty() && Instant::now() < deadline {
+        std::thread::sleep(POLL_INTERVAL);
+        threads.retain_mut(|thread| !thread.has_progressed());
+    }
+}
+
+impl PageReaders {
+    pub fn register_handle(self: &Arc<Self>, inode: InodeNumber, thread_id: u32) -> ReaderHandle {
+        let mut table = self.table.lock();
+        let sequence = table.advance_sequence();
+        let create_entry = || FileReaders { search_sequence: sequence, ..FileReaders::default() };
+        let file = table.files.entry(inode).or_insert_with(create_entry);
+        file.handle_count += 1;
+        file.opening_thread_ids.insert(sequence, thread_id);
+        ReaderHandle { readers: self.clone(), inode, sequence }
+    }
+
+    /// Calls `update` with a new sequence, if `inode` is open for reading.
+    fn update_file<T>(
+        &self,
+        inode: InodeNumber,
+        update: impl FnOnce(&mut FileReaders, u64) -> T,
+    ) -> Option<T> {
+        let mut table = self.table.lock();
+        let sequence = table.advance_sequence();
+        Some(update(table.files.get_mut(&inode)?, sequence))
+    }
+
+    /// Called before the reply to a READ whose page the kernel pads past `size_bytes`.
+    pub fn record_padding(&self, inode: InodeNumber, size_bytes: u64, thread_id: u32) {
+        self.update_file(inode, |file, sequence| {
+            file.padded_sizes.insert(size_bytes, sequence);
+            if file.padded_sizes.len() > MAX_RECORD_COUNT {
+                // That page has been dropped, so the grace period of the smallest size covers it.
+                let oldest_sequence = file.padded_sizes.values().skip(1).min().copied();
+                file.padded_sizes.retain(|_, sequence| Some(*sequence) != oldest_sequence);
+            }
+            if file.filling_thread_ids.len() < MAX_RECORD_COUNT {
+                file.filling_thread_ids.insert(thread_id);
+            }
+        });
+    }
+
+    /// Returns the largest padded size below `size_bytes` that has had no grace period.
+    pub fn get_padded_size(&self, inode: InodeNumber, size_bytes: u64) -> Option<u64> {
+        self.update_file(inode, |file, _| Some(*file.padded_sizes.range(..size_bytes).next_back()?.0))?
+    }
+
+    /// Returns when the kernel's size of `inode` may rise to `size_bytes`, or after `timeout`. The pages that were padded
+    /// below that size must have been dropped. `device` is that of the mount.
+    pub async fn wait_for_grace_period(
+        self: &Arc<Self>,
+        device: (u32, u32),
+        inode: InodeNumber,
+        size_bytes: u64,
+        timeout: Duration,
+    ) {
+        let deadline = Instant::now() + timeout;
+        let Some((lock, start_sequence)) = self.update_file(inode, |file, sequence| {
+            (file.grace_period_lock.get_or_insert_default().clone(), sequence)
+        }) else {
+            return;
+        };
+        let is_covered =
+            move |(size, sequence): (&u64, &u64)| *size < size_bytes && *sequence < start_sequence;
+        let grace_period = async {
+            let guard = lock.lock_owned().await;
+            self.update_file(inode, |file, _| file.padded_sizes.iter().any(is_covered))?.then_some(())?;
+            // Leaves the FUSE thread, whose scheduling policy a new thread would inherit.
+            tokio::task::yield_now().await;
+            let readers = self.clone();
+            let wait = move || {
+                wait_for_runnable_threads(readers.find_processes(device, inode)?, deadline);
+                Some(guard)
+            };
+            tokio::task::spawn_blocking(wait).await.ok()?
+        };
+        let _guard = tokio::time::timeout_at(deadline.into(), grace_period).await;
+        self.update_file(inode, |file, _| {
+            file.padded_sizes.retain(|size, sequence| !is_covered((size, sequence)))
+        });
+    }
+
+    /// Returns the processes that were first listed after `min_sequence`, and the sequence of this listing.
+    fn list_new_processes(&self, min_sequence: u64) -> (Vec<u32>, u64) {
+        let call_sequence = self.table.lock().advance_sequence();
+        let ProcessListing { start_sequence, end_sequence, first_sequences } = &mut *self.listing.lock();
+        // Concurrent calls share a listing.
+        if *start_sequence < call_sequence {
+            *start_sequence = self.table.lock().advance_sequence();
+            let keys = Vec::from_iter(list_numbered_entries("/proc"));
+            *end_sequence = self.table.lock().advance_sequence();
+            let add_sequence = |key| (key, *first_sequences.get(&key).unwrap_or(end_sequence));
+            *first_sequences = keys.into_iter().map(add_sequence).collect();
+        }
+        let new_entries = first_sequences.iter().filter(|(_, sequence)| **sequence > min_sequence);
+        (new_entries.map(|((process_id, _), _)| *process_id).collect(), *end_sequence)
+    }
+
+    /// Updates and returns the readers of `inode`. The descriptors of a process are searched once.
+    fn find_processes(&self, device: (u32, u32), inode: InodeNumber) -> Option<HashSet<u32>> {
+        let (opening_ids, mut thread_ids, mut min_sequence) = self.update_file(inode, |file, _| {
+            let thread_ids = Vec::from_iter(file.filling_thread_ids.drain().chain(file.process_ids.drain()));
+            (std::mem::take(&mut file.opening_thread_ids), thread_ids, file.search_sequence)
+        })?;
+        let get_process_id = |thread_id| ThreadStatus::read(thread_id).get_process_id();
+        for thread_id in opening_ids.into_values() {
+            match get_process_id(thread_id) {
+                Some(process_id) => thread_ids.push(process_id),
+                // The thread has exited, so its descriptor may be in any process.
+                None => min_sequence = 0,
+            }
+        }
+        let mut process_ids = HashSet::from_iter(thread_ids.into_iter().filter_map(get_process_id));
+        let (new_ids, sequence) = self.list_new_processes(min_sequence);
+        process_ids.extend(new_ids.into_iter().filter(|id| {
+            list_process_inodes(format!("/proc/{id}").into(), device).any(|open_inode| open_inode == inode)
+        }));
+        self.update_file(inode, |file, _| {
+            file.search_sequence = sequence;
+            file.process_ids.extend(&process_ids);
+        });
+        Some(process_ids)
+    }
+}

@@ -1,0 +1,85 @@
+//! The zeros past the end of a file in its cached last page, which no read may return.
+
+use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::os::unix::fs::FileExt;
+use std::process::{Child, Command};
+
+use super::sizes::read_with_sendfile;
+use super::{open_read_write, run_in_each_kernel_mode};
+
+/// A process that has inherited a descriptor, never sleeps and sends no request. A mount cannot distinguish it from a
+/// reader that was preempted between finding the last page and reading the size.
+struct RunnableProcess(Child);
+
+impl RunnableProcess {
+    fn spawn_with_input(file: File) -> Self {
+        let mut command = Command::new("sh");
+        command.args(["-c", "echo; while :; do :; done"]).stdin(file).stdout(std::process::Stdio::piped());
+        let mut child = command.spawn().unwrap();
+        child.stdout.take().unwrap().read_exact(&mut [0]).unwrap();
+        Self(child)
+    }
+
+    /// Returns the CPU time in nanoseconds, and the line that counts its sleeps.
+    fn read_progress(&self) -> (u64, String) {
+        let read_file = |name| fs::read_to_string(format!("/proc/{}/{name}", self.0.id())).unwrap();
+        let cpu_nanoseconds = read_file("schedstat").split(' ').next().unwrap().parse().unwrap();
+        let status = read_file("status");
+        (cpu_nanoseconds, status.lines().find(|line| line.starts_with("voluntary")).unwrap().into())
+    }
+}
+
+impl Drop for RunnableProcess {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).unwrap();
+    }
+}
+
+#[test]
+fn size_rises_over_a_padded_page_only_after_each_runnable_reader_has_run() {
+    // The wait ends after 1/8 of the lease.
+    run_in_each_kernel_mode("--set lease=200s", |_, [first, second, _]| {
+        let path = first.join("file");
+        fs::write(&path, [1; 10]).unwrap();
+        let process = RunnableProcess::spawn_with_input(File::open(&path).unwrap());
+        let file = open_read_write(path.clone());
+        let [mut local, mut remote] =
+            [first, second].map(|mount| File::options().append(true).open(mount.join("file")).unwrap());
+        for round in 0..20 {
+            let size = read_with_sendfile(&file, 0, 4096).unwrap().len() as u64;
+            let before = process.read_progress();
+            match round % 5 {
+                0 => remote.write_all(&[1; 10]),
+                1 => local.write_all(&[1; 10]),
+                2 => file.write_all_at(&[1; 10], size),
+                3 => file.set_len(size + 10),
+                _ => rustix::fs::fallocate(&file, rustix::fs::FallocateFlags::empty(), size, 10)
+                    .map_err(Into::into),
+            }
+            .unwrap();
+            let after = process.read_progress();
+            assert!(
+                after.0 >= before.0 + 1_000_000 || after.1 != before.1,
+                "round={round}, before={before:?}, after={after:?}"
+            );
+        }
+    });
+}
+
+/// The pipe keeps a reference to the page, as does a `read` that has the old size and has yet to copy its data.
+#[test]
+fn truncation_zeros_no_page_that_a_reader_has_found() {
+    run_in_each_kernel_mode("", |_, [first, second, _]| {
+        for truncating_mount in [first, second] {
+            fs::write(first.join("file"), [1; 1000]).unwrap();
+            let file = File::open(first.join("file")).unwrap();
+            let (mut pipe_reader, pipe_writer) = std::io::pipe().unwrap();
+            assert_eq!(rustix::fs::sendfile(&pipe_writer, &file, None, 4096), Ok(1000));
+            File::options().write(true).open(truncating_mount.join("file")).unwrap().set_len(10).unwrap();
+            let mut contents = [0; 1000];
+            pipe_reader.read_exact(&mut contents).unwrap();
+            assert!(!contents.contains(&0), "truncating_mount={truncating_mount:?}");
+        }
+    });
+}
