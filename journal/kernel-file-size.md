@@ -120,7 +120,7 @@ its own offset plus the length, over the padding of a page that was read after a
 |---|---|
 | A refresh, a quarter of the lease | `EIO` |
 | A write's wait for a refresh, 50 ms | The refresh repeats its attempt |
-| A raise's wait for the reader of the last page, 50 ms | The padding race below |
+| A raise's wait for the reader of the last page, 50 ms | The grace period below still waits for it |
 | The wait for a caller to apply a size, an eighth of the lease; a retention, half of it | Zeros are possible, if that thread had no CPU time. Waiting longer ends in a fence, which does not stop the thread either |
 
 ## The offset of an append
@@ -294,9 +294,25 @@ The functions named in this file were read in Linux 6.12, and those of the paddi
   | Keep one mapping, and split it with `mprotect` | Not built. It would take microseconds, but keep the mount busy after the last `close` |
 
   The first barrier stalled in legacy mode: its own LOOKUP applied a new mtime and waited for a page. Its replies are now discarded too. It is skipped if the mount may not read the file.
-- **Padding: open.** `filemap_read` and `filemap_splice_read` take a reference to the last page and then read `i_size`, without checking that the page is still cached. If it is dropped and the
-  size raised in between, they return its zeros. An invalidation ignores references, a store cannot reach a dropped page, and a thread that finds the page cached sends no request. So no
-  daemon can know of it. A raise waits only for the thread that last read that page. Not observed.
-  A grace period between the invalidation and the raise would only lengthen the preemption that it needs, and would delay each append to a file that is being read.
+- **Padding: bounded by an eighth of the lease, for readers that the mount knows.** `filemap_read` and `filemap_splice_read` take a reference to the last page and then read `i_size`,
+  with no lock and no request. If the page is dropped and the size raised in between, they return its zeros. Not reproduced in 10,919 appends, each made while a competitor kept a
+  `SCHED_IDLE` reader off its core; that kernel had `preempt=none`. The mount controls every raise but not every drop: a direct write drops the page before its WRITE, and an `mmap` sends no request.
+
+  | Option | Outcome |
+  |---|---|
+  | Put the appended bytes into the cached page | Unsound: `fuse_notify_store` raises the size first, and neither it nor a mapping reaches a dropped page |
+  | Evict with `POSIX_FADV_DONTNEED`, which spares a referenced page | Unsound for the same drops. A pipe or socket also keeps a harmless reference indefinitely |
+  | `MEMBARRIER_CMD_GLOBAL` | Unsound: the reader has left its RCU section |
+  | Wait an eighth of the lease | Sound, but each read of the last page would stop the appender for 1.25 s |
+  | Probe every thread of the host | Sound, not built: this host had 4,060 threads, and even the next row was too slow |
+  | Probe the readers, and list `/proc` for new processes with a descriptor | The first version (the parent of "Find inherited descriptors among a reader's children"). At a load average of 400 the search took a median of 76 ms and the wait 5 ms, and a test of 180 s took over 280 |
+  | **Probe the readers and their descendants** | Kept (`page_readers.rs`). All of `/proc` is searched only when an opener exits before its handle is closed |
+
+  A thread has passed if it is not runnable, has slept since, or has used 1 ms of CPU time after a scheduler tick. So the wait depends on no lock or node.
+  Still missed is a process that has never requested the last page and got its descriptor by `SCM_RIGHTS`, `pidfd_getfd` or a double `fork`, or by any `fork` if the kernel
+  lacks `CONFIG_PROC_CHILDREN` or the mount may not inspect it. None of those sends a request. From the source, a reader can also sleep with its reference, in the READ of an invalid
+  page that follows the last one. A failed write through the page cache leaves such a page; a remote append waits for it, a local one does not. That was not tested.
+- **A truncation zeros a page that is being copied: closed.** A reader that has the old size copies from the page that `truncate_pagecache` zeros past the new one. The page is now dropped before the
+  reply. A `sendfile` into a pipe shows it every time. It is the inferred cause of one failure of `append_that_overlaps_a_remote_truncation_exposes_no_padding`.
 - **`O_TRUNC`** sets the size to 0 a second time, under the inode's lock and without a request. A raise is lost if it comes while the caller waits for that lock, until
   the next announcement or attribute reply. Not observed, and gone with `FUSE_ATOMIC_O_TRUNC` ([intermittent failures](intermittent-failures.md)).

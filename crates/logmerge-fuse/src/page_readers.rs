@@ -4,11 +4,10 @@
 //! page is dropped and the size rises in between, they return its padding. A thread does not sleep there, so it has passed
 //! once it has slept or used CPU time. Only runnable threads are waited for, so this forms no wait cycle.
 //!
-//! A file's **readers** are the processes that opened it for reading, inherited a descriptor or requested a padded page.
+//! A file's **readers** are the processes that opened it for reading or requested a padded page, and their descendants with a descriptor.
 //! See "Races in the kernel" in `journal/kernel-file-size.md`.
 
 use std::collections::BTreeMap;
-use std::os::unix::fs::DirEntryExt;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -30,19 +29,19 @@ struct FileReaders {
     handle_count: u32,
     /// Each size past which a page has been padded, with the sequence of its last READ.
     padded_sizes: BTreeMap<u64, u64>,
-    /// By the sequence of the handle, until the next search.
-    opening_thread_ids: HashMap<u64, u32>,
+    /// By the sequence of the handle. A search replaces each thread id by its process id.
+    opener_ids: HashMap<u64, u32>,
     filling_thread_ids: HashSet<u32>,
     process_ids: HashSet<u32>,
-    /// A process that was first listed after this sequence may have inherited a descriptor.
-    search_sequence: u64,
+    /// The children of those processes that have no descriptor of the file.
+    unrelated_child_ids: HashSet<u32>,
     /// Held during a grace period.
     grace_period_lock: Option<Arc<tokio::sync::Mutex<()>>>,
 }
 
 #[derive(Default)]
 struct ReaderTable {
-    /// Orders opens, READ requests and listings of processes.
+    /// Orders opens, READ requests and grace periods.
     sequence: u64,
     /// The files that are open for reading.
     files: HashMap<InodeNumber, FileReaders>,
@@ -55,19 +54,9 @@ impl ReaderTable {
     }
 }
 
-/// The last listing of `/proc`.
-#[derive(Default)]
-struct ProcessListing {
-    start_sequence: u64,
-    end_sequence: u64,
-    /// The end of each process's first listing, by its id and its inode in `/proc`, which differs for a reused id.
-    first_sequences: HashMap<(u32, u64), u64>,
-}
-
 #[derive(Default)]
 pub struct PageReaders {
     table: Mutex<ReaderTable>,
-    listing: Mutex<ProcessListing>,
 }
 
 /// Counts one readable handle until it is dropped.
@@ -81,7 +70,7 @@ impl Drop for ReaderHandle {
     fn drop(&mut self) {
         let files = &mut self.readers.table.lock().files;
         let file = files.get_mut(&self.inode).expect("a file stays until its last handle is dropped");
-        file.opening_thread_ids.remove(&self.sequence);
+        file.opener_ids.remove(&self.sequence);
         file.handle_count -= 1;
         if file.handle_count == 0 {
             files.remove(&self.inode);
@@ -127,15 +116,22 @@ impl RunnableThread {
     }
 }
 
-/// Returns the name and inode of each entry whose name is a number.
-fn list_numbered_entries(path: &str) -> impl Iterator<Item = (u32, u64)> + use<> {
+fn list_numbered_entries(path: &str) -> impl Iterator<Item = u32> + use<> {
     let entries = std::fs::read_dir(path).into_iter().flatten().map_while(Result::ok);
-    entries.filter_map(|entry| Some((entry.file_name().to_str()?.parse().ok()?, entry.ino())))
+    entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok())
 }
 
-fn wait_for_runnable_threads(process_ids: HashSet<u32>, deadline: Instant) {
-    let entries = process_ids.into_iter().flat_map(|id| list_numbered_entries(&format!("/proc/{id}/task")));
-    let mut threads = Vec::from_iter(entries.filter_map(|(thread_id, _)| RunnableThread::read(thread_id)));
+fn list_threads(process_id: u32) -> impl Iterator<Item = u32> {
+    list_numbered_entries(&format!("/proc/{process_id}/task"))
+}
+
+fn list_children(thread_id: u32) -> Vec<u32> {
+    let text = std::fs::read_to_string(format!("/proc/{thread_id}/task/{thread_id}/children"));
+    text.unwrap_or_default().split(' ').filter_map(|word| word.parse().ok()).collect()
+}
+
+fn wait_for_runnable_threads(thread_ids: Vec<u32>, deadline: Instant) {
+    let mut threads = Vec::from_iter(thread_ids.into_iter().filter_map(RunnableThread::read));
     while !threads.is_empty() && Instant::now() < deadline {
         std::thread::sleep(POLL_INTERVAL);
         threads.retain_mut(|thread| !thread.has_progressed());
@@ -146,10 +142,9 @@ impl PageReaders {
     pub fn register_handle(self: &Arc<Self>, inode: InodeNumber, thread_id: u32) -> ReaderHandle {
         let mut table = self.table.lock();
         let sequence = table.advance_sequence();
-        let create_entry = || FileReaders { search_sequence: sequence, ..FileReaders::default() };
-        let file = table.files.entry(inode).or_insert_with(create_entry);
+        let file = table.files.entry(inode).or_default();
         file.handle_count += 1;
-        file.opening_thread_ids.insert(sequence, thread_id);
+        file.opener_ids.insert(sequence, thread_id);
         ReaderHandle { readers: self.clone(), inode, sequence }
     }
 
@@ -208,7 +203,7 @@ impl PageReaders {
             tokio::task::yield_now().await;
             let readers = self.clone();
             let wait = move || {
-                wait_for_runnable_threads(readers.find_processes(device, inode)?, deadline);
+                wait_for_runnable_threads(readers.find_threads(device, inode)?, deadline);
                 Some(guard)
             };
             tokio::task::spawn_blocking(wait).await.ok()?
@@ -219,45 +214,57 @@ impl PageReaders {
         });
     }
 
-    /// Returns the processes that were first listed after `min_sequence`, and the sequence of this listing.
-    fn list_new_processes(&self, min_sequence: u64) -> (Vec<u32>, u64) {
-        let call_sequence = self.table.lock().advance_sequence();
-        let ProcessListing { start_sequence, end_sequence, first_sequences } = &mut *self.listing.lock();
-        // Concurrent calls share a listing.
-        if *start_sequence < call_sequence {
-            *start_sequence = self.table.lock().advance_sequence();
-            let keys = Vec::from_iter(list_numbered_entries("/proc"));
-            *end_sequence = self.table.lock().advance_sequence();
-            let add_sequence = |key| (key, *first_sequences.get(&key).unwrap_or(end_sequence));
-            *first_sequences = keys.into_iter().map(add_sequence).collect();
-        }
-        let new_entries = first_sequences.iter().filter(|(_, sequence)| **sequence > min_sequence);
-        (new_entries.map(|((process_id, _), _)| *process_id).collect(), *end_sequence)
+    /// Returns the processes that opened the current handles of `inode`, and whether an opener has exited since the last call.
+    fn resolve_openers(&self, inode: InodeNumber) -> Option<(HashSet<u32>, bool)> {
+        let ids = self.update_file(inode, |file, _| HashSet::from_iter(file.opener_ids.values().copied()))?;
+        let process_ids =
+            HashMap::from_iter(ids.into_iter().map(|id| (id, ThreadStatus::read(id).get_process_id())));
+        self.update_file(inode, |file, _| {
+            file.opener_ids.retain(|_, id| match process_ids.get(id) {
+                Some(process_id) => process_id.map(|process_id| *id = process_id).is_some(),
+                None => true,
+            })
+        });
+        Some((process_ids.values().flatten().copied().collect(), process_ids.values().any(Option::is_none)))
     }
 
-    /// Updates and returns the readers of `inode`. The descriptors of a process are searched once.
-    fn find_processes(&self, device: (u32, u32), inode: InodeNumber) -> Option<HashSet<u32>> {
-        let (opening_ids, mut thread_ids, mut min_sequence) = self.update_file(inode, |file, _| {
-            let thread_ids = Vec::from_iter(file.filling_thread_ids.drain().chain(file.process_ids.drain()));
-            (std::mem::take(&mut file.opening_thread_ids), thread_ids, file.search_sequence)
+    /// Updates the readers of `inode`, and returns their threads.
+    fn find_threads(&self, device: (u32, u32), inode: InodeNumber) -> Option<Vec<u32>> {
+        let has_descriptor = |process_id: &u32| {
+            list_process_inodes(format!("/proc/{process_id}").into(), device).any(|other| other == inode)
+        };
+        let (mut process_ids, has_exited_opener) = self.resolve_openers(inode)?;
+        if has_exited_opener {
+            // Its children now have another parent.
+            process_ids.extend(list_numbered_entries("/proc").filter(has_descriptor));
+        }
+        let (known_ids, old_unrelated_ids) = self.update_file(inode, |file, _| {
+            file.process_ids.extend(file.filling_thread_ids.drain());
+            (file.process_ids.clone(), std::mem::take(&mut file.unrelated_child_ids))
         })?;
-        let get_process_id = |thread_id| ThreadStatus::read(thread_id).get_process_id();
-        for thread_id in opening_ids.into_values() {
-            match get_process_id(thread_id) {
-                Some(process_id) => thread_ids.push(process_id),
-                // The thread has exited, so its descriptor may be in any process.
-                None => min_sequence = 0,
+        process_ids.extend(known_ids.iter().filter_map(|id| ThreadStatus::read(*id).get_process_id()));
+        let mut pending_ids = Vec::from_iter(process_ids.iter().copied());
+        let (mut thread_ids, mut unrelated_ids) = (Vec::new(), HashSet::default());
+        while let Some(process_id) = pending_ids.pop() {
+            for child_id in
+                list_threads(process_id).inspect(|id| thread_ids.push(*id)).flat_map(list_children)
+            {
+                if process_ids.contains(&child_id) {
+                    continue;
+                }
+                if old_unrelated_ids.contains(&child_id) || !has_descriptor(&child_id) {
+                    unrelated_ids.insert(child_id);
+                } else {
+                    process_ids.insert(child_id);
+                    pending_ids.push(child_id);
+                }
             }
         }
-        let mut process_ids = HashSet::from_iter(thread_ids.into_iter().filter_map(get_process_id));
-        let (new_ids, sequence) = self.list_new_processes(min_sequence);
-        process_ids.extend(new_ids.into_iter().filter(|id| {
-            list_process_inodes(format!("/proc/{id}").into(), device).any(|open_inode| open_inode == inode)
-        }));
         self.update_file(inode, |file, _| {
-            file.search_sequence = sequence;
-            file.process_ids.extend(&process_ids);
+            file.process_ids.retain(|id| !known_ids.contains(id));
+            file.process_ids.extend(process_ids);
+            file.unrelated_child_ids = unrelated_ids;
         });
-        Some(process_ids)
+        Some(thread_ids)
     }
 }
