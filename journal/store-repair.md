@@ -70,3 +70,14 @@ A client that answers no revocation is fenced, so that one that reaches no store
 healthy client whose change was awaited: the audit counted 20 fences and 85 lost writes in 200 s. A client cannot tell its own partition from an
 outage, but the leader can, from the stores' reports. It now restarts all revocation deadlines while any group is unwritable. It does not know which
 groups a commit needs, so during a partial outage a stuck client that still renews its lease has to be evicted by the operator.
+
+Stores that are up but slow had the same effect: `ls -l` fenced a node that was streaming a file at 6 MB/s. Here the client has the evidence. If its oldest
+revocation has waited a quarter of a lease for a commit, it requests an extension whenever another batch has become durable.
+
+## Stores that report but cannot serve
+
+A store behind a firewall registered and pulled its share over its own connections, and commits then hung. The leader now connects to each store twice in
+a lease, and moves groups only to stores that it has reached.
+
+After `rm -rf` of a data directory, a node kept syncing its open files and acknowledging commits. Listing the directory periodically would miss a single
+deleted file and still acknowledge some commits, so each sync now checks the file's link count. The cost of that `fstat` was not measured.

@@ -57,6 +57,13 @@ fn describe_store_problem(store: &StoreStatus, active_count: usize, settings: &S
              `logmerge stores drain {index}`. {STORE_WARNING}",
             store.missing_blocks
         ),
+        (StoreMembership::Active, true) if store.unreachable => format!(
+            "is running but accepts no connection from the leader. Check its address and the firewalls. {STORE_WARNING}"
+        ),
+        (StoreMembership::Active, true) if store.has_corrupt_blocks => format!(
+            "has corrupt or unreadable blocks. If this lasts, no other replica is readable: check the stores' logs and \
+             disks, and run `logmerge fsck --read-data`. {STORE_WARNING}"
+        ),
         (StoreMembership::Active, true) if store.misses_writes => format!(
             "misses writes, and copies them from other stores. Check that every client and worker reaches it, and \
              that its disk and network are not overloaded. {STORE_WARNING}"

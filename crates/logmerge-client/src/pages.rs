@@ -5,7 +5,6 @@
 //! through which pages can be modified), its pages are cached only under the exclusive lock.
 
 use logmerge_format::{InodeNumber, Key};
-use logmerge_rpc::messages::ClientMessage;
 
 use crate::state::State;
 use crate::{Client, Operation};
@@ -71,16 +70,5 @@ impl Client {
 impl State {
     fn has_cached_pages(&self, inode: InodeNumber) -> bool {
         self.open_inodes.has_cached_pages(inode) || self.invalidation_counts.contains_key(&inode)
-    }
-
-    /// Called before each lease renewal. The writeback of a large mapping can outlast a revocation's deadline. A
-    /// client that cannot commit gets no extension, so it is still fenced unless the stores are the cause.
-    pub fn extend_revocations(&mut self) {
-        let commit_start_time = self.items.frozen.front().and_then(|frozen| frozen.contents.first_write_time);
-        let can_commit = commit_start_time
-            .is_none_or(|time| self.get_monotonic_time() < time + self.environment.settings.lease);
-        if std::mem::take(&mut self.is_writing_back) && can_commit {
-            self.send(&ClientMessage::ExtendRevocations);
-        }
     }
 }

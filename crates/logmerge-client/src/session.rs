@@ -225,7 +225,7 @@ async fn run_stream(shared: &Shared, connection: LeaderConnection) -> StreamEnd 
                     state.credit.decay_request_sizes();
                     state.return_committed_credit();
                     state.release_idle_locks();
-                    state.extend_revocations();
+                    state.extend_revocations(shared.blocks.take_write_progress());
                     state.log_overdue_revocation();
                     state.send(&ClientMessage::RenewLease { sent_at: clock.get_monotonic_time() });
                 }

@@ -226,7 +226,11 @@ impl DiskFile for SystemFile {
     }
 
     fn sync_data(&self) -> io::Result<()> {
-        self.0.sync_data()
+        self.0.sync_data()?;
+        if rustix::fs::fstat(&self.0)?.st_nlink == 0 {
+            return Err(io::Error::other("sync failed: the file was deleted from the data directory"));
+        }
+        Ok(())
     }
 
     fn get_length(&self) -> io::Result<u64> {

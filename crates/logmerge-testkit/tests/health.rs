@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
+use logmerge_format::StoreId;
 use logmerge_fs::{FileSystem, Options};
-use logmerge_rpc::messages::{ClusterStatus, StoreMembership};
+use logmerge_rpc::messages::{ClusterStatus, ServerRequest, StoreMembership, StoreReport};
+use logmerge_rpc::{Role, ServerClient};
 use logmerge_runtime::{ByteSize, Settings};
 use logmerge_testkit::{ClusterOptions, NodeId, TestCluster};
 use tokio::time::{Instant, sleep, timeout};
@@ -188,7 +190,7 @@ async fn drain_keeps_its_replicas_while_another_store_is_full_or_has_unreadable_
 
     // Store 1 has already reconciled past the epoch of the moves.
     cluster.get_disk(STORES[1]).inject_errors(0, u64::MAX);
-    cluster.wait_for_status(|status| status.stores[1].missing_blocks > 0).await;
+    cluster.wait_for_status(|status| status.stores[1].has_corrupt_blocks).await;
     cluster.get_disk(new_store).set_capacity(None);
     assert_drain_waits().await;
 
@@ -217,5 +219,38 @@ async fn client_whose_change_is_awaited_is_not_fenced_during_a_store_outage() {
         }
         assert_eq!(read.await.unwrap(), b"uncommitted");
         assert_eq!(test.cluster.sum_counters()["client_fences"], 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn client_whose_awaited_commit_takes_several_leases_is_not_fenced() {
+    let test = Fixture::start(Settings { dirty_limit: ByteSize::mib(128), ..Settings::default() }).await;
+    let reader = connect_client(&test.cluster).await;
+    test.client.write("/file", vec![1; 64 << 20]).await.unwrap();
+    STORES.iter().for_each(|&store| test.set_disk_latency(store, LEASE * 2 / 5));
+    let mut read = std::pin::pin!(reader.metadata("/file"));
+    timeout(LEASE * 5 / 2, &mut read).await.unwrap_err();
+    STORES.iter().for_each(|&store| test.set_disk_latency(store, Duration::ZERO));
+    read.await.unwrap();
+    assert_eq!(test.cluster.sum_counters()["client_fences"], 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn store_that_accepts_no_connection_is_degraded_and_gets_no_groups() {
+    let Fixture { cluster, .. } = Fixture::start(Settings::default()).await;
+    let (store_id, store) = (StoreId(3), ServerClient::new(cluster.create_transport("store-3", Role::Store)));
+    let address = NodeId::Store(3).to_address();
+    store.call(ServerRequest::RegisterStore { store_id, address, capacity_bytes: 4 << 30 }).await.unwrap();
+    let report = StoreReport {
+        store_id,
+        reconciled_epoch: u64::MAX,
+        reconciled_version: u64::MAX,
+        ..StoreReport::default()
+    };
+    for _ in 0..30 {
+        store.call(ServerRequest::ReportStore(report.clone())).await.unwrap();
+        sleep(LEASE / 10).await;
+        let status = cluster.get_status().await;
+        assert_eq!((status.healthy, status.stores[3].unreachable, status.stores[3].groups), (false, true, 0));
     }
 }

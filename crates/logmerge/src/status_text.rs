@@ -68,6 +68,8 @@ pub fn format_nodes(status: &ClusterStatus) -> impl Iterator<Item = String> {
     let stores = status.stores.iter().map(|store| {
         let state = if store.write_error.is_some() {
             "CANNOT WRITE"
+        } else if store.unreachable {
+            "UNREACHABLE"
         } else if store.misses_writes {
             "MISSES WRITES"
         } else {

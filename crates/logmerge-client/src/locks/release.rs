@@ -106,6 +106,23 @@ impl State {
         self.answer_revocations();
     }
 
+    /// Called before each lease renewal. A large commit or the writeback of a large mapping can outlast a revocation's
+    /// deadline. A client that makes no progress gets no extension, so it is fenced unless the stores are the cause.
+    pub fn extend_revocations(&mut self, has_write_progress: bool) {
+        let (now, lease) = (self.get_monotonic_time(), self.environment.settings.lease);
+        let commit_start_time = self.items.frozen.front().and_then(|frozen| frozen.contents.first_write_time);
+        let can_commit = has_write_progress || commit_start_time.is_none_or(|time| now < time + lease);
+        let awaits_slow_commit = self.revocations.first().is_some_and(|oldest| {
+            now > oldest.received_time + lease / 4
+                && self.needs_commit(&oldest.revocation.required, oldest.revocation.retained)
+        });
+        if (std::mem::take(&mut self.is_writing_back) && can_commit)
+            || (awaits_slow_commit && has_write_progress)
+        {
+            self.send(&ClientMessage::ExtendRevocations);
+        }
+    }
+
     pub fn log_overdue_revocation(&self) {
         if let Some(PendingRevocation { revocation, received_time, is_invalidating_metadata, .. }) =
             self.revocations.first()

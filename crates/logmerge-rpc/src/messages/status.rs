@@ -118,6 +118,10 @@ pub struct StoreStatus {
     pub write_error: Option<String>,
     /// For over a lease it has been copying new blocks from its peers, because their writers did not deliver them.
     pub misses_writes: bool,
+    /// It reports to the leader, but the leader cannot connect to it.
+    pub unreachable: bool,
+    /// It has found a block corrupt or unreadable, and has not repaired it yet.
+    pub has_corrupt_blocks: bool,
 }
 
 impl StoreStatus {

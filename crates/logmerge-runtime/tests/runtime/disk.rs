@@ -97,3 +97,12 @@ fn injected_errors_and_capacity_fail_the_chosen_operations() {
     file.write_all_at(&[1; 4096], 0).unwrap();
     assert_eq!(file.write_all_at(b"x", 4096).unwrap_err().kind(), ErrorKind::StorageFull);
 }
+
+#[test]
+fn sync_of_a_deleted_file_fails() {
+    let directory = tempfile::tempdir().unwrap();
+    let file = SystemDisk::create(&directory).unwrap().create_file("data").unwrap();
+    file.sync_data().unwrap();
+    directory.close().unwrap();
+    assert!(file.sync_data().unwrap_err().to_string().contains("deleted"));
+}

@@ -44,6 +44,9 @@ pub(super) struct StoreHealth {
     /// The first and last time of the latest series of fetches that are less than a lease apart. Fetches of a store
     /// that is catching up do not count.
     fetch_period: Option<(Instant, Instant)>,
+    /// When the store last accepted a connection from the leader.
+    connection_time: Option<Instant>,
+    has_last_probe_failed: bool,
 }
 
 impl StoreHealth {
@@ -54,6 +57,8 @@ impl StoreHealth {
             lease,
             lag: LagDetector::new(lease, ledger_version),
             fetch_period: None,
+            connection_time: None,
+            has_last_probe_failed: false,
         }
     }
 
@@ -72,6 +77,26 @@ impl StoreHealth {
 
     pub fn is_up(&self) -> bool {
         self.report_time.elapsed() < self.lease / 2
+    }
+
+    /// Reports arrive on the store's own connection, so they do not show that it accepts any.
+    pub fn needs_probe(&self) -> bool {
+        self.is_up() && self.connection_time.is_none_or(|time| time.elapsed() > self.lease / 2)
+    }
+
+    pub fn record_probe(&mut self, is_connected: bool) {
+        self.has_last_probe_failed = !is_connected;
+        self.connection_time = is_connected.then(Instant::now).or(self.connection_time);
+    }
+
+    /// Stays true after one probe that times out.
+    pub fn is_reachable(&self) -> bool {
+        self.is_up() && self.connection_time.is_some_and(|time| time.elapsed() < self.lease * 2)
+    }
+
+    /// Until its first probe ends, a store is neither reachable nor unreachable.
+    pub fn is_unreachable(&self) -> bool {
+        self.has_last_probe_failed && !self.is_reachable()
     }
 
     /// Whether the store lacks blocks other than those of the latest commits.

@@ -94,7 +94,9 @@ impl Leader {
 
     pub fn count_unwritable_groups(&self, map: &ClusterMap) -> usize {
         let store_ids: Vec<_> = (self.store_health.lock().iter())
-            .filter(|(_, health)| health.is_up() && health.report.write_error.is_none())
+            .filter(|(_, health)| {
+                health.is_up() && !health.is_unreachable() && health.report.write_error.is_none()
+            })
             .map(|(&store_id, _)| store_id)
             .collect();
         map.groups.len() - count_writable_groups(map, &store_ids)

@@ -170,6 +170,7 @@ impl Node {
                     leader.sweep_log_index(),
                     leader.repair_placement(),
                     leader.monitor_server_lag(),
+                    leader.probe_reporting_stores(),
                     leader.extend_revocations_during_store_outages(),
                     leader.monitor_store_reachability()
                 )

@@ -82,7 +82,7 @@ impl Leader {
             .iter()
             .map(|(&id, health)| (id, health.report.reconciled_epoch))
             .collect();
-        epochs.retain(|&store_id, _| self.is_store_up(store_id));
+        epochs.retain(|store_id, _| self.store_health.lock()[store_id].is_reachable());
         epochs
     }
 

@@ -54,7 +54,8 @@ impl Node {
         let result = match (request, self.get_leader()) {
             (ServerRequest::ProbeStores, _) => {
                 let addresses = self.replica.read(|state| state.cluster_map().store_addresses.clone());
-                Ok(ServerResponse::ReachableStores(probe_stores(&self.transport, &addresses).await))
+                let timeout = self.transport.environment().settings.lease / 10;
+                Ok(ServerResponse::ReachableStores(probe_stores(&self.transport, &addresses, timeout).await))
             }
             (ServerRequest::Recover { lost_server_indexes }, _) => {
                 let result = self.replica.recover(&lost_server_indexes).await;

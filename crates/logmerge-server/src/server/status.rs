@@ -105,14 +105,17 @@ impl Leader {
                     .count() as u64,
                 missing_blocks: report.missing_block_count,
                 up,
-                caught_up: health.is_some_and(|health| !health.lacks_blocks() && !health.misses_writes())
-                    && report.write_error.is_none()
+                caught_up: health.is_some_and(|health| {
+                    health.is_reachable() && !health.lacks_blocks() && !health.misses_writes()
+                }) && report.write_error.is_none()
                     && groups.all(|group| group.epoch <= report.reconciled_epoch),
                 used_bytes: report.used_bytes,
                 capacity_bytes: state.get_store_capacity_bytes(store_id).unwrap_or_default(),
                 reconciled_version: report.reconciled_version,
                 lost_blocks: report.lost_blocks,
                 write_error: report.write_error.filter(|_| up),
+                unreachable: health.is_some_and(StoreHealth::is_unreachable),
+                has_corrupt_blocks: report.has_corrupt_blocks,
                 misses_writes: health.is_some_and(StoreHealth::misses_writes),
             }
         });

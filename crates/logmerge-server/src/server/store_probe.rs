@@ -1,10 +1,12 @@
-//! Moves the leadership away from a server that cannot reach the stores, since the leader writes the splices.
+//! Finds stores that accept no connection, and moves the leadership away from a server that cannot reach the stores,
+//! since the leader writes the splices.
 //!
 //! Missing reports do not tell a partition from stores that are down. So the leader asks every server which
 //! stores it can connect to, and steps down only if another one can write to more placement groups. Stores
 //! that are down for all servers cause no election.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use futures::future::join_all;
 use logmerge_format::StoreId;
@@ -14,13 +16,14 @@ use logmerge_rpc::{RpcClient, Service, Transport};
 use tokio::time::{sleep, timeout};
 
 use super::Leader;
+use super::health::StoreHealth;
 
 /// Returns the stores that complete a handshake.
 pub(super) async fn probe_stores(
     transport: &Transport,
     addresses: &BTreeMap<StoreId, String>,
+    probe_timeout: Duration,
 ) -> Vec<StoreId> {
-    let probe_timeout = transport.environment().settings.lease / 10;
     let probes = addresses.iter().map(|(store_id, address)| async move {
         let connection = timeout(probe_timeout, transport.connect::<(), ()>(address, Service::Store)).await;
         matches!(connection, Ok(Ok(_))).then_some(*store_id)
@@ -35,6 +38,24 @@ pub(super) fn count_writable_groups(map: &ClusterMap, store_ids: &[StoreId]) -> 
 }
 
 impl Leader {
+    pub(super) async fn probe_reporting_stores(&self) -> Result<(), NotLeader> {
+        loop {
+            sleep(self.lease() / 50).await;
+            let mut addresses = self.leadership.read(Clone::clone).cluster_map().store_addresses.clone();
+            addresses.retain(|store_id, _| {
+                self.store_health.lock().get(store_id).is_some_and(StoreHealth::needs_probe)
+            });
+            let connected_ids = probe_stores(&self.transport, &addresses, self.lease() / 2).await;
+            for store_id in addresses.into_keys() {
+                let is_connected = connected_ids.contains(&store_id);
+                self.store_health
+                    .lock()
+                    .entry(store_id)
+                    .and_modify(|health| health.record_probe(is_connected));
+            }
+        }
+    }
+
     /// Returns after stepping down.
     pub(super) async fn monitor_store_reachability(&self) -> Result<(), NotLeader> {
         loop {
@@ -48,8 +69,10 @@ impl Leader {
             }
             // The leader probes last, so that stores which start between the probes count in its favor.
             let peer_group_count = self.find_best_peer_group_count(map).await;
-            let own_group_count =
-                count_writable_groups(map, &probe_stores(&self.transport, &map.store_addresses).await);
+            let own_group_count = count_writable_groups(
+                map,
+                &probe_stores(&self.transport, &map.store_addresses, self.lease() / 10).await,
+            );
             if peer_group_count > own_group_count {
                 tracing::warn!(
                     own_group_count,

@@ -6,7 +6,7 @@ mod replicate;
 mod segment_writer;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use logmerge_format::{BlockError, SegmentId, StoreId};
@@ -53,6 +53,7 @@ struct ClientState {
     started_refresh_count: AtomicU64,
     /// Writes that are durable at a majority and still on their way to the other replicas.
     background_writes: Mutex<JoinSet<()>>,
+    has_write_progress: AtomicBool,
     replica_seed: u64,
     block_reads: Counter,
     hedged_reads: Counter,
@@ -73,6 +74,7 @@ impl BlockClient {
             completed_refresh_number: Default::default(),
             started_refresh_count: AtomicU64::new(0),
             background_writes: Mutex::default(),
+            has_write_progress: AtomicBool::new(false),
             replica_seed: environment.random.generate_u64(),
             block_reads: register("block_reads", "Blocks requested from stores, except leaf readahead"),
             hedged_reads: register("block_hedged_reads", "Reads repeated because a replica was slow"),
@@ -111,6 +113,11 @@ impl BlockClient {
             }
         }
         Ok(block_indexes)
+    }
+
+    /// Returns whether a batch of blocks has become durable since the last call.
+    pub fn take_write_progress(&self) -> bool {
+        self.0.has_write_progress.swap(false, Ordering::Relaxed)
     }
 
     fn get_lease(&self) -> Duration {

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use futures::future::{Fuse, FusedFuture};
 use futures::stream::FuturesUnordered;
@@ -151,6 +152,7 @@ impl BlockClient {
             let size_bytes = blocks.iter().map(|block| block.contents.len()).sum();
             self.finish_in_background(&placement.get_connections(&pending_ids), size_bytes, writes.count());
         }
+        self.0.has_write_progress.store(true, Ordering::Relaxed);
         WriteOutcome::Durable { epoch: group.epoch }
     }
 
