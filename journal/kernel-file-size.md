@@ -229,6 +229,7 @@ Six random calls on three mounts, followed by `FIONREAD` on each, found these:
 | Too large until the next request, in 2 of 1,064 rounds | The reply to a write raised the size after the refresh | That reply starts another refresh |
 | `sendfile` failed with `EIO`, about once in 1,000 rounds | Stacks: after its reply, `fallocate` waits for the last page with `FUSE_I_SIZE_UNSTABLE` set | It retains the exclusive lock |
 | In a separate test, each append took 1.23 s | A refresh waited for the previous writer, which waited for the inode's lock | A request under that lock confirms earlier replies. Then 57 ms |
+| A round took 10 s, the `stall_timeout`, in 1 of 10 test runs | Inferred: a refresh waited for a later truncation although the size was right, or an unbounded raise came during its attempt | It waits only for the truncation that made its attempt fail, and that raise waits for the attempt |
 
 **Not closed.** In 3% of rounds the size was too large after all calls had returned, and right 0.3 s later. Each printed case had an append that overlapped a remote truncation.
 `fuse_write_update_attr` raises `i_size` to the kernel's own offset plus the length, after the reply and with no later request. Only an unbounded size would hide that, and the next append

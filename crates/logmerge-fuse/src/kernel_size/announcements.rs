@@ -127,6 +127,10 @@ impl KernelSizes {
         let mut raise = None;
         let try_start_raise = |table: &mut SizeTable| {
             let open = table.get_open_inode(inode);
+            // Its threads retain the lock while they wait for a READ, which the raise would make wait for the truncation.
+            if open.has_running_attempt {
+                return false;
+            }
             let may_raise = open.running_resize == Some(Resize::Truncation)
                 || mode == SizeUpdateMode::WithoutLock
                     && (open.is_locked_until_lowered || open.writable_handle_count == 0);

@@ -25,7 +25,9 @@ struct RefreshGuard<'a>(&'a KernelSizes, InodeNumber);
 
 impl Drop for RefreshGuard<'_> {
     fn drop(&mut self) {
-        self.0.lock_table().get_open_inode(self.1).is_refreshing = false;
+        let mut table = self.0.lock_table();
+        let open_inode = table.get_open_inode(self.1);
+        (open_inode.is_refreshing, open_inode.has_running_attempt) = (false, false);
         self.0.refresh_count.fetch_sub(1, Ordering::Relaxed);
         self.0.size_updated.notify_waiters();
     }
@@ -69,10 +71,20 @@ impl KernelSizes {
             let mut table = self.lock_table();
             let handle = self.add_handle(&mut table, inode);
             table.get_open_inode(inode).running_resize = Some(kind);
+            table.get_open_inode(inode).started_resize_count += 1;
             ResizeGuard(handle)
         };
         self.size_updated.notify_waiters();
         resize.await
+    }
+
+    fn finish_attempt(&self, inode: InodeNumber, kernel_bytes: u64) {
+        let mut table = self.lock_table();
+        let open_inode = table.get_open_inode(inode);
+        open_inode.bounds.max_bytes = open_inode.bounds.recent_max_bytes.max(kernel_bytes);
+        open_inode.needs_lowering &= open_inode.may_be_too_large();
+        open_inode.has_running_attempt = false;
+        self.size_updated.notify_waiters();
     }
 
     pub(super) fn get_max_bytes(&self, inode: InodeNumber) -> u64 {
@@ -188,15 +200,6 @@ impl Context {
         let mut deadline = Instant::now() + sizes.lease / 4;
         let (mut attempt_count, mut size_bytes) = (0, file.get_size().await?);
         while sizes.get_max_bytes(inode) > size_bytes {
-            if sizes.lock_table().get_open_inode(inode).running_resize.is_some() && attempt_count > 0 {
-                // The first attempt may find the kernel's size right, and the file may grow to that size.
-                let may_succeed = |table: &mut super::SizeTable| {
-                    let open = table.get_open_inode(inode);
-                    open.running_resize.is_none() || open.true_bytes >= Some(open.bounds.max_bytes)
-                };
-                sizes.wait_until(may_succeed).await;
-                deadline = Instant::now() + sizes.lease / 4;
-            }
             if attempt_count >= MIN_ATTEMPT_COUNT && Instant::now() >= deadline {
                 let message = format!(
                     "the kernel keeps an outdated size (inode={inode}, attempt_count={attempt_count})"
@@ -209,9 +212,11 @@ impl Context {
             }
             attempt_count += 1;
             let lock = self.retain_lock(file).await?;
+            let mut resize_count = 0;
             let start_attempt = |table: &mut super::SizeTable| {
                 let open_inode = table.get_open_inode(inode);
                 open_inode.bounds.recent_max_bytes = 0;
+                (open_inode.has_running_attempt, resize_count) = (true, open_inode.started_resize_count);
                 open_inode.running_raise_count == 0
             };
             sizes.wait_until(start_attempt).await;
@@ -228,10 +233,18 @@ impl Context {
                 Ok(0)
             })?;
             size_bytes = file.get_size().await?;
-            let mut table = sizes.lock_table();
-            let open_inode = table.get_open_inode(inode);
-            open_inode.bounds.max_bytes = open_inode.bounds.recent_max_bytes.max(kernel_bytes);
-            open_inode.needs_lowering &= open_inode.may_be_too_large();
+            sizes.finish_attempt(inode, kernel_bytes);
+            drop(lock);
+            let wait_start_time = Instant::now();
+            // A resize that began after this attempt may follow a reply that has lowered the size.
+            let may_succeed = |table: &mut super::SizeTable| {
+                let open = table.get_open_inode(inode);
+                open.running_resize.is_none()
+                    || open.started_resize_count != resize_count
+                    || kernel_bytes <= size_bytes.max(open.true_bytes.unwrap_or(0))
+            };
+            sizes.wait_until(may_succeed).await;
+            deadline += wait_start_time.elapsed();
         }
         Ok(())
     }

@@ -82,8 +82,11 @@ pub struct OpenInode {
     /// Whether a request holds the kernel's lock of the inode until `needs_lowering` is cleared.
     pub is_locked_until_lowered: bool,
     pub is_refreshing: bool,
+    /// Whether the refresh has the lock and its threads may be lowering the size.
+    pub has_running_attempt: bool,
     pub has_queued_setattr: bool,
     pub running_resize: Option<Resize>,
+    pub started_resize_count: u64,
     /// Retains the lock from the rejection of an ambiguous request until the next write, or a timeout.
     pub retry_retention: Option<AbortOnDropHandle<()>>,
     /// The end of the last page that a READ or WRITE has filled.
