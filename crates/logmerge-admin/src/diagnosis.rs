@@ -1,7 +1,7 @@
 //! Describes what is wrong with a cluster, and what its administrator should do.
 
 use futures::future::join_all;
-use logmerge_rpc::messages::{ClusterStatus, REPLICA_COUNT, StoreMembership, StoreStatus};
+use logmerge_rpc::messages::{ClusterStatus, MAX_CLOCK_LEAD, REPLICA_COUNT, StoreMembership, StoreStatus};
 use logmerge_rpc::{RpcError, Service, Transport};
 use logmerge_runtime::{ByteSize, Settings};
 
@@ -38,6 +38,13 @@ pub fn list_problems(status: &ClusterStatus, settings: &Settings) -> Vec<String>
     problems.extend(
         status.stores.iter().filter_map(|store| describe_store_problem(store, active_count, settings)),
     );
+    // A client's lease can be four times the leader's.
+    if status.file_time_lead_seconds as f64 > MAX_CLOCK_LEAD.as_secs_f64() + 4.0 * status.lease_seconds {
+        problems.push(format!(
+            "File times are {} s ahead of the leader's clock. Check the servers' clocks; the lead then shrinks by 1 s in 8.",
+            status.file_time_lead_seconds
+        ));
+    }
     if status.space.available_bytes < status.space.capacity_bytes / 100 * LOW_SPACE_PERCENT {
         problems.push(format!(
             "Only {} is available, after which writes fail with ENOSPC. Delete files or add a store.",
@@ -180,6 +187,7 @@ mod tests {
         assert_problem(|status| status.backlog.trees = 7000, "throttled");
         assert_problem(|status| status.backlog.index_bytes = 1 << 40, "has reached log_index_limit");
         assert_problem(|status| status.backlog.oldest_commit_seconds = 900.0, "logmerge worker");
+        assert_problem(|status| status.file_time_lead_seconds = 3600, "3600 s ahead");
         assert_problem(|status| status.merge.paused = true, "logmerge merge resume");
     }
 }

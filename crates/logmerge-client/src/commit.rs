@@ -136,7 +136,11 @@ impl State {
             return None;
         }
         self.max_sequence += 1;
-        let frozen = Arc::new(FrozenTransaction { contents, sequence: self.max_sequence, time: self.time });
+        let frozen = Arc::new(FrozenTransaction {
+            contents,
+            sequence: self.max_sequence,
+            time: self.hybrid_clock.latest_time,
+        });
         self.items.frozen.push_back(frozen.clone());
         Some(frozen)
     }

@@ -13,6 +13,7 @@ mod commit;
 mod credit;
 mod data_cache;
 mod error;
+mod hybrid_clock;
 mod inodes;
 mod items;
 mod listener;

@@ -237,18 +237,18 @@ async fn run_stream(shared: &Shared, connection: LeaderConnection) -> StreamEnd 
                 let mut state = shared.state.lock();
                 match message {
                     Ok(ServerMessage::RelayHeartbeat) => {}
-                    Ok(ServerMessage::Opened { client_id }) => {
+                    Ok(ServerMessage::Opened { client_id, leader_time }) => {
                         tracing::debug!(%client_id, server_index, "session opened");
                         (is_open, unanswered_renewal_count, search) = (true, 0, None);
                         state.client_id = Some(client_id);
-                        state.extend_lease(open_time + lease);
+                        state.renew_lease(open_time, leader_time);
                         // Renewals carry idle releases, which clients that connected together would send in bursts.
                         let delay = if is_relayed { choose_delay(shared, lease / 10) } else { lease / 10 };
                         renewal_timer.as_mut().reset(Instant::now() + delay);
                     }
-                    Ok(ServerMessage::LeaseRenewed { sent_at }) => {
+                    Ok(ServerMessage::LeaseRenewed { sent_at, leader_time }) => {
                         (unanswered_renewal_count, search) = (0, None);
-                        state.extend_lease(sent_at + lease);
+                        state.renew_lease(sent_at, leader_time);
                     }
                     Ok(ServerMessage::ReadyForRelay) => {
                         relay_search = (!is_relayed).then(|| find_relay(shared, server_index).boxed());

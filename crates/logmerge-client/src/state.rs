@@ -14,6 +14,7 @@ use crate::changed_inodes::ChangedInodes;
 use crate::commit::PendingRecord;
 use crate::credit::CreditAccount;
 use crate::data_cache::SequentialReads;
+use crate::hybrid_clock::HybridClock;
 use crate::inodes::{FreeInodes, OpenInodes};
 use crate::items::Items;
 use crate::listener::{ClientListener, Invalidation};
@@ -75,8 +76,7 @@ pub(crate) struct State {
     pub lifecycle: Lifecycle,
     /// A logical clock that orders cache use and provides unique ids.
     pub tick: u64,
-    /// The latest hybrid time that the client has issued or seen.
-    pub time: HybridTime,
+    pub hybrid_clock: HybridClock,
     /// The highest sequence that the client has issued or seen.
     pub max_sequence: Sequence,
     pub last_commit_sequence: Sequence,
@@ -138,7 +138,7 @@ impl State {
             metadata_cache: None,
             lifecycle: Lifecycle::Running,
             tick: 0,
-            time: 0,
+            hybrid_clock: HybridClock::default(),
             max_sequence: 0,
             last_commit_sequence: 0,
             open_inodes: OpenInodes::default(),
@@ -183,7 +183,7 @@ impl State {
             lease_observer: std::mem::replace(&mut self.lease_observer, Box::new(drop)),
             lifecycle: self.lifecycle,
             tick: self.tick,
-            time: self.time,
+            hybrid_clock: self.hybrid_clock,
             max_sequence: self.max_sequence,
             last_commit_sequence: self.last_commit_sequence,
             open_inodes: std::mem::take(&mut self.open_inodes),
@@ -221,7 +221,10 @@ impl State {
         self.lease_expiry.checked_sub(self.get_monotonic_time()).filter(|remaining| !remaining.is_zero())
     }
 
-    pub fn extend_lease(&mut self, expiry: Duration) {
+    pub fn renew_lease(&mut self, sent_at: Duration, leader_time: HybridTime) {
+        let Environment { clock, settings, .. } = &self.environment;
+        self.hybrid_clock.record_leader_time(&**clock, leader_time, settings.lease);
+        let expiry = sent_at + settings.lease;
         self.set_lease_expiry(self.lease_expiry.max(expiry.saturating_sub(self.lease_margin)));
         self.signals.state_changed.notify_waiters();
     }
@@ -232,13 +235,12 @@ impl State {
     }
 
     pub fn observe_time(&mut self, time: HybridTime) {
-        self.time = self.time.max(time);
+        self.hybrid_clock.observe_time(&*self.environment.clock, time);
     }
 
     /// Returns a hybrid time above every earlier one.
     pub fn read_clock(&mut self) -> HybridTime {
-        self.time = (self.time + 1).max(self.environment.clock.get_wall_time_nanos());
-        self.time
+        self.hybrid_clock.issue_time(&*self.environment.clock)
     }
 
     /// Keeps what an operation has used since it pinned its locks, so that it finishes with any cache size.

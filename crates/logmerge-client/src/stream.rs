@@ -61,7 +61,7 @@ impl State {
             watched_inodes: self.report_all_size_watches(),
             advisory_locks: self.advisory_locks.clone(),
             credit: self.compute_held_credit(),
-            time: self.time,
+            time: self.hybrid_clock.latest_time,
         };
         self.open_inodes.mark_reported(&report.open_inodes);
         let stream_number = self.advance_tick();

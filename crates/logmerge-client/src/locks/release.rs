@@ -322,8 +322,12 @@ impl State {
         if let Some(stream) = &mut self.stream {
             stream.reported_grant_count = stream.grant_count;
             let is_deferred = release.revocation_id.is_none();
-            let release =
-                Release { grant_count: stream.grant_count, open_inodes, time: self.time, ..release };
+            let release = Release {
+                grant_count: stream.grant_count,
+                open_inodes,
+                time: self.hybrid_clock.latest_time,
+                ..release
+            };
             self.queue_message(&ClientMessage::Release(release), is_deferred);
         }
         for (range, retained) in ranges {

@@ -15,12 +15,11 @@ impl Client {
 }
 
 impl State {
-    pub fn answer_writer_probe(&self, directory: InodeNumber) {
+    pub fn answer_writer_probe(&mut self, directory: InodeNumber) {
         self.metrics.writer_probes.inc();
         let key = Key::for_directory_time(directory);
         let window = self.environment.settings.lease / WRITER_WINDOWS_PER_LEASE;
-        let window_start =
-            self.environment.clock.get_wall_time_nanos().saturating_sub(window.as_nanos() as u64);
+        let window_start = self.read_clock().saturating_sub(window.as_nanos() as u64);
         let is_recent =
             self.items.get_uncommitted(&key).is_some_and(|change| change.ctime > Some(window_start));
         // The commit record withdraws this answer, so it must follow it.

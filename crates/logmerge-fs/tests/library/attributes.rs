@@ -1,4 +1,7 @@
+use std::time::Duration;
+
 use logmerge_fs::*;
+use logmerge_runtime::Clock;
 
 use crate::*;
 
@@ -34,6 +37,26 @@ async fn derived_file_is_newer_despite_clock_skew() {
     assert!(
         consumer.metadata("output").await.unwrap().mtime > consumer.metadata("input").await.unwrap().mtime
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn clock_that_is_years_ahead_moves_file_times_by_a_minute_and_they_recover() {
+    let (cluster, [skewed, other]) = start_cluster().await;
+    let measure_lead_seconds = async || {
+        other.write("file", "contents").await.unwrap();
+        let wall_time = Timestamp::from(cluster.network().get_clock("client-1").get_wall_time_nanos());
+        other.metadata("file").await.unwrap().mtime.seconds - wall_time.seconds
+    };
+    cluster.network().get_clock("client-0").jump_wall_time(315_360_000_000_000_000);
+    skewed.write("file", "skewed").await.unwrap();
+    skewed.close().await.unwrap();
+    let first_lead = measure_lead_seconds().await;
+    assert!((60..=70).contains(&first_lead), "first_lead={first_lead}");
+    tokio::time::sleep(Duration::from_secs(80)).await;
+    let second_lead = measure_lead_seconds().await;
+    assert!((9..=11).contains(&(first_lead - second_lead)), "second_lead={second_lead}");
+    tokio::time::sleep(Duration::from_secs(500)).await;
+    assert_eq!(measure_lead_seconds().await, 0);
 }
 
 #[tokio::test(start_paused = true)]

@@ -73,6 +73,9 @@ pub struct LockSpec {
 /// A client counts as writing a directory for one window after a change: 100 ms at the default lease.
 pub const WRITER_WINDOWS_PER_LEASE: u32 = 100;
 
+/// A client's wall clock counts for file times up to this much, plus a lease, past the leader's.
+pub const MAX_CLOCK_LEAD: Duration = Duration::from_secs(60);
+
 /// The limit on the sum of [`ItemRange::size_bytes`] in one release.
 pub const MAX_TRANSFER_BYTES: usize = 32 << 10;
 
@@ -435,6 +438,7 @@ pub enum ServerMessage {
     /// Also a lease renewal, counted from the time at which `Open` was sent.
     Opened {
         client_id: ClientId,
+        leader_time: HybridTime,
     },
     /// Ends the stream. `leader` is a server index.
     NotLeader {
@@ -446,6 +450,8 @@ pub enum ServerMessage {
     },
     LeaseRenewed {
         sent_at: Duration,
+        /// The leader's wall clock.
+        leader_time: HybridTime,
     },
     Grant(Box<Grant>),
     Revoke(Revocation),

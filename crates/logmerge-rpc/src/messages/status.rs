@@ -15,6 +15,8 @@ pub struct ClusterStatus {
     pub leader: Option<u32>,
     /// The leader's `lease` setting.
     pub lease_seconds: f64,
+    /// How far the latest file time is ahead of the leader's clock.
+    pub file_time_lead_seconds: u64,
     /// The number of registered clients.
     pub clients: u64,
     pub backlog: BacklogStatus,

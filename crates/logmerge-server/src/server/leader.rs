@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use logmerge_format::StoreId;
+use logmerge_format::{HybridTime, StoreId};
 use logmerge_raft::{Leadership, NotLeader};
 use logmerge_rpc::Transport;
 use logmerge_rpc::messages::{ClusterMap, StoreReport};
@@ -29,6 +29,8 @@ pub(super) struct Leader {
     pub merge_scheduler: MergeScheduler,
     pub merge_request: Arc<Notify>,
     /// Of each store in the cluster map.
+    /// The time of the oldest unmerged commit, and when it was first found to be the oldest.
+    pub oldest_commit: Mutex<Option<(HybridTime, Instant)>>,
     pub store_health: Mutex<BTreeMap<StoreId, StoreHealth>>,
     /// By server index.
     server_lags: Mutex<BTreeMap<u32, LagDetector>>,
@@ -69,6 +71,7 @@ impl Leader {
             server_index: node.server_index,
             leadership,
             merge_request,
+            oldest_commit: Mutex::default(),
             store_health: Mutex::default(),
             server_lags: Mutex::default(),
             held_snapshots: Mutex::default(),

@@ -1,11 +1,13 @@
 //! The cluster status, and the gauges that export its figures.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use logmerge_rpc::messages::{
     ClientStatus, ClusterStatus, MainTreeStatus, MergeStatus, ServerStatus, SpaceStatus, StoreStatus,
 };
 use logmerge_runtime::{Environment, Gauge};
+use tokio::time::Instant;
 
 use super::health::StoreHealth;
 use super::{Leader, Node};
@@ -14,8 +16,9 @@ use crate::ClusterState;
 /// Returns the figures that the replicated state holds.
 fn build_replicated_status(state: &ClusterState, environment: &Environment) -> ClusterStatus {
     let mut backlog = state.get_backlog_status();
+    let wall_time = environment.clock.get_wall_time_nanos();
+    let current_time = wall_time.max(state.max_time());
     if let Some(commit_time) = state.get_oldest_commit_time() {
-        let current_time = environment.clock.get_wall_time_nanos().max(state.max_time());
         backlog.oldest_commit_seconds = (current_time - commit_time) as f64 / 1e9;
     }
     let main_tree = state.main_root.map(|root| MainTreeStatus {
@@ -24,6 +27,7 @@ fn build_replicated_status(state: &ClusterState, environment: &Environment) -> C
         height: u32::from(root.level) + 1,
     });
     ClusterStatus {
+        file_time_lead_seconds: Duration::from_nanos(current_time - wall_time).as_secs(),
         clients: state.get_clients().len() as u64,
         backlog,
         main_tree: main_tree.unwrap_or_default(),
@@ -54,6 +58,8 @@ impl Leader {
     pub(super) fn build_status(&self, state: &ClusterState) -> ClusterStatus {
         let mut status = build_replicated_status(state, self.transport.environment());
         status.leader = Some(self.server_index);
+        let age_seconds = &mut status.backlog.oldest_commit_seconds;
+        *age_seconds = age_seconds.max(self.measure_merge_stall(state).as_secs_f64());
         status.lease_seconds = self.lease().as_secs_f64();
         status.space.available_bytes = self.sessions.get_available_bytes();
         status.throttled_count = self.sessions.get_throttled_count();
@@ -63,6 +69,15 @@ impl Leader {
         status.healthy = status.servers.iter().all(|server| server.caught_up)
             && status.stores.iter().all(|store| store.caught_up);
         status
+    }
+
+    /// How long the oldest unmerged commit has been the same. It bounds the age of a commit whose time is ahead.
+    fn measure_merge_stall(&self, state: &ClusterState) -> Duration {
+        let mut oldest_commit = self.oldest_commit.lock();
+        *oldest_commit = state.get_oldest_commit_time().map(|time| {
+            oldest_commit.filter(|previous| previous.0 == time).unwrap_or((time, Instant::now()))
+        });
+        oldest_commit.map_or(Duration::ZERO, |(_, start_time)| start_time.elapsed())
     }
 
     pub(super) fn list_servers(&self) -> Vec<ServerStatus> {

@@ -161,7 +161,8 @@ impl<'a> Stream<'a> {
         if !is_renewed {
             return Err(StreamError::NotRenewable);
         }
-        self.sender.send(&ServerMessage::Opened { client_id })?;
+        let leader_time = context.environment.clock.get_wall_time_nanos();
+        self.sender.send(&ServerMessage::Opened { client_id, leader_time })?;
         Ok((lease, outgoing))
     }
 
@@ -292,7 +293,8 @@ impl<'a> Stream<'a> {
                 if lease.lock().try_renew(context.get_time()) {
                     let confirmation = async move {
                         context.leadership.confirm_leadership().await?;
-                        Ok(ServerMessage::LeaseRenewed { sent_at })
+                        let leader_time = context.environment.clock.get_wall_time_nanos();
+                        Ok(ServerMessage::LeaseRenewed { sent_at, leader_time })
                     };
                     self.replies.push(confirmation.boxed());
                 }

@@ -1,8 +1,9 @@
 use std::fs;
 use std::os::unix::fs::FileTypeExt;
 use std::os::unix::net::{UnixListener, UnixStream};
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
+use logmerge_rpc::messages::MAX_CLOCK_LEAD;
 use rustix::fs::{XattrFlags, getxattr, listxattr, removexattr, setxattr};
 use rustix::io::Errno;
 
@@ -20,12 +21,14 @@ const CLOCK_SKEW_VARIABLES: [(&str, &str); 3] = [
 fn derived_file_is_newer_than_its_input_despite_clock_skew() {
     run_in_each_kernel_mode("", |cluster, mounts| {
         cluster.stop_mount(0);
+        let start_time = SystemTime::now();
         cluster.restart_nodes(&CLOCK_SKEW_VARIABLES);
         cluster.run_script("touch mnt/2/touched; echo input > mnt/0/input; cp mnt/1/input mnt/1/copied");
         cluster.run_script("test -e mnt/2/copied; touch mnt/2/touched");
         let mtimes = ["input", "copied", "touched"]
             .map(|name| mounts[1].join(name).metadata().unwrap().modified().unwrap());
-        assert!(mtimes[0] > SystemTime::now() + Duration::from_secs(1800), "the clock is not skewed");
+        assert!(mtimes[0] > start_time + MAX_CLOCK_LEAD, "the clock is not skewed");
+        assert!(mtimes[2] < SystemTime::now() + 2 * MAX_CLOCK_LEAD, "the skew is not limited");
         assert!(mtimes.is_sorted_by(|earlier, later| earlier < later), "{mtimes:?}");
     });
 }
