@@ -36,7 +36,8 @@ that logged a slow retry or a thread without CPU time. The lock's timeout was th
 The exchange test then failed in 1 of 24 runs at a load of 380. An update had given up after eight lookups that found another inode. Inferred: they used the TTL of a
 dentry whose local rename was applied and unanswered. The lookups now back off for longer than a TTL.
 It still failed in 1 of 60, with a dentry misplaced under the lock. The cause was not established; a reply that a preempted thread applies late would explain it. An update now
-waits for more such replies, and a retry first rechecks the last eight moved directories. With both, 70 runs at a load of 370 had no `ESTALE`, which is too few to exclude that rate.
+waits for more such replies, and a retry first rechecks the last eight moved directories. With both, 70 runs at a load of 370 had no `ESTALE`, but 1 of the next 109 did.
+**G11 is therefore still open** at that rate.
 
 ## Cost
 
