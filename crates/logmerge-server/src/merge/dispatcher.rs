@@ -191,10 +191,14 @@ impl Dispatcher {
         let task_index = self.table.select_task(self.get_budget_bytes()).filter(|_| !is_paused);
         let receive_poll = async {
             let task_index = task_index?;
+            let (mut preferred_polls, mut other_polls) = (&mut self.dedicated_polls, &mut self.mount_polls);
+            if !self.table.prefers_dedicated_worker(task_index) {
+                std::mem::swap(&mut preferred_polls, &mut other_polls);
+            }
             let poll = tokio::select! {
                 biased;
-                poll = self.dedicated_polls.recv() => poll?,
-                poll = self.mount_polls.recv() => poll?,
+                poll = preferred_polls.recv() => poll?,
+                poll = other_polls.recv() => poll?,
             };
             Some(Event::Poll { poll, task_index })
         };

@@ -36,6 +36,7 @@ struct TaskEntry {
     parent_index: usize,
     running_ids: Vec<AttemptId>,
     result: Option<(AttemptId, AttemptResult)>,
+    attempt_count: u32,
     failure_count: u32,
 }
 
@@ -89,6 +90,7 @@ impl TaskTable {
                 parent_index,
                 running_ids: Vec::new(),
                 result: None,
+                attempt_count: 0,
                 failure_count: 0,
             }));
             table.pinned_parents.extend(node.map(|node| node.block.id));
@@ -139,6 +141,11 @@ impl TaskTable {
         queued_index.or_else(|| self.slow_tasks.first().copied().filter(fits_budget))
     }
 
+    /// Every second attempt prefers a mount's worker, because all workers of one kind may share a fault.
+    pub fn prefers_dedicated_worker(&self, task_index: usize) -> bool {
+        self.tasks[task_index].attempt_count.is_multiple_of(2)
+    }
+
     pub fn start_attempt(&mut self, task_index: usize, attempt_id: AttemptId, now: Instant) -> MergeTask {
         let charge_bytes = self.compute_charge(task_index);
         self.charged_bytes += charge_bytes;
@@ -146,6 +153,7 @@ impl TaskTable {
         self.slow_tasks.remove(&task_index);
         let task = &mut self.tasks[task_index];
         task.running_ids.push(attempt_id);
+        task.attempt_count += 1;
         let was_parent_started = std::mem::replace(&mut self.parents[task.parent_index].is_started, true);
         let charged_bytes = if was_parent_started { charge_bytes } else { 0 };
         let attempt = RunningAttempt { task_index, start_time: now, report_time: now, charged_bytes };

@@ -128,10 +128,14 @@ impl Fixture {
     }
 
     pub async fn poll_task(&self) -> Option<Assignment> {
+        self.poll_as_worker(true).await
+    }
+
+    pub async fn poll_as_worker(&self, is_dedicated: bool) -> Option<Assignment> {
         match self
             .call_leader(WorkerRequest::PollTask {
                 worker_name: "test".to_owned(),
-                is_dedicated: true,
+                is_dedicated,
                 lease: LEASE,
             })
             .await

@@ -91,6 +91,17 @@ async fn slow_task_is_handed_out_twice_and_the_first_result_wins() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn attempts_of_a_task_alternate_between_dedicated_and_mount_workers() {
+    let mut fixture = Fixture::start_with_items(create_options()).await;
+    fixture.start_round([5]).await;
+    let first_id = fixture.poll_task().await.unwrap().attempt_id;
+    assert!(fixture.send_report(first_id, AttemptReport::Failed("test".into())).await);
+    // One gets the retry, and the other its duplicate.
+    let (dedicated, mount) = tokio::join!(fixture.poll_as_worker(true), fixture.poll_as_worker(false));
+    assert!(mount.unwrap().attempt_id < dedicated.unwrap().attempt_id);
+}
+
+#[tokio::test(start_paused = true)]
 async fn completion_repeated_across_a_failover_changes_nothing() {
     let mut fixture = Fixture::start_with_items(create_options()).await;
     fixture.start_round([0, 500, 999]).await;
