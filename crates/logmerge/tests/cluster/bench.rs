@@ -1,6 +1,7 @@
 //! `logmerge bench` on a real cluster.
 
 use std::process::Stdio;
+use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
@@ -75,7 +76,11 @@ fn benchmark_on_several_hosts_survives_dead_clients() {
             );
             cluster.create_command(&arguments).stdout(Stdio::piped()).spawn().unwrap()
         });
-        wait_until(|| cluster.get_status_number("commit_count") > first_commit_count + 100);
+        let count_commits = || cluster.get_status_number("commit_count") - first_commit_count;
+        wait_until(|| count_commits() > 20);
+        // On an overloaded machine, the benchmark ends before its 100th commit.
+        let deadline = Instant::now() + Duration::from_secs(3);
+        wait_until(|| count_commits() > 100 || Instant::now() > deadline);
         exited.kill().unwrap();
         kill_process(Pid::from_child(&silent), Signal::STOP).unwrap();
         ["mount-3", "mount-4"].into_iter().for_each(|node| cluster.send_signal(node, Signal::KILL));
