@@ -462,3 +462,47 @@ All are open at 1a6a042.
 | G31 | A name of 256 `@` in the root is a directory, instead of giving `ENAMETOOLONG` | Every caller finds the alias directory's dentry |
 | G32 | `syncfs` and `sync -f` return 0 and commit nothing, even for root on Linux 7.3. semantics.md is correct, but gives only a protocol version | This kernel has FUSE protocol 7.46 |
 | G33 | An outage of two stores for over two leases **fences healthy clients**. With no fault of a client, one history had 20 fences, 85 lost writes and 73 `EIO`. semantics.md says that calls wait | A revocation becomes overdue although no client can commit |
+
+## Seventh audit
+
+A seventh model, which wrote no product code, read the server, store, admin and client code for weak points, and tried them on real processes at f5f4d0d: root's mounts in the
+default kernel mode, a 3 s lease, one loaded host. Its labels and judgments are model-made. **The audit failed**, in 24 of 80 runs of 35 scenarios.
+It found lost commits (G34), a commit with one replica (G35), and two defects that need load but no fault (G43, G44). It found no stale read and no resurrected file.
+
+These passed:
+
+- Ten mounts under load through outages of all servers for 20 leases, power losses that drop unsynced writes, and a node in a crash loop. Relays were tried too.
+- Concurrent drains with `fsck`, returning stores, a change of every address or of every host name's address, a rack outage, and stores that start without their disks.
+- A full file system with a failed store, mixed tree settings, an `fdatasync` of 0.7 s on every server, an interrupted removal of 6,000 files, and 100 remounts without a leak.
+- A low descriptor limit. A server can then exit with a Raft write error, and the cluster recovers when the excess clients have left and it has restarted.
+
+Thirty scenarios fail when one kind of result is falsified, and the other five failed by themselves. These were corrected after failures:
+
+- `fsck` names an inode as `key=N.Data.0`. It prints no path.
+- After `recover`, one `EIO` correctly reports a mount's fence.
+- Two scenarios expected more free space than the reserves leave.
+- The descriptor scenario could not lower a running node's limit (`EPERM`), so the nodes start with it. Its first limits were too low for three mounts on the servers and never
+  reached on the stores, and it twice missed a server's exit.
+
+Not checked: `--legacy-kernel`, the default lease, separate machines, the leases of a busy mount on a slow link to the servers, and `recover` after the lost servers had merged.
+The scaling of G43 and G44 to 600 mounts is computed, not measured.
+
+### Findings
+
+The scenarios of G36, G42, G44 and the second half of G41 pass at c5c0961. The other 17 runs still fail there. G39 and G40 need more damage than guarantees.md tolerates.
+
+| | Finding | Cause |
+|---|---|---|
+| G34 | After `recover` with a survivor that lagged, and a clean `fsck`, **new commits are unreadable** while `status` is healthy. If the survivor missed a store's restart, commits hang | Segment ids are issued again, and a store acknowledges a block whose id it has without comparing it. Inferred for the hang: the map's epoch goes back |
+| G35 | A store moves to a dead store's address, and **`fsync` succeeds with one replica** | No connection checks the store's index |
+| G36 | Two new stores behind a firewall take their share. Commits hang while `status` is healthy | A store counts as up if its reports arrive |
+| G37 | A replaced store's old machine boots and takes the index back. After it stops, the running replacement stays down | A store registers only once |
+| G38 | One commit from a clock ten years ahead stops all file times: writes 3 s apart differ by 4 ns. The backlog's age stays at 4 ns, which disables its alert | `max_time` has no bound and no reset |
+| G39 | One lost data block keeps a dead store's moves from finishing, and leaves 77 groups of a second dead store with two replicas | A store reports one reconciled epoch for all its groups |
+| G40 | One lost log leaf blocks all changes at the hard limit. `status` reports the loss, but advises more workers | Its round never retires, and no command abandons it |
+| G41 | One unreadable sector in a zone header or an open zone keeps a store from starting. A block that is unreadable on all replicas hangs its reader while `status` is healthy | Recovery propagates `EIO`, and `EIO` never counts as a loss |
+| G42 | `status` is healthy after a running store's or server's data directory was emptied | The node writes to unlinked files |
+| G43 | Ten mounts write 12 MiB each to stores of 12 MB/s, and **none finishes** in 36 s; all do with a 20 s lease, or at 24 MB/s. Per lease, that is the share of 600 mounts on three stores of 220 MB/s. Reads fail likewise at 4 MB/s | Requests time out by duration and are sent again while still queued, and a commit that times out discards all its blocks |
+| G44 | `ls -l` **fences a healthy mount** that writes a large file at 6 MB/s, and the writer gets `EIO` | The revocation is overdue before the dirty data is written |
+| G45 | A mount was idle while its stores were replaced. If a removed store runs again, reads of intact files hang or give `EIO` | The unregistered store answers `Absent` with epoch 0, so the mount keeps its map |
+| G46 | Ten dedicated workers that cannot reach the stores stall merging. They got all 77 attempts, and three mounts none | Dedicated workers are always preferred |
