@@ -13,7 +13,7 @@ use crate::StateMachine;
 use crate::replica::Shared;
 use crate::storage::{Snapshot, SnapshotFile, SnapshotStore, decode_value};
 use crate::task_scope::spawn_in_scope;
-use crate::types::{CommandBatch, Entry, LogId, SnapshotMeta, Types};
+use crate::types::{CommandBatch, Entry, EntryData, LogId, SnapshotMeta, Types};
 
 const MAX_CHUNK_ENTRIES: usize = 64;
 /// Raft's thread applies this many bytes of commands itself, which takes less time than waking another thread.
@@ -49,7 +49,7 @@ impl<S: StateMachine> Applier<S> {
     }
 
     fn apply_entry(&self, entry: Entry) -> io::Result<()> {
-        if let EntryPayload::Normal(batch) = &entry.payload {
+        if let EntryPayload::Normal(EntryData::Commands(batch)) = &entry.payload {
             return self.apply_batch(entry.log_id, batch);
         }
         self.shared.applied.write(|applied| {
@@ -57,6 +57,8 @@ impl<S: StateMachine> Applier<S> {
             if let EntryPayload::Membership(membership) = entry.payload {
                 applied.meta.last_membership =
                     StoredMembershipOf::<Types>::new(Some(entry.log_id), membership);
+            } else if let EntryPayload::Normal(EntryData::Recovery { wall_time_nanos }) = entry.payload {
+                applied.state.apply_recovery(wall_time_nanos);
             } else {
                 applied.term = entry.log_id.index;
                 self.shared.end_leadership();
@@ -120,7 +122,7 @@ impl<S: StateMachine> RaftStateMachine<Types> for Applier<S> {
         let mut chunks = entries.try_ready_chunks(MAX_CHUNK_ENTRIES);
         while let Some(chunk) = chunks.try_next().await.map_err(|error| error.1)? {
             let get_size_bytes = |(entry, _): &EntryResponder<Types>| match &entry.payload {
-                EntryPayload::Normal(batch) => batch.encoded_commands.len(),
+                EntryPayload::Normal(data) => data.size_bytes(),
                 _ => 0,
             };
             if chunk.iter().map(get_size_bytes).sum::<usize>() <= MAX_INLINE_BYTES {

@@ -4,8 +4,9 @@ use std::io;
 use std::sync::Arc;
 
 use futures::future::{join_all, try_join_all};
-use openraft::LogIdOptionExt;
+use logmerge_rpc::MAX_LEASE_RATIO;
 use openraft::async_runtime::WatchReceiver;
+use openraft::{EntryPayload, LogIdOptionExt};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep, timeout};
@@ -16,7 +17,9 @@ use crate::replica::Shared;
 use crate::restart_rule::{Activation, Formation, Phase};
 use crate::storage::{LogStore, SnapshotStore, Storage};
 use crate::task_scope::TaskScope;
-use crate::types::{LogId, Raft, RaftId, Report, create_generation_entry};
+use crate::types::{
+    Entry, EntryData, LogId, Raft, RaftId, Report, create_formation_log_id, create_generation_entry,
+};
 use crate::{StateMachine, leader};
 
 pub(crate) type ProbeRound = crate::restart_rule::ProbeRound<RaftId, LogId>;
@@ -73,8 +76,9 @@ impl<S: StateMachine> Incarnation<S> {
                 let _ = confirmation.send(());
                 node
             }
-            formation = incarnation.wait_for_formation() => {
-                let Some(node) = incarnation.coordinate_formation(storage, formation).await? else { return Ok(()) };
+            (formation, is_recovery) = incarnation.wait_for_formation() => {
+                let node = incarnation.coordinate_formation(storage, formation, is_recovery).await?;
+                let Some(node) = node else { return Ok(()) };
                 node
             }
         };
@@ -153,28 +157,38 @@ impl<S: StateMachine> Incarnation<S> {
         ProbeRound { reports, is_complete }
     }
 
-    /// Returns a formation for this incarnation to coordinate, after ending its waiting phase.
-    async fn wait_for_formation(&self) -> Formation<RaftId> {
+    /// Returns a formation for this incarnation to coordinate, after ending its waiting phase, and whether it is a recovery.
+    async fn wait_for_formation(&self) -> (Formation<RaftId>, bool) {
         let timeouts = self.shared.peers.timeouts;
         let mut connections = self.shared.create_connections();
         let mut warning_time = Instant::now() + timeouts.election * 2;
+        // The longest lease that a client can have, and a margin for clock drift.
+        let recovery_delay =
+            self.shared.peers.transport.environment().settings.lease * MAX_LEASE_RATIO * 11 / 10;
+        let mut recovery_time = None;
         loop {
             let round = self.probe_servers(&mut connections).await;
-            if let Some(formation) = round.plan_formation(self.id)
-                && self.stop_waiting().is_some()
-            {
+            if round.reports.iter().any(|report| report.phase != Phase::Waiting) {
+                recovery_time = None;
+            }
+            if let Some(formation) = round.plan_formation(self.id) {
                 let disk_count = round.reports.iter().filter(|report| report.last_entry.is_some()).count();
                 let server_count = self.shared.identity.server_count as usize;
-                if disk_count <= server_count / 2 {
+                let is_recovery = disk_count <= server_count / 2;
+                if is_recovery && recovery_time.is_none() {
+                    recovery_time = Some(Instant::now() + recovery_delay);
                     tracing::error!(
                         disk_count,
                         server_count,
-                        "no majority of disks remains; commits may be lost"
+                        ?recovery_delay,
+                        "no majority of disks remains; commits may be lost. Waiting for the clients' leases to expire"
                     );
                 }
-                return formation;
-            }
-            if Instant::now() >= warning_time {
+                let is_due = !is_recovery || recovery_time <= Some(Instant::now());
+                if is_due && self.stop_waiting().is_some() {
+                    return (formation, is_recovery);
+                }
+            } else if Instant::now() >= warning_time {
                 warning_time = Instant::now() + timeouts.election * 16;
                 self.log_waiting_reason(&round);
             }
@@ -198,6 +212,7 @@ impl<S: StateMachine> Incarnation<S> {
         &self,
         storage: Storage<S>,
         Formation { activation, voters }: Formation<RaftId>,
+        is_recovery: bool,
     ) -> io::Result<Option<Arc<RaftNode<S>>>> {
         tracing::info!(activation.generation, voter_count = voters.len(), "forming a generation");
         let storage = enter_generation(storage, activation).await?;
@@ -209,6 +224,13 @@ impl<S: StateMachine> Incarnation<S> {
         if let Err(error) = try_join_all(activations).await {
             tracing::warn!(%error, activation.generation, "activate server failed; abandoning the formation");
             return Ok(None);
+        }
+        if is_recovery {
+            let index = storage.log.get_last_log_id().next_index();
+            let log_id = create_formation_log_id(activation.generation, self.id, index);
+            let wall_time_nanos = self.shared.peers.transport.environment().clock.get_wall_time_nanos();
+            let payload = EntryPayload::Normal(EntryData::Recovery { wall_time_nanos });
+            storage.log.append_entry(Entry { log_id, payload }).await?;
         }
         let index = storage.log.get_last_log_id().next_index();
         storage

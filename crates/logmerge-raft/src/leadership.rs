@@ -25,7 +25,7 @@ use crate::network::Peers;
 use crate::replica::Shared;
 use crate::state_lock::StateLock;
 use crate::storage::encode_value;
-use crate::types::{CommandBatch, LogId, Raft, RaftId, RaftMetrics, Types};
+use crate::types::{CommandBatch, EntryData, LogId, Raft, RaftId, RaftMetrics, Types};
 use crate::{NotLeader, StateMachine};
 
 /// The size at which a batch takes no more commands.
@@ -283,7 +283,7 @@ impl<S: StateMachine> Leadership<S> {
     async fn submit_batches(&self, raft: &Raft<S>) -> Result<(), NotLeader> {
         let submit = |batch: CommandBatch| async move {
             let option = WriteOption::expect_leader(self.0.entry.leader_id);
-            let result = raft.client_write_many([batch.clone()], option).await;
+            let result = raft.client_write_many([EntryData::Commands(batch.clone())], option).await;
             result.map(|result| (batch, result)).map_err(|_| NotLeader)
         };
         let mut next_command_index = self.0.first_command_index;

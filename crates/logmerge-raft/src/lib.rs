@@ -30,6 +30,10 @@ pub trait StateMachine: Clone + Default + Serialize + DeserializeOwned + Send + 
     /// Applies a committed command. It must be deterministic. `log_index` starts at 1 and grows by one with
     /// each command.
     fn apply(&mut self, log_index: u64, command: Self::Command) -> Self::Output;
+
+    /// Applied like a command, in place of any committed ones that were lost with a majority of the disks. Other nodes
+    /// may have seen their outputs. `wall_time_nanos` is a time after the last of them.
+    fn apply_recovery(&mut self, _wall_time_nanos: u64) {}
 }
 
 /// The term of a [`Leadership`] has ended.

@@ -23,6 +23,10 @@
 //!   older than the entries of every later generation.
 //! - Only a log with the new membership entry, and so with all of the coordinator's log, can campaign.
 //!
+//! A formation without a majority of the disks is a *recovery*, and may lose committed entries. Its coordinator first waits
+//! until every client's lease has expired, since its log may not list every client. It appends a recovery entry before
+//! the membership entry, so every leader of the generation has applied it.
+//!
 //! A disk that missed a whole generation is discarded at activation: after a recovery, it may hold committed
 //! entries that the cluster no longer has.
 //!

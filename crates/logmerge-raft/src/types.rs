@@ -34,14 +34,37 @@ pub(crate) struct CommandBatch {
     pub encoded_commands: Bytes,
 }
 
-impl fmt::Display for CommandBatch {
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum EntryData {
+    Commands(CommandBatch),
+    /// See [`crate::StateMachine::apply_recovery`].
+    Recovery {
+        wall_time_nanos: u64,
+    },
+}
+
+impl EntryData {
+    pub fn size_bytes(&self) -> usize {
+        match self {
+            Self::Commands(batch) => batch.encoded_commands.len(),
+            Self::Recovery { .. } => 0,
+        }
+    }
+}
+
+impl fmt::Display for EntryData {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{} commands from index {}", self.command_count, self.first_command_index)
+        match self {
+            Self::Commands(batch) => {
+                write!(formatter, "{} commands from index {}", batch.command_count, batch.first_command_index)
+            }
+            Self::Recovery { .. } => write!(formatter, "recovery"),
+        }
     }
 }
 
 openraft::declare_raft_types!(
-    pub(crate) Types: D = CommandBatch, R = (), NodeId = RaftId, Node = (), AsyncRuntime = ScopedRuntime
+    pub(crate) Types: D = EntryData, R = (), NodeId = RaftId, Node = (), AsyncRuntime = ScopedRuntime
 );
 
 pub(crate) type Raft<S> = openraft::Raft<Types, Applier<S>>;
@@ -62,13 +85,17 @@ impl crate::restart_rule::LogPosition for LogId {
     }
 }
 
-/// Returns the first entry of `generation`, which replaces the membership by `voters`.
+pub(crate) fn create_formation_log_id(generation: u32, coordinator: RaftId, index: u64) -> LogId {
+    LogId::new(LeaderId { term: u64::from(generation) << GENERATION_SHIFT, node_id: coordinator }, index)
+}
+
+/// Returns the entry of a formation that replaces the membership by `voters`.
 pub(crate) fn create_generation_entry(
     generation: u32,
     coordinator: RaftId,
     index: u64,
     voters: BTreeSet<RaftId>,
 ) -> Entry {
-    let leader_id = LeaderId { term: u64::from(generation) << GENERATION_SHIFT, node_id: coordinator };
-    Entry { log_id: LogId::new(leader_id, index), payload: openraft::EntryPayload::Membership(voters.into()) }
+    let log_id = create_formation_log_id(generation, coordinator, index);
+    Entry { log_id, payload: openraft::EntryPayload::Membership(voters.into()) }
 }

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::future::join_all;
+use logmerge_format::StoreId;
 use logmerge_rpc::{ClusterCredentials, Role, RpcClient, Service, Transport};
 use logmerge_runtime::{ClusterConfig, ClusterId, Environment, Settings};
 use tokio::runtime::Builder;
@@ -66,7 +67,7 @@ async fn main() {
             );
         }
     });
-    let create_client = || LengthClient::new(transport.clone(), &address, Service::Store);
+    let create_client = || LengthClient::new(transport.clone(), &address, Service::Store(StoreId(0)));
 
     let clients: Vec<_> = (0..=IDLE_CONNECTION_COUNT).map(|_| create_client()).collect();
     let mut initial_kibibytes = None;

@@ -9,6 +9,7 @@
 use std::io;
 use std::time::Duration;
 
+use logmerge_format::StoreId;
 use logmerge_runtime::{ByteStream, ClusterId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -19,7 +20,7 @@ use crate::frame::{FrameDecoder, encode_frame};
 use crate::{Credentials, Role, RpcError};
 
 /// Messages have no field tags, so any change to one needs a new version.
-pub const PROTOCOL_VERSION: u32 = 5;
+pub const PROTOCOL_VERSION: u32 = 6;
 /// The `lease` settings of two connected nodes differ by at most this factor. So a worker's or fsck's renewals, five in each
 /// of its leases, arrive within the leader's lease, and a leader knows how soon its followers may vote.
 pub const MAX_LEASE_RATIO: u32 = 4;
@@ -33,8 +34,8 @@ pub enum Service {
     Server,
     /// Admits servers.
     Raft,
-    /// Admits every role.
-    Store,
+    /// Admits every role. Only that store accepts it, so a process with two addresses does not count as two replicas.
+    Store(StoreId),
     /// A session that a follower passes on to the leader. Admits clients and administrators.
     RelayedSession,
     /// The sessions that one follower passes on. Admits servers.
@@ -45,7 +46,7 @@ impl Service {
     fn get_provider_role(self) -> Role {
         match self {
             Self::Session | Self::RelayedSession | Self::Relay | Self::Server | Self::Raft => Role::Server,
-            Self::Store => Role::Store,
+            Self::Store(_) => Role::Store,
         }
     }
 
@@ -53,7 +54,7 @@ impl Service {
         match self {
             Self::Session | Self::RelayedSession => matches!(role, Role::Client | Role::Admin),
             Self::Raft | Self::Relay => role == Role::Server,
-            Self::Server | Self::Store => true,
+            Self::Server | Self::Store(_) => true,
         }
     }
 }
@@ -111,9 +112,10 @@ impl SecureStream {
         &mut self,
         cluster_id: ClusterId,
         local_role: Role,
+        local_store_id: Option<StoreId>,
         lease: Duration,
     ) -> Result<(Role, Hello), RpcError> {
-        let result = self.check_hello(cluster_id, local_role, lease).await;
+        let result = self.check_hello(cluster_id, local_role, local_store_id, lease).await;
         let mut frame = Vec::new();
         encode_frame(&result.as_ref().map(drop).map_err(RpcError::to_string), &mut frame)?;
         let write_result = self.write_frames(&frame).await;
@@ -124,6 +126,7 @@ impl SecureStream {
         &mut self,
         cluster_id: ClusterId,
         local_role: Role,
+        local_store_id: Option<StoreId>,
         lease: Duration,
     ) -> Result<(Role, Hello), RpcError> {
         let refuse = |reason| Err(RpcError::Refused(reason));
@@ -142,6 +145,11 @@ impl SecureStream {
             return refuse(format!(
                 "role does not provide the service (role={local_role}, service={service:?})"
             ));
+        }
+        if let (Service::Store(expected), Some(actual)) = (service, local_store_id)
+            && expected != actual
+        {
+            return refuse(format!("another store has this address (expected={expected}, actual={actual})"));
         }
         if lease.max(peer_lease) > lease.min(peer_lease) * MAX_LEASE_RATIO {
             return refuse(format!(

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
+use logmerge_format::StoreId;
 use logmerge_runtime::{
     ByteStream, ClusterConfig, ConfigError, Counter, Environment, StreamListener, TaskThread,
 };
@@ -112,7 +113,7 @@ impl Transport {
         service: Service,
         timeout: Duration,
     ) -> Result<(Sender<Tx>, Receiver<Rx>), RpcError> {
-        let address = &if service == Service::Store {
+        let address = &if matches!(service, Service::Store(_)) {
             address.to_owned()
         } else {
             self.resolve_server_address(address)
@@ -139,18 +140,25 @@ impl Transport {
             .environment()
             .metrics
             .register_metric("rpc_failed_handshakes", "Incoming connections that were refused or abandoned");
-        Ok(Listener { transport: self.clone(), listener, handshakes: JoinSet::new(), failure_count })
+        Ok(Listener {
+            transport: self.clone(),
+            listener,
+            store_id: None,
+            handshakes: JoinSet::new(),
+            failure_count,
+        })
     }
 
     pub(crate) async fn accept_stream(
         self,
         stream: Box<dyn ByteStream>,
         peer_address: String,
+        store_id: Option<StoreId>,
     ) -> Result<Incoming, RpcError> {
         let lease = self.environment().settings.lease;
         let handshake = async {
             let mut stream = SecureStream::accept(stream, &self.0.credentials).await?;
-            Ok((stream.answer_hello(self.config().cluster_id, self.role(), lease).await?, stream))
+            Ok((stream.answer_hello(self.config().cluster_id, self.role(), store_id, lease).await?, stream))
         };
         let ((role, hello), stream) = run_handshake(&peer_address, lease, handshake).await?;
         Ok(Incoming {
@@ -178,11 +186,17 @@ async fn run_handshake<T>(
 pub struct Listener {
     transport: Transport,
     listener: Box<dyn StreamListener>,
+    store_id: Option<StoreId>,
     handshakes: JoinSet<Result<Incoming, RpcError>>,
     failure_count: Counter,
 }
 
 impl Listener {
+    /// Refuses the connections that are meant for another store.
+    pub fn with_store_id(self, store_id: StoreId) -> Self {
+        Self { store_id: Some(store_id), ..self }
+    }
+
     /// Returns the next connection that passes the handshake, and logs those that fail. Cancel-safe.
     pub async fn accept(&mut self) -> Incoming {
         let mut backoff = Backoff::new(self.transport.environment());
@@ -201,7 +215,8 @@ impl Listener {
                 accepted = self.listener.accept(), if self.handshakes.len() < MAX_CONCURRENT_HANDSHAKES => {
                     match accepted {
                         Ok((stream, address)) => {
-                            self.handshakes.spawn(self.transport.clone().accept_stream(stream, address));
+                            let transport = self.transport.clone();
+                            self.handshakes.spawn(transport.accept_stream(stream, address, self.store_id));
                         }
                         Err(error) => {
                             tracing::warn!(%error, "accept failed");

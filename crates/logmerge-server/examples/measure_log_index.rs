@@ -96,7 +96,12 @@ impl Workload {
 
     /// Returns the median time of the last cut's commits, and the time of the slowest cut.
     fn build_backlog(&mut self) -> (Duration, Duration) {
-        let store = StoreSpec { store_id: StoreId(0), address: String::new(), capacity_bytes: 1 << 40 };
+        let store = StoreSpec {
+            store_id: StoreId(0),
+            address: String::new(),
+            capacity_bytes: 1 << 40,
+            has_blocks: false,
+        };
         self.apply_command(Command::InitializeMap { stores: vec![store] });
         for _ in 0..CLIENT_COUNT {
             self.apply_command(Command::RegisterClient { name: String::new(), lease: Default::default() });

@@ -224,8 +224,12 @@ async fn evicted_client_leaves_the_list_and_only_an_administrator_may_repair() {
     };
     let [client_id] = list_client_ids().await[..] else { panic!("expected one client") };
     let drain = ServerRequest::SetStoreMembership { store_id: StoreId(0), membership: Draining };
-    let register =
-        ServerRequest::RegisterStore { store_id: StoreId(3), address: "a:1".into(), capacity_bytes: 1 };
+    let register = ServerRequest::RegisterStore {
+        store_id: StoreId(3),
+        address: "a:1".into(),
+        capacity_bytes: 1,
+        has_blocks: false,
+    };
     for request in [drain, register, ServerRequest::ListClients, ServerRequest::EvictClient(client_id)] {
         let error = ServerClient::new(cluster.create_client_transport()).call(request).await.unwrap_err();
         assert!(error.to_string().contains("permission denied"), "{error}");

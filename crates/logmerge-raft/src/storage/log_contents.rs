@@ -53,7 +53,7 @@ impl LogContents {
         match record {
             Record::Append(entry) => {
                 let command_bytes = match &entry.payload {
-                    EntryPayload::Normal(batch) => batch.encoded_commands.len() as u64,
+                    EntryPayload::Normal(data) => data.size_bytes() as u64,
                     _ => 0,
                 };
                 let start_bytes = self.get_end_bytes();

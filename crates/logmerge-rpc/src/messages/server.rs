@@ -14,9 +14,10 @@ pub enum ServerRequest {
     /// Any role. Answered by `ClusterMap`.
     GetClusterMap,
 
-    /// Sent at each store start, before the store serves writes. Adds a new store, or raises the epoch of its groups.
+    /// Sent at each store start and whenever the cluster map lacks the store's address, before the store serves writes.
+    /// Adds a new store, or raises the epoch of its groups.
     /// Answered by `ClusterMap`. `capacity_bytes` is the sum of block lengths that the store can hold.
-    RegisterStore { store_id: StoreId, address: String, capacity_bytes: u64 },
+    RegisterStore { store_id: StoreId, address: String, capacity_bytes: u64, has_blocks: bool },
     /// Answered by `MapEpoch`.
     ReportStore(StoreReport),
     /// Answered by `LedgerPage`.

@@ -1,5 +1,6 @@
 use std::os::unix::fs::PermissionsExt;
 
+use logmerge_format::StoreId;
 use rustls::client::ResolvesClientCert;
 use tokio::io::AsyncWriteExt;
 
@@ -26,7 +27,7 @@ async fn run_handshake(
     };
     let accept = async {
         let (stream, peer_address) = listener.accept().await?;
-        assert_eq!(node.accept_stream(stream, peer_address).await?.role, credentials.role);
+        assert_eq!(node.accept_stream(stream, peer_address, None).await?.role, credentials.role);
         Ok(())
     };
     tokio::join!(connect, accept).into()
@@ -57,7 +58,7 @@ async fn each_service_admits_only_its_roles() {
         (Service::RelayedSession, Role::Server, &[Role::Client, Role::Admin]),
         (Service::Relay, Role::Server, &[Role::Server]),
         (Service::Server, Role::Server, &Role::ALL),
-        (Service::Store, Role::Store, &Role::ALL),
+        (Service::Store(StoreId(0)), Role::Store, &Role::ALL),
     ] {
         for role in Role::ALL {
             let (credentials, hello) =
@@ -75,7 +76,7 @@ async fn each_service_admits_only_its_roles() {
 #[tokio::test(start_paused = true)]
 async fn client_credentials_cannot_provide_a_service() {
     let fixture = Fixture::new();
-    for service in [Service::Session, Service::Server, Service::Raft, Service::Store] {
+    for service in [Service::Session, Service::Server, Service::Raft, Service::Store(StoreId(0))] {
         let (credentials, hello) =
             (fixture.credentials.get_credentials(Role::Server), Hello { service, ..SESSION_HELLO });
         let [result, _] = run_handshake(&fixture, Role::Client, credentials, PROTOCOL_VERSION, hello).await;

@@ -106,6 +106,10 @@ impl RoundState {
         self.progress.clone()
     }
 
+    pub(crate) fn skip_ids(&mut self, id_floor: u64) {
+        self.last_attempt_id = self.last_attempt_id.max(AttemptId(id_floor));
+    }
+
     pub(super) fn get_cut_number(&self) -> Option<u64> {
         self.progress.round.as_ref().map(|round| round.cut_number)
     }

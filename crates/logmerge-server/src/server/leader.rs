@@ -51,6 +51,7 @@ impl Leader {
                 store_id: StoreId(store_index),
                 address: store.address.clone(),
                 capacity_bytes: store.capacity.as_u64(),
+                has_blocks: false,
             });
             leadership.propose(Command::InitializeMap { stores: stores.collect() }).await?;
         }

@@ -12,6 +12,9 @@ use super::store_probe::probe_stores;
 use super::{Leader, Node};
 use crate::state::{ClusterState, Command, Output, StoreSpec};
 
+/// A store may return to a former address after this much silence, which is longer than a restart of its process.
+const FORMER_ADDRESS_DELAY_LEASES: u32 = 6;
+
 fn authorize_request(role: Role, request: &ServerRequest) -> Result<(), ServerError> {
     use ServerRequest::*;
     let allowed_roles: &[Role] = match request {
@@ -85,9 +88,10 @@ impl Leader {
             ServerRequest::GetClusterMap => {
                 ServerResponse::ClusterMap(self.read_confirmed_state().await?.cluster_map().clone())
             }
-            ServerRequest::RegisterStore { store_id, address, capacity_bytes } => {
-                self.propose_command(Command::RegisterStore(StoreSpec { store_id, address, capacity_bytes }))
-                    .await?;
+            ServerRequest::RegisterStore { store_id, address, capacity_bytes, has_blocks } => {
+                self.check_store_address(store_id, &address)?;
+                let store = StoreSpec { store_id, address, capacity_bytes, has_blocks };
+                self.propose_command(Command::RegisterStore(store)).await?;
                 let map = self.leadership.read(|state| state.cluster_map().clone());
                 tracing::info!(store_id = store_id.0, capacity_bytes, epoch = map.epoch, "store registered");
                 ServerResponse::ClusterMap(map)
@@ -168,6 +172,20 @@ impl Leader {
                 unreachable!("Node::handle_request answers this request")
             }
         })
+    }
+
+    /// Keeps a replaced machine that starts again from displacing its replacement.
+    fn check_store_address(&self, store_id: StoreId, address: &str) -> Result<(), ServerError> {
+        let delay = self.lease() * FORMER_ADDRESS_DELAY_LEASES;
+        if self.get_store_silence(store_id) < delay
+            && self.leadership.read(|state| state.is_former_store_address(store_id, address))
+        {
+            return Err(ServerError::Rejected(format!(
+                "the store has moved to another address; stop this process, or stop the other one and wait for the delay \
+                 (store_id={store_id}, former_address={address}, delay={delay:?})"
+            )));
+        }
+        Ok(())
     }
 
     async fn propose_command(&self, command: Command) -> Result<(), ServerError> {

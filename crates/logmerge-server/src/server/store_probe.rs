@@ -25,7 +25,8 @@ pub(super) async fn probe_stores(
     probe_timeout: Duration,
 ) -> Vec<StoreId> {
     let probes = addresses.iter().map(|(store_id, address)| async move {
-        let connection = timeout(probe_timeout, transport.connect::<(), ()>(address, Service::Store)).await;
+        let connection =
+            timeout(probe_timeout, transport.connect::<(), ()>(address, Service::Store(*store_id))).await;
         matches!(connection, Ok(Ok(_))).then_some(*store_id)
     });
     join_all(probes).await.into_iter().flatten().collect()

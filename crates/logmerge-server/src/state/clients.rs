@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use imbl::{OrdMap, Vector};
-use logmerge_format::{ClientId, HybridTime, InodeGroup, SegmentId, Sequence, TreeId};
+use logmerge_format::{ClientId, HybridTime, InodeGroup, InodeNumber, SegmentId, Sequence, TreeId};
 use logmerge_rpc::messages::{CommitOutcome, CommitRecord, SegmentBatch};
 use logmerge_runtime::HashSet;
 use serde::{Deserialize, Serialize};
@@ -51,6 +51,11 @@ pub(super) struct Clients {
 impl Clients {
     pub fn take_active_tree(&mut self, client_id: ClientId) -> Option<TreeId> {
         self.registered.get_mut(&client_id)?.active_tree.take()
+    }
+
+    pub fn skip_ids(&mut self, id_floor: u64) {
+        self.last_client_id = self.last_client_id.max(ClientId(id_floor));
+        self.last_inode_group = self.last_inode_group.max(InodeNumber(id_floor).group());
     }
 
     pub fn allocate_inode_group(&mut self) -> InodeGroup {

@@ -123,6 +123,13 @@ impl Ledger {
         batch_index * BATCH_SEGMENTS..self.batch_count * BATCH_SEGMENTS - unused_count
     }
 
+    /// The skipped segments count as sealed and empty. Each store has to read the whole ledger, and so drops their blocks.
+    pub(super) fn skip_ids(&mut self, id_floor: u64) {
+        self.batch_count = self.batch_count.max(id_floor / BATCH_SEGMENTS);
+        self.version = self.version.max(id_floor);
+        self.recent_changes.clear();
+    }
+
     /// Checks that `writer` may publish `writes`, in their order, as blocks of `kind`.
     pub fn check_writes(
         &self,

@@ -11,6 +11,7 @@ mod clients;
 mod ledger;
 mod log_index;
 mod placement;
+mod recovery;
 #[cfg(test)]
 pub(crate) mod tests;
 mod trees;
@@ -86,6 +87,8 @@ pub enum Output {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct ClusterState {
     applied_index: u64,
+    /// Of the last recovery, or 0.
+    id_floor: u64,
     placement: Arc<placement::Placement>,
     clients: clients::Clients,
     trees: trees::LogTrees,
@@ -109,6 +112,10 @@ impl StateMachine for ClusterState {
             tracing::info!(target: EVENT_TARGET, event = "free", raft_index = log_index, ?segment_ids);
         }
         output
+    }
+
+    fn apply_recovery(&mut self, wall_time_nanos: u64) {
+        self.invalidate_lost_states(wall_time_nanos);
     }
 }
 
@@ -145,7 +152,9 @@ impl ClusterState {
             Command::InitializeMap { stores } if stores.is_empty() => {
                 return Err("stores is empty".to_owned());
             }
-            Command::InitializeMap { stores } => self.placement = Arc::new(placement::Placement::new(stores)),
+            Command::InitializeMap { stores } => {
+                self.placement = Arc::new(placement::Placement::new(stores, self.cluster_map().epoch + 1))
+            }
             Command::RegisterStore(store) => Arc::make_mut(&mut self.placement).register_store(store)?,
             Command::ChangePlacement { map_epoch, changes } => {
                 self.placement = Arc::new(self.placement.apply_changes(map_epoch, &changes)?);
@@ -188,6 +197,11 @@ impl ClusterState {
 
     pub fn get_store_membership(&self, store_id: StoreId) -> Option<StoreMembership> {
         Some(self.placement.get_store(store_id).ok()?.membership)
+    }
+
+    /// Whether the store has moved from `address` to another one.
+    pub fn is_former_store_address(&self, store_id: StoreId, address: &str) -> bool {
+        self.placement.get_store(store_id).is_ok_and(|store| store.former_addresses.contains(address))
     }
 
     pub(crate) fn create_placement_planner(&self, required_capacity_bytes: u64) -> PlacementPlanner<'_> {

@@ -29,7 +29,7 @@ impl StoreConnection {
     pub fn new(transport: &Transport, store_id: StoreId, address: &str) -> Self {
         Self {
             store_id,
-            rpc_client: RpcClient::new(transport.clone(), address, Service::Store),
+            rpc_client: RpcClient::new(transport.clone(), address, Service::Store(store_id)),
             request_timeout: transport.environment().settings.lease,
             slow_until: Mutex::new(Instant::now()),
             background_write_bytes: Arc::new(Semaphore::new(MAX_BACKGROUND_WRITE_BYTES)),

@@ -57,7 +57,10 @@ impl NodeState {
 
     async fn register_store(&self, address: String) {
         let capacity_bytes = self.storage.get_capacity_bytes();
-        let request = ServerRequest::RegisterStore { store_id: self.store_id, address, capacity_bytes };
+        let has_blocks = self.storage.get_used_bytes() > 0;
+        let request =
+            ServerRequest::RegisterStore { store_id: self.store_id, address, capacity_bytes, has_blocks };
+        self.is_registered.store(false, Ordering::SeqCst);
         let map = loop {
             match self.server_client.call(request.clone()).await {
                 Ok(ServerResponse::ClusterMap(map)) => break map,
@@ -89,7 +92,8 @@ impl StoreNode {
     ) -> BoxFuture<'static, Result<Self, StoreError>> {
         Box::pin(async move {
             let StoreOptions { store_id, address, capacity_bytes } = options;
-            let listener = transport.listen(&address).await.map_err(StoreError::Listen)?;
+            let listener =
+                transport.listen(&address).await.map_err(StoreError::Listen)?.with_store_id(store_id);
             let environment = transport.environment().clone();
             let storage_options = StorageOptions {
                 cluster_id: transport.config().cluster_id,

@@ -79,11 +79,20 @@ pub(super) async fn run_reconciliation(state: Arc<NodeState>, address: String) {
     };
     let mut was_failing = false;
     loop {
-        let result = reconciler.read_ledger().await.and(reconciler.report_progress().await);
+        let (read_result, report_result) =
+            (reconciler.read_ledger().await, reconciler.report_progress().await);
+        let needs_registration = matches!(
+            report_result,
+            Err(ReconcileError::Superseded(_) | ReconcileError::Rpc(RpcError::Rejected(_)))
+        );
+        let result = report_result.and(read_result);
         if let (Err(error), false) = (&result, was_failing) {
             tracing::warn!(store_id = state.store_id.0, %error, "reconciliation failed; retrying");
         }
         was_failing = result.is_err();
+        if needs_registration {
+            state.register_store(reconciler.address.clone()).await;
+        }
         tokio::time::sleep(state.get_poll_interval()).await;
     }
 }

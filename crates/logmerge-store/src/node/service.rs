@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use logmerge_rpc::{Listener, Service};
+use logmerge_rpc::Listener;
 use tokio::task::JoinSet;
 
 use super::NodeState;
@@ -18,10 +18,6 @@ pub(super) async fn serve_connections(state: Arc<NodeState>, mut listener: Liste
     loop {
         let incoming = listener.accept().await;
         while connections.try_join_next().is_some() {}
-        if incoming.service != Service::Store {
-            tracing::warn!(peer_address = incoming.peer_address, service = ?incoming.service, "unsupported service");
-            continue;
-        }
         let state = state.clone();
         connections.spawn(async move {
             incoming.serve_requests(MAX_CONCURRENT_REQUESTS, |request| handle_request(&state, request)).await;

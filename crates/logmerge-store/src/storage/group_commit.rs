@@ -3,11 +3,13 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use logmerge_format::BlockId;
+use logmerge_runtime::HashMap;
 use tokio::sync::oneshot;
 
 use super::BlockStorage;
 use super::layout::compute_footprint;
-use crate::protocol::{Block, RequestError};
+use crate::protocol::{Block, ReadResult, RequestError};
 
 const MAX_QUEUE_BYTES: u64 = 256 << 20;
 /// The bytes that a batch takes from each of the two queues.
@@ -104,14 +106,45 @@ impl BlockStorage {
         }
     }
 
+    /// Returns those `blocks` that have no intact copy here. Fails if an id is stored, or is in `batch_checksums`, with
+    /// other contents.
+    fn select_new_blocks(
+        &self,
+        blocks: Vec<Block>,
+        batch_checksums: &mut HashMap<BlockId, u64>,
+    ) -> Result<Vec<Block>, RequestError> {
+        let mut new_blocks = Vec::with_capacity(blocks.len());
+        for block in blocks {
+            let reference = block.to_reference();
+            let stored_checksum = if let ReadResult::Found(stored_block) = self.read_block(block.id) {
+                stored_block.checksum
+            } else {
+                new_blocks.push(block);
+                *batch_checksums.entry(reference.id).or_insert(reference.checksum)
+            };
+            if stored_checksum != reference.checksum {
+                return Err(RequestError::Invalid(format!(
+                    "block id is in use with other contents (block={reference:?}, stored_checksum={stored_checksum})"
+                )));
+            }
+        }
+        Ok(new_blocks)
+    }
+
     fn write_batch(&self, batch: Vec<WriteRequest>) {
         let mut new_blocks = Vec::new();
         let mut result_senders = Vec::with_capacity(batch.len());
         let mut used_bytes = self.get_used_bytes();
-        for WriteRequest { mut blocks, result_sender } in batch {
-            let mut index = self.index.lock();
-            blocks.retain(|block| !index.contains_intact_block(block.id));
-            drop(index);
+        let mut batch_checksums = HashMap::default();
+        for WriteRequest { blocks, result_sender } in batch {
+            let mut blocks = match self.select_new_blocks(blocks, &mut batch_checksums) {
+                Ok(blocks) => blocks,
+                Err(error) => {
+                    tracing::error!(%error, "write refused");
+                    let _ = result_sender.send(Err(error));
+                    continue;
+                }
+            };
             let size_bytes = sum_footprints(&blocks);
             if blocks.is_empty() {
                 let _ = result_sender.send(Ok(()));

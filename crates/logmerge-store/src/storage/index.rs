@@ -45,10 +45,6 @@ impl BlockIndex {
         Some((entry, self.zones.get_zone(entry.location.zone_index).generation))
     }
 
-    pub fn contains_intact_block(&mut self, id: BlockId) -> bool {
-        self.get_entry(id).is_some_and(|entry| !entry.is_corrupt)
-    }
-
     pub fn is_block_at(&mut self, id: BlockId, location: Location) -> bool {
         self.get_entry(id).is_some_and(|entry| entry.location == location)
     }

@@ -355,3 +355,18 @@ async fn record_that_is_torn_after_its_id_is_not_an_empty_block() {
     fixture.reopen_storage();
     assert_eq!(fixture.storage.read_block(id), ReadResult::Absent);
 }
+
+#[tokio::test(start_paused = true)]
+async fn write_of_a_stored_id_is_acknowledged_only_with_the_same_contents() {
+    let mut fixture = Fixture::new(1, MIN_FILE_BYTES);
+    let block = fixture.create_block(100);
+    let other_block = Block::new(block.id, vec![1; 100].into());
+    let write_blocks = async |blocks: &[&Block]| {
+        fixture.storage.write_blocks(blocks.iter().copied().cloned().collect()).await
+    };
+    assert!(matches!(write_blocks(&[&block, &other_block]).await, Err(RequestError::Invalid(_))));
+    write_blocks(&[&block]).await.unwrap();
+    assert!(matches!(write_blocks(&[&other_block]).await, Err(RequestError::Invalid(_))));
+    write_blocks(&[&block]).await.unwrap();
+    assert_eq!(fixture.storage.read_block(block.id), ReadResult::Found(block));
+}

@@ -14,7 +14,8 @@ const REQUEST_TIMEOUT: Duration = Duration::from_hours(1);
 
 const HELP: &str =
     "A cluster that has lost its quorum waits until every server is up. This command continues without
-some of them. If they are a majority, recent commits may be lost: run `logmerge fsck` afterwards.
+some of them. If they are a majority, it takes 4.4 leases, every client is fenced and recent commits
+may be lost: run `logmerge fsck` afterwards.
 Make sure that they are stopped, and empty their data directories before you start them again.
 
 Example:

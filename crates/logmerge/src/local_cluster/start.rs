@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use logmerge_admin::{AdminClient, POLL_INTERVAL};
+use logmerge_format::StoreId;
 use logmerge_rpc::{Role, Service, Transport};
 use logmerge_runtime::ClusterConfig;
 use tokio::time::{sleep, timeout};
@@ -69,7 +70,7 @@ impl LocalCluster {
             .map(|(index, address)| (NodeRole::Server, index, address, Service::Server));
         let stores = (0..)
             .zip(&config.stores)
-            .map(|(index, store)| (NodeRole::Store, index, &store.address, Service::Store));
+            .map(|(index, store)| (NodeRole::Store, index, &store.address, Service::Store(StoreId(index))));
         for (role, index, address, service) in servers.chain(stores) {
             awaited_name.replace(self.get_node(role, index).to_string());
             while transport.connect::<(), ()>(address, service).await.is_err() {

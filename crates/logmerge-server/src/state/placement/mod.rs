@@ -2,7 +2,7 @@
 
 mod planner;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use logmerge_format::StoreId;
 use logmerge_rpc::messages::{ClusterMap, PlacementGroup, REPLICA_COUNT, StoreMembership};
@@ -20,6 +20,7 @@ pub struct StoreSpec {
     pub store_id: StoreId,
     pub address: String,
     pub capacity_bytes: u64,
+    pub has_blocks: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -43,6 +44,7 @@ pub enum PlacementChange {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct StoreRecord {
     address: String,
+    pub former_addresses: BTreeSet<String>,
     /// As configured, until the store has registered.
     capacity_bytes: u64,
     pub membership: StoreMembership,
@@ -76,9 +78,9 @@ fn compute_capacity_limit(capacity_bytes: u64, group_count: u64) -> u64 {
 
 impl Placement {
     /// Gives each store a share of the groups in proportion to its capacity. `stores` is not empty.
-    pub fn new(stores: Vec<StoreSpec>) -> Self {
+    pub fn new(stores: Vec<StoreSpec>, epoch: u64) -> Self {
         let mut placement = Self::default();
-        placement.map.epoch = 1;
+        placement.map.epoch = epoch;
         stores.into_iter().for_each(|store| placement.set_store(store));
         let mut group_counts = Vec::from_iter(placement.count_groups());
         for group_index in 0..GROUP_COUNT {
@@ -91,7 +93,7 @@ impl Placement {
                 *store_id
             });
             placement.map.groups.push(PlacementGroup {
-                epoch: 1,
+                epoch,
                 stores: stores.collect(),
                 leaving_stores: Vec::new(),
             });
@@ -102,7 +104,8 @@ impl Placement {
 
     /// Records a start of `store`, and raises the epoch of its groups. A new store joins without groups.
     pub fn register_store(&mut self, store: StoreSpec) -> Result<(), String> {
-        if self.stores.contains_key(&store.store_id) {
+        let is_known = self.stores.contains_key(&store.store_id);
+        if is_known {
             self.get_store_capacity_bytes(store.store_id)?;
         } else if let Some((other_id, address)) =
             self.map.store_addresses.iter().find(|(_, address)| **address == store.address)
@@ -115,9 +118,32 @@ impl Placement {
         for group in self.map.groups.iter_mut().filter(|group| group.stores.contains(&store.store_id)) {
             group.epoch = self.map.epoch;
         }
+        // The store joined under a map that a recovery has lost.
+        if !is_known && store.has_blocks {
+            self.retain_all_blocks(store.store_id);
+        }
         self.set_store(store);
         self.update_derived_fields();
         Ok(())
+    }
+
+    /// Follows maps below `epoch` that a recovery has lost. They may have moved any group to any store.
+    pub fn supersede_lost_maps(&mut self, epoch: u64) {
+        self.map.epoch = epoch.max(self.map.epoch + 1);
+        for store_id in Vec::from_iter(self.map.store_addresses.keys().copied()) {
+            self.retain_all_blocks(store_id);
+        }
+        self.update_derived_fields();
+    }
+
+    /// Makes the store a leaving store of every group that it is not in, and raises the epoch of all groups.
+    fn retain_all_blocks(&mut self, store_id: StoreId) {
+        for group in &mut self.map.groups {
+            group.epoch = self.map.epoch;
+            if !group.contains_store(store_id) {
+                group.leaving_stores.push(store_id);
+            }
+        }
     }
 
     /// Returns the placement after `changes`, which were planned on the map of `map_epoch`.
@@ -183,9 +209,12 @@ impl Placement {
         Ok(store.capacity_bytes)
     }
 
-    fn set_store(&mut self, StoreSpec { store_id, address, capacity_bytes }: StoreSpec) {
+    fn set_store(&mut self, StoreSpec { store_id, address, capacity_bytes, .. }: StoreSpec) {
         let record = self.stores.entry(store_id).or_default();
-        *record = StoreRecord { address, capacity_bytes, membership: record.membership };
+        record.capacity_bytes = capacity_bytes;
+        let previous_address = std::mem::replace(&mut record.address, address);
+        record.former_addresses.insert(previous_address);
+        record.former_addresses.retain(|address| !address.is_empty() && *address != record.address);
     }
 
     /// A group counts toward its leaving stores too, since it still occupies their space.

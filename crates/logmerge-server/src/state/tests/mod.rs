@@ -39,7 +39,12 @@ pub fn build_root(segment_id: SegmentId, block_index: u32) -> NodeRef {
 }
 
 fn build_store(store_index: u32, capacity_bytes: u64) -> StoreSpec {
-    StoreSpec { store_id: StoreId(store_index), address: format!("store-{store_index}:7000"), capacity_bytes }
+    StoreSpec {
+        store_id: StoreId(store_index),
+        address: format!("store-{store_index}:7000"),
+        capacity_bytes,
+        has_blocks: false,
+    }
 }
 
 impl ClusterState {

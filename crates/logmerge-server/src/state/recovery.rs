@@ -1,0 +1,38 @@
+//! Continues from a state whose successors were lost with a majority of the servers' disks.
+//!
+//! Stores, clients and workers may have seen the lost states. So every registration and merge attempt ends, and each
+//! counter whose values outlive those moves to the **id floor**, above any value that it can have reached (I6). Tree
+//! ids and transaction numbers have no meaning outside a registration, and no item with a lost sequence is read again.
+//!
+//! The floor is the time in microseconds, which no counter keeps up with. A fixed increment would repeat ids if the lost
+//! states included a recovery of their own.
+
+use logmerge_format::ClientId;
+
+use super::ClusterState;
+use crate::merge::{self, MergeCommand};
+
+/// The floor rises by this much if the clock is not ahead of it: 13 days.
+const FALLBACK_FLOOR_INCREMENT: u64 = 1 << 40;
+
+impl ClusterState {
+    pub(super) fn invalidate_lost_states(&mut self, wall_time_nanos: u64) {
+        let wall_time_micros = wall_time_nanos / 1000;
+        let id_floor = if wall_time_micros > self.id_floor.max(FALLBACK_FLOOR_INCREMENT) {
+            wall_time_micros
+        } else {
+            self.id_floor + FALLBACK_FLOOR_INCREMENT
+        };
+        self.id_floor = id_floor;
+
+        let client_ids: Vec<ClientId> = self.get_clients().map(|(client_id, _)| client_id).collect();
+        for client_id in client_ids {
+            self.fence_client(client_id);
+        }
+        merge::apply_command(self, MergeCommand::CloseAllAttempts);
+        self.clients.skip_ids(id_floor);
+        self.round.skip_ids(id_floor);
+        self.ledger.skip_ids(id_floor);
+        std::sync::Arc::make_mut(&mut self.placement).supersede_lost_maps(id_floor);
+    }
+}
