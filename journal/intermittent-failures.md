@@ -118,7 +118,15 @@ writebacks only after the parent-death signal, for which the killed process need
 Two tests in `bench.rs` failed in that run too, because their benchmarks did too little work in a fixed time: one created 2 files a second.
 `benchmark_on_several_hosts_survives_dead_clients` also failed on 32 cores, where it waited for 100 commits that never came. It now kills its hosts at most 3 s after the 20th.
 
-## A mount that ends as it starts (unexplained)
+## A mount that ends as it starts
 
 Three times within six minutes of 087f716, `cluster up` failed because `mount-0` logged `unmounted` 60 to 420 ms after `mounted`, and exited with status 0. Each was the second cluster of its test,
 with `--legacy-kernel`. It had received no signal. The watchdog's abort needs `/sys/fs/fuse/connections`, which was not mounted when checked.
+
+That abort and a stray clean-up script were wrong guesses. Since 087f716 an exiting mount process found its mount by device number and mount id, and the kernel gives
+both to the next mount. So it **unmounted another file system**. It now checks afterward that its own connection still exists.
+
+## `ENOTCONN` before the end of a mount
+
+`faults run --seed 1 --fault-count 20` reported an append that failed with `ENOTCONN` 15 ms after SIGTERM. During the invalidation of open files, only requests that need the kernel's size
+failed, and others still succeeded; that cause is inferred from the code and the log. Now every new request fails then, except lookups, writebacks and closes.

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Once};
 
 use fuser::{Errno, FileHandle, INodeNo, Request, RequestId};
@@ -279,6 +279,10 @@ impl Adapter {
                 tracing::warn!("refusing callers outside this PID namespace; run the mount in the host's")
             });
             return reply.send_error(Errno::EACCES);
+        }
+        // No call may succeed after another has reported the end of the mount.
+        if self.0.is_closing.load(Ordering::SeqCst) && !self.0.own_threads.contains(request.pid()) {
+            return reply.send_error(Errno::ENOTCONN);
         }
         self.begin_synchronous_request(request);
         self.respond_with_policy(policy, request, reply, send, operation);

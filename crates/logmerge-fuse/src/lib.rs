@@ -48,7 +48,7 @@ mod writebacks;
 mod xattrs;
 
 use std::io;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -83,8 +83,8 @@ pub struct MountOptions {
 /// A mounted file system. Dropping it unmounts, which blocks the thread.
 pub struct Mount {
     state: Arc<MountState>,
-    /// `None` once an unmount has started.
-    mount_id: Option<u64>,
+    /// The mount id and the FUSE device. `None` once an unmount has started.
+    attachment: Option<(u64, OwnedFd)>,
     session_result: oneshot::Receiver<io::Result<()>>,
     _metadata_cache_task: AbortOnDropHandle<()>,
     _lease_task: AbortOnDropHandle<()>,
@@ -147,14 +147,15 @@ pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountO
         device,
     )));
 
-    let mount_id = mount_paths::get_mount_id(&state.mount_point);
+    let attachment =
+        mount_paths::get_mount_id(&state.mount_point).zip(Some(session.as_fd().try_clone_to_owned()?));
     let (sender, session_result) = oneshot::channel();
     std::thread::Builder::new().name("fuse-session".into()).spawn(move || sender.send(session.run()))?;
     state.cache_alias_directory();
     Ok(Mount {
         _fifo_task: AbortOnDropHandle::new(tokio::spawn(state.clone().release_unused_fifos())),
         state,
-        mount_id,
+        attachment,
         session_result,
         _metadata_cache_task: metadata_cache_task,
         _lease_task: lease_task,

@@ -16,6 +16,14 @@ pub const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// Consecutive polls that must find a thread in an uninterruptible sleep.
 pub const BLOCKED_POLL_COUNT: u32 = 2;
 
+/// Until this returns `false`, no other file system can have the mount's device number.
+pub fn is_connected(device: BorrowedFd<'_>) -> bool {
+    // With no events requested, only the end of the connection is reported.
+    let mut entry = libc::pollfd { fd: device.as_raw_fd(), events: 0, revents: 0 };
+    // SAFETY: the pointer is to one valid entry.
+    unsafe { libc::poll(&mut entry, 1, 0) <= 0 }
+}
+
 /// The message ends with `unreadable_bytes` at the null address.
 fn send_notification(device: BorrowedFd<'_>, code: u32, arguments: [[u8; 8]; 3], unreadable_bytes: usize) {
     // `fuse_out_header`

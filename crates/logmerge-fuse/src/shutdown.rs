@@ -4,6 +4,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::os::fd::AsFd;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -14,6 +15,7 @@ use tokio::time::{sleep, timeout};
 use crate::Mount;
 use crate::dispatch::MountState;
 use crate::mount_paths::unmount_path;
+use crate::notifications::is_connected;
 
 /// An unlisted xattr of the root. It describes the lost changes that no `fsync` has reported, and is absent if there are none.
 pub const LOSSES_XATTR_NAME: &str = "system.logmerge.losses";
@@ -62,9 +64,11 @@ impl Mount {
     /// Returns a call that blocks. It has no effect if this mount is covered or detached: the connection outlasts
     /// an external unmount while a bind mount or another mount namespace has the file system.
     fn prepare_unmount(&mut self) -> impl FnOnce() -> io::Result<()> + use<> {
-        let (mount_id, state) = (self.mount_id.take(), self.state.clone());
+        let (attachment, state) = (self.attachment.take(), self.state.clone());
         move || {
-            let mount_point = mount_id.and_then(|mount_id| state.find_mount_point(mount_id));
+            let Some((mount_id, device)) = attachment else { return Ok(()) };
+            // The kernel reuses mount ids too.
+            let mount_point = state.find_mount_point(mount_id).filter(|_| is_connected(device.as_fd()));
             mount_point.map_or(Ok(()), |path| unmount_path(&path, UnmountFlags::DETACH))
         }
     }

@@ -16,7 +16,7 @@ use super::pages::{CachedFile, PageInvalidation, wait_for_workers};
 use super::timer::{ExpiryTimer, read_clock};
 use super::{MARGINS_PER_LEASE, POLLS_PER_LEASE};
 use crate::kernel_size::{IDLE_PERIODS_PER_LEASE, UNBOUNDED_BYTES};
-use crate::notifications::{POLL_INTERVAL, raise_size};
+use crate::notifications::{POLL_INTERVAL, is_connected, raise_size};
 use crate::process::is_traced_or_frozen;
 
 // SAFETY: no thread that uses the standard output closes it.
@@ -110,10 +110,8 @@ async fn handle_expiries(state: &SharedState, mount_process: Option<&OwnedFd>) -
 }
 
 fn exit_with_connection() {
-    // With no events requested, only the end of the connection is reported. Each request would wake a blocking call.
-    let mut device = libc::pollfd { fd: libc::STDOUT_FILENO, events: 0, revents: 0 };
-    // SAFETY: `device` is one valid entry.
-    while unsafe { libc::poll(&mut device, 1, 0) } <= 0 {
+    // Each request would wake a blocking call.
+    while is_connected(DEVICE) {
         std::thread::sleep(Duration::from_secs(1));
     }
     std::process::exit(0);

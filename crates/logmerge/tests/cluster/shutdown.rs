@@ -142,3 +142,16 @@ fn sigterm_unmounts_after_a_rename_of_the_mount_points_parent() {
     let names = cluster.run_script("flock mount-0/pid true; ls -A renamed/0 2>&1 || true; mv renamed mnt");
     assert_eq!(names, "");
 }
+
+#[test]
+fn exiting_process_unmounts_no_file_system_that_reuses_its_device_number() {
+    run_with_uncommitted_file("5min", |cluster, mut process| {
+        send_signal(Pid::from_child(&process.0), Signal::STOP);
+        cluster.run_script(
+            "umount --no-canonicalize --force --lazy extra; mount -t tmpfs none extra; touch extra/other",
+        );
+        send_signal(Pid::from_child(&process.0), Signal::CONT);
+        assert_eq!(process.wait_for_exit(), Some(0));
+        assert_eq!(cluster.run_script("ls extra; umount --lazy extra"), "other\n");
+    });
+}
