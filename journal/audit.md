@@ -489,7 +489,8 @@ The scaling of G43 and G44 to 600 mounts is computed, not measured.
 
 ### Findings
 
-The scenarios of G36, G42, G44 and the second half of G41 pass at c5c0961. The other 17 runs still fail there. G39 and G40 need more damage than guarantees.md tolerates.
+The scenarios of G36, G42, G44 and the second half of G41 pass at c5c0961. The other 17 runs still fail there; those of G38 and G46 pass at a11731e.
+G39 and G40 need more damage than guarantees.md tolerates.
 
 | | Finding | Cause |
 |---|---|---|
