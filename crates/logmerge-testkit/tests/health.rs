@@ -240,7 +240,10 @@ async fn store_that_accepts_no_connection_is_degraded_and_gets_no_groups() {
     let Fixture { cluster, .. } = Fixture::start(Settings::default()).await;
     let (store_id, store) = (StoreId(3), ServerClient::new(cluster.create_transport("store-3", Role::Store)));
     let address = NodeId::Store(3).to_address();
-    store.call(ServerRequest::RegisterStore { store_id, address, capacity_bytes: 4 << 30 }).await.unwrap();
+    store
+        .call(ServerRequest::RegisterStore { has_blocks: false, store_id, address, capacity_bytes: 4 << 30 })
+        .await
+        .unwrap();
     let report = StoreReport {
         store_id,
         reconciled_epoch: u64::MAX,
