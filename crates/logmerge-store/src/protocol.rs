@@ -76,7 +76,9 @@ pub enum RequestError {
     Disk(String),
     #[error("invalid request: {0}")]
     Invalid(String),
-    /// The store is unreachable, starting, stopping or overloaded.
+    #[error("write queue is full (size_bytes={size_bytes})")]
+    Overloaded { size_bytes: u64 },
+    /// The store is unreachable, starting or stopping, or its disk hangs.
     #[error("{0}")]
     Unavailable(String),
 }

@@ -238,3 +238,28 @@ async fn evicted_client_leaves_the_list_and_only_an_administrator_may_repair() {
     sleep(2 * cluster.config().settings.lease).await;
     assert!(!list_client_ids().await.contains(&client_id));
 }
+
+#[tokio::test(start_paused = true)]
+async fn idle_client_finds_its_data_when_the_removed_stores_have_restarted() {
+    let options = ClusterOptions { spare_store_count: 3, ..ClusterOptions::default() };
+    let cluster = TestCluster::start_with_options(options).await;
+    let writer = connect_client(cluster.create_client_transport()).await;
+    for path in ["/first", "/second"] {
+        writer.write(path, vec![1; FILE_BYTES]).await.unwrap();
+    }
+    writer.close().await.unwrap();
+    cluster.merge_and_wait().await;
+    let reader = connect_client(cluster.create_client_transport()).await;
+    reader.read("/first").await.unwrap();
+    for index in 0..3 {
+        cluster.start_node(NodeId::Store(index + 3)).await;
+        cluster.wait_for_status(|status| status.stores.len() == 4).await;
+        cluster.set_store_membership(index, Draining).await.unwrap();
+        cluster
+            .wait_for_status(|status| status.stores[0].is_drained() && status.stores[0].used_bytes == 0)
+            .await;
+        cluster.set_store_membership(index, Removed).await.unwrap();
+        cluster.restart_node(NodeId::Store(index)).await;
+    }
+    assert!(reader.read("/second").await.unwrap() == vec![1; FILE_BYTES]);
+}

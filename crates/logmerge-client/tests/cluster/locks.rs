@@ -186,6 +186,8 @@ async fn continuous_local_writes_do_not_starve_a_revocation() {
         _ = write_repeatedly => panic!("the reader waited for every write"),
         value = get_item(&reader, &key) => assert!(value.is_some()),
     }
+    // After an early release, the reader's grant can arrive before the writer's commit outcome.
+    sleep(Settings::default().lease).await;
     assert_eq!(get_counter(&writer, "client_commits"), 1);
 }
 

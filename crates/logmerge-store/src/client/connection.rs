@@ -15,11 +15,14 @@ use crate::protocol::{RequestError, StoreRequest, StoreResult};
 const MAX_BACKGROUND_WRITE_BYTES: usize = 8 << 20;
 /// An upper bound on the memory of a background write, other than its blocks.
 const BACKGROUND_WRITE_OVERHEAD_BYTES: usize = 4 << 10;
+/// A last resort. A silent store loses its connection within half a lease, and to repeat a request that is waiting in a
+/// queue would only add to the load.
+const REQUEST_TIMEOUT_LEASES: u32 = 30;
 
 pub struct StoreConnection {
     pub store_id: StoreId,
     rpc_client: RpcClient<StoreRequest, StoreResult>,
-    request_timeout: Duration,
+    lease: Duration,
     /// Until this time, readers try other replicas first.
     slow_until: Mutex<Instant>,
     background_write_bytes: Arc<Semaphore>,
@@ -30,7 +33,7 @@ impl StoreConnection {
         Self {
             store_id,
             rpc_client: RpcClient::new(transport.clone(), address, Service::Store(store_id)),
-            request_timeout: transport.environment().settings.lease,
+            lease: transport.environment().settings.lease,
             slow_until: Mutex::new(Instant::now()),
             background_write_bytes: Arc::new(Semaphore::new(MAX_BACKGROUND_WRITE_BYTES)),
         }
@@ -41,12 +44,12 @@ impl StoreConnection {
     }
 
     pub async fn call(&self, request: &StoreRequest) -> StoreResult {
-        let result = self.rpc_client.call(request, self.request_timeout).await;
+        let result = self.rpc_client.call(request, self.lease * REQUEST_TIMEOUT_LEASES).await;
         result.map_err(|error| RequestError::Unavailable(error.to_string()))?
     }
 
     pub fn mark_slow(&self) {
-        *self.slow_until.lock() = Instant::now() + self.request_timeout / 2;
+        *self.slow_until.lock() = Instant::now() + self.lease / 2;
     }
 
     pub fn is_slow(&self) -> bool {

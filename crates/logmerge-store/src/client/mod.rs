@@ -16,6 +16,7 @@ use logmerge_runtime::{Counter, HashMap};
 use parking_lot::{Mutex, RwLock};
 use roaring::RoaringBitmap;
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 
 use self::connection::StoreConnection;
 pub use self::segment_writer::{SegmentAllocator, SegmentWriter};
@@ -54,6 +55,8 @@ struct ClientState {
     /// Writes that are durable at a majority and still on their way to the other replicas.
     background_writes: Mutex<JoinSet<()>>,
     has_write_progress: AtomicBool,
+    /// The duration and the end time of the last request that returned a block.
+    last_read: Mutex<Option<(Duration, Instant)>>,
     replica_seed: u64,
     block_reads: Counter,
     hedged_reads: Counter,
@@ -75,6 +78,7 @@ impl BlockClient {
             started_refresh_count: AtomicU64::new(0),
             background_writes: Mutex::default(),
             has_write_progress: AtomicBool::new(false),
+            last_read: Mutex::default(),
             replica_seed: environment.random.generate_u64(),
             block_reads: register("block_reads", "Blocks requested from stores, except leaf readahead"),
             hedged_reads: register("block_hedged_reads", "Reads repeated because a replica was slow"),
@@ -104,7 +108,10 @@ impl BlockClient {
         let connection = placement.connections.get(&store_id).ok_or_else(|| create_error("unknown store"))?;
         let mut block_indexes = Vec::with_capacity(segment_ids.len());
         for chunk in segment_ids.chunks(MAX_LISTED_SEGMENTS) {
-            match connection.call(&StoreRequest::List(chunk.to_vec())).await {
+            let result =
+                tokio::time::timeout(self.get_lease(), connection.call(&StoreRequest::List(chunk.to_vec())))
+                    .await;
+            match result.map_err(|_| create_error("request timed out"))? {
                 Ok(StoreResponse::BlockIndexes(bitmaps)) if bitmaps.len() == chunk.len() => {
                     block_indexes.extend(bitmaps)
                 }

@@ -1,24 +1,25 @@
 //! Reads a block from one replica, and from the next when that one fails or is slow.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::future::{join_all, try_join_all};
 use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryFutureExt};
 use logmerge_format::{BlockError, BlockReader, BlockRef};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::connection::StoreConnection;
 use super::{BlockClient, Placement};
 use crate::protocol::{MAX_READ_BLOCKS, ReadResult, StoreRequest, StoreResponse};
 
-/// A read is hedged after `lease / HEDGE_DELAY_DIVISOR`: 50 ms by default.
+/// A read is hedged after at least `lease / HEDGE_DELAY_DIVISOR`: 50 ms by default.
 const HEDGE_DELAY_DIVISOR: u32 = 200;
 /// Once a majority lacks a block, the other replicas get `lease / MINORITY_TIMEOUT_DIVISOR`: 100 ms by default.
 const MINORITY_TIMEOUT_DIVISOR: u32 = 100;
-/// The blocks of a batch are read one by one after `lease / BATCH_TIMEOUT_DIVISOR`: 500 ms by default.
+/// The blocks of a batch are read one by one after at least `lease / BATCH_TIMEOUT_DIVISOR`: 500 ms by default.
 const BATCH_TIMEOUT_DIVISOR: u32 = 20;
 /// Consecutive blocks read from one replica, so that a sequential reader benefits from that store's readahead.
 const REPLICA_STRIPE_BLOCKS: u32 = 16;
@@ -106,9 +107,17 @@ impl BlockClient {
         self.0.replica_seed.wrapping_add((block.id.block_index / REPLICA_STRIPE_BLOCKS).into())
     }
 
+    /// Returns `lease / divisor`, or twice the latency of a read that has just ended, if that is longer. When every replica
+    /// is slow, further requests would only add to the load.
+    fn compute_retry_delay(&self, divisor: u32) -> Duration {
+        let recent_read = self.0.last_read.lock().filter(|(latency, end_time)| end_time.elapsed() < *latency);
+        let latency = recent_read.map_or(Duration::ZERO, |(latency, _)| latency);
+        (latency * 2).clamp(self.get_lease() / divisor, self.get_lease())
+    }
+
     /// Returns no results if the request fails or is slow.
     async fn read_batch(&self, replica: &StoreConnection, request: StoreRequest) -> Vec<ReadResult> {
-        match timeout(self.get_lease() / BATCH_TIMEOUT_DIVISOR, replica.call(&request)).await {
+        match timeout(self.compute_retry_delay(BATCH_TIMEOUT_DIVISOR), replica.call(&request)).await {
             Ok(Ok(StoreResponse::Blocks { results, .. })) => results,
             _ => {
                 replica.mark_slow();
@@ -126,8 +135,11 @@ impl BlockClient {
         let mut failures = ReadFailures::default();
         let mut reads = FuturesUnordered::new();
         for replica in &replicas {
-            reads.push(read_from_replica(replica, blocks));
-            match timeout(self.get_lease() / HEDGE_DELAY_DIVISOR, reads.select_next_some()).await {
+            let start_time = Instant::now();
+            reads.push(read_from_replica(replica, blocks).inspect_ok(move |_| {
+                *self.0.last_read.lock() = Some((start_time.elapsed(), Instant::now()));
+            }));
+            match timeout(self.compute_retry_delay(HEDGE_DELAY_DIVISOR), reads.select_next_some()).await {
                 Ok(Ok(contents)) => return Ok(contents),
                 Ok(Err(failure)) => failures.add_failure(failure),
                 Err(_) => {
@@ -137,10 +149,16 @@ impl BlockClient {
             }
         }
         while !reads.is_empty() {
-            // A freed block must not make its reader wait for a silent store.
-            let divisor =
-                if failures.absent_count > replicas.len() / 2 { MINORITY_TIMEOUT_DIVISOR } else { 1 };
-            match timeout(self.get_lease() / divisor, reads.select_next_some()).await {
+            let read_timeout = if failures.absent_count > replicas.len() / 2 {
+                // A freed block must not make its reader wait for a silent store.
+                self.get_lease() / MINORITY_TIMEOUT_DIVISOR
+            } else if reads.len() <= replicas.len() / 2 {
+                // The remaining disks may hang, and a replica that has failed may have recovered.
+                self.get_lease()
+            } else {
+                Duration::MAX
+            };
+            match timeout(read_timeout, reads.select_next_some()).await {
                 Ok(Ok(contents)) => return Ok(contents),
                 Ok(Err(failure)) => failures.add_failure(failure),
                 Err(_) => {
@@ -161,8 +179,8 @@ impl BlockClient {
                 Ok(contents) => return Ok(contents),
                 Err(failures) => failures,
             };
-            let may_have_moved =
-                failures.absent_count == 0 || failures.highest_map_epoch > placement.map.epoch;
+            // The epoch is 0 if no store answered, or only removed ones that have restarted.
+            let may_have_moved = failures.highest_map_epoch != placement.map.epoch;
             if may_have_moved
                 && let Ok(refreshed) = Box::pin(self.refresh_placement()).await
                 && refreshed.map.epoch > placement.map.epoch

@@ -12,7 +12,7 @@ use futures::future::{Fuse, FusedFuture};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use logmerge_format::{BlockError, SegmentId, StoreId};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::connection::StoreConnection;
 use super::{BlockClient, Placement};
@@ -20,6 +20,7 @@ use crate::protocol::{Block, RequestError, StoreRequest, StoreResponse};
 
 /// A replica that failed is tried again after `lease / RETRY_DELAY_DIVISOR`: 200 ms by default.
 const RETRY_DELAY_DIVISOR: u32 = 50;
+/// A write fails when errors have ruled out a majority for this long. Waiting for a busy replica does not count.
 const WRITE_TIMEOUT_LEASES: u32 = 2;
 
 /// The last error of each replica that has not acknowledged.
@@ -32,6 +33,7 @@ enum WriteOutcome {
     EpochChanged,
     /// So many replicas are full or have a failing disk that the rest are no majority.
     Refused,
+    TimedOut,
 }
 
 async fn write_to_replica(
@@ -43,14 +45,17 @@ async fn write_to_replica(
         Ok(_) => Err(RequestError::Invalid("unexpected response".to_owned())),
         Err(error) => Err(error),
     };
-    if let Err(RequestError::Unavailable(_)) = result {
+    if let Err(RequestError::Unavailable(_) | RequestError::Overloaded { .. }) = result {
         replica.mark_slow();
     }
     (replica.store_id, result)
 }
 
 fn is_refusal(error: &RequestError) -> bool {
-    !matches!(error, RequestError::Unavailable(_) | RequestError::StaleEpoch { .. })
+    !matches!(
+        error,
+        RequestError::Unavailable(_) | RequestError::Overloaded { .. } | RequestError::StaleEpoch { .. }
+    )
 }
 
 impl BlockClient {
@@ -62,20 +67,16 @@ impl BlockClient {
     ) -> Result<u64, BlockError> {
         let mut errors = ReplicaErrors::new();
         let write_timeout = WRITE_TIMEOUT_LEASES * self.get_lease();
-        let write = async {
-            loop {
-                let placement = self.get_placement().await?;
-                match self.write_to_group(&placement, segment_id, &blocks, &mut errors).await {
-                    WriteOutcome::EpochChanged => errors.clear(),
-                    outcome => return Ok(outcome),
+        let reason = loop {
+            let placement = self.get_placement().await?;
+            match self.write_to_group(&placement, segment_id, &blocks, &mut errors).await {
+                WriteOutcome::Durable { epoch } => return Ok(epoch),
+                WriteOutcome::EpochChanged => errors.clear(),
+                WriteOutcome::Refused => break format!("write refused (segment_id={segment_id})"),
+                WriteOutcome::TimedOut => {
+                    break format!("write timed out (segment_id={segment_id}, timeout={write_timeout:?})");
                 }
             }
-        };
-        let reason = match timeout(write_timeout, write).await {
-            Ok(Ok(WriteOutcome::Durable { epoch })) => return Ok(epoch),
-            Ok(Ok(_)) => format!("write refused (segment_id={segment_id})"),
-            Ok(Err(error)) => return Err(error),
-            Err(_) => format!("write timed out (segment_id={segment_id}, timeout={write_timeout:?})"),
         };
         let details = errors.iter().map(|(store_id, error)| format!("; store {store_id}: {error}"));
         Err(BlockError::Unavailable(std::iter::once(reason).chain(details).collect()))
@@ -104,6 +105,7 @@ impl BlockClient {
             group.stores.iter().partition(|store_id| placement.connections.contains_key(store_id));
         let mut retry_timer = pin!(Fuse::terminated());
         let mut refresh = Fuse::terminated();
+        let mut deadline = None;
 
         while group.stores.len() - pending_ids.len() - failed_ids.len() < majority_count {
             if !failed_ids.is_empty() && retry_timer.is_terminated() {
@@ -133,6 +135,14 @@ impl BlockClient {
             if errors.values().filter(|error| is_refusal(error)).count() > group.stores.len() - majority_count
             {
                 return WriteOutcome::Refused;
+            }
+            let failures = errors.values().filter(|error| !matches!(error, RequestError::Overloaded { .. }));
+            if failures.count() <= group.stores.len() - majority_count {
+                deadline = None;
+            } else if *deadline.get_or_insert(Instant::now() + self.get_lease() * WRITE_TIMEOUT_LEASES)
+                <= Instant::now()
+            {
+                return WriteOutcome::TimedOut;
             }
             if needs_refresh && refresh.is_terminated() {
                 refresh = self.refresh_placement().boxed().fuse();

@@ -92,8 +92,9 @@ impl Fetcher {
         peers.retain(|peer| peer.store_id != state.store_id);
         let mut has_unavailable_peer = false;
         for peer in peers {
-            let Ok(StoreResponse::Blocks { results, .. }) = peer.call(&StoreRequest::Read(ids.clone())).await
-            else {
+            let response =
+                tokio::time::timeout(state.get_lease(), peer.call(&StoreRequest::Read(ids.clone()))).await;
+            let Ok(Ok(StoreResponse::Blocks { results, .. })) = response else {
                 peer.mark_slow();
                 has_unavailable_peer = true;
                 continue;

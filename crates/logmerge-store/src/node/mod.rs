@@ -17,6 +17,7 @@ use logmerge_rpc::messages::{ServerRequest, ServerResponse};
 use logmerge_rpc::{ServerClient, Transport};
 use logmerge_runtime::{Counter, Disk, Environment, run_blocking};
 use parking_lot::Mutex;
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use self::missing::MissingBlocks;
@@ -43,6 +44,8 @@ struct NodeState {
     highest_epoch: AtomicU64,
     missing_blocks: Mutex<MissingBlocks>,
     fetched_blocks: Counter,
+    /// One batch of writes has run for over a lease.
+    is_disk_hung: watch::Sender<bool>,
 }
 
 impl NodeState {
@@ -117,6 +120,7 @@ impl StoreNode {
                 server_client,
                 is_registered: AtomicBool::new(false),
                 highest_epoch: AtomicU64::new(0),
+                is_disk_hung: watch::Sender::new(false),
                 missing_blocks: Mutex::default(),
             });
             let mut tasks = JoinSet::new();

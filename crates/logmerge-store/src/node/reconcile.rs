@@ -228,6 +228,8 @@ impl Reconciler {
             has_corrupt_blocks,
             write_error: self.write_monitor.poll_error(&state.storage, state.get_lease()),
         };
+        let is_hung = self.write_monitor.get_batch_duration() > state.get_lease();
+        state.is_disk_hung.send_if_modified(|was_hung| std::mem::replace(was_hung, is_hung) != is_hung);
         self.has_write_error.set(report.write_error.is_some().into());
         self.used_bytes.set(report.used_bytes as i64);
         self.missing_block_count.set(report.missing_block_count as i64);

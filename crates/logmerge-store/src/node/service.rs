@@ -39,8 +39,15 @@ async fn handle_request(state: &NodeState, request: StoreRequest) -> StoreResult
         StoreRequest::Write { epoch, blocks } => {
             check_write(state, epoch, &blocks)?;
             state.highest_epoch.fetch_max(epoch, Ordering::SeqCst);
-            state.storage.write_blocks(blocks).await?;
-            Ok(StoreResponse::Durable)
+            // A writer cannot tell a long queue from a hung disk, so the store ends its wait.
+            let mut is_disk_hung = state.is_disk_hung.subscribe();
+            tokio::select! {
+                biased;
+                _ = is_disk_hung.wait_for(|is_hung| *is_hung) => {
+                    Err(RequestError::Unavailable("a disk write has not returned for a lease".to_owned()))
+                }
+                result = state.storage.write_blocks(blocks) => result.map(|()| StoreResponse::Durable),
+            }
         }
         StoreRequest::Read(ids) => {
             check_id_count(ids.len(), MAX_READ_BLOCKS)?;

@@ -14,6 +14,10 @@ pub struct WriteMonitor {
 }
 
 impl WriteMonitor {
+    pub fn get_batch_duration(&self) -> Duration {
+        self.running_batch.map_or(Duration::ZERO, |(_, start_time)| start_time.elapsed())
+    }
+
     /// Returns the latest error of the last `lease`. A successful write does not clear it, since a full disk accepts
     /// some writes. A lasting fault renews it, since writers and the fetcher retry several times in each lease.
     pub fn poll_error(&mut self, storage: &BlockStorage, lease: Duration) -> Option<String> {
@@ -21,7 +25,7 @@ impl WriteMonitor {
         self.running_batch = storage.get_running_batch_number().map(|batch_number| {
             self.running_batch.filter(|batch| batch.0 == batch_number).unwrap_or((batch_number, now))
         });
-        let duration = self.running_batch.map_or(Duration::ZERO, |(_, start_time)| now - start_time);
+        let duration = self.get_batch_duration();
         if let Some(error) = storage.take_write_error() {
             self.last_error = Some((error.to_string(), now));
         } else if duration > lease / 2 {

@@ -62,10 +62,7 @@ impl BlockStorage {
             let queues = &mut *self.write_queue.lock();
             let queue = if size_bytes < SMALL_REQUEST_BYTES { &mut queues.small } else { &mut queues.large };
             if queue.size_bytes + size_bytes > MAX_QUEUE_BYTES {
-                return Err(RequestError::Unavailable(format!(
-                    "write queue is full (size_bytes={})",
-                    queue.size_bytes
-                )));
+                return Err(RequestError::Overloaded { size_bytes: queue.size_bytes });
             }
             queue.size_bytes += size_bytes;
             queue.requests.push_back(WriteRequest { blocks, result_sender });

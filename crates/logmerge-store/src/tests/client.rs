@@ -114,3 +114,21 @@ async fn block_that_differs_from_its_reference_is_corrupt() {
     block.checksum ^= 1;
     assert!(matches!(cluster.client.read_block(block).await, Err(BlockError::Corrupt { .. })));
 }
+
+#[tokio::test(start_paused = true)]
+async fn read_waits_for_several_leases_if_every_replica_is_slow() {
+    let cluster = Cluster::start(Settings::default()).await;
+    let block = cluster.publish_segments(1).await[0];
+    cluster.disks.iter().for_each(|disk| disk.set_latency(LEASE * 3..=LEASE * 3));
+    cluster.client.read_block(block).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_times_out_if_two_disks_hang() {
+    let cluster = Cluster::start(Settings::default()).await;
+    cluster.disks[..2].iter().for_each(|disk| disk.set_latency(LEASE * 4..=LEASE * 4));
+    let mut writer = cluster.create_writer();
+    write_blocks(&mut writer, 1, 100).await;
+    let message = writer.flush().await.unwrap_err().to_string();
+    assert!(message.contains("write timed out") && message.contains("has not returned"), "{message}");
+}
