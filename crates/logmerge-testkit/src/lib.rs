@@ -377,6 +377,14 @@ impl TestCluster {
         self.get_server_state(self.wait_for_leader().await)
     }
 
+    /// Corrupts the blocks of one store that contain `pattern`. Returns whether there were any.
+    pub fn corrupt_blocks(&self, store_index: u32, pattern: &[u8]) -> bool {
+        let disk = self.get_disk(NodeId::Store(store_index));
+        let offsets = disk.find_bytes("blocks", pattern).unwrap();
+        offsets.iter().for_each(|&offset| disk.corrupt_byte("blocks", offset).unwrap());
+        !offsets.is_empty()
+    }
+
     pub fn get_store_used_bytes(&self, node: NodeId) -> u64 {
         match self.processes.lock().get(&node) {
             Some((Process::Store(store), _)) => store.get_used_bytes(),

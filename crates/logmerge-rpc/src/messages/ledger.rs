@@ -50,9 +50,13 @@ impl PlacementGroup {
 
 impl ClusterMap {
     pub fn get_group(&self, segment_id: SegmentId) -> &PlacementGroup {
+        &self.groups[self.get_group_index(segment_id)]
+    }
+
+    pub fn get_group_index(&self, segment_id: SegmentId) -> usize {
         // The multiplication spreads the first ids of equal-sized batches over all groups.
         let hash = segment_id.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
-        &self.groups[hash as usize % self.groups.len()]
+        hash as usize % self.groups.len()
     }
 }
 

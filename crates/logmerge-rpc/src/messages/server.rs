@@ -1,6 +1,8 @@
 //! Requests that stores, workers, clients and administrators send to the leader outside a session.
 //! Each is safe to repeat.
 
+use std::collections::BTreeMap;
+
 use logmerge_format::{ClientId, StoreId};
 use serde::{Deserialize, Serialize};
 
@@ -99,6 +101,34 @@ pub struct StoreReport {
     pub fetched_block_count: u64,
     /// A block was found corrupt or unreadable and is not repaired yet. It may precede `reconciled_epoch`.
     pub has_corrupt_blocks: bool,
+    pub placement_progress: PlacementProgress,
     /// Set if a write has failed or hung within the last lease.
     pub write_error: Option<String>,
+}
+
+/// A store's progress in each placement group, so that a block that it cannot fetch delays no other group.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PlacementProgress {
+    /// The groups in which the store lacks blocks, by index.
+    pub incomplete_groups: BTreeMap<usize, GroupProgress>,
+    pub other_groups: GroupProgress,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct GroupProgress {
+    /// Of the blocks that were live at this map epoch, the store holds all that a reachable peer could return.
+    pub copied_epoch: u64,
+    /// Of the blocks that were live at this map epoch, it holds all that a leaving store may have intact.
+    pub release_epoch: u64,
+}
+
+impl PlacementProgress {
+    /// The progress of a store that lacks no block at `epoch`.
+    pub fn from_epoch(epoch: u64) -> Self {
+        Self { other_groups: GroupProgress { copied_epoch: epoch, release_epoch: epoch }, ..Self::default() }
+    }
+
+    pub fn get_group(&self, group_index: usize) -> GroupProgress {
+        *self.incomplete_groups.get(&group_index).unwrap_or(&self.other_groups)
+    }
 }

@@ -1,6 +1,6 @@
 //! An in-memory disk. Files are sparse, and share unchanged pages with their snapshots.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
@@ -40,6 +40,7 @@ struct FileContents {
     /// The contents, at the last sync, of each page that has changed since. `None` is a hole.
     synced_pages: BTreeMap<usize, Option<Arc<Page>>>,
     synced_length_bytes: u64,
+    unreadable_pages: BTreeSet<usize>,
 }
 
 impl FileContents {
@@ -171,6 +172,15 @@ impl SimulatedDisk {
             .collect();
     }
 
+    /// Returns the offsets at which `pattern` occurs in the file `name`.
+    pub fn find_bytes(&self, name: &str, pattern: &[u8]) -> io::Result<Vec<u64>> {
+        let file = self.open_file(name)?;
+        let mut bytes = vec![0; file.get_length()? as usize];
+        file.read_exact_at(&mut bytes, 0)?;
+        let windows = (0..).zip(bytes.windows(pattern.len()));
+        Ok(windows.filter(|(_, window)| *window == pattern).map(|(offset, _)| offset).collect())
+    }
+
     /// Inverts one byte of the file `name`.
     pub fn corrupt_byte(&self, name: &str, offset: u64) -> io::Result<()> {
         let file = self.0.lock().get_file(name)?;
@@ -179,6 +189,12 @@ impl SimulatedDisk {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
         contents.allocate_page(offset as usize / PAGE_BYTES)[offset as usize % PAGE_BYTES] ^= 0xff;
+        Ok(())
+    }
+
+    /// Reads and partial writes of the page at `offset` fail with `EIO`, until a write replaces the whole page.
+    pub fn add_bad_sector(&self, name: &str, offset: u64) -> io::Result<()> {
+        self.0.lock().get_file(name)?.lock().unreadable_pages.insert(offset as usize / PAGE_BYTES);
         Ok(())
     }
 
@@ -299,6 +315,9 @@ impl DiskFile for SimulatedFile {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
         for (page_index, page_range, buffer_range) in split_into_pages(offset, buffer.len()) {
+            if contents.unreadable_pages.contains(&page_index) {
+                return Err(Errno::IO.into());
+            }
             let page = contents.pages.get(&page_index).map_or(&ZERO_PAGE, |page| page);
             buffer[buffer_range].copy_from_slice(&page[page_range]);
         }
@@ -315,6 +334,11 @@ impl DiskFile for SimulatedFile {
             .map_or(u64::MAX, |capacity| capacity.saturating_sub(disk.get_allocated_bytes()));
         let mut contents = self.contents.lock();
         for (page_index, page_range, buffer_range) in split_into_pages(offset, buffer.len()) {
+            if page_range.len() == PAGE_BYTES {
+                contents.unreadable_pages.remove(&page_index);
+            } else if contents.unreadable_pages.contains(&page_index) {
+                return Err(Errno::IO.into());
+            }
             if !contents.pages.contains_key(&page_index) {
                 free_bytes = free_bytes.checked_sub(PAGE_BYTES as u64).ok_or(Errno::NOSPC)?;
             }

@@ -37,11 +37,10 @@ impl Leader {
         loop {
             tokio::time::sleep(self.lease() / 10).await;
             let state = self.leadership.read(ClusterState::clone);
-            let mut changes = match self.detect_membership_change(&state) {
+            let changes = match self.detect_membership_change(&state) {
                 Some(change) => vec![change],
                 None => create_planner(&state).plan_changes(&self.get_reconciled_epochs()),
             };
-            changes.retain(|change| !self.releases_needed_replica(&state, change));
             if !changes.is_empty() {
                 self.propose_changes(&state, changes).await?;
             }
@@ -64,23 +63,12 @@ impl Leader {
         })
     }
 
-    /// A store's reconciled epoch does not cover the blocks that it has found corrupt since.
-    fn releases_needed_replica(&self, state: &ClusterState, change: &PlacementChange) -> bool {
-        let PlacementChange::FinishMove { group_index } = *change else { return false };
-        let stores = self.store_health.lock();
-        let store_ids = &state.cluster_map().groups[group_index].stores;
-        store_ids
-            .iter()
-            .filter_map(|store_id| stores.get(store_id))
-            .any(|health| health.report.has_corrupt_blocks)
-    }
-
     fn get_reconciled_epochs(&self) -> ReconciledEpochs {
         let mut epochs: ReconciledEpochs = self
             .store_health
             .lock()
             .iter()
-            .map(|(&id, health)| (id, health.report.reconciled_epoch))
+            .map(|(&id, health)| (id, health.report.placement_progress.clone()))
             .collect();
         epochs.retain(|store_id, _| self.store_health.lock()[store_id].is_reachable());
         epochs

@@ -6,11 +6,10 @@ use std::time::Duration;
 use futures::StreamExt;
 use logmerge_format::{BlockId, SegmentId};
 use parking_lot::Mutex;
-use roaring::RoaringBitmap;
 use tokio::time::Instant;
 
 use super::NodeState;
-use super::missing::FetchTask;
+use super::missing::{FetchFailures, FetchTask};
 use crate::protocol::{Block, MAX_READ_BLOCKS, ReadResult, RequestError, StoreRequest, StoreResponse};
 
 /// Bounds the buffers to `MAX_CONCURRENT_FETCHES` responses of at most 16 MiB.
@@ -52,10 +51,10 @@ impl Fetcher {
         let missing_indexes = &task.block_indexes - state.storage.list_intact_blocks(segment_id);
         let ids: Vec<_> =
             missing_indexes.iter().map(|block_index| BlockId { segment_id, block_index }).collect();
-        let (mut result, mut absent_indexes) = (Ok(()), RoaringBitmap::new());
+        let (mut result, mut failures) = (Ok(()), FetchFailures::default());
         for chunk in ids.chunks(MAX_READ_BLOCKS) {
             // A block that no peer has must not keep the others from being fetched.
-            result = self.fetch_blocks(segment_id, chunk.to_vec(), &mut absent_indexes).await.and(result);
+            result = self.fetch_blocks(segment_id, chunk.to_vec(), &mut failures).await.and(result);
             if let Err(RequestError::Full { .. } | RequestError::Disk(_)) = result {
                 break;
             }
@@ -65,7 +64,7 @@ impl Fetcher {
         missing_blocks.finish_task(
             &task,
             &state.storage.list_intact_blocks(segment_id),
-            absent_indexes,
+            failures,
             retry_time,
         );
         result
@@ -79,27 +78,33 @@ impl Fetcher {
         *time
     }
 
-    /// Adds to `absent_indexes` the blocks that no peer has, if every peer answers without a disk error.
+    /// Adds to `failures` the blocks that no peer returns.
     async fn fetch_blocks(
         &self,
         segment_id: SegmentId,
         mut ids: Vec<BlockId>,
-        absent_indexes: &mut RoaringBitmap,
+        failures: &mut FetchFailures,
     ) -> Result<(), RequestError> {
         let state = &self.state;
         let placement = state.block_client.get_cached_placement().expect("the map is read before the ledger");
         let mut peers = placement.order_replicas(segment_id, state.store_id.0.into());
         peers.retain(|peer| peer.store_id != state.store_id);
         let mut has_unavailable_peer = false;
+        let leaving_stores = &placement.map.get_group(segment_id).leaving_stores;
+        let (mut has_answer, mut is_releasable) = (false, true);
         for peer in peers {
             let response =
                 tokio::time::timeout(state.get_lease(), peer.call(&StoreRequest::Read(ids.clone()))).await;
             let Ok(Ok(StoreResponse::Blocks { results, .. })) = response else {
                 peer.mark_slow();
+                is_releasable = false;
                 has_unavailable_peer = true;
                 continue;
             };
             has_unavailable_peer |= results.contains(&ReadResult::Unreadable);
+            has_answer = true;
+            is_releasable &=
+                !(leaving_stores.contains(&peer.store_id) && results.contains(&ReadResult::Unreadable));
             let blocks: Vec<Block> = std::iter::zip(results, &ids)
                 .filter_map(|(result, &id)| match result {
                     ReadResult::Found(block) if block.id == id && block.is_valid() => Some(block),
@@ -116,7 +121,10 @@ impl Fetcher {
                 return Ok(());
             }
         }
-        absent_indexes.extend(ids.iter().filter(|_| !has_unavailable_peer).map(|id| id.block_index));
+        let block_indexes = ids.iter().map(|id| id.block_index);
+        failures.unavailable_indexes.extend(block_indexes.clone().filter(|_| has_answer));
+        failures.releasable_indexes.extend(block_indexes.clone().filter(|_| is_releasable));
+        failures.absent_indexes.extend(block_indexes.filter(|_| !has_unavailable_peer));
         Err(RequestError::Unavailable(format!(
             "no peer returned the blocks (segment_id={segment_id}, block_count={})",
             ids.len()

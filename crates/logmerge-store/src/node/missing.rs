@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 
 use logmerge_format::SegmentId;
+use logmerge_rpc::messages::{ClusterMap, GroupProgress, PlacementProgress};
 use roaring::RoaringBitmap;
 use tokio::time::Instant;
 
@@ -20,10 +21,36 @@ struct MissingSegment {
     /// The store is known to be complete for this segment only up to here.
     progress: Progress,
     fetch_time: Instant,
-    /// The blocks that every peer lacked at the last fetch. They are lost, unless they had been freed.
-    absent_indexes: RoaringBitmap,
+    /// Of the last fetch.
+    failures: FetchFailures,
     /// Blocks from before `progress` may be missing too.
     may_be_corrupt: bool,
+    /// The map epoch of the last fetch.
+    fetch_epoch: u64,
+}
+
+/// The blocks that no peer returned in one fetch.
+#[derive(Default)]
+pub struct FetchFailures {
+    /// At least one peer answered.
+    pub unavailable_indexes: RoaringBitmap,
+    /// Every peer answered, and no leaving store had a disk error. So no leaving store has an intact copy.
+    pub releasable_indexes: RoaringBitmap,
+    /// Every peer lacked them. They are lost, unless they had been freed.
+    pub absent_indexes: RoaringBitmap,
+}
+
+impl MissingSegment {
+    fn compute_group_progress(&self) -> GroupProgress {
+        let select_epoch = |failed_indexes, default_epoch| {
+            if self.block_indexes.is_subset(failed_indexes) { self.fetch_epoch } else { default_epoch }
+        };
+        let intact_epoch = if self.may_be_corrupt { 0 } else { self.progress.map_epoch };
+        GroupProgress {
+            copied_epoch: select_epoch(&self.failures.unavailable_indexes, self.progress.map_epoch),
+            release_epoch: select_epoch(&self.failures.releasable_indexes, intact_epoch),
+        }
+    }
 }
 
 pub struct FetchTask {
@@ -59,7 +86,8 @@ impl MissingBlocks {
                 block_indexes,
                 progress: self.examined,
                 fetch_time,
-                absent_indexes: RoaringBitmap::new(),
+                failures: FetchFailures::default(),
+                fetch_epoch: 0,
                 may_be_corrupt: false,
             },
         };
@@ -86,12 +114,12 @@ impl MissingBlocks {
         &mut self,
         task: &FetchTask,
         present_indexes: &RoaringBitmap,
-        absent_indexes: RoaringBitmap,
+        failures: FetchFailures,
         retry_time: Instant,
     ) {
         let Some(segment) = self.segments.get_mut(&task.segment_id) else { return };
         segment.block_indexes -= present_indexes;
-        segment.absent_indexes = absent_indexes;
+        (segment.failures, segment.fetch_epoch) = (failures, task.progress.map_epoch);
         segment.fetch_time = retry_time;
         if segment.block_indexes.is_empty() {
             self.segments.remove(&task.segment_id);
@@ -114,8 +142,9 @@ impl MissingBlocks {
     }
 
     pub fn list_absent_blocks(&self) -> Vec<(SegmentId, RoaringBitmap)> {
-        let segments = self.segments.iter().filter(|(_, segment)| !segment.absent_indexes.is_empty());
-        segments.map(|(&segment_id, segment)| (segment_id, segment.absent_indexes.clone())).collect()
+        let segments =
+            self.segments.iter().filter(|(_, segment)| !segment.failures.absent_indexes.is_empty());
+        segments.map(|(&segment_id, segment)| (segment_id, segment.failures.absent_indexes.clone())).collect()
     }
 
     /// Counts as lost those `absent_blocks` that are still missing. The ledger must have been read since they were
@@ -125,6 +154,28 @@ impl MissingBlocks {
             Some(self.segments.get(segment_id)?.block_indexes.intersection_len(absent_indexes))
         });
         self.lost_block_count = counts.sum();
+    }
+
+    /// With `has_unlisted_corruption`, any group may need its leaving stores.
+    pub fn compute_placement_progress(
+        &self,
+        map: &ClusterMap,
+        has_unlisted_corruption: bool,
+    ) -> PlacementProgress {
+        let mut progress = PlacementProgress::from_epoch(self.examined.map_epoch);
+        if has_unlisted_corruption {
+            progress.other_groups.release_epoch = 0;
+        }
+        for (&segment_id, segment) in &self.segments {
+            let GroupProgress { copied_epoch, release_epoch } = segment.compute_group_progress();
+            let group = progress
+                .incomplete_groups
+                .entry(map.get_group_index(segment_id))
+                .or_insert(progress.other_groups);
+            group.copied_epoch = group.copied_epoch.min(copied_epoch);
+            group.release_epoch = group.release_epoch.min(release_epoch);
+        }
+        progress
     }
 
     /// The point up to which every live block was received. It does not fall when one is found corrupt.

@@ -217,6 +217,12 @@ impl Reconciler {
         let missing_block_count = state.missing_blocks.lock().count_blocks();
         let has_corrupt_blocks =
             self.has_unlisted_corruption || state.missing_blocks.lock().has_corrupt_segments();
+        let placement_progress = state.block_client.get_cached_placement().map(|placement| {
+            state
+                .missing_blocks
+                .lock()
+                .compute_placement_progress(&placement.map, self.has_unlisted_corruption)
+        });
         let report = StoreReport {
             store_id: state.store_id,
             used_bytes: state.storage.get_used_bytes(),
@@ -226,6 +232,7 @@ impl Reconciler {
             missing_block_count,
             fetched_block_count: state.fetched_blocks.get(),
             has_corrupt_blocks,
+            placement_progress: placement_progress.unwrap_or_default(),
             write_error: self.write_monitor.poll_error(&state.storage, state.get_lease()),
         };
         let is_hung = self.write_monitor.get_batch_duration() > state.get_lease();

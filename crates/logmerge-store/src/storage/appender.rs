@@ -7,13 +7,11 @@ use parking_lot::Mutex;
 
 use super::index::BlockIndex;
 use super::layout::{
-    Location, SUMMARY_ENTRY_BYTES, SummaryEntry, ZONE_HEADER_BYTES, ZoneFile, ZoneHeader, ZoneState,
-    compute_footprint, encode_record,
+    Location, PAGE_BYTES, SUMMARY_ENTRY_BYTES, SummaryEntry, ZONE_HEADER_BYTES, ZoneFile, ZoneHeader,
+    ZoneState, compute_footprint, encode_record,
 };
 use crate::protocol::Block;
 
-/// Writes end on a page boundary, because the kernel reads an uncached page before it overwrites a part of it.
-const PAGE_BYTES: u32 = 4096;
 /// A small write into unallocated space is padded with this many zeros. The next writes then overwrite, and their
 /// syncs need no file system journal commit.
 const ZERO_FILL_BYTES: u32 = 256 << 10;
@@ -86,7 +84,7 @@ impl Appender {
         // Synced before any record, so that a restart never issues this generation again.
         let header = ZoneHeader::new(ZoneState::Open, zone.generation);
         self.file
-            .write_header(zone.zone_index, header)
+            .reset_zone(zone.zone_index, header)
             .and_then(|()| self.file.file.sync_data())
             .inspect_err(|_| index.lock().zones.free_zone(zone.zone_index))?;
         Ok(Some(zone))

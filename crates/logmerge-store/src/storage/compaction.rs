@@ -43,7 +43,7 @@ impl BlockStorage {
             while records.len() > 0 {
                 self.copy_batch(appender, &mut records, generation)?;
             }
-            self.file.write_header(zone_index, ZoneHeader::new(ZoneState::Free, generation))?;
+            self.file.reset_zone(zone_index, ZoneHeader::new(ZoneState::Free, generation))?;
         }
         // Without this sync, a restart could find every zone in use and none to compact into.
         self.file.file.sync_data()?;
@@ -56,15 +56,15 @@ impl BlockStorage {
         if self.index.lock().zones.get_zone(zone_index).live_bytes == 0 {
             return Ok(Vec::new());
         }
-        if let Some(header) = self.file.read_header(zone_index)?
-            && let Some(summary) = self.file.read_summary(zone_index, &header)?
+        if let Ok(Some(header)) = self.file.read_header(zone_index)
+            && let Ok(Some(summary)) = self.file.read_summary(zone_index, &header)
         {
             let records = summary.iter().map(|entry| entry.locate_block(zone_index));
             return Ok(records
                 .filter(|&(id, location)| self.index.lock().is_block_at(id, location))
                 .collect());
         }
-        tracing::warn!(zone_index, "zone summary is corrupt; scanning the index");
+        tracing::warn!(zone_index, "zone summary is corrupt or unreadable; scanning the index");
         let index = self.index.lock();
         Ok(index
             .iterate_blocks(FIRST_BLOCK_ID)

@@ -14,6 +14,8 @@ use crate::protocol::Block;
 
 /// One sector, so that a header is replaced atomically.
 pub const ZONE_HEADER_BYTES: u32 = 512;
+/// Writes end on a page boundary, because the kernel reads an uncached page before it overwrites a part of it.
+pub const PAGE_BYTES: u32 = 4096;
 pub const RECORD_HEADER_BYTES: u32 = size_of::<RecordHeader>() as u32;
 pub const SUMMARY_ENTRY_BYTES: u32 = size_of::<SummaryEntry>() as u32;
 /// The space that a block occupies on a store beyond its length.
@@ -207,6 +209,20 @@ fn verify_record(bytes: &Bytes, id: BlockId, generation: u64) -> Option<Block> {
     decode_record(bytes, 0, generation).filter(|block| block.id == id && block.is_valid())
 }
 
+/// Returns the summary of the valid records in `bytes`, which is a whole zone.
+pub fn scan_zone(bytes: &Bytes, generation: u64) -> Vec<SummaryEntry> {
+    let mut summary = Vec::new();
+    let mut offset = ZONE_HEADER_BYTES;
+    while let Some(block) = decode_record(bytes, offset, generation) {
+        let entry = SummaryEntry::new(&block, offset);
+        offset = entry.get_end_offset();
+        if block.is_valid() {
+            summary.push(entry);
+        }
+    }
+    summary
+}
+
 /// A handle of the block file. Reads return `None` for bytes that fail verification.
 pub struct ZoneFile {
     pub file: std::sync::Arc<dyn DiskFile>,
@@ -221,7 +237,7 @@ impl ZoneFile {
     }
 
     /// The length of the part of a zone that is within the file.
-    fn get_zone_length(&self, zone_index: u32) -> io::Result<u32> {
+    pub fn get_zone_length(&self, zone_index: u32) -> io::Result<u32> {
         let remaining_bytes =
             self.file.get_length()?.saturating_sub(self.geometry.get_file_offset(zone_index, 0));
         Ok(remaining_bytes.min(self.geometry.zone_bytes.into()) as u32)
@@ -234,6 +250,17 @@ impl ZoneFile {
 
     pub fn write_header(&self, zone_index: u32, header: ZoneHeader) -> io::Result<()> {
         self.write_bytes(zone_index, 0, &encode_with_checksum(&header))
+    }
+
+    /// Writes the header of a zone that holds no needed record. An unreadable page can only be replaced as a whole.
+    pub fn reset_zone(&self, zone_index: u32, header: ZoneHeader) -> io::Result<()> {
+        let mut page = encode_with_checksum(&header);
+        let result = self.write_bytes(zone_index, 0, &page);
+        if result.is_ok() || self.read_header(zone_index).is_ok() {
+            return result;
+        }
+        page.resize(PAGE_BYTES as usize, 0);
+        self.write_bytes(zone_index, 0, &page)
     }
 
     /// Closes a zone whose records are durable. Needs no sync: a zone without a valid summary is scanned.
@@ -273,21 +300,6 @@ impl ZoneFile {
         });
         let is_intact = compute_checksum(summary.as_bytes()) == header.summary_checksum;
         Ok((is_intact && records_end == Some(header.summary_offset)).then_some(summary))
-    }
-
-    /// Reads a whole zone and returns the summary of its valid records.
-    pub fn scan_zone(&self, zone_index: u32, generation: u64) -> io::Result<Vec<SummaryEntry>> {
-        let bytes = self.read_bytes(zone_index, 0, self.get_zone_length(zone_index)?)?;
-        let mut summary = Vec::new();
-        let mut offset = ZONE_HEADER_BYTES;
-        while let Some(block) = decode_record(&bytes, offset, generation) {
-            let entry = SummaryEntry::new(&block, offset);
-            offset = entry.get_end_offset();
-            if block.is_valid() {
-                summary.push(entry);
-            }
-        }
-        Ok(summary)
     }
 
     pub fn read_record(&self, id: BlockId, location: Location, generation: u64) -> io::Result<Option<Block>> {

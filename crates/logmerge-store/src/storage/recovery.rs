@@ -1,13 +1,44 @@
 //! Rebuilds the index at start, from the header and summary of each closed zone and the records of the open ones.
 //!
 //! Frees are not stored, so dead blocks in zones that are still in use reappear until reconciliation drops them.
+//! An unreadable sector counts as a corrupt one: reconciliation fetches the blocks that it hides.
 
 use std::io;
 
+use bytes::Bytes;
+
 use super::index::BlockIndex;
-use super::layout::{ZoneFile, ZoneHeader, ZoneState};
+use super::layout::{ZoneFile, ZoneHeader, ZoneState, scan_zone};
 use super::zones::ZoneTable;
 use crate::StoreError;
+
+const SECTOR_BYTES: usize = 512;
+/// With more, the disk as a whole is failing. The store then exits, so that it overwrites no zone that may be
+/// readable later.
+const MAX_UNREADABLE_RANGES: u32 = 64;
+
+#[derive(Default)]
+struct ReadErrors {
+    unreadable_count: u32,
+}
+
+impl ReadErrors {
+    /// Returns `None` if `read` fails twice.
+    fn try_read<T>(
+        &mut self,
+        zone_index: u32,
+        mut read: impl FnMut() -> io::Result<T>,
+    ) -> io::Result<Option<T>> {
+        match read().or_else(|_| read()) {
+            Err(error) if self.unreadable_count < MAX_UNREADABLE_RANGES => {
+                self.unreadable_count += 1;
+                tracing::error!(zone_index, %error, "part of a zone is unreadable");
+                Ok(None)
+            }
+            result => result.map(Some),
+        }
+    }
+}
 
 pub fn recover_index(file: &ZoneFile) -> Result<BlockIndex, StoreError> {
     let geometry = file.geometry;
@@ -23,10 +54,12 @@ pub fn recover_index(file: &ZoneFile) -> Result<BlockIndex, StoreError> {
     file.file.sync_data()?;
 
     let mut zones = ZoneTable::new(geometry);
+    let mut errors = ReadErrors::default();
     let mut used_zones = Vec::new();
     for zone_index in 0..zone_count {
         // If a header was corrupted, reconciliation fetches that zone's blocks again.
-        let header = file.read_header(zone_index)?.unwrap_or(ZoneHeader::new(ZoneState::Free, 0));
+        let header = errors.try_read(zone_index, || file.read_header(zone_index))?.flatten();
+        let header = header.unwrap_or(ZoneHeader::new(ZoneState::Free, 0));
         let is_free = header.has_state(ZoneState::Free);
         let state = if is_free { ZoneState::Free } else { ZoneState::Closed };
         zones.push_zone(state, header.generation, 0);
@@ -38,9 +71,23 @@ pub fn recover_index(file: &ZoneFile) -> Result<BlockIndex, StoreError> {
     let mut index = BlockIndex::new(zones);
     used_zones.sort_by_key(|(_, header)| header.generation);
     for (zone_index, header) in used_zones {
-        load_zone(file, zone_index, &header, &mut index)?;
+        load_zone(file, zone_index, &header, &mut index, &mut errors)?;
     }
     Ok(index)
+}
+
+/// Returns zeros for the unreadable sectors.
+fn read_zone(file: &ZoneFile, zone_index: u32, errors: &mut ReadErrors) -> io::Result<Bytes> {
+    let mut bytes = vec![0; file.get_zone_length(zone_index)? as usize];
+    let start_offset = file.geometry.get_file_offset(zone_index, 0);
+    if file.file.read_exact_at(&mut bytes, start_offset).is_err() {
+        for (sector, offset) in bytes.chunks_mut(SECTOR_BYTES).zip((start_offset..).step_by(SECTOR_BYTES)) {
+            if errors.try_read(zone_index, || file.file.read_exact_at(sector, offset))?.is_none() {
+                sector.fill(0);
+            }
+        }
+    }
+    Ok(bytes.into())
 }
 
 fn load_zone(
@@ -48,11 +95,12 @@ fn load_zone(
     zone_index: u32,
     header: &ZoneHeader,
     index: &mut BlockIndex,
+    errors: &mut ReadErrors,
 ) -> io::Result<()> {
-    let summary = match file.read_summary(zone_index, header)? {
+    let summary = match errors.try_read(zone_index, || file.read_summary(zone_index, header))?.flatten() {
         Some(summary) => summary,
         None => {
-            let summary = file.scan_zone(zone_index, header.generation)?;
+            let summary = scan_zone(&read_zone(file, zone_index, errors)?, header.generation);
             file.write_summary(zone_index, header.generation, &summary);
             summary
         }

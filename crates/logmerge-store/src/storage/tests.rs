@@ -262,6 +262,45 @@ async fn compaction_survives_a_corrupt_header_and_discards_a_corrupt_record() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn storage_restarts_and_accepts_repairs_with_an_unreadable_header_summary_or_record() {
+    // Zone 0 is closed with 104 records, and zone 1 is open.
+    for (zone_index, offset, expected_missing_count) in
+        [(0, 0, 104), (1, 0, 46), (0, 1_044_500, 0), (1, 15_000, 1)]
+    {
+        let mut fixture = Fixture::new(5, MIN_FILE_BYTES);
+        fixture.write_blocks([10_000; 150]).await.unwrap();
+        let file_offset = fixture.storage.file.geometry.get_file_offset(zone_index, offset);
+        fixture.disk.add_bad_sector(BLOCK_FILE_NAME, file_offset).unwrap();
+        fixture.reopen_storage();
+        let mut missing_blocks = Vec::from_iter(fixture.expected.values().cloned());
+        missing_blocks.retain(|block| fixture.storage.read_block(block.id) == ReadResult::Absent);
+        assert_eq!(missing_blocks.len(), expected_missing_count, "zone_index={zone_index}, offset={offset}");
+        fixture.storage.write_blocks(missing_blocks).await.unwrap();
+        fixture.reopen_storage();
+        fixture.verify_blocks();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn compaction_survives_an_unreadable_header() {
+    let mut fixture = Fixture::new(5, MIN_FILE_BYTES);
+    fixture.write_blocks([10_000; 150]).await.unwrap();
+    fixture.expected.retain(|id, _| id.segment_id.0 > 30);
+    fixture.drop_dead_blocks();
+    fixture.disk.add_bad_sector(BLOCK_FILE_NAME, 0).unwrap();
+    assert!(fixture.storage.compact_zones().unwrap());
+    fixture.verify_blocks();
+}
+
+#[tokio::test(start_paused = true)]
+async fn start_fails_if_most_of_a_zone_is_unreadable() {
+    let mut fixture = Fixture::new(5, MIN_FILE_BYTES);
+    fixture.write_blocks([10_000; 50]).await.unwrap();
+    (1..100).for_each(|page_index| fixture.disk.add_bad_sector(BLOCK_FILE_NAME, page_index << 12).unwrap());
+    assert!(open_storage(&fixture.disk, OPTIONS).is_err());
+}
+
+#[tokio::test(start_paused = true)]
 async fn full_file_system_fails_writes_until_blocks_are_freed() {
     let mut fixture = Fixture::new(6, MIN_FILE_BYTES);
     fixture.disk.set_capacity(Some(2500 << 10));

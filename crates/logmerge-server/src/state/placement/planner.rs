@@ -6,16 +6,18 @@
 //!    exception is another store that is both down and inactive, which would block the group for good.
 //! 3. Every move raises an epoch, which makes writers repeat their unpublished writes. So one plan holds all the
 //!    moves that are possible at once.
+//! 4. Progress is by group. A block that no store returns delays no replacement, and keeps a leaving store in its
+//!    group only while that store may hold the last copy.
 
 use std::collections::BTreeMap;
 
 use logmerge_format::StoreId;
-use logmerge_rpc::messages::{PlacementGroup, StoreMembership};
+use logmerge_rpc::messages::{GroupProgress, PlacementProgress, StoreMembership};
 
 use super::{Placement, PlacementChange, REPLICA_COUNT, compute_capacity_limit, compute_load, compute_rank};
 
-/// The reconciled epoch of each store that is up.
-pub type ReconciledEpochs = BTreeMap<StoreId, u64>;
+/// The reconciled epochs of each store that is up.
+pub type ReconciledEpochs = BTreeMap<StoreId, PlacementProgress>;
 
 pub struct PlacementPlanner<'a> {
     placement: &'a Placement,
@@ -84,7 +86,13 @@ impl<'a> PlacementPlanner<'a> {
         let groups = &self.placement.map.groups;
         let changes: Vec<_> =
             (0..groups.len()).filter_map(|index| self.plan_group_change(index, &targets, epochs)).collect();
-        if changes.is_empty() && groups.iter().all(|group| is_group_reconciled(group, epochs)) {
+        let is_reconciled = groups.iter().enumerate().all(|(index, group)| {
+            group
+                .stores
+                .iter()
+                .all(|&store_id| get_progress(epochs, store_id, index).copied_epoch >= group.epoch)
+        });
+        if changes.is_empty() && is_reconciled {
             return self.plan_rebalance(targets);
         }
         changes
@@ -97,18 +105,22 @@ impl<'a> PlacementPlanner<'a> {
         epochs: &ReconciledEpochs,
     ) -> Option<PlacementChange> {
         let group = &self.placement.map.groups[group_index];
-        if !group.leaving_stores.is_empty() && is_group_reconciled(group, epochs) {
+        let allows_release =
+            |&store_id: &StoreId| get_progress(epochs, store_id, group_index).release_epoch >= group.epoch;
+        if !group.leaving_stores.is_empty() && group.stores.iter().all(allows_release) {
             return Some(PlacementChange::FinishMove { group_index });
         }
         let is_lost = |store_id| !self.is_active(store_id) && !epochs.contains_key(&store_id);
         let inactive_stores = group.stores.iter().copied().filter(|&store_id| !self.is_active(store_id));
-        let old_store = inactive_stores.min_by_key(|store_id| epochs.get(store_id));
+        let old_store = inactive_stores
+            .min_by_key(|store_id| Some(epochs.get(store_id)?.get_group(group_index).copied_epoch));
         let mut kept_stores = (group.stores.iter().copied())
             .filter(|&store_id| Some(store_id) != old_store && !is_lost(store_id))
             .peekable();
         if (old_store.is_none() && group.stores.len() == REPLICA_COUNT)
             || kept_stores.peek().is_none()
-            || !kept_stores.all(|store_id| is_store_reconciled(store_id, group, epochs))
+            || !kept_stores
+                .all(|store_id| get_progress(epochs, store_id, group_index).copied_epoch >= group.epoch)
         {
             return None;
         }
@@ -119,6 +131,7 @@ impl<'a> PlacementPlanner<'a> {
     /// Moves groups from the most loaded stores to the least loaded, while that does not reverse their order.
     fn plan_rebalance(mut self, mut stores: Vec<StoreId>) -> Vec<PlacementChange> {
         let mut unmoved_groups: Vec<_> = self.placement.map.groups.iter().enumerate().collect();
+        unmoved_groups.retain(|(_, group)| group.leaving_stores.is_empty());
         let plan_move = || {
             stores.sort_by_cached_key(|&store_id| self.get_load(store_id, 0));
             let (position, old_store, new_store) = stores.iter().find_map(|&new_store| {
@@ -180,10 +193,7 @@ impl<'a> PlacementPlanner<'a> {
     }
 }
 
-fn is_store_reconciled(store_id: StoreId, group: &PlacementGroup, epochs: &ReconciledEpochs) -> bool {
-    epochs.get(&store_id).is_some_and(|&epoch| epoch >= group.epoch)
-}
-
-fn is_group_reconciled(group: &PlacementGroup, epochs: &ReconciledEpochs) -> bool {
-    group.stores.iter().all(|&store_id| is_store_reconciled(store_id, group, epochs))
+/// A store that is down has no progress.
+fn get_progress(epochs: &ReconciledEpochs, store_id: StoreId, group_index: usize) -> GroupProgress {
+    epochs.get(&store_id).map(|progress| progress.get_group(group_index)).unwrap_or_default()
 }

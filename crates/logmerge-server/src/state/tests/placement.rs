@@ -1,3 +1,5 @@
+use logmerge_rpc::messages::PlacementProgress;
+
 use std::collections::BTreeSet;
 
 use super::*;
@@ -76,7 +78,8 @@ fn run_planner(state: &mut ClusterState, down_indexes: &[u32]) -> usize {
     for _ in 0..20 {
         let map = state.cluster_map();
         let up_stores = map.store_addresses.keys().filter(|store_id| !down_indexes.contains(&store_id.0));
-        let epochs = up_stores.map(|&store_id| (store_id, map.epoch)).collect();
+        let epochs =
+            up_stores.map(|&store_id| (store_id, PlacementProgress::from_epoch(map.epoch))).collect();
         let changes = state.create_placement_planner(0).plan_changes(&epochs);
         if changes.is_empty() {
             return move_count;
@@ -107,7 +110,10 @@ fn replaced_store_leaves_only_after_its_replacement_has_reconciled() {
         state.apply_next_command(Command::RegisterStore(build_store(index, 1000)));
         drain_store(&mut state, index - 3, 0).unwrap();
     }
-    let epochs = (0..).map(StoreId).zip([u64::MAX, u64::MAX, u64::MAX, 0, 0]).collect();
+    let epochs = (0..)
+        .map(StoreId)
+        .zip([u64::MAX, u64::MAX, u64::MAX, 0, 0].map(PlacementProgress::from_epoch))
+        .collect();
     let changes = state.create_placement_planner(0).plan_changes(&epochs);
     change_placement(&mut state, changes);
     assert!(state.cluster_map().groups.iter().all(|group| group.leaving_stores.len() == 1));
