@@ -117,6 +117,7 @@ fn describe_merge_problem(status: &ClusterStatus, settings: &Settings) -> Option
         ),
         (backlog.index_bytes, settings.log_index_limit.0 / 2, settings.log_index_limit.0, "log_index_limit"),
     ];
+    let has_lost_blocks = status.stores.iter().any(|store| store.lost_blocks > 0);
     let age_seconds = backlog.oldest_commit_seconds;
     let effect = if let Some((.., name)) = limits.iter().find(|(value, _, hard, _)| value >= hard) {
         format!("Changes are blocked: the merge backlog has reached {name}.")
@@ -125,11 +126,18 @@ fn describe_merge_problem(status: &ClusterStatus, settings: &Settings) -> Option
     } else if status.merge.paused || age_seconds > settings.merge_interval.as_secs_f64() + MERGE_STALL_SECONDS
     {
         format!("The oldest unmerged commit is {age_seconds:.0} s old.")
+    } else if has_lost_blocks && status.merge.last_error.is_some() {
+        "Changes will be blocked when the merge backlog reaches its limit.".to_owned()
     } else {
         return None;
     };
     let advice = if status.merge.paused {
         "Merging is paused: run `logmerge merge resume`."
+    } else if let Some(error) = &status.merge.last_error {
+        &format!(
+            "Merging fails: {error}. Start or repair the stores. If a block is lost on every replica, run \
+             `logmerge discard-lost-metadata`."
+        )
     } else {
         "Start more `logmerge worker` processes, and look for errors in the logs of the existing ones."
     };
@@ -188,6 +196,12 @@ mod tests {
         assert_problem(|status| status.backlog.index_bytes = 1 << 40, "has reached log_index_limit");
         assert_problem(|status| status.backlog.oldest_commit_seconds = 900.0, "logmerge worker");
         assert_problem(|status| status.file_time_lead_seconds = 3600, "3600 s ahead");
+        assert_problem(
+            |status| {
+                (status.backlog.trees, status.merge.last_error) = (1 << 20, Some("corrupt block".into()))
+            },
+            "Merging fails: corrupt block",
+        );
         assert_problem(|status| status.merge.paused = true, "logmerge merge resume");
     }
 }

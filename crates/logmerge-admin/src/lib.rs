@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::bail;
 use logmerge_format::{ClientId, StoreId};
 use logmerge_rpc::messages::{
-    ClientStatus, ClusterStatus, ContendedDirectory, ServerRequest, ServerResponse, StoreMembership,
+    ClientStatus, ClusterStatus, ContendedDirectory, LostNode, ServerRequest, ServerResponse, StoreMembership,
 };
 use logmerge_rpc::{RpcError, ServerClient, Transport};
 
@@ -82,6 +82,12 @@ impl AdminClient {
             );
         }
         Ok(())
+    }
+
+    /// Gives up the items under `lost_nodes`. Returns before merging has removed the nodes.
+    pub async fn discard_nodes(&self, lost_nodes: Vec<LostNode>) -> anyhow::Result<()> {
+        self.call_leader(ServerRequest::DiscardNodes(lost_nodes)).await?;
+        self.make_cut().await.map(drop)
     }
 
     pub async fn set_merge_paused(&self, is_paused: bool) -> anyhow::Result<()> {

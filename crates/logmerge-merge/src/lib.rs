@@ -17,7 +17,7 @@ use logmerge_runtime::Settings;
 
 pub use intermediate::{combine_inputs, plan_intermediate_trees};
 pub use planner::{ParentPlan, Plan, PlanInput, PlannedTask, plan_round};
-pub use splice::{Replacement, SpliceResult, splice_parents};
+pub use splice::{Replacement, SpliceResult, remove_subtrees, splice_parents};
 pub use task::{check_task_output, execute_task};
 pub use worker::{Worker, create_attempt_writer};
 

@@ -42,7 +42,12 @@ pub struct PlannedTask {
 impl PlannedTask {
     pub fn to_merge_task(&self, input_roots: &[NodeRef]) -> MergeTask {
         let inputs = self.input_indexes.iter().map(|index| input_roots[index as usize]).collect();
-        MergeTask { inputs, input_range: self.input_range.clone(), target: self.target.clone() }
+        MergeTask {
+            inputs,
+            input_range: self.input_range.clone(),
+            target: self.target.clone(),
+            discarded_ids: Vec::new(),
+        }
     }
 }
 

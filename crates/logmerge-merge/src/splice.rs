@@ -18,6 +18,7 @@ use logmerge_btree::{LeafBuilder, NodeReader, ParentBuilder, TreeOptions};
 use logmerge_format::{
     BlockError, BlockId, BlockRef, BlockWriter, Child, Key, MAX_KEY_BYTES, MAX_LEAF_DELTA_BYTES, NodeRef,
 };
+use logmerge_rpc::messages::LostNode;
 use logmerge_runtime::HashSet;
 
 use crate::task::read_leaf_list;
@@ -52,34 +53,35 @@ pub async fn splice_parents(
     is_pinned: &(dyn Fn(BlockId) -> bool + Sync),
     options: TreeOptions,
 ) -> Result<SpliceResult, BlockError> {
-    let entries = root.map(|node| Child::new(Key::minimum(), node)).into_iter().collect();
-    let mut frontier = Frontier {
-        reader,
-        is_pinned,
-        options,
-        entries,
-        unchanged_parents: HashSet::default(),
-        freed_blocks: Vec::new(),
-    };
-
+    let mut frontier = Frontier::new(reader, root, is_pinned, options);
     let keys: Vec<_> = replacements.iter().map(|replacement| replacement.key.clone()).collect();
     frontier.expand_paths(&keys, 1).await?;
     let underfull_keys = frontier.find_underfull_neighbors(&keys).await?;
     frontier.replace_parents(replacements).await?;
     frontier.expand_paths(&underfull_keys, 0).await?;
+    frontier.build_tree(writer).await
+}
 
-    frontier.extend_underfull_runs(0).await?;
-    frontier.join_leaves(writer).await?;
-    let mut level = 0;
-    while frontier.entries.len() > 1 {
-        frontier.pack_runs(writer, level).await?;
-        level += 1;
-        frontier.extend_underfull_runs(level).await?;
+/// Removes the subtrees of `lost_nodes` without reading them. Their descendants are unknown, and so are not freed.
+pub async fn remove_subtrees(
+    reader: &NodeReader,
+    writer: &mut dyn BlockWriter,
+    root: Option<NodeRef>,
+    mut lost_nodes: Vec<LostNode>,
+    options: TreeOptions,
+) -> Result<SpliceResult, BlockError> {
+    let mut frontier = Frontier::new(reader, root, &|_| false, options);
+    // A lost node may be the ancestor of another.
+    lost_nodes.sort_by_key(|lost| std::cmp::Reverse(lost.node.level));
+    for LostNode { node, first_key } in lost_nodes {
+        frontier.expand_paths(std::slice::from_ref(&first_key), node.level).await?;
+        let index = frontier.find_entry_index(&first_key);
+        if frontier.entries.get(index).is_some_and(|entry| entry.node == node) {
+            frontier.entries.remove(index);
+            frontier.freed_blocks.push(node.block);
+        }
     }
-    Ok(SpliceResult {
-        root: frontier.entries.first().map(|entry| entry.node),
-        freed_blocks: frontier.freed_blocks,
-    })
+    frontier.build_tree(writer).await
 }
 
 struct Frontier<'a> {
@@ -92,7 +94,40 @@ struct Frontier<'a> {
     freed_blocks: Vec<BlockRef>,
 }
 
-impl Frontier<'_> {
+impl<'a> Frontier<'a> {
+    fn new(
+        reader: &'a NodeReader,
+        root: Option<NodeRef>,
+        is_pinned: &'a (dyn Fn(BlockId) -> bool + Sync),
+        options: TreeOptions,
+    ) -> Self {
+        let entries = root.map(|node| Child::new(Key::minimum(), node)).into_iter().collect();
+        Self {
+            reader,
+            is_pinned,
+            options,
+            entries,
+            unchanged_parents: HashSet::default(),
+            freed_blocks: Vec::new(),
+        }
+    }
+
+    /// Step 3.
+    async fn build_tree(mut self, writer: &mut dyn BlockWriter) -> Result<SpliceResult, BlockError> {
+        self.extend_underfull_runs(0).await?;
+        self.join_leaves(writer).await?;
+        let mut level = 0;
+        while self.entries.len() > 1 {
+            self.pack_runs(writer, level).await?;
+            level += 1;
+            self.extend_underfull_runs(level).await?;
+        }
+        Ok(SpliceResult {
+            root: self.entries.first().map(|entry| entry.node),
+            freed_blocks: self.freed_blocks,
+        })
+    }
+
     fn is_pinned(&self, node: NodeRef) -> bool {
         (self.is_pinned)(node.block.id) && !self.unchanged_parents.contains(&node.block.id)
     }
@@ -166,7 +201,7 @@ impl Frontier<'_> {
         Ok(())
     }
 
-    fn is_parent_underfull<'a>(&self, children: impl ExactSizeIterator<Item = &'a Child>) -> bool {
+    fn is_parent_underfull<'c>(&self, children: impl ExactSizeIterator<Item = &'c Child>) -> bool {
         children.len() < 2
             || children.map(Child::size_bytes).sum::<usize>() < self.options.parent_size_bytes / 4
     }

@@ -18,7 +18,7 @@ pub async fn execute_task(
     task: &MergeTask,
     options: &MergeOptions,
 ) -> Result<AttemptResult, BlockError> {
-    let mut window = InputWindow::new(reader, &task.inputs, &task.input_range, options.window_size_bytes);
+    let mut window = InputWindow::new(reader, task, options.window_size_bytes);
     let nodes = match &task.target {
         MergeTarget::MainTree { parent, leaf_range } => {
             let (parent, mut next_batch) =

@@ -33,7 +33,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use logmerge_btree::NodeReader;
-use logmerge_format::{BlockError, ItemRef, Key, KeyRange, Leaf, MAX_KEY_BYTES, Node, NodeRef};
+use logmerge_format::{BlockError, BlockId, ItemRef, Key, KeyRange, Leaf, MAX_KEY_BYTES, Node, NodeRef};
+use logmerge_rpc::messages::MergeTask;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::MAX_CONCURRENT_READS;
@@ -137,6 +138,7 @@ struct Prefetch {
 pub(crate) struct InputWindow<'a> {
     reader: &'a NodeReader,
     roots: &'a [NodeRef],
+    discarded_ids: &'a [BlockId],
     window_size_bytes: usize,
     range_end: &'a Key,
     pass_end: Key,
@@ -150,18 +152,14 @@ pub(crate) struct InputWindow<'a> {
 }
 
 impl<'a> InputWindow<'a> {
-    pub(crate) fn new(
-        reader: &'a NodeReader,
-        roots: &'a [NodeRef],
-        range: &'a KeyRange,
-        window_size_bytes: usize,
-    ) -> Self {
+    pub(crate) fn new(reader: &'a NodeReader, task: &'a MergeTask, window_size_bytes: usize) -> Self {
         Self {
             reader,
-            roots,
+            roots: &task.inputs,
+            discarded_ids: &task.discarded_ids,
             window_size_bytes,
-            range_end: &range.end,
-            pass_end: range.start.clone(),
+            range_end: &task.input_range.end,
+            pass_end: task.input_range.start.clone(),
             runs: BinaryHeap::new(),
             run_bytes: 0,
             unread_nodes: BinaryHeap::new(),
@@ -179,8 +177,7 @@ impl<'a> InputWindow<'a> {
                 self.load_nodes().await?;
             } else if self.pass_end < *self.range_end {
                 let start = std::mem::replace(&mut self.pass_end, self.range_end.clone());
-                let roots = self.roots.iter().map(|&node| UnreadNode { lower_bound: start.clone(), node });
-                self.unread_nodes.extend(roots);
+                self.roots.iter().for_each(|&node| self.add_unread_node(start.clone(), node));
             } else {
                 break;
             }
@@ -246,7 +243,7 @@ impl<'a> InputWindow<'a> {
             Node::Parent(parent) => {
                 for child in &parent.children[parent.find_overlapping_children(&range)] {
                     let lower_bound = (&child.first_key).max(&range.start).clone();
-                    self.unread_nodes.push(UnreadNode { lower_bound, node: child.node });
+                    self.add_unread_node(lower_bound, child.node);
                 }
             }
             Node::Leaf(leaf) => {
@@ -257,6 +254,12 @@ impl<'a> InputWindow<'a> {
                     self.add_run(Run::from_copied_items(source, &leaf, indexes));
                 }
             }
+        }
+    }
+
+    fn add_unread_node(&mut self, lower_bound: Key, node: NodeRef) {
+        if !self.discarded_ids.contains(&node.block.id) {
+            self.unread_nodes.push(UnreadNode { lower_bound, node });
         }
     }
 

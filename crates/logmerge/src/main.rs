@@ -70,6 +70,8 @@ enum Command {
     Clients(clients::Arguments),
     /// Elect a leader without servers that are lost for good
     Recover(recover::Arguments),
+    /// List the metadata that is lost on every replica, and give it up so that merging continues
+    DiscardLostMetadata(discard::Arguments),
     /// Generate shell completions or man pages
     Generate(generate::Arguments),
 }
@@ -112,6 +114,7 @@ impl Command {
             Self::Stores(arguments) => stores::run(arguments, options).await,
             Self::Clients(arguments) => clients::run(arguments, options).await,
             Self::Generate(arguments) => generate::run(arguments, CommandLine::command()),
+            Self::DiscardLostMetadata(arguments) => discard::run(arguments, options).await,
             Self::Recover(arguments) => recover::run(arguments, options).await,
         }
     }

@@ -11,6 +11,7 @@
 //! Memory grows with the ledger and the unmerged trees, as a server's does, and not with the main tree's items.
 
 mod cycles;
+mod lost_nodes;
 mod namespace;
 mod ownership;
 mod references;
@@ -29,6 +30,7 @@ use logmerge_format::BlockError;
 use logmerge_rpc::{RpcError, ServerClient, Transport};
 use logmerge_store::BlockClient;
 
+pub use self::lost_nodes::{LostMetadata, find_lost_metadata};
 pub use self::report::{FsckReport, FsckTotals, Problem, ProblemKind};
 use self::scan::Checker;
 use self::snapshot::{RetryingReader, SnapshotHandle};

@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
+use logmerge_format::{BlockError, BlockId, KeyRange, NodeRef};
+use logmerge_rpc::messages::SegmentKind;
 use parking_lot::Mutex;
 use serde::Serialize;
 
@@ -84,6 +86,9 @@ pub struct FsckReport {
     pub problem_counts: BTreeMap<ProblemKind, u64>,
     /// At most 100 of each kind.
     pub problems: Vec<Problem>,
+    /// Each with its tree and the keys that its parent assigns to it.
+    #[serde(skip)]
+    pub(super) unreadable_nodes: BTreeMap<BlockId, (NodeRef, SegmentKind, KeyRange)>,
 }
 
 impl FsckReport {
@@ -120,6 +125,14 @@ impl ProblemLog {
         if *problem_count <= MAX_LISTED_PROBLEMS_PER_KIND {
             report.problems.push(Problem { kind, detail: detail.to_string() });
         }
+    }
+
+    pub fn add_unreadable_node(&self, node: NodeRef, owner: SegmentKind, keys: KeyRange, error: &BlockError) {
+        self.add_problem(
+            ProblemKind::UnreadableNode,
+            format_args!("{error} (owner={owner:?}, keys={keys:?})"),
+        );
+        self.0.lock().unreadable_nodes.insert(node.block.id, (node, owner, keys));
     }
 
     pub fn contains_kind(&self, kind: ProblemKind) -> bool {

@@ -105,8 +105,12 @@ impl<'a> TreeWalker<'a> {
         let node = match result {
             Ok(node) => node,
             Err(error) => {
-                let detail = format!("{error} (owner={:?}, keys={:?})", self.owner, child.bounds);
-                return checker.problems.add_problem(ProblemKind::UnreadableNode, detail);
+                return checker.problems.add_unreadable_node(
+                    child.reference,
+                    self.owner,
+                    child.bounds,
+                    &error,
+                );
             }
         };
         if self.scan.is_first_pass && range.contains(&child.bounds.start) {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use logmerge_format::{AttemptId, Child, KeyRange, NodeRef, SegmentId};
+use logmerge_format::{AttemptId, BlockId, Child, Key, KeyRange, NodeRef, SegmentId};
 use serde::{Deserialize, Serialize};
 
 use super::SegmentWrite;
@@ -43,6 +43,16 @@ pub struct MergeTask {
     pub inputs: Vec<NodeRef>,
     pub input_range: KeyRange,
     pub target: MergeTarget,
+    /// Lost nodes of `inputs` that count as empty.
+    pub discarded_ids: Vec<BlockId>,
+}
+
+/// A tree node that no replica has intact.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LostNode {
+    pub node: NodeRef,
+    /// As in its parent, or the minimum key for a root.
+    pub first_key: Key,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

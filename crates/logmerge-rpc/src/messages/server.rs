@@ -3,12 +3,12 @@
 
 use std::collections::BTreeMap;
 
-use logmerge_format::{ClientId, StoreId};
+use logmerge_format::{ClientId, KeyRange, StoreId, TreeId};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ClientStatus, ClusterMap, ClusterStatus, ContendedDirectory, LedgerChanges, LedgerPage, SnapshotRequest,
-    SnapshotResponse, StoreMembership, WorkerRequest, WorkerResponse,
+    ClientStatus, ClusterMap, ClusterStatus, ContendedDirectory, LedgerChanges, LedgerPage, LostNode,
+    SnapshotRequest, SnapshotResponse, StoreMembership, WorkerRequest, WorkerResponse,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -51,6 +51,10 @@ pub enum ServerRequest {
     ListClients,
     /// Administrators. Answered by `ContendedDirectories`.
     ListContendedDirectories,
+    /// Administrators. Answered by `KeyRanges` that contain every key of the log tree.
+    ListTreeKeyRanges(TreeId),
+    /// Administrators. Gives up the items under these nodes. Answered by `Done` before merging has removed them.
+    DiscardNodes(Vec<LostNode>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -66,6 +70,7 @@ pub enum ServerResponse {
     Status(Box<ClusterStatus>),
     Snapshot(SnapshotResponse),
     Clients(Vec<ClientStatus>),
+    KeyRanges(Vec<KeyRange>),
     /// The most contended first.
     ContendedDirectories(Vec<ContendedDirectory>),
     /// Every earlier commit is in a cut with at most this number.

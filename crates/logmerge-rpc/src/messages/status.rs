@@ -70,6 +70,10 @@ pub struct MergeStatus {
     /// Every cut up to this number is merged and retired.
     pub retired_cut_number: u64,
     pub progress: MergeProgress,
+    /// Why the current round was last interrupted.
+    pub last_error: Option<String>,
+    /// Lost tree nodes that were discarded, and that merging has yet to remove.
+    pub discarded_nodes: u64,
 }
 
 /// The current round, and totals since `format` of the attempts whose results were used.

@@ -231,7 +231,9 @@ impl Dispatcher {
 
     async fn assign_task(&mut self, poll: TaskPoll, task_index: usize) -> Result<(), RoundError> {
         let (attempt_id, segment_id) = self.open_attempt().await?;
-        let task = self.table.start_attempt(task_index, attempt_id, Instant::now());
+        let mut task = self.table.start_attempt(task_index, attempt_id, Instant::now());
+        task.discarded_ids =
+            self.leadership.read(|state| state.round.discarded_log_nodes.keys().copied().collect());
         let (cut_number, map_epoch) =
             self.leadership.read(|state| (state.round.get_cut_number(), state.cluster_map().epoch));
         tracing::info!(

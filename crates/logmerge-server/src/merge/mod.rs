@@ -13,11 +13,12 @@ mod task_table;
 
 use std::sync::Arc;
 
-use logmerge_format::{AttemptId, BlockError, SegmentId};
+use logmerge_format::{AttemptId, BlockError, KeyRange, SegmentId, TreeId};
 use logmerge_raft::{Leadership, NotLeader};
 use logmerge_rpc::Transport;
 use logmerge_rpc::messages::{ServerError, WorkerRequest, WorkerResponse};
-use logmerge_runtime::Disk;
+use logmerge_runtime::{Disk, run_blocking};
+use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -31,6 +32,8 @@ use crate::{ClusterState, Command, Output};
 pub(crate) struct MergeScheduler {
     leadership: Leadership<ClusterState>,
     dispatcher: DispatcherHandle,
+    disk: Arc<dyn Disk>,
+    last_error: Arc<Mutex<Option<String>>>,
     _runner: AbortOnDropHandle<NotLeader>,
 }
 
@@ -43,9 +46,20 @@ impl MergeScheduler {
         disk: Arc<dyn Disk>,
     ) -> Self {
         let (dispatcher, handle) = Dispatcher::new(leadership.clone(), transport.environment());
-        let runner = RoundRunner::new(transport, leadership.clone(), dispatcher, disk);
+        let runner = RoundRunner::new(transport, leadership.clone(), dispatcher, disk.clone());
+        let last_error = runner.last_error.clone();
         let _runner = AbortOnDropHandle::new(tokio::spawn(runner.run_rounds(merge_request)));
-        Self { leadership, dispatcher: handle, _runner }
+        Self { leadership, dispatcher: handle, disk, last_error, _runner }
+    }
+
+    pub(crate) fn get_last_error(&self) -> Option<String> {
+        self.last_error.lock().clone()
+    }
+
+    /// Returns none for a retired tree.
+    pub(crate) async fn list_tree_key_ranges(&self, tree_id: TreeId) -> Vec<KeyRange> {
+        let state = self.leadership.read(ClusterState::clone);
+        run_blocking(&*self.disk, move || state.list_tree_key_ranges(tree_id).unwrap_or_default()).await
     }
 
     pub(crate) async fn handle_request(&self, request: WorkerRequest) -> Result<WorkerResponse, ServerError> {

@@ -12,6 +12,7 @@ use logmerge_raft::{Leadership, NotLeader};
 use logmerge_rpc::{ServerClient, Transport};
 use logmerge_runtime::{Disk, Settings, run_blocking};
 use logmerge_store::BlockClient;
+use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
@@ -34,6 +35,8 @@ pub(super) struct RoundRunner {
     dispatcher: Dispatcher,
     splicer: Splicer,
     next_cut_time: Instant,
+    /// Why the current round was last interrupted.
+    pub last_error: Arc<Mutex<Option<String>>>,
 }
 
 impl RoundRunner {
@@ -52,7 +55,7 @@ impl RoundRunner {
             options: MergeOptions::from(&*settings).main_tree,
         };
         let next_cut_time = Instant::now() + settings.merge_interval;
-        Self { leadership, settings, disk, dispatcher, splicer, next_cut_time }
+        Self { leadership, settings, disk, dispatcher, splicer, next_cut_time, last_error: Arc::default() }
     }
 
     pub async fn run_rounds(mut self, merge_request: Arc<Notify>) -> NotLeader {
@@ -62,6 +65,7 @@ impl RoundRunner {
                 return error;
             }
             tracing::warn!(%error, "merge round interrupted; its remaining ranges will be planned again");
+            *self.last_error.lock() = Some(error.to_string());
             sleep(self.settings.lease / 10).await;
         }
     }
@@ -80,6 +84,7 @@ impl RoundRunner {
             for cut_number in self.leadership.read(|state| plan_retirement(state, cut_number)) {
                 self.apply_command(MergeCommand::RetireCuts { cut_number }).await?;
             }
+            self.last_error.lock().take();
             if is_space_short {
                 // The stores drop the freed trees within this time.
                 self.dispatcher.serve_until(sleep(self.settings.lease / 20)).await?;
@@ -94,12 +99,24 @@ impl RoundRunner {
         }
     }
 
+    async fn prune_main_tree(&mut self) -> Result<(), RoundError> {
+        if self.leadership.read(|state| state.round.discarded_main_nodes.is_empty()) {
+            return Ok(());
+        }
+        let attempt = self.dispatcher.open_attempt().await?;
+        match self.dispatcher.serve_until(Box::pin(self.splicer.prune_main_tree(attempt))).await?? {
+            MergeOutput::Applied => Ok(()),
+            output => Err(RoundError::Refused(output)),
+        }
+    }
+
     /// Makes cuts as they are due until there is a round to run, and returns the number of its last cut. No cut is
     /// made during a round or a pause: it could not be merged, and would only add trees.
     async fn wait_for_round(&mut self, merge_request: &Notify) -> Result<u64, RoundError> {
         let tick_interval = Timeouts { lease: self.settings.lease }.get_tick_interval();
         let mut is_requested = false;
         loop {
+            self.prune_main_tree().await?;
             let (can_cut, has_cuts) = self.leadership.read(|state| {
                 (state.unmerged_totals().tree_count > 0 && !state.is_merge_paused(), state.has_due_cuts())
             });
@@ -112,6 +129,7 @@ impl RoundRunner {
             if let Some(cut_number) = self.leadership.read(select_round) {
                 return Ok(cut_number);
             }
+            self.last_error.lock().take();
             let deadline = self.next_cut_time.min(Instant::now() + tick_interval);
             is_requested =
                 self.dispatcher.serve_until(timeout_at(deadline, merge_request.notified())).await?.is_ok();
@@ -138,10 +156,13 @@ impl RoundRunner {
             self.apply_command(MergeCommand::PlanRound { cut_number, task_count, input }).await?;
 
             let space_bytes = self.dispatcher.get_budget_bytes() / 2;
+            // An intermediate tree cannot be empty, as it would be if all its input was discarded.
+            let has_discarded_input =
+                self.leadership.read(|state| !state.round.discarded_log_nodes.is_empty());
             let (plan, shared_inputs, intermediate_tasks) = run_blocking(&*self.disk, move || {
                 let tasks = plan_intermediate_trees(&plan, &shared_inputs, space_bytes, &options);
                 // Dropping millions of key ranges is also too slow for an async thread.
-                (plan, (!tasks.is_empty()).then_some(shared_inputs), tasks)
+                (plan, (!tasks.is_empty() && !has_discarded_input).then_some(shared_inputs), tasks)
             })
             .await;
             let Some(shared_inputs) = shared_inputs else {

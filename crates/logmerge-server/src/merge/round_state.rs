@@ -8,12 +8,14 @@
 //!    Its tasks must also have consumed exactly as many items as its inputs hold. So a defect in the key ranges,
 //!    the planner or the window stops merging, and loses nothing.
 //! 4. A refused command changes nothing.
+//! 5. Only an administrator discards a lost node. Tasks skip a discarded log node, and a discarded main tree node
+//!    is pruned before the next plan.
 
 use std::sync::Arc;
 
-use imbl::OrdSet;
-use logmerge_format::{AttemptId, BlockRef, Key, KeyRange, NodeRef, SegmentId};
-use logmerge_rpc::messages::{MergeProgress, RoundProgress, SegmentWrite};
+use imbl::{OrdMap, OrdSet};
+use logmerge_format::{AttemptId, BlockId, BlockRef, Key, KeyRange, NodeRef, SegmentId};
+use logmerge_rpc::messages::{LostNode, MergeProgress, RoundProgress, SegmentWrite};
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +30,13 @@ pub(crate) struct RoundState {
     remaining_input: Option<InputCount>,
     last_attempt_id: AttemptId,
     open_attempts: OrdSet<AttemptId>,
+    /// Until their trees retire.
+    pub(super) discarded_log_nodes: OrdMap<BlockId, LostNode>,
+    /// Until they are pruned.
+    pub(super) discarded_main_nodes: OrdMap<BlockId, LostNode>,
+    /// Discarding a log node exposes older versions of its items, whose extents were freed. They are in segments
+    /// below this id.
+    pub(crate) discard_segment_end: SegmentId,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -59,6 +68,13 @@ pub enum MergeCommand {
     /// intermediate trees by closing all attempts.
     RetireCuts {
         cut_number: u64,
+    },
+    /// Ignores the nodes that are no longer live.
+    DiscardNodes(Vec<LostNode>),
+    /// Installs a main tree without the discarded nodes `block_ids`. No task may be running.
+    PruneMainTree {
+        record: Box<SpliceRecord>,
+        block_ids: Vec<BlockId>,
     },
 }
 
@@ -110,6 +126,10 @@ impl RoundState {
         self.last_attempt_id = self.last_attempt_id.max(AttemptId(id_floor));
     }
 
+    pub(crate) fn count_discarded_nodes(&self) -> u64 {
+        (self.discarded_log_nodes.len() + self.discarded_main_nodes.len()) as u64
+    }
+
     pub(super) fn get_cut_number(&self) -> Option<u64> {
         self.progress.round.as_ref().map(|round| round.cut_number)
     }
@@ -153,6 +173,10 @@ fn execute_command(state: &mut ClusterState, command: MergeCommand) -> Result<Me
         MergeCommand::CloseAttempts(attempt_ids) => close_attempts(state, attempt_ids),
         MergeCommand::CloseAllAttempts => close_attempts(state, state.round.open_attempts.clone()),
         MergeCommand::Splice(record) => return apply_splice(state, &record),
+        MergeCommand::DiscardNodes(lost_nodes) => discard_nodes(state, lost_nodes),
+        MergeCommand::PruneMainTree { record, block_ids } => {
+            return apply_pruning(state, &record, &block_ids);
+        }
         MergeCommand::RetireCuts { cut_number } => retire_merged_cuts(state, cut_number)?,
     }
     Ok(MergeOutput::Applied)
@@ -201,19 +225,18 @@ fn close_attempts(state: &mut ClusterState, attempt_ids: impl IntoIterator<Item 
     }
 }
 
-fn apply_splice(state: &mut ClusterState, record: &SpliceRecord) -> Result<MergeOutput, String> {
-    let mut round = state.round.progress.round.clone().ok_or("no round is running")?;
+/// `leaked_bytes` of the old tree become unreachable without being freed.
+fn replace_main_root(
+    state: &mut ClusterState,
+    record: &SpliceRecord,
+    leaked_bytes: u64,
+) -> Result<MergeOutput, String> {
     if record.old_root != state.main_root {
         return Err(format!(
             "main root has changed (expected={:?}, actual={:?})",
             record.old_root, state.main_root
         ));
     }
-    let is_spliced = |range: &KeyRange| state.round.spliced_ranges.overlaps(&range.to_std_range());
-    if let Some(range) = record.input_ranges.iter().find(|range| range.is_empty() || is_spliced(range)) {
-        return Err(format!("input range is empty or already spliced (range={range:?})"));
-    }
-
     let attempts = record.task_attempts.iter().chain([&record.splice_attempt]);
     let mut stale_ids = Vec::new();
     // The frees may name blocks that this command publishes, so they are checked on a copy.
@@ -240,7 +263,7 @@ fn apply_splice(state: &mut ClusterState, record: &SpliceRecord) -> Result<Merge
     let [old_bytes, new_bytes] =
         [record.old_root, record.new_root].map(|root| root.map_or(0, |root| root.stored_bytes));
     let ledger_change_bytes = i128::from(ledger.live_bytes()) - i128::from(state.ledger.live_bytes());
-    let tree_change_bytes = i128::from(new_bytes) - i128::from(old_bytes);
+    let tree_change_bytes = i128::from(new_bytes) - i128::from(old_bytes) + i128::from(leaked_bytes);
     if ledger_change_bytes != tree_change_bytes {
         return Err(format!(
             "splice would leak or lose blocks (ledger_change_bytes={ledger_change_bytes}, \
@@ -251,6 +274,58 @@ fn apply_splice(state: &mut ClusterState, record: &SpliceRecord) -> Result<Merge
     state.ledger = ledger;
     state.main_root = record.new_root;
     close_attempts(state, attempts.clone().map(|(attempt_id, _)| *attempt_id));
+    Ok(MergeOutput::Applied)
+}
+
+fn discard_nodes(state: &mut ClusterState, lost_nodes: Vec<LostNode>) {
+    for lost in lost_nodes {
+        let nodes = match state.ledger.get_live_block_kind(lost.node.block.id) {
+            Some(SegmentKind::Log(_)) => {
+                state.round.discard_segment_end = state.ledger.get_next_segment_id();
+                &mut state.round.discarded_log_nodes
+            }
+            Some(SegmentKind::Merge) => &mut state.round.discarded_main_nodes,
+            Some(SegmentKind::Data) | None => continue,
+        };
+        tracing::warn!(node = format_node(Some(lost.node)), first_key = %lost.first_key, "lost tree node discarded");
+        nodes.insert(lost.node.block.id, lost);
+    }
+}
+
+fn apply_pruning(
+    state: &mut ClusterState,
+    record: &SpliceRecord,
+    block_ids: &[BlockId],
+) -> Result<MergeOutput, String> {
+    let nodes =
+        record.freed_blocks.iter().filter_map(|block| state.round.discarded_main_nodes.get(&block.id));
+    let leaked_bytes =
+        nodes.map(|lost| lost.node.stored_bytes.saturating_sub(lost.node.block.length_bytes.into())).sum();
+    let output = replace_main_root(state, record, leaked_bytes)?;
+    if output == MergeOutput::Applied {
+        for block_id in block_ids {
+            state.round.discarded_main_nodes.remove(block_id);
+        }
+        // A parent may now have unspliced input on both sides of a spliced range. So the round starts again, which
+        // leaves the items that it has merged unchanged.
+        state.round.spliced_ranges = Arc::default();
+        if let Some(round) = &mut state.round.progress.round {
+            round.spliced_tasks = 0;
+        }
+    }
+    Ok(output)
+}
+
+fn apply_splice(state: &mut ClusterState, record: &SpliceRecord) -> Result<MergeOutput, String> {
+    let mut round = state.round.progress.round.clone().ok_or("no round is running")?;
+    let is_spliced = |range: &KeyRange| state.round.spliced_ranges.overlaps(&range.to_std_range());
+    if let Some(range) = record.input_ranges.iter().find(|range| range.is_empty() || is_spliced(range)) {
+        return Err(format!("input range is empty or already spliced (range={range:?})"));
+    }
+
+    if let output @ MergeOutput::StaleEpoch(_) = replace_main_root(state, record, 0)? {
+        return Ok(output);
+    }
     Arc::make_mut(&mut state.round.spliced_ranges)
         .extend(record.input_ranges.iter().map(KeyRange::to_std_range));
     if let Some(input) = &mut state.round.remaining_input {
@@ -278,7 +353,10 @@ fn apply_splice(state: &mut ClusterState, record: &SpliceRecord) -> Result<Merge
 }
 
 fn retire_merged_cuts(state: &mut ClusterState, cut_number: u64) -> Result<(), String> {
-    if let Some(InputCount { item_count: item_count @ 1.., .. }) = state.round.remaining_input {
+    let discarded_counts = state.round.discarded_log_nodes.values().map(|lost| lost.node.item_count);
+    if let Some(InputCount { item_count, .. }) = state.round.remaining_input
+        && item_count > discarded_counts.fold(0, u64::saturating_add)
+    {
         return Err(format!(
             "round has unmerged items (cut_number={cut_number}, item_count={})",
             item_count as i64
@@ -297,6 +375,11 @@ fn retire_merged_cuts(state: &mut ClusterState, cut_number: u64) -> Result<(), S
         close_attempts(state, state.round.open_attempts.clone());
     }
     state.retire_cuts(cut_number);
+    let nodes = std::mem::take(&mut state.round.discarded_log_nodes).into_iter();
+    state.round.discarded_log_nodes =
+        nodes.filter(|(block_id, _)| state.ledger.get_live_block_kind(*block_id).is_some()).collect();
+    // The count has been checked for all cuts of the round.
+    state.round.remaining_input = None;
     Ok(())
 }
 

@@ -4,7 +4,7 @@ use async_trait::async_trait;
 use imbl::OrdSet;
 use logmerge_btree::{NodeReader, TreeOptions};
 use logmerge_format::{AttemptId, BlockError, BlockId, SegmentId};
-use logmerge_merge::{Replacement, create_attempt_writer, splice_parents};
+use logmerge_merge::{Replacement, create_attempt_writer, remove_subtrees, splice_parents};
 use logmerge_raft::Leadership;
 use logmerge_store::{BlockClient, SegmentAllocator};
 
@@ -22,6 +22,31 @@ pub(super) struct Splicer {
 }
 
 impl Splicer {
+    /// Removes the discarded nodes from the main tree.
+    pub async fn prune_main_tree(
+        &self,
+        (attempt_id, segment_id): (AttemptId, SegmentId),
+    ) -> Result<MergeOutput, RoundError> {
+        self.blocks.refresh_map().await?;
+        let allocator = SpliceAllocator { leadership: self.leadership.clone(), attempt_id };
+        let mut writer = create_attempt_writer(self.blocks.clone(), segment_id, allocator);
+        let (old_root, nodes) =
+            self.leadership.read(|state| (state.main_root, state.round.discarded_main_nodes.clone()));
+        let (block_ids, lost_nodes) = nodes.into_iter().unzip();
+        let splice = remove_subtrees(&self.reader, &mut writer, old_root, lost_nodes, self.options).await?;
+        let record = Box::new(SpliceRecord {
+            old_root,
+            new_root: splice.root,
+            input_ranges: Vec::new(),
+            input_item_count: 0,
+            task_attempts: Vec::new(),
+            splice_attempt: (attempt_id, writer.flush().await?),
+            freed_blocks: splice.freed_blocks,
+            totals: WorkTotals::default(),
+        });
+        Ok(propose_command(&self.leadership, MergeCommand::PruneMainTree { record, block_ids }).await?)
+    }
+
     pub async fn splice_batch(
         &self,
         (attempt_id, segment_id): (AttemptId, SegmentId),

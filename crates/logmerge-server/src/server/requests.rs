@@ -10,6 +10,7 @@ use logmerge_rpc::messages::{ServerError, ServerRequest, ServerResponse};
 
 use super::store_probe::probe_stores;
 use super::{Leader, Node};
+use crate::merge::MergeCommand;
 use crate::state::{ClusterState, Command, Output, StoreSpec};
 
 /// A store may return to a former address after this much silence, which is longer than a restart of its process.
@@ -30,6 +31,8 @@ fn authorize_request(role: Role, request: &ServerRequest) -> Result<(), ServerEr
         | Recover { .. }
         | SetStoreMembership { .. }
         | ListClients
+        | ListTreeKeyRanges(_)
+        | DiscardNodes(_)
         | ListContendedDirectories => &[Role::Admin],
     };
     if allowed_roles.contains(&role) {
@@ -151,6 +154,13 @@ impl Leader {
             ServerRequest::SetStoreMembership { store_id, membership } => {
                 let result = self.set_store_membership(store_id, membership).await;
                 result.map_err(convert_not_leader)?.map_err(ServerError::Rejected)?;
+                ServerResponse::Done
+            }
+            ServerRequest::ListTreeKeyRanges(tree_id) => {
+                ServerResponse::KeyRanges(self.merge_scheduler.list_tree_key_ranges(tree_id).await)
+            }
+            ServerRequest::DiscardNodes(lost_nodes) => {
+                self.propose_command(Command::Merge(MergeCommand::DiscardNodes(lost_nodes))).await?;
                 ServerResponse::Done
             }
             ServerRequest::ListClients => {

@@ -41,6 +41,8 @@ fn build_replicated_status(state: &ClusterState, environment: &Environment) -> C
             paused: state.is_merge_paused(),
             last_cut_number: state.last_cut_number(),
             retired_cut_number: state.retired_cut_number(),
+            last_error: None,
+            discarded_nodes: state.round.count_discarded_nodes(),
         },
         commit_count: state.commit_count(),
         moving_groups: state
@@ -63,6 +65,7 @@ impl Leader {
         status.lease_seconds = self.lease().as_secs_f64();
         status.space.available_bytes = self.sessions.get_available_bytes();
         status.throttled_count = self.sessions.get_throttled_count();
+        status.merge.last_error = self.merge_scheduler.get_last_error();
         status.servers = self.list_servers();
         status.stores = self.list_stores(state);
         status.unwritable_groups = self.count_unwritable_groups(state.cluster_map()) as u64;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use imbl::{OrdMap, Vector};
-use logmerge_format::{ClientId, HybridTime, InodeGroup, InodeNumber, SegmentId, Sequence, TreeId};
+use logmerge_format::{BlockRef, ClientId, HybridTime, InodeGroup, InodeNumber, SegmentId, Sequence, TreeId};
 use logmerge_rpc::messages::{CommitOutcome, CommitRecord, SegmentBatch};
 use logmerge_runtime::HashSet;
 use serde::{Deserialize, Serialize};
@@ -228,7 +228,7 @@ impl ClusterState {
             }
         };
         log_index::check_summary(&record.summary)?;
-        self.ledger.check_frees(SegmentKind::Data, &record.released_blocks)?;
+        self.ledger.check_frees(SegmentKind::Data, &self.list_freed_extents(record))?;
 
         let root_id = record.root.block.id;
         let is_root_written = record.log_writes.iter().any(|write| {
@@ -265,12 +265,21 @@ impl ClusterState {
         Ok(CommitOutcome::Applied { tree_id })
     }
 
+    /// Omits the extents that a discarded change may have freed already.
+    fn list_freed_extents(&self, record: &CommitRecord) -> Vec<BlockRef> {
+        let needs_free = |block: &BlockRef| {
+            block.id.segment_id >= self.round.discard_segment_end
+                || self.ledger.get_live_block_kind(block.id).is_some()
+        };
+        record.released_blocks.iter().copied().filter(needs_free).collect()
+    }
+
     fn publish_commit(&mut self, client_id: ClientId, tree_id: TreeId, record: &CommitRecord) {
         if record.base_tree.is_none() {
             self.freeze_active_tree(client_id);
         }
         self.extend_tree(tree_id, client_id, record);
-        self.ledger.free_blocks(&record.released_blocks);
+        self.ledger.free_blocks(&self.list_freed_extents(record));
         self.ledger.publish_writes(SegmentKind::Log(tree_id), &record.log_writes);
         self.ledger.publish_writes(SegmentKind::Data, &record.data_writes);
         for &segment_id in &record.sealed_segments {

@@ -98,6 +98,10 @@ impl Ledger {
         self.live_block_count
     }
 
+    pub fn get_next_segment_id(&self) -> SegmentId {
+        SegmentId(self.batch_count * BATCH_SEGMENTS)
+    }
+
     /// Returns `None` if the segment is sealed or not allocated.
     pub fn get_writer(&self, segment_id: SegmentId) -> Option<Writer> {
         let (batch_index, bit) = locate_segment(segment_id);
@@ -317,7 +321,7 @@ impl Ledger {
 
     /// Returns the segments of `store_id` that are open or have live blocks, from `first_segment_id` on.
     pub fn read_page(&self, map: &ClusterMap, store_id: StoreId, first_segment_id: u64) -> LedgerPage {
-        let allocated_count = self.batch_count * BATCH_SEGMENTS;
+        let allocated_count = self.get_next_segment_id().0;
         let first_id = first_segment_id.min(allocated_count);
         let mut reader = SegmentReader::new(self, map, store_id);
         let mut end_id = first_id;

@@ -253,6 +253,12 @@ impl ClusterState {
         inputs.collect()
     }
 
+    /// Returns ranges that contain every key of an unmerged tree. It scans the log index.
+    pub fn list_tree_key_ranges(&self, tree_id: TreeId) -> Option<Vec<KeyRange>> {
+        self.trees.by_id.get(&tree_id)?;
+        self.log_index.compute_key_ranges(tree_id).last()
+    }
+
     /// Drops the trees of the cuts up to `cut_number` and frees their segments. The main tree must hold their
     /// items (P4).
     pub fn retire_cuts(&mut self, cut_number: u64) {

@@ -170,6 +170,29 @@ impl BlockClient {
         Err(failures)
     }
 
+    /// Returns whether no replica can return `block`. Fails unless one returns it or all answer.
+    pub async fn is_block_lost(&self, block: BlockRef) -> Result<bool, BlockError> {
+        let placement = self.refresh_placement().await?;
+        let replicas = placement.order_replicas(block.id.segment_id, 0);
+        let request = StoreRequest::Read(vec![block.id]);
+        let responses = join_all(replicas.iter().map(|replica| replica.call(&request))).await;
+        let mut result = Ok(true);
+        for (replica, response) in replicas.iter().zip(responses) {
+            if let Ok(StoreResponse::Blocks { results, .. }) = response {
+                if results.iter().any(|result| get_verified_contents(block, result).is_some()) {
+                    return Ok(false);
+                }
+            } else {
+                result = Err(BlockError::Unavailable(format!(
+                    "a store that may hold the last copy of a block does not answer; start it, on an empty data \
+                     directory if its disk is lost (store_id={})",
+                    replica.store_id
+                )));
+            }
+        }
+        result
+    }
+
     /// Returns the contents of `blocks[0]`, and of as many of the following `blocks` as the same replica has.
     pub async fn read_block_prefix(&self, blocks: &[BlockRef]) -> Result<Vec<Bytes>, BlockError> {
         self.0.block_reads.inc();

@@ -1,3 +1,4 @@
 mod cluster;
 mod corruption;
 mod image;
+mod lost_nodes;

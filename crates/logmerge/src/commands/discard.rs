@@ -1,0 +1,60 @@
+//! `logmerge discard-lost-metadata`
+
+use anyhow::{Context, ensure};
+use logmerge_check::fsck::{LostMetadata, find_lost_metadata};
+use logmerge_format::{BlockId, NodeRef};
+
+use crate::options::GlobalOptions;
+use crate::process::print_line;
+use crate::progress::wait_with_progress;
+
+const HELP: &str = "Without --confirm it changes nothing, and prints the affected key ranges and a code.
+Discarding cannot be undone: files in those ranges may be missing, outdated or partly zeros.
+
+Examples:
+  logmerge discard-lost-metadata
+  logmerge discard-lost-metadata --confirm 5d41402a";
+
+#[derive(clap::Args)]
+#[command(after_help = HELP)]
+pub struct Arguments {
+    /// Discard the metadata that was listed with this code
+    #[arg(long, value_name = "CODE")]
+    confirm: Option<String>,
+}
+
+pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> {
+    let admin = options.create_admin_client()?;
+    let search = find_lost_metadata(options.create_admin_transport()?);
+    let losses = admin.run_with_leader(search, |error| eprintln!("waiting: {error}")).await??;
+    if losses.is_empty() {
+        return print_line("no metadata is lost");
+    }
+    losses.iter().try_for_each(print_loss)?;
+    let checksum = losses.iter().fold(0, |checksum, loss| checksum ^ loss.lost_node.node.block.checksum);
+    let code = format!("{:08x}", checksum as u32);
+    let advice = format!("to give up the items above, repeat the command with --confirm {code}");
+    let confirmed_code = arguments.confirm.with_context(|| format!("nothing was discarded; {advice}"))?;
+    ensure!(confirmed_code == code, "--confirm does not match this list, so nothing was discarded; {advice}");
+    ensure!(!admin.get_status().await?.merge.paused, "merging is paused; run `logmerge merge resume` first");
+
+    admin.discard_nodes(losses.into_iter().map(|loss| loss.lost_node).collect()).await?;
+    wait_with_progress(&admin, |status| {
+        let node_count = status.merge.discarded_nodes;
+        (node_count > 0).then(|| format!("merging has yet to remove {node_count} tree nodes"))
+    })
+    .await?;
+    print_line(
+        "discarded. Unmount and mount every client; `logmerge fsck` then lists the inconsistent inodes",
+    )
+}
+
+fn print_loss(loss: &LostMetadata) -> anyhow::Result<()> {
+    let NodeRef { block, item_count, .. } = loss.lost_node.node;
+    let BlockId { segment_id, block_index } = block.id;
+    let tree = if loss.is_in_log_tree { "log" } else { "main" };
+    print_line(format!(
+        "lost {tree} tree node (segment_id={segment_id}, block_index={block_index}, item_count={item_count})"
+    ))?;
+    loss.key_ranges.iter().try_for_each(|range| print_line(format!("  keys {range:?}")))
+}
