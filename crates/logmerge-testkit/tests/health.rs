@@ -1,5 +1,6 @@
 //! The status of nodes that are up but do not store what they should, and what the leader does meanwhile.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use logmerge_format::StoreId;
@@ -176,13 +177,18 @@ async fn drain_keeps_its_replicas_while_another_store_is_full_or_has_unreadable_
     cluster.wait_for_status(|status| status.stores.len() == 4).await;
     let used_bytes = cluster.get_store_used_bytes(STORES[0]);
     cluster.set_store_membership(0, StoreMembership::Draining).await.unwrap();
+    let state = cluster.get_leader_state().await;
+    let segments = state.ledger.iterate_published_segments(0..u64::MAX);
+    let nonempty_groups = BTreeSet::from_iter(
+        segments.map(|(_, segment)| state.cluster_map().get_group_index(segment.segment_id)),
+    );
     let assert_drain_waits = async || {
         sleep(LEASE * 3).await;
         let status = cluster.get_status().await;
         let store = &status.stores[0];
         assert_eq!(
             (status.healthy, store.groups + store.leaving_groups, store.used_bytes),
-            (false, 256, used_bytes)
+            (false, nonempty_groups.len() as u64, used_bytes)
         );
         cluster.set_store_membership(0, StoreMembership::Removed).await.unwrap_err();
     };
