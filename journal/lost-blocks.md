@@ -22,6 +22,9 @@ A store reported one epoch, the minimum over its segments, and one corruption fl
 | One epoch for each group | The damaged group would never replace a dead store, and its stores' drains would not end |
 | Two epochs for each group | Chosen. Starting a move drops nothing, so it needs only what reachable peers could return. Releasing a leaving store needs every peer's answer, and no disk error on a leaving one |
 
+Making corruption a property of one group was a wrong guess: a test released a replica while another store's whole disk was failing
+and its scrubber had not reached that group. A corrupt block that a peer can return therefore still delays every release in its store's groups.
+
 ## A lost tree node stopped merging
 
 | Option | Result |

@@ -156,14 +156,17 @@ impl MissingBlocks {
         self.lost_block_count = counts.sum();
     }
 
-    /// With `has_unlisted_corruption`, any group may need its leaving stores.
     pub fn compute_placement_progress(
         &self,
         map: &ClusterMap,
         has_unlisted_corruption: bool,
     ) -> PlacementProgress {
         let mut progress = PlacementProgress::from_epoch(self.examined.map_epoch);
-        if has_unlisted_corruption {
+        // Until a corrupt block is repaired, or no peer returns it, the whole disk may be failing.
+        let awaits_repair = |segment: &MissingSegment| {
+            segment.may_be_corrupt && !segment.block_indexes.is_subset(&segment.failures.unavailable_indexes)
+        };
+        if has_unlisted_corruption || self.segments.values().any(awaits_repair) {
             progress.other_groups.release_epoch = 0;
         }
         for (&segment_id, segment) in &self.segments {
