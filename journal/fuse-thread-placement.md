@@ -96,3 +96,15 @@ Tried only in the models:
   mask would keep the caller and its children from using cores that its cpuset gains later.
 - A `SCHED_IDLE` server that stays on a core of its own takes 43 to 76 µs where default scheduling takes 78 to 89, because the caller often returns to it. Mounts
   cannot agree on distinct cores.
+
+## `SCHED_IDLE` only during the reply
+
+The guess was that a core attracts other threads because it counts as idle for the whole of each request. So the follower took that policy just before each reply, and left it afterward.
+`private --time-scale 0.01 --warmup 2 --duration 3`, without LTO, two runs each:
+
+| Files/s | Unchanged | During the reply | The same, with `SCHED_BATCH` in between | That, with a move each 1 ms | Each 0.1 ms |
+|---|---|---|---|---|---|
+| 24 mounts | 21,600, 22,000 | 23,500, 23,600 | 23,800, 24,200 | 22,700, 21,800 | 11,400, 13,800 |
+| 1 mount | 1,550, 1,520 | | 1,410, 1,320 | | |
+
+It was not kept: it gains 10% for 24 mounts and loses as much for one, which is what a node has. In a trace of 24 mounts, one reply in four still moved its caller, and callers often shared a core.
