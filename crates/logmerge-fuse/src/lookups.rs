@@ -105,6 +105,8 @@ impl Context {
             is_moving || revalidation != Revalidation::Succeeds || locations.has_recently_moved(directory);
         if revalidation == Revalidation::Fails {
             locations.record_discarded_reply(parent, name);
+            // Withdraws the TTL. If the old dentry was already unhashed, the kernel keeps this reply, which no table records.
+            self.state.metadata_cache.confirm_reply(thread_id);
         }
         if may_splice {
             locations.start_splice(thread_id, directory);

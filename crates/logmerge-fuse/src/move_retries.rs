@@ -72,6 +72,18 @@ pub async fn wait_until(condition: impl Fn() -> bool) {
 }
 
 impl MountState {
+    /// Returns when a dentry move has run for `duration` while no local rename of a directory, which also blocks it, was unanswered.
+    async fn detect_blocked_move(&self, duration: Duration) {
+        let (locations, mut start_time) = (&self.directory_locations, Instant::now());
+        while start_time.elapsed() < duration || !locations.has_move_older_than(duration) {
+            let was_renaming = locations.has_unanswered_rename();
+            sleep(POLL_INTERVAL).await;
+            if was_renaming {
+                start_time = Instant::now();
+            }
+        }
+    }
+
     /// Releases the lock of the retry that `request_id` has started, when its system call has returned or after `duration`.
     async fn release_after_retry(self: Arc<Self>, thread_id: u32, request_id: RequestId, duration: Duration) {
         let (mut probe, start_time) = (ProgressProbe::new(thread_id), Instant::now());
@@ -201,13 +213,12 @@ impl Context {
         };
         // The leader waits for this mount's dentry moves, which a first attempt may be blocking.
         let max_move_duration = if is_certain { lease } else { lease / 20 };
-        let detect_deadlock = async {
-            sleep(max_move_duration).await;
-            wait_until(|| state.directory_locations.has_move_older_than(max_move_duration)).await
-        };
         let lock = tokio::select! {
             lock = acquire_lock => lock,
-            () = detect_deadlock => None,
+            () = state.detect_blocked_move(max_move_duration) => {
+                tracing::warn!(thread_id = self.thread_id(), "a call may block a dentry move; it continues without a move lock");
+                None
+            }
         };
         self.pin_retry_lookups();
         self.set_phase(Phase::Retrying(self.request_id, lock));

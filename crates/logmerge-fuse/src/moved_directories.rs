@@ -7,12 +7,12 @@
 
 use std::collections::VecDeque;
 use std::ffi::{OsStr, OsString};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use fuser::Generation;
-use logmerge_fs::{Attributes, FileType, InodeNumber};
+use logmerge_fs::{Attributes, FileType, InodeNumber, MAX_NAME_BYTES};
 use logmerge_runtime::HashMap;
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, CWD, StatxFlags};
@@ -89,6 +89,12 @@ pub fn insert_transient<K: Eq + std::hash::Hash, V>(table: &mut HashMap<K, V>, k
     table.insert(key, value);
 }
 
+/// Returns when the kernel has applied the running renames in the parent of `path`. A revalidation takes no lock, so it could
+/// confirm a dentry that such a rename then moves away. The lookup of an invalid name takes the lock, and sends no message.
+fn wait_for_parent_lock(path: &Path) {
+    let _ = rustix::fs::lstat(path.with_file_name("_".repeat(MAX_NAME_BYTES + 1)));
+}
+
 impl Dentries {
     fn remove_directory(&mut self, directory: InodeNumber) -> Option<Location> {
         self.unhash_directory(directory);
@@ -152,8 +158,8 @@ impl Dentries {
         self.directories.remove(location).inspect(|directory| _ = self.locations.remove(directory))
     }
 
+    /// Another directory at `location` keeps its entry in `locations`, because an unhashed dentry keeps its parent.
     fn insert_directory(&mut self, directory: InodeNumber, location: Location) {
-        self.remove_location(&location);
         self.directories.insert(location.clone(), directory);
         self.locations.insert(directory, location);
     }
@@ -274,6 +280,10 @@ impl DirectoryLocations {
         self.0.lock().moves.values().any(|dentry_move| dentry_move.start_time.elapsed() > age)
     }
 
+    pub fn has_unanswered_rename(&self) -> bool {
+        self.0.lock().renames.iter().any(|rename| rename.strong_count() > 0)
+    }
+
     pub fn record_removal(&self, directory: InodeNumber) {
         self.0.lock().references.entry(directory).and_modify(|references| references.removal_count += 1);
     }
@@ -390,9 +400,10 @@ impl DirectoryLocations {
             }
         }
         for (directory, location) in moves {
-            match directory.filter(|directory| dentries.references.contains_key(directory)) {
-                Some(directory) => dentries.insert_directory(directory, location),
-                None => drop(dentries.remove_location(&location)),
+            dentries.remove_location(&location);
+            if let Some(directory) = directory.filter(|directory| dentries.references.contains_key(directory))
+            {
+                dentries.insert_directory(directory, location);
             }
         }
     }
@@ -418,6 +429,7 @@ impl DirectoryLocations {
                 .moves
                 .insert(thread_id, DentryMove { start_time: Instant::now(), old_parent: None });
             let result = loop {
+                wait_for_parent_lock(&path);
                 let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::STATX_DONT_SYNC;
                 let result = rustix::fs::statx(CWD, &path, flags, StatxFlags::INO);
                 dentries.lock().finish_splice(thread_id, !matches!(result, Err(Errno::STALE)));
@@ -435,5 +447,19 @@ impl DirectoryLocations {
             return Err(Errno::TIMEDOUT);
         };
         result
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn directory_whose_name_has_another_inode_still_needs_a_move() {
+        let (locations, name) = (DirectoryLocations::default(), OsStr::new("name"));
+        let [old_parent, new_parent, moved, replacement] = [2, 3, 4, 5].map(InodeNumber);
+        locations.record_lookup(1, moved, old_parent, name);
+        locations.record_lookup(1, replacement, old_parent, name);
+        assert!(locations.needs_move(moved, new_parent, name));
     }
 }

@@ -2,14 +2,30 @@
 
 use std::ffi::{OsStr, OsString};
 use std::pin::pin;
+use std::sync::Arc;
 
 use logmerge_fs::{Attributes, InodeNumber, RenameMode, RenameOptions, Result};
 
-use crate::dispatch::Context;
+use crate::dispatch::{Context, MountState};
 use crate::link_counts::RemovalGuard;
 use crate::metadata_cache::EncodedReply;
 use crate::replies::GENERATION;
 use crate::resolved_names::ResolvedName;
+
+/// Updates the paths of its directories when dropped. After a fatal signal, the kernel moves no dentry even if the rename is applied.
+struct AbortedRenameGuard<'a> {
+    state: &'a Arc<MountState>,
+    directories: [Option<InodeNumber>; 2],
+}
+
+impl Drop for AbortedRenameGuard<'_> {
+    fn drop(&mut self) {
+        if self.directories != [None; 2] {
+            let (state, directories) = (self.state.clone(), self.directories.into_iter().flatten().collect());
+            self.state.runtime.spawn(async move { state.update_directory_paths(directories).await });
+        }
+    }
+}
 
 impl Context {
     pub async fn remove_entry(
@@ -70,7 +86,11 @@ impl Context {
             }
         };
         let fence_count = self.file_system.fence_count();
-        let replaced = self.run_removal(rename).await?;
+        let directories = [source, exchanged].map(ResolvedName::get_directory);
+        let mut abort_guard = AbortedRenameGuard { state: &self.state, directories };
+        let result = self.run_removal(rename).await;
+        abort_guard.directories = [None; 2];
+        let replaced = result?;
         self.yield_to_dentry_moves([*parent, *new_parent]);
         names.record_cached_name((*parent, name), exchanged);
         names.record_cached_name((*new_parent, new_name), source);

@@ -96,13 +96,17 @@ impl ChangedInodes {
         self.last_announcement_number += 1;
         let number = self.last_announcement_number;
         self.announcements.push(Announcement { number, client_id, request_id, awaited_ids });
-        self.queue_messages();
+        self.answer_announcements();
+        self.notify_idle_clients();
     }
 
     pub fn record_answer(&mut self, client_id: ClientId) {
         if let Some(notification) = self.unanswered.remove(&client_id) {
             self.checked_ids.insert(client_id);
             self.stop_waiting(client_id, notification.last_announcement_number);
+            if self.tick_notification_count < NOTIFICATIONS_PER_TICK {
+                self.notify_client(client_id);
+            }
         }
     }
 
@@ -110,28 +114,36 @@ impl ChangedInodes {
         self.tick_notification_count = 0;
         let expired_ids: Vec<_> = self.unanswered.keys().copied().filter(|id| !has_lease(*id)).collect();
         expired_ids.into_iter().for_each(|client_id| self.stop_waiting(client_id, u64::MAX));
-        self.queue_messages();
+        self.notify_idle_clients();
     }
 
     fn stop_waiting(&mut self, client_id: ClientId, last_number: u64) {
         for announcement in self.announcements.iter_mut().take_while(|entry| entry.number <= last_number) {
             announcement.awaited_ids.remove(&client_id);
         }
-        self.queue_messages();
+        self.answer_announcements();
     }
 
-    fn queue_messages(&mut self) {
+    fn answer_announcements(&mut self) {
         for Announcement { client_id, request_id, .. } in
             self.announcements.extract_if(.., |announcement| announcement.awaited_ids.is_empty())
         {
             self.messages.push((client_id, ServerMessage::ChangeAnnounced { request_id }));
         }
-        if self.tick_notification_count >= NOTIFICATIONS_PER_TICK {
-            return;
+    }
+
+    fn notify_idle_clients(&mut self) {
+        if self.tick_notification_count < NOTIFICATIONS_PER_TICK {
+            Vec::from_iter(self.unsent.keys().copied()).into_iter().for_each(|id| self.notify_client(id));
         }
-        let batches: Vec<_> = self.unsent.extract_if(.., |id, _| !self.unanswered.contains_key(id)).collect();
-        self.tick_notification_count += batches.len();
-        for (client_id, inodes) in batches {
+    }
+
+    /// Sends the client's batch regardless of pacing, unless it has an unanswered notification.
+    pub fn notify_client(&mut self, client_id: ClientId) {
+        if !self.unanswered.contains_key(&client_id)
+            && let Some(inodes) = self.unsent.remove(&client_id)
+        {
+            self.tick_notification_count += 1;
             self.messages.push((client_id, ServerMessage::InodesChanged(self.kind, inodes.clone())));
             let last_announcement_number = self.last_announcement_number;
             self.unanswered.insert(client_id, Notification { inodes, last_announcement_number });

@@ -20,6 +20,15 @@ struct Request {
     mode: MoveLockMode,
     /// Set by the grant.
     expiry: Option<Duration>,
+    /// Whether the client had its lease at the last tick.
+    has_lease: bool,
+}
+
+impl Request {
+    /// A client without a lease is skipped, because each dead one would keep its lock for the whole timeout.
+    fn is_active_retry(&self) -> bool {
+        self.mode == MoveLockMode::Retry && (self.has_lease || self.expiry.is_some())
+    }
 }
 
 /// What decides whether two requests conflict.
@@ -50,8 +59,18 @@ impl MoveLocks {
         self.requests.iter().filter(|request| request.client_id == client_id).count()
     }
 
+    /// The client whose `Retry` request is first and not granted. No other client's answer to a notification can cause a grant.
+    pub fn find_next_retrying_client(&self) -> Option<ClientId> {
+        let first = self.requests.iter().find(|request| request.is_active_retry())?;
+        first.expiry.is_none().then_some(first.client_id)
+    }
+
     pub fn add_request(&mut self, client_id: ClientId, request_id: RequestId, mode: MoveLockMode) {
-        self.requests.push(Request { client_id, request_id, mode, expiry: None });
+        self.requests.push(Request { client_id, request_id, mode, expiry: None, has_lease: true });
+    }
+
+    pub fn update_leases(&mut self, has_lease: impl Fn(ClientId) -> bool) {
+        self.requests.iter_mut().for_each(|request| request.has_lease = has_lease(request.client_id));
     }
 
     /// Releases the lock, or refuses the request if it is waiting.
@@ -98,14 +117,10 @@ impl MoveLocks {
     }
 
     fn select_retrying_client(&self, context: &MoveContext<'_>) -> Option<ClientId> {
-        let is_retry = |request: &&Request| request.mode == MoveLockMode::Retry;
-        let request = self.iter_granted().find(is_retry).or_else(|| {
-            self.requests
-                .iter()
-                .find(is_retry)
-                .filter(|first| !self.has_unhandled_move(first.client_id, context))
-        });
-        request.map(|request| request.client_id)
+        match self.iter_granted().find(|request| request.mode == MoveLockMode::Retry) {
+            Some(granted) => Some(granted.client_id),
+            None => self.find_next_retrying_client().filter(|id| !self.has_unhandled_move(*id, context)),
+        }
     }
 
     fn has_unhandled_move(&self, client_id: ClientId, context: &MoveContext<'_>) -> bool {
@@ -117,7 +132,7 @@ impl MoveLocks {
         let request = &self.requests[index];
         let MoveLockMode::Move { waits, .. } = request.mode else { return false };
         let follows_retry = self.requests.iter().enumerate().any(|(other_index, other)| {
-            other.mode == MoveLockMode::Retry
+            other.is_active_retry()
                 && (other_index < index || other.expiry.is_some())
                 && context.is_recipient(other.client_id, request)
         });
@@ -164,6 +179,17 @@ mod tests {
             request_move(&mut locks, client_id, directory, false);
         }
         assert_eq!(collect_answers(&mut locks, 0), [(1, true), (2, false), (3, true)]);
+    }
+
+    #[test]
+    fn retry_of_a_client_without_a_lease_delays_no_other_and_stays_queued() {
+        let mut locks = MoveLocks::default();
+        locks.add_request(ClientId(1), 1, MoveLockMode::Retry);
+        locks.update_leases(|_| false);
+        request_move(&mut locks, 2, SHARED, false);
+        assert_eq!(collect_answers(&mut locks, 0), [(2, true)]);
+        locks.update_leases(|_| true);
+        assert_eq!(collect_answers(&mut locks, 1), [(1, true)]);
     }
 
     #[test]

@@ -314,6 +314,10 @@ impl SoftState {
         };
         let context = MoveContext { announced_moves, may_use_directory };
         self.move_locks.answer_requests(&context, self.advanced_at, self.lease_duration);
+        // All later retries wait for this client, so pacing its notification would permit one rename per tick.
+        if let Some(client_id) = self.move_locks.find_next_retrying_client() {
+            self.changed_inodes[ChangeKind::Path as usize].notify_client(client_id);
+        }
     }
 
     /// Handles a message that needs neither the clock nor the replicated state.
@@ -354,7 +358,9 @@ impl SoftState {
             }
             ClientMessage::ChangesHandled(kind) => {
                 self.changed_inodes[kind as usize].record_answer(client_id);
-                self.answer_move_requests();
+                if self.move_locks.find_next_retrying_client() == Some(client_id) {
+                    self.answer_move_requests();
+                }
             }
             ClientMessage::WriterProbed { directory, is_writing } => {
                 self.locks.record_probe_answer(&lock_stream, directory, is_writing)
@@ -446,11 +452,10 @@ impl SoftState {
             self.clients.entry(client_id).and_modify(|client| client.lease.lock().mark_awaited());
         }
         self.announce_cut(last_finalized_tree_id);
-        for changes in &mut self.changed_inodes {
-            changes.start_tick(|id| {
-                self.clients.get(&id).is_some_and(|client| !client.lease.lock().has_expired(now))
-            });
-        }
+        let has_lease =
+            |id| self.clients.get(&id).is_some_and(|client| !client.lease.lock().has_expired(now));
+        self.changed_inodes.iter_mut().for_each(|changes| changes.start_tick(has_lease));
+        self.move_locks.update_leases(has_lease);
         self.answer_move_requests();
         if now >= self.last_sweep.1 + self.lease_duration / 4 && self.recovery.is_none() {
             self.request_orphan_sweep(now);

@@ -1,6 +1,7 @@
 //! Named fault scenarios on a simulated cluster, and a short run of random seeds.
 
 mod admission;
+mod directory_moves;
 mod disks;
 mod merging;
 mod seeds;

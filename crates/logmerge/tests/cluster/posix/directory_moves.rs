@@ -10,6 +10,7 @@ use rustix::io::Errno;
 use rustix::process::Signal;
 
 use super::{get_round_count, run_in_each_kernel_mode, run_threads, run_with_background};
+use crate::fixture::{Cluster, wait_until};
 
 fn exchange_paths(mount: &Path, first: &str, second: &str) -> Result<(), Errno> {
     renameat_with(CWD, mount.join(first), CWD, mount.join(second), RenameFlags::EXCHANGE)
@@ -119,5 +120,44 @@ fn rename_waits_for_a_stopped_mount_that_has_its_lease() {
             read_kernel_path(&descriptor)
         });
         assert_eq!(paths[0], local.join("b/new"));
+    });
+}
+
+/// Stops mount 2, so that a move of `a/name` to `b` is applied and then waits. Returns its descriptors on the other mounts.
+fn prepare_blocked_rename(cluster: &Cluster) -> [OwnedFd; 2] {
+    // The renames revoke the locks of mount 2, which has used the inode group.
+    cluster.run_script("mkdir -p mnt/0/{a/name,b}; stat mnt/2/a; cd mnt/0; mv a/name b; mv b/name a");
+    let descriptors = [0, 1].map(|index| open_path(cluster.get_path(format!("mnt/{index}/a/name"))));
+    cluster.send_signal("mount-2", Signal::STOP);
+    descriptors
+}
+
+#[test]
+fn applied_rename_of_a_killed_process_updates_its_own_mount() {
+    run_in_each_kernel_mode("--set lease=60s", |cluster, [local, remote, _]| {
+        let descriptors = prepare_blocked_rename(cluster);
+        let paths = ["a/name", "b/name"].map(|path| local.join(path));
+        let mut process = std::process::Command::new("mv").args(paths).spawn().unwrap();
+        wait_until(|| read_kernel_path(&descriptors[1]) == remote.join("b/name"));
+        process.kill().unwrap();
+        process.wait().unwrap();
+        cluster.send_signal("mount-2", Signal::CONT);
+        wait_until(|| read_kernel_path(&descriptors[0]) == local.join("b/name"));
+    });
+}
+
+/// The first rename waits for a stopped mount, so its kernel still has the old path when the second one restores that path.
+#[test]
+fn rename_that_reverts_an_unanswered_rename_updates_its_mount() {
+    run_in_each_kernel_mode("--set lease=60s", |cluster, [first, second, _]| {
+        let descriptors = prepare_blocked_rename(cluster);
+        std::thread::scope(|scope| {
+            scope.spawn(|| fs::rename(first.join("a/name"), first.join("b/name")).unwrap());
+            wait_until(|| read_kernel_path(&descriptors[1]) == second.join("b/name"));
+            scope.spawn(|| fs::rename(second.join("b/name"), second.join("a/name")).unwrap());
+            std::thread::sleep(std::time::Duration::from_secs(1));
+            cluster.send_signal("mount-2", Signal::CONT);
+        });
+        assert_eq!(read_kernel_path(&descriptors[0]), first.join("a/name"));
     });
 }
