@@ -66,7 +66,9 @@ impl Context {
             let Ok((Attributes { inode, file_type: FileType::Directory, .. }, _)) = result else {
                 return (result, None);
             };
-            let is_location_known = || !self.state.directory_locations.has_unfinished_attempt(inode);
+            let locations = &self.state.directory_locations;
+            let is_location_known =
+                || !locations.has_unfinished_attempt(inode) || locations.is_move_thread(self.thread_id());
             if (has_waited || is_location_known())
                 && let Some(guard) = self.state.lookup_barrier.validate_lookup(notification_count).await
             {
@@ -89,16 +91,24 @@ impl Context {
         revalidation: Revalidation,
     ) -> Result<bool> {
         let (locations, thread_id) = (&self.state.directory_locations, self.thread_id());
+        let restart_call = || {
+            self.state.metadata_cache.confirm_reply(thread_id);
+            Err(self.restart_call(Some(directory)))
+        };
         // The kernel refuses, with `ELOOP`, to move a dentry below itself. It does not report whether another move succeeds.
         if revalidation != Revalidation::Succeeds
             && (locations.list_ancestors(parent).contains(&directory)
                 || locations.needs_move(directory, parent, name) && self.may_restart_call())
         {
-            self.state.metadata_cache.confirm_reply(thread_id);
-            return Err(self.restart_call(Some(directory)));
+            return restart_call();
         }
         let is_moving = locations.record_lookup(thread_id, directory, parent, name);
-        if is_moving {
+        if is_moving && self.may_restart_call() {
+            // Another thread's lookup has recorded this location, and its result is unknown.
+            locations.record_discarded_reply(parent, name);
+            locations.forget_inode(directory, 1);
+            return restart_call();
+        } else if is_moving {
             self.prepare_move_retry(Some(directory), false);
         }
         let may_splice =

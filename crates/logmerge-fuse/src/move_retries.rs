@@ -124,7 +124,10 @@ impl Context {
     pub fn prepare_move_retry(&self, moved_directory: Option<InodeNumber>, is_certain: bool) {
         if !self.state.directory_locations.is_move_thread(self.thread_id()) {
             self.set_phase(Phase::Failed(Failure { moved_directory, is_certain }));
-            self.state.metadata_cache.force_getattr(self.thread_id());
+            let lease = self.file_system.environment().settings.lease;
+            self.state
+                .metadata_cache
+                .force_getattr(self.thread_id(), if is_certain { lease } else { lease / 8 });
         }
     }
 
@@ -170,7 +173,9 @@ impl Context {
         let has_rename_mutex = parents[0] != parents[1];
         if self.state.directory_locations.has_move_from(|parent| has_rename_mutex || parent == parents[0]) {
             self.set_phase(Phase::Yielding);
-            self.state.metadata_cache.force_getattr(self.thread_id());
+            self.state
+                .metadata_cache
+                .force_getattr(self.thread_id(), self.file_system.environment().settings.lease / 8);
         }
     }
 
@@ -208,7 +213,7 @@ impl Context {
                     .await;
                 wait_until(|| Arc::strong_count(&state.move_retries.path_updates) == 1).await;
             };
-            let _ = timeout(lease / 8, update_paths).await;
+            let _ = timeout(lease / if is_certain { 2 } else { 8 }, update_paths).await;
             Some(lock)
         };
         // The leader waits for this mount's dentry moves, which a first attempt may be blocking.

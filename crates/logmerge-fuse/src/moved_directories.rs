@@ -101,11 +101,15 @@ impl Dentries {
         self.locations.remove(&directory)
     }
 
+    fn is_hashed(&self, directory: InodeNumber) -> bool {
+        self.locations
+            .get(&directory)
+            .is_some_and(|location| self.directories.get(location) == Some(&directory))
+    }
+
     fn unhash_directory(&mut self, directory: InodeNumber) {
-        if let Some(location) = self.locations.get(&directory)
-            && self.directories.get(location) == Some(&directory)
-        {
-            self.directories.remove(location);
+        if self.is_hashed(directory) {
+            self.directories.remove(&self.locations[&directory]);
         }
     }
 
@@ -240,10 +244,15 @@ impl DirectoryLocations {
         self.0.lock().moves.contains_key(&thread_id)
     }
 
-    /// Whether `move_dentry` has yet to learn the result of an attempt to move `directory`.
+    /// Whether `move_dentry` has yet to learn the result of an attempt to move `directory`. A reply that the kernel discards
+    /// is no attempt: its thread next waits for the parent's lock, or for another thread's lookup of the name.
     pub fn has_unfinished_attempt(&self, directory: InodeNumber) -> bool {
         let dentries = self.0.lock();
-        dentries.moves.keys().any(|thread_id| dentries.spliced_by_thread.get(thread_id) == Some(&directory))
+        dentries.is_hashed(directory)
+            && dentries
+                .moves
+                .keys()
+                .any(|thread_id| dentries.spliced_by_thread.get(thread_id) == Some(&directory))
     }
 
     /// Records that the reply to the thread's LOOKUP may create or move the dentry of `directory`.

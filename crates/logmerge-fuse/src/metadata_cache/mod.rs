@@ -143,9 +143,8 @@ impl KernelMetadataCache {
         }
     }
 
-    /// Makes the thread's next path walk start with a GETATTR. No attributes are cached until `finish_forced_getattr`, or for an
-    /// eighth of the lease.
-    pub fn force_getattr(&self, thread_id: u32) {
+    /// Makes the thread's next path walk start with a GETATTR. No attributes are cached until `finish_forced_getattr`, or for `duration`.
+    pub fn force_getattr(&self, thread_id: u32, duration: Duration) {
         let (mut table, now) = (self.table.lock(), read_coarse_clock());
         if table.suspensions.is_empty() {
             let cached = table
@@ -154,7 +153,7 @@ impl KernelMetadataCache {
                 .filter(|(key, item)| key.kind() == Some(KeyKind::Inode) && item.is_cached(now));
             cached.for_each(|(key, _)| self.invalidate_attributes(key));
         }
-        table.suspensions.insert(thread_id, now + self.lease / 8);
+        table.suspensions.insert(thread_id, now + duration);
         self.first_item_added.notify_one();
     }
 

@@ -99,7 +99,7 @@ impl MoveLocks {
         self.requests.retain(|request| request.expiry.is_none_or(|expiry| now < expiry));
         let mut retrying_id = self.select_retrying_client(context);
         let mut index = 0;
-        while let Some(&Request { client_id, request_id, mode, expiry }) = self.requests.get(index) {
+        while let Some(&Request { client_id, request_id, mode, expiry, .. }) = self.requests.get(index) {
             if expiry.is_none() && (retrying_id == Some(client_id) || self.may_grant_move(index, context)) {
                 self.requests[index].expiry = Some(now + timeout);
                 retrying_id = self.select_retrying_client(context);
