@@ -37,20 +37,62 @@ The exchange test then failed in 1 of 24 runs at a load of 380. An update had gi
 dentry whose local rename was applied and unanswered. The lookups now back off for longer than a TTL.
 It still failed in 1 of 60, with a dentry misplaced under the lock. The cause was not established; a reply that a preempted thread applies late would explain it. An update now
 waits for more such replies, and a retry first rechecks the last eight moved directories. With both, 70 runs at a load of 370 had no `ESTALE`, but 1 of the next 109 did.
-**G11 is therefore still open** at that rate.
+
+## The causes of the rare `ESTALE`
+
+Found by tracing every lookup. A continuous exchange had no error in 6,300 rounds, because nearly every rename in it is a retry. A barrier before each round or two,
+on six overloaded cores, gave errors in 3 of 8 runs (2,228 rounds). Stopping a random mount for 0.6 s at a time gave them in 6 of 16 runs (1,904 rounds).
+
+| Cause | Change |
+|---|---|
+| Another node reverts a rename that is applied and unanswered. The update revalidates the old dentry, which needs no kernel lock, and finds it correct. The kernel then moves it away, so `getcwd` was wrong too | An update first takes the parent's lock, by looking up an invalid name |
+| The mount forgot a directory's parent when another took its name, and so did not restart the call itself. Such a retry gives up its lock when a move is blocked for 0.5 s. A local rename could be the blocker, and two threads then failed together | The parent is kept, time under a local rename does not count, and giving up is logged |
+| A lookup waited for the result of a move, whose thread waited in the kernel for that lookup. Each cycle took 1.25 s, which was also the retry's timeout for updates | Moves do not wait for each other, and no lookup waits for a discarded reply. That timeout is half a lease. The mount restarts every first attempt that meets a move |
+| The forced GETATTR expired while its thread was delayed for over 1.25 s | It lasts a lease after a restart |
+
+With only the first two changes, 2 of 32 runs still failed. With all, the 16 runs with stops had no error in 2,799 rounds, and no retry ran without its lock.
+
+## Review by a second reader
+
+| Subject | Finding |
+|---|---|
+| Fatal signal | The lock is released on drop. But a killed caller's applied rename left its own mount at the old path, since a client is not notified of its own change. Fixed |
+| Dead clients | Each one with a queued retry was granted the lock in turn, for a lease. Clients without a lease are now skipped |
+| Failover, fence | No leak found: requests end with their stream and are repeated on the next |
+| Table sizes | Bounded by the requests per client and by 1,024 inodes per batch. A larger batch makes a mount recheck only its open and working directories |
+| Leader's work | Each answer to a notification scanned all unsent batches and all lock requests. Both scans are gone. It still visits each unanswered announcement, and each lock request visits all others |
+| A client that renews and never answers | It delays renames without a limit, because a limit would give wrong paths. The leader now logs its id |
+| Simulation | It reached only the waiting `Move` lock, which never conflicts without retries. `scenarios/directory_moves.rs` adds refusals, retries, a failover and a cut-off holder. The random seeds still have none |
+
+The changed tests are as strict as before:
+
+- `rename_of_a_directory_waits_only…` still asserts exact round trips. Two counts rose by the lock's one, which is a real cost, and the private case is still 0.
+- `silent_client_delays…` still compares all messages. It expects the exact inode instead of `All`, and adds that an unrelated announcement is answered.
+- `burst_of_renames…` has the same workload and assertions.
 
 ## Cost
 
 - The rename of a shared directory takes one more round trip: 3 with recipients and 2 without. A private one still takes none.
-- Clients that have used each other's groups rename shared directories one at a time, so the pacing limit of 10 a second at over 500 clients now applies to all of them
-  together (computed, not measured). Nine processes that each rename their own shared directory made 208 renames a second before (release build) and 56 after (test build, other load).
+- Clients that have used each other's groups rename shared directories one at a time, at the rates below.
+  Nine processes that each rename their own shared directory made 208 renames a second before (release build) and 56 after (test build, other load).
   Finer recipient sets than inode groups would remove most conflicts.
 - A mount that has the directory cached lists the new parent if the name has changed. The notification could carry the name.
+
+A retry needs only its own client's notification, so the leader exempts the next retrying client from pacing. Starting each round at once would instead
+cost 600 notifications for each rename. Simulated renames a second, with round trips of 2 ms, no CPU cost, and every client using every group:
+
+| Clients | All paced | Next client exempt |
+|---|---|---|
+| 100 | 61 | 182 |
+| 600 | 10 | 91 |
+
+To repeat it: `LOGMERGE_MOUNT_COUNT=600 cargo test -p logmerge-simulation --test scenarios serial_renames -- --nocapture`.
 
 ## What remains
 
 - The kernel's one retry can be spent on a removal. Taking the lock after every `ESTALE` would make each reader of an atomically replaced file queue at the leader.
   A rename that cannot be restarted, or has lost its lock, lets its mount answer notifications early, as all did before.
+- `getcwd` fails with `ENOENT` between a failed revalidation, which unhashes the dentry, and its move. Avoiding that needs a notification before the rename, and was not built.
 - The lock ends after a lease, or with its stream. Until then, a holder that dies, or waits for a dead node's key, delays other retries and the renames that conflict with them.
 
 ## A mount past its lease (G22)

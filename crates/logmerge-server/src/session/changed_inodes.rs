@@ -11,6 +11,8 @@ use logmerge_rpc::messages::{ChangeKind, InodeSet, RequestId, ServerMessage};
 
 /// No further batches are sent in a timer tick after this many.
 const NOTIFICATIONS_PER_TICK: usize = 500;
+/// An unanswered notification is logged at this age, in timer ticks.
+const WARNING_TICK_COUNT: u64 = 200;
 
 struct Announcement {
     number: u64,
@@ -24,6 +26,7 @@ struct Notification {
     inodes: InodeSet,
     /// 0 for the check of all inodes that a client starts unasked on each stream.
     last_announcement_number: u64,
+    tick_count: u64,
 }
 
 /// The changes of one kind.
@@ -112,6 +115,12 @@ impl ChangedInodes {
 
     pub fn start_tick(&mut self, has_lease: impl Fn(ClientId) -> bool) {
         self.tick_notification_count = 0;
+        for (client_id, notification) in &mut self.unanswered {
+            notification.tick_count += 1;
+            if notification.tick_count == WARNING_TICK_COUNT && has_lease(*client_id) {
+                tracing::warn!(client_id = client_id.0, kind = ?self.kind, "a client's unanswered notification delays renames or chown");
+            }
+        }
         let expired_ids: Vec<_> = self.unanswered.keys().copied().filter(|id| !has_lease(*id)).collect();
         expired_ids.into_iter().for_each(|client_id| self.stop_waiting(client_id, u64::MAX));
         self.notify_idle_clients();
@@ -146,7 +155,8 @@ impl ChangedInodes {
             self.tick_notification_count += 1;
             self.messages.push((client_id, ServerMessage::InodesChanged(self.kind, inodes.clone())));
             let last_announcement_number = self.last_announcement_number;
-            self.unanswered.insert(client_id, Notification { inodes, last_announcement_number });
+            self.unanswered
+                .insert(client_id, Notification { inodes, last_announcement_number, tick_count: 0 });
         }
     }
 }
