@@ -507,3 +507,38 @@ G39 and G40 need more damage than guarantees.md tolerates.
 | G44 | `ls -l` **fences a healthy mount** that writes a large file at 6 MB/s, and the writer gets `EIO` | The revocation is overdue before the dirty data is written |
 | G45 | A mount was idle while its stores were replaced. If a removed store runs again, reads of intact files hang or give `EIO` | The unregistered store answers `Absent` with epoch 0, so the mount keeps its map |
 | G46 | Ten dedicated workers that cannot reach the stores stall merging. They got all 77 attempts, and three mounts none | Dedicated workers are always preferred |
+
+## Eighth audit
+
+An eighth model, which wrote no product code, tried overload at b973da6: root's mounts in the default kernel mode, mostly a 3 s lease, one host with a load average of
+150 to 330. Its labels and judgments are model-made. **The audit failed**, in 8 of the 40 variants of 24 scenarios. It found losses of completed, uncommitted changes
+without any fault (G49, G52). It found no lost commit, stale read or resurrected file.
+
+These passed:
+
+- Packet loss of 3% everywhere or 10 to 20% at one node, a relay at 10 kB/s, a server that catches up at 200 kB/s, and servers that share saturated links with stores.
+- Twelve consecutive failovers, 200 library clients through two failovers, and 3,000 locked files with 1,500 waiting threads through an outage.
+- Unequal, fragmented and overfull stores, a drain while the file system fills, refused writebacks, and `fsck` on slow stores.
+- A sparse file of 20,000 extents, a job that is stopped 40 times, and a client's certificate in the files of other roles.
+
+Eighteen scenarios fail when reads and the fence count are falsified, and the other six failed by themselves. These were changed after a run:
+
+- A store correctly refuses a capacity below the size of its file, and removals may wait on overfull stores. Both are documented.
+- The repair scenario read `status` within the half lease in which a killed store counts as up.
+- With the default lease, G47 appeared only once the links came 15 s after the first read, instead of 1 s.
+
+Not checked: latency (the kernel has no `netem`), `--legacy-kernel`, a running systemd, memory limits, a directory of millions, a large Raft snapshot, and requests that
+bypass the local check of a certificate's role.
+
+### Findings
+
+All are open at b973da6. G47, G48, G50 and G51 each have a control that passes.
+
+| | Finding | Cause |
+|---|---|---|
+| G47 | `ln` of an input **fences a healthy mount** whose 16 tasks read from busy stores, and its locked file gives `EIO`. The fence also occurs with default settings at 1.1 MB/s, the share of one of 600 mounts on three stores of 220 MB/s | A load pins its lock, and only write progress extends a revocation |
+| G48 | Three mounts write 144 MiB to an empty file system on slow stores of 256 MiB, and all get `ENOSPC` | Inferred: admission refuses after three leases, although only the credit of running commits takes the space |
+| G49 | After SIGTERM, a mount abandons a last commit that is still progressing, and **a closed file loses data**. It exits 1, as commands.md says, but operations.md says that a shutdown waits | `--shutdown-timeout` ignores progress. By reading: the fstab helper's scope also keeps systemd's default stop timeout |
+| G50 | A replaced store that receives 6 MB/s has copied less than a quarter of 108 MiB after 57 s. With a 20 s lease it finishes | Concurrent fetches time out after one lease, and their answers are discarded |
+| G51 | One of three stores restarts once in each lease, and a commit that needs 7 s does not finish in 40 s | Each start raises the epochs, and a refused commit rewrites all its data |
+| G52 | A mount reads from busy stores and writes one byte. A remote read of that file **fences it, and the write is lost** (2 of 3 runs) | The commit shows no progress. Inferred: its acknowledgements queue behind the mount's own read responses |
