@@ -511,7 +511,7 @@ G39 and G40 need more damage than guarantees.md tolerates.
 ## Eighth audit
 
 An eighth model, which wrote no product code, tried overload at b973da6: root's mounts in the default kernel mode, mostly a 3 s lease, one host with a load average of
-150 to 330. Its labels and judgments are model-made. **The audit failed**, in 8 of the 40 variants of 24 scenarios. It found losses of completed, uncommitted changes
+150 to 330. Its labels and judgments are model-made. **The audit failed**, in 8 of the 40 variants of 26 scenarios. It found losses of completed, uncommitted changes
 without any fault (G49, G52). It found no lost commit, stale read or resurrected file.
 
 These passed:
@@ -521,7 +521,7 @@ These passed:
 - Unequal, fragmented and overfull stores, a drain while the file system fills, refused writebacks, and `fsck` on slow stores.
 - A sparse file of 20,000 extents, a job that is stopped 40 times, and a client's certificate in the files of other roles.
 
-Eighteen scenarios fail when reads and the fence count are falsified, and the other six failed by themselves. These were changed after a run:
+Eighteen scenarios fail when reads and the fence count are falsified, seven failed by themselves, and one is a control with the same checks. These were changed after a run:
 
 - A store correctly refuses a capacity below the size of its file, and removals may wait on overfull stores. Both are documented.
 - The repair scenario read `status` within the half lease in which a killed store counts as up.
