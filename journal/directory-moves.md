@@ -50,7 +50,7 @@ on six overloaded cores, gave errors in 3 of 8 runs (2,228 rounds). Stopping a r
 | A lookup waited for the result of a move, whose thread waited in the kernel for that lookup. Each cycle took 1.25 s, which was also the retry's timeout for updates | Moves do not wait for each other, and no lookup waits for a discarded reply. That timeout is half a lease. The mount restarts every first attempt that meets a move |
 | The forced GETATTR expired while its thread was delayed for over 1.25 s | It lasts a lease after a restart |
 
-With only the first two changes, 2 of 32 runs still failed. With all, the 16 runs with stops had no error in 2,799 rounds, and no retry ran without its lock.
+With only the first two changes, 2 of 32 runs still failed. With all, 48 runs, of which 32 had stops, had no error in 15,027 rounds, and no retry ran without its lock.
 
 ## Review by a second reader
 
