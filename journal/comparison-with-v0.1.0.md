@@ -192,3 +192,19 @@ Each run of 2afa08e ended with [`shared-directory` on 600 clients](lock-partitio
 | `pipeline` | 2afa08e | 1 | 4,012 | 2.80 / 15.40 / 28.05 | 3.47 / 10.49 / 16.52 |
 | `pipeline` | 2afa08e | 2 | 4,006 | 2.61 / 13.70 / 19.66 | 3.36 / 9.76 / 13.57 |
 | `pipeline` | 2afa08e | 3 | 3,994 | 2.80 / 15.01 / 20.97 | 3.41 / 10.16 / 16.65 |
+
+## The cost of the sixth and seventh audits' fixes
+
+1a6a042 and ce71bce ran alternately on a 32-core machine that ran nothing else (Linux 6.18), with timed phases of 3 to 5 s. A cell has the three runs.
+
+| Files/s | 1a6a042 | ce71bce |
+|---|---|---|
+| `private`, 24 mounts | 22,561, 23,038, 22,132 | 23,186, 22,475, 22,523 |
+| `churn` | 8,275, 8,479, 8,292 | 8,071, 8,191, 8,107 |
+| `shared-directory` | 3,977, 4,328, 4,237 | 4,166, 4,149, 4,106 |
+| `pipeline` | 2,926, 3,490, 3,508 | 3,341, 3,425, 3,225 |
+| `fsync` | 4,938, 5,201, 5,416 | **4,631, 4,799, 4,695** |
+| `churn`, 600 library clients | 48,139, 50,644, 49,880 | 50,710, 52,529, 49,960 |
+
+The suspect for `fsync` is the `fstat` after each sync, which detects a deleted data file. Reading a file's times makes the kernel update them at the next write. On a loaded machine, an overwrite
+and `fdatasync` took a median of 354 µs alone, 476 µs with `fstat`, and 316 µs with a `statx` of only the link count, which has replaced it.

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use async_trait::async_trait;
+use rustix::fs::{AtFlags, StatxFlags, statx};
 use rustix::time::{ClockId, clock_gettime};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -227,7 +228,8 @@ impl DiskFile for SystemFile {
 
     fn sync_data(&self) -> io::Result<()> {
         self.0.sync_data()?;
-        if rustix::fs::fstat(&self.0)?.st_nlink == 0 {
+        // From Linux 6.13 on, reading the times would make the next write update the inode.
+        if statx(&self.0, "", AtFlags::EMPTY_PATH, StatxFlags::NLINK)?.stx_nlink == 0 {
             return Err(io::Error::other("sync failed: the file was deleted from the data directory"));
         }
         Ok(())
