@@ -88,3 +88,43 @@ Left as it is, from reading and not measured:
 - **An overwrite at offset 0** runs two operations and reads `/proc`, to exclude `RWF_APPEND`. It now does so only if the kernel's size may be 0.
 - **A write whose size the watchdog has raised** waits an eighth of the lease in `refresh_size` for its own unsent reply.
 - **`ResolvedNames`** adds a SipHash and a mutex to each LOOKUP, CREATE, RENAME and UNLINK.
+
+## Review of 1a6a042 to 19ac567
+
+A model that had written none of it read the product code, except the move lock, and each change to an existing test. It read few of the new tests.
+
+| Finding | Change |
+|---|---|
+| On one node, `fallocate` and then a write or `ftruncate` at the old size failed with `EINTR` for a process that the mount may not trace. Under Yama that is every process of an ordinary user's mount | FALLOCATE confirms its extension, as WRITE does |
+| After a recovery every store is a leaving store, and the planner took the first one without regard to its load. Of 12 stores with one dead, store 0 got 119 groups instead of 70 | It takes the least loaded |
+| A second recovery skipped no inode number if over 15 inode groups a second had been allocated since the first | They rise by the floor's increment |
+| `retain_exclusive_lock` repeated `retain_lock`; two further directory listings of `/proc`; a second parser of the sleep count | Removed |
+
+Left as it is:
+
+- **`EINTR` without another node.** A GETATTR reply or a raise that overlaps a local resize adds the old size to the append offsets. With a process calling `stat` in a loop,
+  3 of 12,000 untraceable calls failed. The new test first used readable files too, and failed so in 1 of 10 runs, probably through a refresh thread that outlived its
+  refresh. It now uses write-only files. Trusting the offset of a private inode would be wrong, since a late raise does change the kernel's size.
+- **A client that renews its lease but never answers `InodesChanged`** blocks directory renames and `chown` until it is evicted. The limit was one lease. The leader logs it. From reading.
+- **The read lease (216 ms) is now shorter than the heartbeat interval (250 ms).** With few clients, a `stat` of a shared directory sometimes waits for a Raft round trip. From reading.
+- **After a recovery the capacity is that of the smallest store** until the groups have reconciled, so writes can briefly fail with `ENOSPC`. From reading.
+- **Work added to frequent requests,** not measured: the size table's mutex for each synchronous request, and a mutex and an allocation for each readable OPEN. An idle mount
+  reads the attributes of each cached FIFO once in a lease.
+
+| Changed test | Change | Verdict |
+|---|---|---|
+| `watchdog_invalidates_no_file_that_has_had_no_pages` | Compares two watchdogs' writes instead of counting threads | Weaker: it passed if one watchdog had yet to run. It now waits until both have raised every size |
+| `idle_reader_…` | The idle state is gone, so an idle reader costs messages | Lost every limit on them. It now requires one announcement for each append |
+| `readers_that_resume_during_appends_get_no_zeros` | Only its comment | Same assertions, but its pauses no longer make the size unbounded |
+| `watchdog_locks_a_limited_number_…` | Waits for 1,024 locks and the raise, and takes the maximum thread count | As strict |
+| `fence_discards_the_pages_…` | No timer commits | As strict. A commit before the expiry is correct behavior |
+| `stop_after_expiry` | Also waits for the page workers | As strict: its callers assert results |
+| `benchmark_on_several_hosts_survives_dead_clients` | Kills after 100 commits, or 3 s after the 20th | As strict: both hosts must still be reported lost |
+| `derived_file_is_newer_…_clock_skew` | The lead must be 1 to 2 minutes, not over 30 | As strict on the order, and adds a limit |
+| `removal_of_an_open_private_directory_…` (new) | 0.01 lock requests for each directory | Strict: one for each client's 100, and no `rmdir` may take a millisecond |
+| `rename_of_a_directory_waits_only_…` | Exactly 0, 3 and 2 round trips, not 0, 2 and 1 | As strict. The move lock costs one |
+| `continuous_local_writes_do_not_starve_a_revocation` | Waits a lease before it counts commits | As strict: the wait can only raise the count |
+| `silent_client_delays_…` | Replaced with the protocol | Follows the new behavior, without the limit above |
+| `drain_keeps_its_replicas_…` | Exactly the groups with blocks, not 256 | As strict: the used bytes must still be unchanged |
+| `format-1.tar.gz` | Regenerated three times | Format 1 is unreleased. On a cluster of 1a6a042, a server exits with `invalid encoding`, and the old binary still opens it |
+| The two `churn` cost tests, the simulation | Moved; a size workload and differing settings were added | Same limits and assertions |

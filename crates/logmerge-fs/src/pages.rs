@@ -118,16 +118,6 @@ impl File {
         Ok(RetainedLock(self.description.shared.clone(), self.inode()))
     }
 
-    /// Like [`Self::retain_lock`], for the lock that a write needs.
-    pub async fn retain_exclusive_lock(&self) -> Result<RetainedLock> {
-        let retain = |operation: &mut Operation<'_>| {
-            Inode::load_open(operation, self.inode(), LockMode::Exclusive, &self.description.status)
-                .map(|inode| operation.retain_lock(inode.number))
-        };
-        self.description.shared.client.run(retain).await?;
-        Ok(RetainedLock(self.description.shared.clone(), self.inode()))
-    }
-
     /// Whether pages have been read, and not invalidated, since the file was last open through no handle.
     pub fn has_cached_pages(&self) -> bool {
         self.description.shared.client.has_cached_pages(self.inode())

@@ -176,6 +176,7 @@ impl Context {
         if !mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE) {
             self.extend_file(&file, offset.saturating_add(length)).await?;
             self.prepare_extension_reply(&file, offset + length).await;
+            self.state.sizes.record_successful_write(file.inode());
         }
         Ok(())
     }

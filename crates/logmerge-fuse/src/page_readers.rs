@@ -15,6 +15,7 @@ use logmerge_fs::InodeNumber;
 use logmerge_runtime::{HashMap, HashSet};
 use parking_lot::Mutex;
 
+use crate::mount_paths::list_paths;
 use crate::notifications::POLL_INTERVAL;
 use crate::process::{ThreadStatus, read_short_file};
 use crate::retained_inodes::list_process_inodes;
@@ -117,8 +118,7 @@ impl RunnableThread {
 }
 
 fn list_numbered_entries(path: &str) -> impl Iterator<Item = u32> + use<> {
-    let entries = std::fs::read_dir(path).into_iter().flatten().map_while(Result::ok);
-    entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok())
+    list_paths(path.as_ref()).filter_map(|path| path.file_name()?.to_str()?.parse().ok())
 }
 
 fn list_threads(process_id: u32) -> impl Iterator<Item = u32> {

@@ -155,8 +155,7 @@ impl ProgressProbe {
     /// Whether the thread has finished the path walk that it was in at the first call. A walk needs only microseconds of CPU
     /// time, and sleeps interruptibly only for a reply.
     pub fn has_finished_walk(&mut self) -> bool {
-        let count_sleeps =
-            || ThreadStatus::read(self.thread_id).parse_field("voluntary_ctxt_switches", 10).next();
+        let count_sleeps = || ThreadStatus::read(self.thread_id).count_sleeps();
         let (sleep_count, statistics) = (count_sleeps(), ThreadStatistics::read(self.thread_id));
         let Some(cpu_ticks) = statistics.get_cpu_ticks() else { return true };
         let function = read_short_file(self.thread_id, "wchan");

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use rustix::fs::CWD;
 
 use crate::dispatch::{Context, MountState};
+use crate::mount_paths::list_processes;
 use crate::own_mount::identify_file;
 
 /// Limits each table (I12).
@@ -69,8 +70,7 @@ impl RetainedInodes {
 
 /// The inodes of `device` that have a descriptor in a process that this one may inspect.
 fn list_descriptor_inodes(device: (u32, u32)) -> HashSet<InodeNumber> {
-    let processes = std::fs::read_dir("/proc").into_iter().flatten().map_while(Result::ok);
-    processes.flat_map(|process| list_process_inodes(process.path(), device)).collect()
+    list_processes().flat_map(|process_path| list_process_inodes(process_path, device)).collect()
 }
 
 /// The same for one process. `process_path` is its directory in `/proc`.

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use logmerge_fs::{
-    AttributeChanges, Attributes, Bytes, Error, File, FileType, InodeNumber, Result, TimeChange,
+    AttributeChanges, Attributes, Bytes, Error, File, FileType, InodeNumber, LockMode, Result, TimeChange,
     WritePosition,
 };
 use rustix::fs::{AtFlags, StatxFlags};
@@ -67,7 +67,7 @@ impl KernelSizes {
         }
     }
 
-    /// Called when a WRITE can no longer fail.
+    /// Called when a WRITE or an extending FALLOCATE can no longer fail.
     pub fn record_successful_write(&self, inode: InodeNumber) {
         let mut table = self.lock_table();
         let open_inode = table.get_open_inode(inode);
@@ -150,7 +150,7 @@ impl Context {
     async fn prepare_retry(&self, file: &File, is_truncation: bool) -> Result<()> {
         let (sizes, inode) = (&self.state.sizes, file.inode());
         let (lock, retry_timeout) =
-            (file.retain_exclusive_lock().await?, sizes.lease / SHORT_WAITS_PER_LEASE);
+            (file.retain_lock(LockMode::Exclusive).await?, sizes.lease / SHORT_WAITS_PER_LEASE);
         let update_size = async {
             // The kernel accepts no smaller size while a truncation is unanswered.
             if is_truncation

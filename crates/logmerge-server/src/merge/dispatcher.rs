@@ -3,9 +3,8 @@
 //! A poll waits in a channel that is read only while a task can start. So an idle worker costs the leader one
 //! request and one timer per poll timeout, and a new task wakes one worker.
 
-use std::time::Duration;
-
 use std::pin::pin;
+use std::time::Duration;
 
 use logmerge_format::{AttemptId, SegmentId};
 use logmerge_merge::check_task_output;

@@ -28,9 +28,9 @@ pub(super) struct Leader {
     pub sessions: SessionService,
     pub merge_scheduler: MergeScheduler,
     pub merge_request: Arc<Notify>,
-    /// Of each store in the cluster map.
     /// The time of the oldest unmerged commit, and when it was first found to be the oldest.
     pub oldest_commit: Mutex<Option<(HybridTime, Instant)>>,
+    /// Of each store in the cluster map.
     pub store_health: Mutex<BTreeMap<StoreId, StoreHealth>>,
     /// By server index.
     server_lags: Mutex<BTreeMap<u32, LagDetector>>,

@@ -248,7 +248,7 @@ impl SoftState {
             }
             deferred.extend(client.deferred.drain(..).map(|message| (*client_id, message)));
         }
-        // A `UpdateSize` precedes every later grant.
+        // An `UpdateSize` precedes every later grant.
         deferred.sort_by_key(|(_, message)| !matches!(message, ClientMessage::AnnounceSize { .. }));
         for (client_id, message) in deferred {
             self.apply_request(client_id, message);

@@ -53,9 +53,10 @@ impl Clients {
         self.registered.get_mut(&client_id)?.active_tree.take()
     }
 
-    pub fn skip_ids(&mut self, id_floor: u64) {
+    /// Inode numbers can outrun the floor, since each client takes a whole group. So they rise by its increment.
+    pub fn skip_ids(&mut self, previous_floor: u64, id_floor: u64) {
         self.last_client_id = self.last_client_id.max(ClientId(id_floor));
-        self.last_inode_group = self.last_inode_group.max(InodeNumber(id_floor).group());
+        self.last_inode_group.0 += InodeNumber(id_floor - previous_floor).group().0;
     }
 
     pub fn allocate_inode_group(&mut self) -> InodeGroup {

@@ -25,12 +25,19 @@ pub struct PlacementPlanner<'a> {
     required_capacity_bytes: u64,
     /// The groups that occupy space on each store, planned moves included.
     group_counts: BTreeMap<StoreId, u64>,
+    /// Those of `group_counts` in which the store is a leaving store.
+    leaving_counts: BTreeMap<StoreId, i64>,
 }
 
 impl<'a> PlacementPlanner<'a> {
     pub fn new(placement: &'a Placement, required_capacity_bytes: u64) -> Self {
+        let mut leaving_counts = BTreeMap::new();
+        for &store_id in placement.map.groups.iter().flat_map(|group| &group.leaving_stores) {
+            *leaving_counts.entry(store_id).or_default() += 1;
+        }
         Self {
             placement,
+            leaving_counts,
             // A move that lowers no capacity is possible on a full file system too.
             required_capacity_bytes: required_capacity_bytes.min(placement.capacity_bytes),
             group_counts: placement.count_groups(),
@@ -162,7 +169,12 @@ impl<'a> PlacementPlanner<'a> {
     ) -> Option<StoreId> {
         let candidates = targets.iter().copied().filter(|store_id| !members.contains(store_id));
         let leaving_stores = &self.placement.map.groups[group_index].leaving_stores;
-        if let Some(store_id) = candidates.clone().find(|store_id| leaving_stores.contains(store_id)) {
+        // After a recovery, every candidate is a leaving store.
+        let leaving_candidates = candidates.clone().filter(|store_id| leaving_stores.contains(store_id));
+        if let Some(store_id) = leaving_candidates
+            .min_by_key(|store_id| self.get_load(*store_id, 1 - self.leaving_counts[store_id]))
+        {
+            *self.leaving_counts.get_mut(&store_id)? -= 1;
             return Some(store_id);
         }
         let has_room = |store_id: &StoreId| {

@@ -48,7 +48,7 @@ fn build_store(store_index: u32, capacity_bytes: u64) -> StoreSpec {
 }
 
 impl ClusterState {
-    fn with_stores(capacities: &[u64]) -> Self {
+    pub(super) fn with_stores(capacities: &[u64]) -> Self {
         let mut state = Self::default();
         let stores = (0..)
             .zip(capacities)

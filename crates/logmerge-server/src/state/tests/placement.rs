@@ -1,6 +1,6 @@
-use logmerge_rpc::messages::PlacementProgress;
-
 use std::collections::BTreeSet;
+
+use logmerge_rpc::messages::PlacementProgress;
 
 use super::*;
 
@@ -138,6 +138,19 @@ fn two_dead_stores_of_one_group_are_both_replaced() {
     run_planner(&mut state, &[0, 1]);
     assert_eq!(count_groups(&state), [0, 0, 192, 192, 192, 192]);
     assert_eq!(state.get_capacity_bytes(), 1199);
+}
+
+#[test]
+fn groups_of_a_store_that_is_dead_at_a_recovery_are_spread_over_the_others() {
+    let mut state = ClusterState::with_stores(&[1000; 12]);
+    state.invalidate_lost_states(0);
+    drain_store(&mut state, 11, 0).unwrap();
+    let epoch = state.cluster_map().epoch;
+    let epochs = (0..11).map(|index| (StoreId(index), PlacementProgress::from_epoch(epoch))).collect();
+    let changes = state.create_placement_planner(0).plan_changes(&epochs);
+    change_placement(&mut state, changes);
+    let group_counts = count_groups(&state);
+    assert!(group_counts[..11].iter().all(|count| (69..=71).contains(count)), "{group_counts:?}");
 }
 
 #[test]

@@ -8,6 +8,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use io_uring::{IoUring, opcode, squeue, types};
+use rand::prelude::*;
+use rustix::fs::FallocateFlags;
 use rustix::io::ReadWriteFlags;
 use rustix::process::{DumpableBehavior, Signal, set_dumpable_behavior};
 
@@ -401,6 +403,44 @@ fn untraceable_process_gets_no_error_unless_its_file_is_resized_while_open() {
                 }
             }
         });
+    });
+}
+
+#[test]
+fn untraceable_thread_gets_no_error_from_a_write_only_file_that_nobody_else_uses() {
+    run_without_root(|[mount, ..]| {
+        let compare_calls = |seed: usize| {
+            let reference_directory = tempfile::tempdir().unwrap();
+            let paths = [mount, reference_directory.path()].map(|directory| directory.join(seed.to_string()));
+            let open_flags = libc::O_WRONLY | [0, libc::O_DIRECT][seed % 2];
+            let open_file = |path: &PathBuf, truncation_flag| {
+                // A local file system would need aligned buffers.
+                let ignored_flag = if path.starts_with(mount) { 0 } else { libc::O_DIRECT };
+                open_with_flags(path.clone(), open_flags & !ignored_flag | truncation_flag)
+            };
+            let mut files = paths.each_ref().map(|path| open_file(path, 0));
+            let (mut random, mut calls) = (SmallRng::seed_from_u64(seed as u64), Vec::new());
+            for _ in 0..150 {
+                let (call_index, offset) = (random.random_range(0..8), 2048 * random.random_range(0..4));
+                calls.push((call_index, offset));
+                for (path, file) in paths.iter().zip(&mut files) {
+                    let allocate = |flags| Ok(rustix::fs::fallocate(&*file, flags, offset, 2048)?);
+                    let result = match call_index {
+                        0 | 1 => file.write_at(&[calls.len() as u8; 2048], offset).map(drop),
+                        2 | 3 => rustix::fs::ftruncate(&*file, offset).map_err(io::Error::from),
+                        4 => allocate(FallocateFlags::empty()),
+                        5 => file.metadata().map(drop),
+                        _ => {
+                            *file = open_file(path, [0, libc::O_TRUNC][call_index % 2]);
+                            Ok(())
+                        }
+                    };
+                    result.unwrap_or_else(|error| panic!("{error} (seed={seed}, calls={calls:?})"));
+                }
+            }
+            assert!(fs::read(&paths[0]).unwrap() == fs::read(&paths[1]).unwrap(), "seed={seed}");
+        };
+        run_untraceably(|| drop(run_threads(6, compare_calls)));
     });
 }
 

@@ -599,7 +599,7 @@ fn watchdog_locks_a_limited_number_of_files_and_prefers_those_with_an_appender()
 fn watchdog_invalidates_no_file_that_has_had_no_pages() {
     run_in_each_kernel_mode("--set lease=4s", |cluster, [first, second, _]| {
         cluster.run_script("echo | tee mnt/2/{1..200}");
-        let [_unread_files, read_files] = [first, second].map(|mount| {
+        let [unread_files, read_files] = [first, second].map(|mount| {
             Vec::from_iter((1..=200).map(|index| File::open(mount.join(index.to_string())).unwrap()))
         });
         read_files.iter().for_each(|file| assert_eq!(read_with_sendfile(file, 0, 1).unwrap(), b"\n"));
@@ -612,6 +612,8 @@ fn watchdog_invalidates_no_file_that_has_had_no_pages() {
         let first_count = count_saved_writes();
         signal_servers(cluster, Signal::STOP);
         std::thread::sleep(Duration::from_millis(4400));
+        // A watchdog that has yet to run has made no writes either.
+        wait_until(|| unread_files.iter().chain(&read_files).all(has_unbounded_size));
         wait_until(|| count_saved_writes() - first_count >= 190);
         signal_servers(cluster, Signal::CONT);
     });

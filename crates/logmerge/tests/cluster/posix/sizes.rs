@@ -365,10 +365,14 @@ fn idle_reader_finds_the_true_end_and_costs_no_message_once_closed() {
             count.unwrap().parse().unwrap()
         };
         for round in 0..get_round_count(500) / 100 {
+            let initial_count = count_announcements();
             for _ in 0..100 {
                 writer.write_all(b"record\n").unwrap();
                 std::thread::sleep(Duration::from_millis(3));
             }
+            // One for each append. A new stream repeats the unanswered one.
+            let announcement_count = count_announcements() - initial_count;
+            assert!((100..110).contains(&announcement_count), "announcement_count={announcement_count}");
             let available_bytes = writer.stream_position().unwrap() - (&reader).stream_position().unwrap();
             assert_eq!(rustix::io::ioctl_fionread(&reader), Ok(available_bytes), "round={round}");
             assert_file_end(
