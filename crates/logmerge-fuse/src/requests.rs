@@ -391,6 +391,7 @@ impl Filesystem for Adapter {
             );
         }
         self.respond_under_inode_lock(request, inode, reply, send, |context| async move {
+            let _guard = context.state.sizes.start_write_request(to_inode(inode));
             context.write_file(request_id, handle, offset, data, write_flags, flags).await
         });
     }

@@ -45,12 +45,13 @@ impl SizeCache for KernelSizeCache {
     fn record_size(&self, inode: InodeNumber, size_bytes: Option<u64>) {
         let mut table = self.sizes.lock_table();
         let Some(open_inode) = table.open_inodes.get_mut(&inode) else { return };
-        let is_changed = std::mem::replace(&mut open_inode.true_bytes, size_bytes) != size_bytes;
+        let old_bytes = std::mem::replace(&mut open_inode.true_bytes, size_bytes);
+        open_inode.has_shrunk = size_bytes < old_bytes;
         open_inode.needs_lowering &= open_inode.may_be_too_large();
         if let Some((slot_index, size_bytes)) = open_inode.slot_index.zip(size_bytes) {
             self.sizes.watchdog.set_size(slot_index, size_bytes);
         }
-        if is_changed && open_inode.is_refreshing {
+        if old_bytes != size_bytes && open_inode.is_refreshing {
             self.sizes.size_updated.notify_waiters();
         }
     }
@@ -66,13 +67,20 @@ impl SizeCache for KernelSizeCache {
         }
         let state =
             (open_inode.needs_lowering && mode != SizeUpdateMode::RaiseOnly).then(|| self.state.clone());
+        let is_truncation = mode == SizeUpdateMode::WithLock && open_inode.has_shrunk;
         let raise = self.sizes.start_raise(&mut table, inode, size_bytes);
         Box::pin(async move {
             let _ = raise.await;
             let Some(state) = state.and_then(|state| state.upgrade()) else { return };
             let _handle = state.sizes.add_handle(&mut state.sizes.lock_table(), inode);
+            let lowering = async {
+                let _ = state.start_lowering(inode).await;
+                if is_truncation {
+                    state.wait_for_overlapping_write(inode).await;
+                }
+            };
             tokio::select! {
-                _ = state.start_lowering(inode) => {}
+                () = lowering => {}
                 () = state.avoid_wait_cycle(inode, mode) => {}
             }
         })

@@ -15,6 +15,7 @@ mod announcements;
 mod append_offsets;
 mod appends;
 mod assignment;
+mod overlapping_writes;
 mod padding;
 mod refresh;
 mod request_origin;
@@ -215,6 +216,8 @@ impl KernelSizes {
         }
         // The refresh after another node's truncation may have ended before this reply.
         if table.get_true_size(inode).is_some_and(|true_bytes| true_bytes < end_offset) {
+            let open_inode = table.get_open_inode(inode);
+            open_inode.needs_lowering |= open_inode.first_lowering_time.is_some();
             context.state.start_lowering(inode);
         }
         is_readable

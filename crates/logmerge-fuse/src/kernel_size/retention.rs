@@ -179,6 +179,7 @@ impl Context {
     /// Called for a GETXATTR of the capabilities of `inode`, which may start a write through the page cache.
     pub async fn prepare_buffered_write(&self, inode: InodeNumber) -> Result<()> {
         self.state.sizes.caller_retentions.remove_if(inode, |thread_id, _| thread_id == self.thread_id());
+        let _guard = self.state.sizes.start_write_request(inode);
         // Overlapping retentions would otherwise postpone a release. A truncation starts with this request too.
         let deadline = Instant::now() + self.state.sizes.lease / RELEASE_WAITS_PER_LEASE;
         while self.file_system.has_pending_revocation(inode) && Instant::now() < deadline {

@@ -75,6 +75,11 @@ pub struct OpenInode {
     pub announcement_count: u64,
     /// The last size that the client has read, written or been sent, while the file is open for reading.
     pub true_bytes: Option<u64>,
+    /// Whether `true_bytes` fell when it was last set.
+    pub has_shrunk: bool,
+    /// Requests of writes, counted while the file has had a reader.
+    pub started_write_count: u64,
+    pub finished_write_count: u64,
     /// Whether the kernel's size may have been too large ever since an announcement.
     pub needs_lowering: bool,
     /// When `needs_lowering` was first set. Later attribute replies have no TTL.

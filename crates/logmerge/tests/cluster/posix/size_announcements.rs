@@ -90,8 +90,8 @@ fn fionread_omits_the_old_size_when_one_of_two_concurrent_truncations_has_return
 
 /// The kernel raises its size to the end of a write after the reply, even if the file has been truncated since.
 #[test]
-fn fionread_recovers_without_a_request_from_a_write_that_overlaps_a_remote_truncation() {
-    run_in_each_kernel_mode("", |cluster, mounts| {
+fn fionread_is_exact_after_a_write_that_a_remote_truncation_overtook() {
+    run_in_each_kernel_mode("--set lease=200s", |cluster, mounts| {
         let writers = [0, 1].map(|index| File::create(mounts[index].join("file")).unwrap());
         let readers = mounts.each_ref().map(|mount| File::open(mount.join("file")).unwrap());
         writers[0].set_len(1).unwrap();
@@ -104,7 +104,26 @@ fn fionread_recovers_without_a_request_from_a_write_that_overlaps_a_remote_trunc
             wait_until(|| count_available_bytes(&readers[0]) == 10);
             cluster.send_signal("mount-2", Signal::CONT);
         });
-        wait_until(|| readers.each_ref().map(count_available_bytes) == [10; 3]);
+        assert_eq!(readers.each_ref().map(count_available_bytes), [10; 3]);
+    });
+}
+
+/// An append reads its offset before it sends a request.
+#[test]
+fn fionread_is_exact_after_appends_that_overlap_a_remote_truncation() {
+    run_in_each_kernel_mode("--set lease=200s", |_, mounts| {
+        let open_file = |path| File::options().create(true).read(true).append(true).open(path).unwrap();
+        let files = mounts.each_ref().map(|mount| open_file(mount.join("file")));
+        let readers = mounts.each_ref().map(|mount| File::open(mount.join("file")).unwrap());
+        for round in 0..get_round_count(500) / 10 {
+            files[0].set_len(9000).unwrap();
+            run_threads(3, |index| {
+                std::thread::sleep(std::time::Duration::from_micros((round * index * 7919 % 2000) as u64));
+                if index == 0 { files[0].set_len(10) } else { (&files[index]).write_all(&[1; 300]) }.unwrap()
+            });
+            let sizes = readers.each_ref().map(count_available_bytes);
+            assert_eq!(sizes, [files[0].metadata().unwrap().len(); 3], "round={round}");
+        }
     });
 }
 
