@@ -130,3 +130,23 @@ both to the next mount. So it **unmounted another file system**. It now checks a
 
 `faults run --seed 1 --fault-count 20` reported an append that failed with `ENOTCONN` 15 ms after SIGTERM. During the invalidation of open files, only requests that need the kernel's size
 failed, and others still succeeded; that cause is inferred from the code and the log. Now every new request fails then, except lookups, writebacks and closes.
+
+## Zeros after a remote truncation
+
+`append_that_overlaps_a_remote_truncation_exposes_no_padding` still failed after the grace period for padded pages had been added. A stress run that printed each call's result
+found one case in about 23,000 rounds: the size was right, and a local append's 200 bytes were zeros. A refresh thread had lowered the size and waited for the page of a READ. That READ and
+the append both resumed at the end of the refresh, which the thread outlives, so it zeroed a page that had the appended bytes. Its retention excluded only other nodes' writes.
+
+That order is inferred, but a workload built from it got zeros in about 200 calls of `sendfile` in 3,164 rounds, in the default mode too.
+
+| Option | Outcome |
+|---|---|
+| Wait for those threads when a WRITE arrives | Not built: a refresh can start while the write waits for its lock |
+| Make a refresh wait for running writes | Not built: a write waits for pages, whose READ waits for the refresh |
+| **Check for such threads under the client's mutex, and repeat the write after them** | Kept. 0 of 4,059 rounds, and 0 of 3,947 in legacy mode |
+
+## A round of 27 s
+
+In the same stress run, one round's calls returned after 0.7, 1.4, 2.9, 5.6 and 11.1 s. A first guess was the leader's `stall_timeout`. But the intervals are those of the delay of a fill
+during an invalidation, which doubles with each pass. It was a 5,000th of the lease, so its limit was 10.24 s in tests with a lease of 200 s. It may also explain the earlier rounds of 10 to 11 s.
+The delay now starts at 2 ms at most, its value at the default lease.

@@ -231,9 +231,15 @@ Six random calls on three mounts, followed by `FIONREAD` on each, found these:
 | In a separate test, each append took 1.23 s | A refresh waited for the previous writer, which waited for the inode's lock | A request under that lock confirms earlier replies. Then 57 ms |
 | A round took 10 s, the `stall_timeout`, in 1 of 10 test runs | Inferred: a refresh waited for a later truncation although the size was right, or an unbounded raise came during its attempt | It waits only for the truncation that made its attempt fail, and that raise waits for the attempt |
 
-**Not closed.** In 3% of rounds the size was too large after all calls had returned, and right 0.3 s later. Each printed case had an append that overlapped a remote truncation.
+In 3% of rounds the size was too large after all calls had returned, and right 0.3 s later. Each printed case had an append that overlapped a remote truncation.
 `fuse_write_update_attr` raises `i_size` to the kernel's own offset plus the length, after the reply and with no later request. Only an unbounded size would hide that, and the next append
 could take the inode's lock and read it. For the same reason, cycle 2 leaves the old size while another caller holds that lock.
+
+| Before a truncation's announcement is answered | Outcome |
+|---|---|
+| Wait for running WRITE requests | Not built: an append that has read its offset may not have sent one |
+| Wait for the inode's lock, whoever holds it | Not built: a `chown` or `rename` that holds it may wait for the truncating node |
+| **Wait for that lock while writes send requests, and lower the size again** | Kept (`overlapping_writes.rs`). Three test runs had failed within two rounds; then 0 of 4,000 rounds did. Cycle 2 and the position after that append are not closed |
 
 One run each on loopback, at a load average of about 100. The old binary is a release build, and the new one an optimized debug build.
 

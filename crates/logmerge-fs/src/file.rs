@@ -271,6 +271,17 @@ impl File {
     /// One atomic write of up to [`MAX_ATOMIC_BYTES`], without copying whole chunks. Returns its offset.
     /// `clear_setid` is as in [`AttributeChanges`].
     pub async fn write_bytes(&self, data: Bytes, mode: WriteMode, clear_setid: bool) -> Result<u64> {
+        self.write_bytes_if(data, mode, clear_setid, || true).await
+    }
+
+    /// Like [`Self::write_bytes`], but fails with `EBUSY` unless `may_write` is true. It is called under the client's mutex.
+    pub async fn write_bytes_if(
+        &self,
+        data: Bytes,
+        mode: WriteMode,
+        clear_setid: bool,
+        may_write: impl Fn() -> bool,
+    ) -> Result<u64> {
         ensure(data.len() <= MAX_ATOMIC_BYTES, libc::EINVAL)?;
         let shared = &self.description.shared;
         self.check_writeback(mode)?;
@@ -293,6 +304,7 @@ impl File {
                     offset
                 }
             };
+            ensure(may_write(), libc::EBUSY)?;
             let mut bypassing_write = None;
             if !data.is_empty() {
                 if !matches!(mode, WriteMode::WriteThrough { .. } | WriteMode::Writeback { .. })

@@ -89,8 +89,7 @@ impl Context {
             true_offset
         } else {
             sizes.end_caller_retention(file.inode());
-            let write =
-                |position| file.write_bytes(request.data.clone(), WriteMode::Direct(position), clear_setid);
+            let write = |position| sizes.write_between_refreshes(&file, &request.data, position, clear_setid);
             self.write_at_position(&file, &request, position, write).await?
         };
         if true_offset > offset {

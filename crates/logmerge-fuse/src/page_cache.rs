@@ -29,8 +29,9 @@ use crate::notifications::run_until_blocked;
 use crate::watchdog::Watchdog;
 use crate::writebacks::Writebacks;
 
-/// 2 ms at the default lease.
 const FILL_DELAYS_PER_LEASE: u32 = 5000;
+/// The delay at the default lease. A fill that is in the way of a pass delays the release by as much.
+const MAX_FILL_DELAY: Duration = Duration::from_millis(2);
 const MAX_DELAY_DOUBLINGS: u32 = 8;
 
 #[derive(Clone, Copy, Default)]
@@ -94,7 +95,7 @@ impl KernelPageCache {
             notifier: OnceLock::new(),
             inodes: Mutex::default(),
             write_applied: Notify::new(),
-            fill_delay: environment.settings.lease / FILL_DELAYS_PER_LEASE,
+            fill_delay: MAX_FILL_DELAY.min(environment.settings.lease / FILL_DELAYS_PER_LEASE),
             invalidation_counter: environment
                 .metrics
                 .register_metric("fuse_page_invalidations", "Invalidations of one file's kernel pages"),

@@ -7,13 +7,14 @@ use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use fuser::RequestId;
-use logmerge_fs::{Attributes, Error, File, InodeNumber, Result};
+use logmerge_fs::{Attributes, Bytes, Error, File, InodeNumber, Result, WriteMode, WritePosition};
 use rustix::fs::{AtFlags, StatxFlags};
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{timeout, timeout_at};
 
 use super::retention::Retention;
 use super::table::{ReplyEffect, Resize};
+use super::unapplied_replies::LONG_WAITS_PER_LEASE;
 use super::{KernelSizes, SHORT_WAITS_PER_LEASE, SizeHandle, UNBOUNDED_BYTES};
 use crate::dispatch::Context;
 use crate::notifications::POLL_INTERVAL;
@@ -42,6 +43,15 @@ impl Drop for ResizeGuard {
     }
 }
 
+struct RefreshThreadGuard(SizeHandle);
+
+impl Drop for RefreshThreadGuard {
+    fn drop(&mut self) {
+        self.0.sizes.lock_table().get_open_inode(self.0.inode).refresh_thread_count -= 1;
+        self.0.sizes.size_updated.notify_waiters();
+    }
+}
+
 /// Requests the attributes, after which the kernel discards every older reply. Returns the kernel's size.
 fn update_kernel_size(descriptor: BorrowedFd<'_>) -> io::Result<u64> {
     let get_status =
@@ -58,6 +68,40 @@ impl KernelSizes {
                 self.wait_until(|table| table.open_inodes.get(&inode).is_none_or(|open| !open.is_refreshing));
             let _ = Box::pin(timeout(self.lease / SHORT_WAITS_PER_LEASE, refresh_end)).await;
         }
+    }
+
+    /// Runs a direct write once `file` has no refresh thread. One that has lowered the size then zeros the last page past that
+    /// size, and a READ could first fill that page with `data`.
+    pub async fn write_between_refreshes(
+        &self,
+        file: &File,
+        data: &Bytes,
+        position: WritePosition,
+        clear_setid: bool,
+    ) -> Result<u64> {
+        let has_no_thread = |table: &mut super::SizeTable| {
+            table.open_inodes.get(&file.inode()).is_none_or(|open| open.refresh_thread_count == 0)
+        };
+        let (mut deadline, mut has_timed_out) = (None, false);
+        loop {
+            let may_write = || has_timed_out || has_no_thread(&mut self.lock_table());
+            match file.write_bytes_if(data.clone(), WriteMode::Direct(position), clear_setid, may_write).await
+            {
+                Err(error) if error.errno() == libc::EBUSY && !has_timed_out => {}
+                result => return result,
+            }
+            let deadline =
+                *deadline.get_or_insert_with(|| Instant::now() + self.lease / LONG_WAITS_PER_LEASE);
+            let _ = Box::pin(timeout_at(deadline.into(), self.wait_until(has_no_thread))).await;
+            has_timed_out = Instant::now() >= deadline;
+        }
+    }
+
+    fn add_refresh_thread(self: &Arc<Self>, inode: InodeNumber) -> RefreshThreadGuard {
+        let mut table = self.lock_table();
+        let handle = self.add_handle(&mut table, inode);
+        table.get_open_inode(inode).refresh_thread_count += 1;
+        RefreshThreadGuard(handle)
     }
 
     /// Runs a truncation or an allocation. It may wait for a dead node, and no refresh can succeed before its reply.
@@ -256,8 +300,9 @@ impl Context {
         loop {
             let (state, lock, thread_id) = (self.state.clone(), lock.clone(), self.thread_id());
             // The inner task outlives `threads`, and may outlive every handle of `inode`.
+            let thread_guard = state.sizes.add_refresh_thread(inode);
             let task = tokio::spawn(async move {
-                let _lock = lock;
+                let _guards = (thread_guard, lock);
                 state.with_kernel_inode(inode, thread_id, update_kernel_size).await
             });
             threads.spawn(task);

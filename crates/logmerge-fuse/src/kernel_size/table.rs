@@ -89,6 +89,8 @@ pub struct OpenInode {
     pub is_refreshing: bool,
     /// Whether the refresh has the lock and its threads may be lowering the size.
     pub has_running_attempt: bool,
+    /// These threads can outlive their refresh.
+    pub refresh_thread_count: u32,
     pub has_queued_setattr: bool,
     pub running_resize: Option<Resize>,
     pub started_resize_count: u64,

@@ -203,6 +203,42 @@ fn append_that_overlaps_a_remote_truncation_exposes_no_padding() {
     });
 }
 
+/// The thread that lowers the kernel's size then zeros the last page past that size, after the READ that has locked it.
+#[test]
+fn remote_truncation_does_not_zero_a_later_append() {
+    run_in_each_kernel_mode("--set lease=200s", |_, [first, second, _]| {
+        super::run_threads(8, |file_index| {
+            let name = file_index.to_string();
+            let remote = File::create(second.join(&name)).unwrap();
+            let appender = File::options().append(true).open(first.join(&name)).unwrap();
+            let reader = File::open(first.join(&name)).unwrap();
+            let mut random = SmallRng::seed_from_u64(file_index as u64);
+            for round in 0..get_round_count(500) / 10 {
+                let check_contents = || {
+                    assert!(
+                        !read_with_sendfile(&reader, 0, MAX_READ_BYTES).unwrap().contains(&0),
+                        "round={round}"
+                    )
+                };
+                (&appender).write_all(&[1; 5000]).unwrap();
+                let delays =
+                    [(); 4].map(|()| Duration::from_micros(random.next_u64() % (2500 << (round % 4))));
+                super::run_threads(delays.len(), |index| {
+                    if index == 0 {
+                        return remote.set_len(10).unwrap();
+                    }
+                    std::thread::sleep(delays[index]);
+                    match index {
+                        1 => (&appender).write_all(&[2; 200]).unwrap(),
+                        _ => (0..3).for_each(|_| check_contents()),
+                    }
+                });
+                check_contents();
+            }
+        });
+    });
+}
+
 /// A refresh starts threads until one finishes, and the others outlive the request.
 #[test]
 fn size_refresh_may_outlive_the_last_descriptor() {
