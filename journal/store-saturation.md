@@ -12,3 +12,14 @@ collapsed in the same way, and hedging sent each of them to all three replicas.
 
 A full write queue is now an error of its own that never ends a write. The hedge delay follows the latency of the last read, up to a lease. That sample
 expires after its own duration, so one pause does not slow later failovers. A store's fetches from its peers still time out after one lease.
+
+## Other timeouts on duration
+
+| Symptom | Cause | Change | What still ends the wait |
+|---|---|---|---|
+| `ln` fenced a node that read the file from stores of 2 MB/s | A load pins its locks, and a page invalidation waits for reads, but only writes extended a revocation | A load that is polled, and that the oldest revocation may wait for, extends it | A suspended operation is not polled. A load that finds no replica suppresses extensions for 3/4 of a lease |
+| Three writers of 48 MiB got `ENOSPC` with 227 MiB available | Credit costs twice its size until its commit ends, and a request waited three leases | A holder's progress and a store outage restart that time | The request would not fit without the credit either, or no holder makes progress |
+| SIGTERM lost part of a closed file | `--shutdown-timeout` limited the whole commit | It limits the time without a durable batch. The systemd scope has no stop timeout | Writes count as progress for eight rewrites only |
+
+Counting any completed read as progress was rejected: reads of other files would keep a client with a suspended operation from being fenced. Ending the pins of a
+slow load was rejected too: the kernel's invalidation would still wait for that read.

@@ -1,5 +1,6 @@
 //! The client's public handle, and what its tasks share.
 
+use std::mem::replace;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -14,6 +15,7 @@ use logmerge_store::BlockClient;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 
 use crate::data_cache::DataCache;
 use crate::loader::ReadRetries;
@@ -22,6 +24,9 @@ use crate::runner::Runner;
 use crate::state::{Lifecycle, Signals, State};
 use crate::stream::PendingRequest;
 use crate::{ClientError, ClientListener, Operation, listener, session};
+
+/// Writes no longer count as progress after this many retries of commits, since every attempt may fail.
+const MAX_COMMIT_REWRITES: u32 = 8;
 
 /// What an operation that writes does while the merge backlog is at its hard limit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -193,6 +198,24 @@ impl Client {
     pub async fn commit(&self) -> Result<Sequence, ClientError> {
         let handle = self.shared.state.lock().start_commit();
         handle.wait_for_commit().await
+    }
+
+    /// Returns when no commit has made progress for `timeout`.
+    pub async fn wait_for_commit_stall(&self, timeout: Duration) {
+        let Shared { blocks, metrics, .. } = &*self.shared;
+        let (mut batch_count, mut retry_count) =
+            (blocks.get_durable_batch_count(), metrics.commit_retries.get());
+        let (mut progress_time, mut rewrite_count) = (Instant::now(), 0);
+        while progress_time.elapsed() < timeout {
+            tokio::time::sleep(timeout.min(self.shared.settings().lease) / 10).await;
+            if replace(&mut batch_count, blocks.get_durable_batch_count()) < batch_count {
+                rewrite_count +=
+                    u32::from(replace(&mut retry_count, metrics.commit_retries.get()) < retry_count);
+                if rewrite_count <= MAX_COMMIT_REWRITES {
+                    progress_time = Instant::now();
+                }
+            }
+        }
     }
 
     /// Commits, then unregisters the client, which releases its locks. Later operations fail.

@@ -38,7 +38,7 @@ pub(crate) struct CreditAccount {
     committed: Credit,
     kinds: [KindState; 3],
     /// The leader has asked for all credit since its last grant, so returns are not deferred.
-    is_revoked: bool,
+    pub is_revoked: bool,
 }
 
 impl CreditAccount {

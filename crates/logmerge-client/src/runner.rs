@@ -10,7 +10,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use logmerge_format::{BlockId, InodeNumber, KeyRange};
+use logmerge_format::{BlockError, BlockId, InodeNumber, KeyRange};
 use logmerge_rpc::messages::{Credit, CreditKind, CreditRefusal, LockMode, Ticket, View};
 use logmerge_runtime::{HashMap, HashSet};
 use tokio::sync::futures::Notified;
@@ -25,6 +25,9 @@ use crate::{BacklogPolicy, ClientError, Operation};
 
 /// The leader ends a stream whose request lists more locks.
 pub(crate) const MAX_REQUEST_LOCKS: usize = 4096;
+
+/// A load is slow after `lease / SLOW_LOAD_DIVISOR`: 100 ms by default.
+const SLOW_LOAD_DIVISOR: u32 = 100;
 
 pub(crate) type OperationId = u64;
 
@@ -202,6 +205,16 @@ impl<'a> Runner<'a> {
         state.request_locks(Some(operation_id), context.ticket, locks).map(Wait::Grant)
     }
 
+    async fn wait_for_loads(&self, operation_id: OperationId, loads: Vec<Load>) -> Result<(), ClientError> {
+        let mut loads = std::pin::pin!(self.shared.run_loads(operation_id, loads));
+        loop {
+            match tokio::time::timeout(self.shared.settings().lease / SLOW_LOAD_DIVISOR, &mut loads).await {
+                Ok(result) => return result,
+                Err(_) => self.shared.state.lock().record_slow_load(operation_id),
+            }
+        }
+    }
+
     pub async fn wait_for(&mut self, wait: Wait<'_>) -> Result<(), ClientError> {
         match wait {
             Wait::StateChange(changed) => changed.await,
@@ -213,12 +226,15 @@ impl<'a> Runner<'a> {
                 }
                 _ => {}
             },
-            Wait::Loads(operation_id, loads) => match self.shared.run_loads(operation_id, loads).await {
+            Wait::Loads(operation_id, loads) => match self.wait_for_loads(operation_id, loads).await {
                 Err(ClientError::Read(error)) => {
                     if !self.read_retries.is_stale_view(&error) {
                         // Other clients may reach the stores that this one cannot.
                         let mut state = self.shared.state.lock();
                         state.operations.entry(operation_id).and_modify(|context| context.pinned_tick = None);
+                        if matches!(error, BlockError::Unavailable(_)) {
+                            state.load_failure_time = Some(state.get_monotonic_time());
+                        }
                         state.answer_revocations();
                     }
                     self.read_retries.wait_for_retry(self.shared, error).await?;

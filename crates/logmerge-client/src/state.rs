@@ -125,6 +125,10 @@ pub(crate) struct State {
     pub revocations: Vec<PendingRevocation>,
     /// An invalidation has caused a writeback since the last lease renewal.
     pub is_writing_back: bool,
+    /// A slow load has delayed a revocation since the last lease renewal.
+    pub has_slow_load: bool,
+    /// When a load last failed because no replica was available.
+    pub load_failure_time: Option<Duration>,
 }
 
 impl State {
@@ -171,6 +175,8 @@ impl State {
             stream: None,
             revocations: Vec::new(),
             is_writing_back: false,
+            has_slow_load: false,
+            load_failure_time: None,
         }
     }
 

@@ -224,6 +224,11 @@ impl FileSystem {
         self.shared.losses.take_processes()
     }
 
+    /// Returns when no commit has made progress for `timeout`. Use it to limit the wait for [`close`](Self::close).
+    pub async fn wait_for_commit_stall(&self, timeout: Duration) {
+        self.shared.client.wait_for_commit_stall(timeout).await
+    }
+
     /// The files and directories with a change that is not known to be committed or lost.
     pub fn list_uncommitted_inodes(&self) -> BTreeSet<InodeNumber> {
         self.shared.losses.list_inodes(TransactionStatus::Pending)

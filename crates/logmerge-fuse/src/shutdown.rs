@@ -30,7 +30,7 @@ impl Mount {
     /// Waits for an external unmount, or unmounts when `shutdown` completes. Then commits and closes the client.
     /// Processes that still have files open after a shutdown get `ENOTCONN`.
     ///
-    /// Fails if a lost change has not been reported, or if changes are uncommitted `commit_timeout` after `shutdown`.
+    /// Fails if a lost change has not been reported, or if after `shutdown` the last commit makes no progress for `commit_timeout`.
     pub async fn serve_until(
         mut self,
         shutdown: impl Future<Output = ()>,
@@ -44,7 +44,7 @@ impl Mount {
             }
             signal = shutdown.clone() => signal.ok_or_else(|| io::Error::other("the watchdog could not be restarted")),
         };
-        let deadline = shutdown.then(|_| sleep(commit_timeout)).shared();
+        let deadline = shutdown.then(|_| state.file_system.wait_for_commit_stall(commit_timeout)).shared();
         // Starts the timeout, if `shutdown` has completed.
         deadline.clone().now_or_never();
 

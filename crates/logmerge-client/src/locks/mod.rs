@@ -1,6 +1,7 @@
 //! The locks that the client holds: how they are requested, granted, revoked and released.
 
 mod cache;
+mod deadlines;
 mod early_release;
 mod grant;
 mod loans;

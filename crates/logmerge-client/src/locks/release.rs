@@ -35,8 +35,8 @@ pub(crate) struct PendingRevocation {
     pub received_time: Duration,
     /// The required range before `widen_revocation`.
     original_range: KeyRange,
-    is_invalidating_metadata: bool,
-    is_raising_sizes: bool,
+    pub(super) is_invalidating_metadata: bool,
+    pub(super) is_raising_sizes: bool,
 }
 
 impl PendingRevocation {
@@ -49,7 +49,7 @@ pub(super) fn is_permitted(mode: LockMode, retained: Option<LockMode>) -> bool {
     retained.is_some_and(|retained| retained.includes(mode))
 }
 
-fn needs_range(context: &OperationContext, range: &KeyRange, retained: Option<LockMode>) -> bool {
+pub(super) fn needs_range(context: &OperationContext, range: &KeyRange, retained: Option<LockMode>) -> bool {
     context.locks.iter().any(|(required, mode)| !is_permitted(*mode, retained) && required.overlaps(range))
 }
 
@@ -87,7 +87,7 @@ impl State {
     }
 
     /// Every revocation of an inode waits for its retentions, and for its invalidation, whichever of them started it.
-    fn is_invalidating(&self, range: &KeyRange) -> bool {
+    pub(super) fn is_invalidating(&self, range: &KeyRange) -> bool {
         [&self.invalidation_counts, &self.retention_counts].into_iter().any(|counts| {
             !counts.is_empty()
                 && range
@@ -104,40 +104,6 @@ impl State {
             }
         }
         self.answer_revocations();
-    }
-
-    /// Called before each lease renewal. A large commit or the writeback of a large mapping can outlast a revocation's
-    /// deadline. A client that makes no progress gets no extension, so it is fenced unless the stores are the cause.
-    pub fn extend_revocations(&mut self, has_write_progress: bool) {
-        let (now, lease) = (self.get_monotonic_time(), self.environment.settings.lease);
-        let commit_start_time = self.items.frozen.front().and_then(|frozen| frozen.contents.first_write_time);
-        let can_commit = has_write_progress || commit_start_time.is_none_or(|time| now < time + lease);
-        let awaits_slow_commit = self.revocations.first().is_some_and(|oldest| {
-            now > oldest.received_time + lease / 4
-                && self.needs_commit(&oldest.revocation.required, oldest.revocation.retained)
-        });
-        if (std::mem::take(&mut self.is_writing_back) && can_commit)
-            || (awaits_slow_commit && has_write_progress)
-        {
-            self.send(&ClientMessage::ExtendRevocations);
-        }
-    }
-
-    pub fn log_overdue_revocation(&self) {
-        if let Some(PendingRevocation { revocation, received_time, is_invalidating_metadata, .. }) =
-            self.revocations.first()
-            && self.get_monotonic_time() > *received_time + self.environment.settings.lease / 2
-        {
-            let Revocation { required, retained, .. } = revocation;
-            tracing::warn!(
-                ?required,
-                is_invalidating_metadata,
-                is_invalidating_pages = self.is_invalidating(required),
-                is_pinned = self.is_pinned(required, *retained),
-                needs_commit = self.needs_commit(required, *retained),
-                "another client has waited half of the lease for a lock"
-            );
-        }
     }
 
     /// Advances every pending revocation. Call it whenever a pin ends or a commit finishes.
@@ -235,7 +201,7 @@ impl State {
         self.stream = Some(stream);
     }
 
-    fn needs_commit(&self, range: &KeyRange, retained: Option<LockMode>) -> bool {
+    pub(super) fn needs_commit(&self, range: &KeyRange, retained: Option<LockMode>) -> bool {
         self.releases_changes(range, retained) && !self.can_release_early(range)
     }
 
@@ -246,7 +212,7 @@ impl State {
         !remains_writable && self.items.has_uncommitted_changes(range)
     }
 
-    fn is_pinned(&self, range: &KeyRange, retained: Option<LockMode>) -> bool {
+    pub(super) fn is_pinned(&self, range: &KeyRange, retained: Option<LockMode>) -> bool {
         self.operations
             .values()
             .any(|context| context.pinned_tick.is_some() && needs_range(context, range, retained))

@@ -386,7 +386,7 @@ pub enum ClientMessage {
     AdvisoryLocksConfirmed {
         confirmation_id: u64,
     },
-    /// Restarts the deadlines of the client's revocations, which wait for a commit or a writeback that is progressing.
+    /// Restarts the deadlines of the client's revocations of locks and credit, which wait for slow stores.
     ExtendRevocations,
     /// Whether the client has changed `directory` within the last window, and has not sent that change's commit.
     WriterProbed {

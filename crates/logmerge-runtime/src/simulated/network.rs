@@ -30,6 +30,14 @@ pub(super) struct Links {
     latency: RangeInclusive<Duration>,
     /// The start time of each partition, by source and destination.
     partitions: HashMap<(HostPattern, HostPattern), Duration>,
+    /// By host, and by its index in a packet's `[source, destination]`.
+    bandwidth_limits: HashMap<(HostId, usize), BandwidthLimit>,
+}
+
+struct BandwidthLimit {
+    bytes_per_second: u64,
+    /// The time at which every queued packet has been transmitted.
+    idle_time: Duration,
 }
 
 impl Links {
@@ -39,6 +47,23 @@ impl Links {
 
     pub(super) fn sample_latency(&mut self) -> Duration {
         self.random.random_range(self.latency.clone())
+    }
+
+    pub(super) fn has_bandwidth_limit(&self, hosts: [HostId; 2]) -> bool {
+        hosts.iter().any(|&host| self.bandwidth_limits.contains_key(&(host, 0)))
+    }
+
+    /// Queues a packet from `hosts[0]` to `hosts[1]`, and returns its arrival time.
+    pub(super) fn schedule_packet(&mut self, hosts: [HostId; 2], size_bytes: usize) -> Duration {
+        let mut time = self.get_time();
+        for key in hosts.into_iter().zip(0..) {
+            if let Some(limit) = self.bandwidth_limits.get_mut(&key) {
+                let duration = Duration::from_secs_f64(size_bytes as f64 / limit.bytes_per_second as f64);
+                time = time.max(limit.idle_time) + duration;
+                limit.idle_time = time;
+            }
+        }
+        time + self.sample_latency()
     }
 
     /// Returns since when `source` cannot reach `destination`.
@@ -91,6 +116,7 @@ impl SimulatedNetwork {
             random: Xoshiro256PlusPlus::seed_from_u64(seed),
             latency: Duration::ZERO..=Duration::ZERO,
             partitions: HashMap::default(),
+            bandwidth_limits: HashMap::default(),
         };
         let state = NetworkState {
             links,
@@ -128,6 +154,17 @@ impl SimulatedNetwork {
     /// Sets the one-way delay. The default is zero. tokio rounds each delay up to a millisecond.
     pub fn set_latency(&self, latency: RangeInclusive<Duration>) {
         self.state.lock().links.latency = latency;
+    }
+
+    /// Makes the connections of `host` share `bytes_per_second` in each direction. The default is no limit.
+    pub fn set_bandwidth(&self, host: &str, bytes_per_second: u64) {
+        let host_id = self.register_host(host).0;
+        let create_limit = || BandwidthLimit { bytes_per_second, idle_time: Duration::ZERO };
+        self.state
+            .lock()
+            .links
+            .bandwidth_limits
+            .extend([0, 1].map(|index| ((host_id, index), create_limit())));
     }
 
     pub fn partition_hosts(&self, first_host: &str, second_host: &str) {

@@ -18,6 +18,8 @@ use crate::ByteStream;
 
 /// Unread bytes at which a writer blocks.
 const WINDOW_BYTES: usize = 1 << 20;
+/// The window under a bandwidth limit. It is small, so that one connection delays the others little.
+const LIMITED_WINDOW_BYTES: usize = 8 << 10;
 
 /// One direction of a connection.
 #[derive(Default)]
@@ -34,20 +36,6 @@ struct Pipe {
 fn wake_task(waker: &mut Option<Waker>) {
     if let Some(waker) = waker.take() {
         waker.wake();
-    }
-}
-
-impl Pipe {
-    fn push_packet(&mut self, links: &mut Links, packet: Bytes) {
-        self.unread_bytes += packet.len();
-        self.packets.push_back((links.get_time() + links.sample_latency(), packet));
-        wake_task(&mut self.reader);
-    }
-
-    fn close_writer(&mut self, links: &mut Links) {
-        if !std::mem::replace(&mut self.is_write_closed, true) {
-            self.push_packet(links, Bytes::new());
-        }
     }
 }
 
@@ -68,6 +56,20 @@ pub(super) struct Connection {
 impl Connection {
     pub(super) fn new(hosts: [HostId; 2], outage_timeout: Duration) -> Self {
         Self { hosts, pipes: Default::default(), outage_timeout, error: None }
+    }
+
+    fn push_packet(&mut self, links: &mut Links, side: usize, packet: Bytes) {
+        let arrival_time = links.schedule_packet([self.hosts[side], self.hosts[1 - side]], packet.len());
+        let pipe = &mut self.pipes[side];
+        pipe.unread_bytes += packet.len();
+        pipe.packets.push_back((arrival_time, packet));
+        wake_task(&mut pipe.reader);
+    }
+
+    fn close_writer(&mut self, links: &mut Links, side: usize) {
+        if !std::mem::replace(&mut self.pipes[side].is_write_closed, true) {
+            self.push_packet(links, side, Bytes::new());
+        }
     }
 
     pub(super) fn wake_tasks(&mut self) {
@@ -131,13 +133,15 @@ impl Connection {
         if pipe.is_write_closed || (pipe.is_read_closed && !is_partitioned) {
             return Poll::Ready(Err(io::ErrorKind::BrokenPipe.into()));
         }
-        if pipe.unread_bytes == WINDOW_BYTES {
+        let window_bytes =
+            if links.has_bandwidth_limit(self.hosts) { LIMITED_WINDOW_BYTES } else { WINDOW_BYTES };
+        if pipe.unread_bytes >= window_bytes {
             pipe.writer = Some(waker.clone());
             return Poll::Pending;
         }
-        let length = bytes.len().min(WINDOW_BYTES - pipe.unread_bytes);
+        let length = bytes.len().min(window_bytes - pipe.unread_bytes);
         if length > 0 {
-            pipe.push_packet(links, Bytes::copy_from_slice(&bytes[..length]));
+            self.push_packet(links, side, Bytes::copy_from_slice(&bytes[..length]));
         }
         Poll::Ready(Ok(length))
     }
@@ -210,7 +214,7 @@ impl AsyncWrite for SimulatedStream {
     }
 
     fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
-        self.with_connection(|connection, links| connection.pipes[self.side].close_writer(links));
+        self.with_connection(|connection, links| connection.close_writer(links, self.side));
         Poll::Ready(Ok(()))
     }
 }
@@ -218,7 +222,7 @@ impl AsyncWrite for SimulatedStream {
 impl Drop for SimulatedStream {
     fn drop(&mut self) {
         self.with_connection(|connection, links| {
-            connection.pipes[self.side].close_writer(links);
+            connection.close_writer(links, self.side);
             let incoming = &mut connection.pipes[1 - self.side];
             incoming.is_read_closed = true;
             wake_task(&mut incoming.writer);

@@ -130,6 +130,8 @@ pub(super) struct Admission {
     /// The space cost of all accounts.
     outstanding_bytes: u64,
     pending: Vec<CreditRequest>,
+    /// When slow stores or a store outage last delayed the return of revoked credit.
+    delay_time: Duration,
     pub messages: Vec<(ClientId, ServerMessage)>,
     /// Set when an immediate merge round would let requests through.
     pub is_merge_requested: bool,
@@ -145,6 +147,7 @@ impl Admission {
             accounts: BTreeMap::new(),
             outstanding_bytes: 0,
             pending: Vec::new(),
+            delay_time: Duration::ZERO,
             messages: Vec::new(),
             is_merge_requested: false,
             space_request_time: None,
@@ -169,6 +172,13 @@ impl Admission {
         self.outstanding_bytes -= compute_space_cost(credit);
         *credit = std::array::from_fn(|index| credit[index].saturating_sub(returned[index]));
         self.outstanding_bytes += compute_space_cost(credit);
+    }
+
+    /// Restarts the timeouts of the requests that wait for the credit of a client for which `is_delayed` holds.
+    pub fn restart_request_timeouts(&mut self, now: Duration, is_delayed: impl Fn(ClientId) -> bool) {
+        if self.iter_awaited_clients().any(is_delayed) {
+            self.delay_time = now;
+        }
     }
 
     pub fn request_credit(&mut self, request: CreditRequest, load: &ClusterLoad) {
@@ -297,8 +307,17 @@ impl Admission {
                 (waited >= lease).then_some(Err(CreditRefusal::BacklogFull))
             };
         }
-        let reclaimable_bytes = available_bytes + if can_merge { 2 * load.get_unmerged_bytes() } else { 0 };
-        let timeout = if request.required_bytes * cost <= reclaimable_bytes { lease * 3 } else { lease };
+        let mergeable_bytes = if can_merge { 2 * load.get_unmerged_bytes() } else { 0 };
+        let may_fit = |available_bytes| request.required_bytes * cost <= available_bytes + mergeable_bytes;
+        // The blocks of a running commit count both as stored and as credit, so only its end shows whether space is short.
+        let stored_bytes = load.stored_bytes.saturating_sub(self.outstanding_bytes);
+        if may_fit(ClusterLoad { stored_bytes, ..load.clone() }.get_available_bytes(request.kind))
+            && self.delay_time > request.received_at
+            && request.received_at + waited < self.delay_time + lease * 3
+        {
+            return None;
+        }
+        let timeout = if may_fit(available_bytes) { lease * 3 } else { lease };
         let is_settled = self.outstanding_bytes == 0 && !can_merge && load.stored_bytes <= load.used_bytes;
         (is_settled || waited >= timeout).then_some(Err(CreditRefusal::NoSpace))
     }
@@ -364,6 +383,19 @@ mod tests {
         admission.return_credit(ClientId(1), [0, 500 * MIB, 0]);
         admission.advance_time(&load, Duration::from_millis(100));
         assert_eq!(take_results(&mut admission), [Ok(4 * MIB)]);
+    }
+
+    #[test]
+    fn delayed_commit_postpones_no_space_only_if_the_request_may_fit() {
+        for (used_bytes, expected) in [(800 * MIB, None), (900 * MIB, Some(Err(CreditRefusal::NoSpace)))] {
+            let (mut admission, load) = (Admission::new(Settings::default()), create_load(used_bytes, 0));
+            admission.replace_client(ClientId(1), [0, 50 * MIB, 0]);
+            admission.request_credit(create_request(2, CreditKind::Data, MIB), &load);
+            let now = Settings::default().lease * 10;
+            admission.restart_request_timeouts(now, |_| true);
+            admission.advance_time(&load, now);
+            assert_eq!(take_results(&mut admission).pop(), expected);
+        }
     }
 
     #[test]

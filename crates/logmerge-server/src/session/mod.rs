@@ -230,7 +230,9 @@ impl SessionService {
     }
 
     pub fn restart_revocation_deadlines(&self) {
-        self.context.locks.restart_revocation_deadlines(self.context.get_time(), |_| true);
+        let now = self.context.get_time();
+        self.context.locks.restart_revocation_deadlines(now, |_| true);
+        self.context.state.lock().admission.restart_request_timeouts(now, |_| true);
     }
 
     /// Returns when space was last short.

@@ -354,7 +354,8 @@ impl SoftState {
                 self.sizes.confirm_update(client_id, announcement_id)
             }
             ClientMessage::ExtendRevocations => {
-                self.locks.restart_revocation_deadlines(self.advanced_at, |holder_id| holder_id == client_id)
+                self.locks.restart_revocation_deadlines(self.advanced_at, |holder_id| holder_id == client_id);
+                self.admission.restart_request_timeouts(self.advanced_at, |holder_id| holder_id == client_id);
             }
             ClientMessage::ChangesHandled(kind) => {
                 self.changed_inodes[kind as usize].record_answer(client_id);

@@ -6,7 +6,7 @@ mod replicate;
 mod segment_writer;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use logmerge_format::{BlockError, SegmentId, StoreId};
@@ -54,7 +54,7 @@ struct ClientState {
     started_refresh_count: AtomicU64,
     /// Writes that are durable at a majority and still on their way to the other replicas.
     background_writes: Mutex<JoinSet<()>>,
-    has_write_progress: AtomicBool,
+    durable_batch_count: AtomicU64,
     /// The duration and the end time of the last request that returned a block.
     last_read: Mutex<Option<(Duration, Instant)>>,
     replica_seed: u64,
@@ -77,7 +77,7 @@ impl BlockClient {
             completed_refresh_number: Default::default(),
             started_refresh_count: AtomicU64::new(0),
             background_writes: Mutex::default(),
-            has_write_progress: AtomicBool::new(false),
+            durable_batch_count: AtomicU64::new(0),
             last_read: Mutex::default(),
             replica_seed: environment.random.generate_u64(),
             block_reads: register("block_reads", "Blocks requested from stores, except leaf readahead"),
@@ -122,9 +122,9 @@ impl BlockClient {
         Ok(block_indexes)
     }
 
-    /// Returns whether a batch of blocks has become durable since the last call.
-    pub fn take_write_progress(&self) -> bool {
-        self.0.has_write_progress.swap(false, Ordering::Relaxed)
+    /// Rises as long as writes make progress.
+    pub fn get_durable_batch_count(&self) -> u64 {
+        self.0.durable_batch_count.load(Ordering::Relaxed)
     }
 
     fn get_lease(&self) -> Duration {

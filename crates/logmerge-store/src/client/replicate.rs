@@ -162,7 +162,7 @@ impl BlockClient {
             let size_bytes = blocks.iter().map(|block| block.contents.len()).sum();
             self.finish_in_background(&placement.get_connections(&pending_ids), size_bytes, writes.count());
         }
-        self.0.has_write_progress.store(true, Ordering::Relaxed);
+        self.0.durable_batch_count.fetch_add(1, Ordering::Relaxed);
         WriteOutcome::Durable { epoch: group.epoch }
     }
 

@@ -45,7 +45,7 @@ pub struct Arguments {
     /// How long to wait for a leader before mounting
     #[arg(long, value_name = "DURATION", default_value = "5min", value_parser = humantime::parse_duration)]
     timeout: Duration,
-    /// How long to wait for the last commit after SIGTERM or SIGINT. Changes that are then uncommitted may be lost
+    /// How long the last commit may make no progress after SIGTERM or SIGINT. Changes that are then uncommitted may be lost
     #[arg(long, value_name = "DURATION", default_value = "1min", value_parser = humantime::parse_duration)]
     shutdown_timeout: Duration,
     #[command(flatten)]

@@ -1,0 +1,66 @@
+//! Extends the deadlines of revocations that wait for slow stores. A client that makes no progress gets no extension, so it
+//! is fenced unless the leader sees a store outage.
+
+use logmerge_rpc::messages::{ClientMessage, Revocation};
+
+use super::release::{PendingRevocation, needs_range};
+use crate::runner::OperationId;
+use crate::state::State;
+
+impl State {
+    /// Called periodically by an operation that waits for its loads, and so never by a suspended one.
+    pub fn record_slow_load(&mut self, operation_id: OperationId) {
+        // Loads from unreachable stores fail, and are retried, at intervals of little over half a lease at most.
+        let (now, lease) = (self.get_monotonic_time(), self.environment.settings.lease);
+        if self.has_slow_load || self.load_failure_time.is_some_and(|time| now < time + lease * 3 / 4) {
+            return;
+        }
+        let Some(context) = self.operations.get(&operation_id) else { return };
+        // An invalidation waits for the kernel's requests, which may be queued behind those of any other inode.
+        self.has_slow_load = self.revocations.first().is_some_and(|oldest| {
+            let Revocation { ref required, retained, .. } = oldest.revocation;
+            now > oldest.received_time + lease / 4
+                && (oldest.is_invalidating_metadata
+                    || oldest.is_raising_sizes
+                    || self.is_invalidating(required)
+                    || needs_range(context, required, retained))
+        });
+    }
+
+    /// Called before each lease renewal. A load, a commit or the writeback of a mapping can outlast a revocation's deadline.
+    pub fn extend_revocations(&mut self, has_write_progress: bool) {
+        let (now, lease) = (self.get_monotonic_time(), self.environment.settings.lease);
+        let commit_start_time = self.items.frozen.front().and_then(|frozen| frozen.contents.first_write_time);
+        let can_commit = has_write_progress || commit_start_time.is_none_or(|time| now < time + lease);
+        let awaits_slow_commit = self.revocations.first().is_some_and(|oldest| {
+            now > oldest.received_time + lease / 4
+                && self.needs_commit(&oldest.revocation.required, oldest.revocation.retained)
+        });
+        let holds_revoked_credit =
+            self.credit.is_revoked && commit_start_time.is_some_and(|time| now > time + lease / 4);
+        let has_slow_load = std::mem::take(&mut self.has_slow_load);
+        if (std::mem::take(&mut self.is_writing_back) && can_commit)
+            || ((awaits_slow_commit || holds_revoked_credit) && has_write_progress)
+            || has_slow_load
+        {
+            self.send(&ClientMessage::ExtendRevocations);
+        }
+    }
+
+    pub fn log_overdue_revocation(&self) {
+        if let Some(PendingRevocation { revocation, received_time, is_invalidating_metadata, .. }) =
+            self.revocations.first()
+            && self.get_monotonic_time() > *received_time + self.environment.settings.lease / 2
+        {
+            let Revocation { required, retained, .. } = revocation;
+            tracing::warn!(
+                ?required,
+                is_invalidating_metadata,
+                is_invalidating_pages = self.is_invalidating(required),
+                is_pinned = self.is_pinned(required, *retained),
+                needs_commit = self.needs_commit(required, *retained),
+                "another client has waited half of the lease for a lock"
+            );
+        }
+    }
+}
