@@ -145,6 +145,8 @@ That order is inferred, but a workload built from it got zeros in about 200 call
 | Make a refresh wait for running writes | Not built: a write waits for pages, whose READ waits for the refresh |
 | **Check for such threads under the client's mutex, and repeat the write after them** | Kept. 0 of 4,059 rounds, and 0 of 3,947 in legacy mode |
 
+Wrong guess: that the grace period covered a write through the page cache. It got the same zeros, and now waits for those threads in its GETXATTR, where it has the lock. Then 0 of 3,276 rounds did.
+
 ## A round of 27 s
 
 In the same stress run, one round's calls returned after 0.7, 1.4, 2.9, 5.6 and 11.1 s. A first guess was the leader's `stall_timeout`. But the intervals are those of the delay of a fill

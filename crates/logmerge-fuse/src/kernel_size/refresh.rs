@@ -70,8 +70,15 @@ impl KernelSizes {
         }
     }
 
-    /// Runs a direct write once `file` has no refresh thread. One that has lowered the size then zeros the last page past that
-    /// size, and a READ could first fill that page with `data`.
+    /// A thread that has lowered the size then zeros the last page past that size, and a write could first put its bytes there.
+    /// Returns `false` after the timeout, which runs from `start_time`.
+    pub(super) async fn wait_for_refresh_threads(&self, inode: InodeNumber, start_time: Instant) -> bool {
+        let deadline = start_time + self.lease / LONG_WAITS_PER_LEASE;
+        let _ = timeout_at(deadline.into(), self.wait_until(|table| !table.has_refresh_thread(inode))).await;
+        Instant::now() < deadline
+    }
+
+    /// Runs a direct write once `file` has no refresh thread. One can start while the write waits for its lock.
     pub async fn write_between_refreshes(
         &self,
         file: &File,
@@ -79,21 +86,16 @@ impl KernelSizes {
         position: WritePosition,
         clear_setid: bool,
     ) -> Result<u64> {
-        let has_no_thread = |table: &mut super::SizeTable| {
-            table.open_inodes.get(&file.inode()).is_none_or(|open| open.refresh_thread_count == 0)
-        };
-        let (mut deadline, mut has_timed_out) = (None, false);
+        let (mut start_time, mut has_timed_out) = (None, false);
         loop {
-            let may_write = || has_timed_out || has_no_thread(&mut self.lock_table());
+            let may_write = || has_timed_out || !self.lock_table().has_refresh_thread(file.inode());
             match file.write_bytes_if(data.clone(), WriteMode::Direct(position), clear_setid, may_write).await
             {
                 Err(error) if error.errno() == libc::EBUSY && !has_timed_out => {}
                 result => return result,
             }
-            let deadline =
-                *deadline.get_or_insert_with(|| Instant::now() + self.lease / LONG_WAITS_PER_LEASE);
-            let _ = Box::pin(timeout_at(deadline.into(), self.wait_until(has_no_thread))).await;
-            has_timed_out = Instant::now() >= deadline;
+            let start_time = *start_time.get_or_insert_with(Instant::now);
+            has_timed_out = !Box::pin(self.wait_for_refresh_threads(file.inode(), start_time)).await;
         }
     }
 

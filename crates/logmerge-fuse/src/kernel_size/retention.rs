@@ -187,7 +187,9 @@ impl Context {
         }
         let Some(file) = self.find_buffered_writer(inode) else { return Ok(()) };
         self.retain_lock_for_caller(&file, LockMode::Exclusive).await?;
-        self.restore_size(&file).await
+        self.restore_size(&file).await?;
+        self.state.sizes.wait_for_refresh_threads(inode, Instant::now()).await;
+        Ok(())
     }
 
     /// Runs a FALLOCATE that makes the size of `file` at least `size_bytes`.

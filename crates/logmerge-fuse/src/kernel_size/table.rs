@@ -198,6 +198,10 @@ impl SizeTable {
         self.open_inodes.get(&inode).map_or(0, |open_inode| open_inode.announcement_count)
     }
 
+    pub fn has_refresh_thread(&self, inode: InodeNumber) -> bool {
+        self.open_inodes.get(&inode).is_some_and(|open_inode| open_inode.refresh_thread_count > 0)
+    }
+
     pub fn add_unapplied_reply(&mut self, thread_id: u32, reply: UnappliedReply) {
         if self.unapplied_replies.len() >= REPLY_SWEEP_COUNT {
             let now = Instant::now();

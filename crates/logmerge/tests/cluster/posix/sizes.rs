@@ -205,12 +205,19 @@ fn append_that_overlaps_a_remote_truncation_exposes_no_padding() {
 
 /// The thread that lowers the kernel's size then zeros the last page past that size, after the READ that has locked it.
 #[test]
-fn remote_truncation_does_not_zero_a_later_append() {
+fn remote_truncation_does_not_zero_a_later_write() {
     run_in_each_kernel_mode("--set lease=200s", |_, [first, second, _]| {
         super::run_threads(8, |file_index| {
             let name = file_index.to_string();
             let remote = File::create(second.join(&name)).unwrap();
-            let appender = File::options().append(true).open(first.join(&name)).unwrap();
+            // `O_APPEND` overrides the offset. Without it, legacy mode writes through the page cache.
+            let is_append = file_index % 2 == 0;
+            let writer = File::options()
+                .read(!is_append)
+                .write(true)
+                .append(is_append)
+                .open(first.join(&name))
+                .unwrap();
             let reader = File::open(first.join(&name)).unwrap();
             let mut random = SmallRng::seed_from_u64(file_index as u64);
             for round in 0..get_round_count(500) / 10 {
@@ -220,7 +227,7 @@ fn remote_truncation_does_not_zero_a_later_append() {
                         "round={round}"
                     )
                 };
-                (&appender).write_all(&[1; 5000]).unwrap();
+                writer.write_all_at(&[1; 5000], 0).unwrap();
                 let delays =
                     [(); 4].map(|()| Duration::from_micros(random.next_u64() % (2500 << (round % 4))));
                 super::run_threads(delays.len(), |index| {
@@ -229,7 +236,7 @@ fn remote_truncation_does_not_zero_a_later_append() {
                     }
                     std::thread::sleep(delays[index]);
                     match index {
-                        1 => (&appender).write_all(&[2; 200]).unwrap(),
+                        1 => writer.write_all_at(&[2; 200], 10).unwrap(),
                         _ => (0..3).for_each(|_| check_contents()),
                     }
                 });
