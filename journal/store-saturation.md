@@ -11,7 +11,7 @@ collapsed in the same way, and hedging sent each of them to all three replicas.
 | Let the side that has the evidence decide | Chosen. Pings already detect a silent store, and a store knows whether its disk makes progress |
 
 A full write queue is now an error of its own that never ends a write. The hedge delay follows the latency of the last read, up to a lease. That sample
-expires after its own duration, so one pause does not slow later failovers. A store's fetches from its peers still time out after one lease.
+expires after its own duration, so one pause does not slow later failovers.
 
 ## Other timeouts on duration
 
@@ -23,3 +23,24 @@ expires after its own duration, so one pause does not slow later failovers. A st
 
 Counting any completed read as progress was rejected: reads of other files would keep a client with a suspended operation from being fenced. Ending the pins of a
 slow load was rejected too: the kernel's invalidation would still wait for that read.
+
+## Fetches
+
+A replaced store that received 6 MB/s, with a lease of 3 s, still lacked 736 of about 890 blocks after 57 s (G50). It abandoned each of its eight
+fetches after a lease, while the peer kept sending them. Hedging would triple the traffic on that link, and without any timeout one peer's hung disk would
+stall the repair. So the peer decides here too: it fails a `Fetch` when its disk returns no block for a lease. The last-resort timeout of 30 leases remains.
+
+## A store in a crash loop
+
+One store restarted in each lease, and a commit that needs 7 s did not finish in 40 s (G51). Each registration raised the epochs, so the commit was
+refused and written again. Queued batches were also stale on arrival, and merge attempts were redone.
+
+| Option | Why not, or why |
+|---|---|
+| Exponential backoff of a store's registration | Writes stop for the delay if a second store fails, and a store that has been repaired waits too |
+| Accept acknowledgements of the stores that have not restarted | A write returns after two, and one of them may be the restarting store's |
+| Confirm the blocks under the new epoch | Chosen. It also spares the rewrites after a placement change, and sends nothing while the epoch is unchanged |
+
+A store that is still in the group now accepts a write with a stale epoch, and says so. The write counts under its old epoch, so the server's check
+is unchanged. The flush and the splice then confirm each stale segment with one request to each store. They compare ids and no checksums, as reconciliation does
+(I6). A registration in the short time between a flush and its record still causes a rewrite.

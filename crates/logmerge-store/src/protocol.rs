@@ -42,16 +42,18 @@ pub enum StoreRequest {
     Read(Vec<BlockId>),
     /// Answered by `BlockIndexes`, in request order.
     List(Vec<SegmentId>),
+    /// A `Read` for a caller that does not hedge. It fails if the disk returns no block for a lease.
+    Fetch(Vec<BlockId>),
+    /// A `List` of one segment, whose answer acknowledges the listed blocks under `epoch`.
+    Confirm { epoch: u64, segment_id: SegmentId },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum StoreResponse {
-    Durable,
+    /// `is_epoch_stale` is set if the group has a higher epoch in the store's map than in the request.
+    Durable { is_epoch_stale: bool },
     /// `map_epoch` tells a reader whether a miss may be due to its own map being old.
-    Blocks {
-        map_epoch: u64,
-        results: Vec<ReadResult>,
-    },
+    Blocks { map_epoch: u64, results: Vec<ReadResult> },
     /// The blocks that the store holds, less those known to be corrupt.
     BlockIndexes(Vec<RoaringBitmap>),
 }
@@ -66,8 +68,18 @@ pub enum ReadResult {
     Unreadable,
 }
 
+/// Returns the valid blocks among the `results` of reading `ids`.
+pub fn select_valid_blocks(results: Vec<ReadResult>, ids: &[BlockId]) -> Vec<Block> {
+    let blocks = std::iter::zip(results, ids).filter_map(|(result, &id)| match result {
+        ReadResult::Found(block) if block.id == id && block.is_valid() => Some(block),
+        _ => None,
+    });
+    blocks.collect()
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
 pub enum RequestError {
+    /// The store has left the group.
     #[error("stale placement group epoch (epoch={epoch}, current_epoch={current_epoch})")]
     StaleEpoch { epoch: u64, current_epoch: u64 },
     #[error("store is full (used_bytes={used_bytes}, capacity_bytes={capacity_bytes})")]

@@ -65,7 +65,7 @@ impl Splicer {
         let writes = writer.flush().await?;
         totals.add_writes(&writes);
         let results = batch.iter().flat_map(|parent| &parent.results);
-        let record = SpliceRecord {
+        let mut record = SpliceRecord {
             old_root,
             new_root: splice.root,
             input_ranges: batch.iter().map(|parent| parent.input_range.clone()).collect(),
@@ -78,6 +78,9 @@ impl Splicer {
             freed_blocks: splice.freed_blocks,
             totals,
         };
+        let attempts = record.task_attempts.iter_mut().chain([&mut record.splice_attempt]);
+        let mut write_lists: Vec<_> = attempts.map(|(_, writes)| writes).collect();
+        self.blocks.confirm_writes(&mut write_lists).await;
         Ok(propose_command(&self.leadership, MergeCommand::Splice(Box::new(record))).await?)
     }
 }

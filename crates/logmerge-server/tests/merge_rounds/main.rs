@@ -127,11 +127,29 @@ async fn completion_repeated_across_a_failover_changes_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn attempt_written_under_a_stale_epoch_is_redone() {
+async fn attempt_written_under_a_stale_epoch_is_confirmed() {
     let mut fixture = Fixture::start_with_items(create_options()).await;
     fixture.start_round([5]).await;
     let completion = fixture.execute_next_task().await;
     fixture.cluster.restart_node(NodeId::Store(0)).await;
+    sleep(LEASE / 10).await;
+    assert!(fixture.send_completion(&completion).await);
+    fixture.start_worker_and_verify().await;
+    assert_eq!(fixture.count_completed_attempts(0), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn attempt_whose_blocks_were_lost_in_store_restarts_is_redone() {
+    let mut fixture = Fixture::start_with_items(create_options()).await;
+    fixture.start_round([5]).await;
+    let stores = [0, 1, 2].map(NodeId::Store);
+    let snapshots = stores.map(|store| fixture.cluster.get_disk(store).take_snapshot());
+    let completion = fixture.execute_next_task().await;
+    for (store, snapshot) in stores.into_iter().zip(snapshots) {
+        fixture.cluster.stop_node(store).await;
+        fixture.cluster.get_disk(store).restore_snapshot(&snapshot);
+        fixture.cluster.start_node(store).await;
+    }
     sleep(LEASE / 10).await;
     assert!(fixture.send_completion(&completion).await);
     fixture.start_worker_and_verify().await;

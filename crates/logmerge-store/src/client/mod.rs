@@ -1,5 +1,6 @@
 //! The block client: the cached cluster map and the connections to stores.
 
+mod confirm;
 mod connection;
 mod read;
 mod replicate;

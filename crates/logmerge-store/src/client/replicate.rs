@@ -1,7 +1,8 @@
 //! Makes a batch of blocks durable at a majority of its placement group (I1).
 //!
-//! Acknowledgements count together only under one group epoch. When the epoch rises, the batch is sent to every
-//! replica again; a store that still has the blocks confirms them without writing.
+//! Acknowledgements count together only under one group epoch, that of the request. When the group's stores or their
+//! addresses change, the batch is sent to every replica again. When only the epoch rises, the batch finishes under the
+//! old one, and the flush confirms it.
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -30,18 +31,19 @@ enum WriteOutcome {
     Durable {
         epoch: u64,
     },
-    EpochChanged,
+    ReplicasChanged,
     /// So many replicas are full or have a failing disk that the rest are no majority.
     Refused,
     TimedOut,
 }
 
+/// A success tells whether the epoch of `request` is stale.
 async fn write_to_replica(
     replica: Arc<StoreConnection>,
     request: Arc<StoreRequest>,
-) -> (StoreId, Result<(), RequestError>) {
+) -> (StoreId, Result<bool, RequestError>) {
     let result = match replica.call(&request).await {
-        Ok(StoreResponse::Durable) => Ok(()),
+        Ok(StoreResponse::Durable { is_epoch_stale }) => Ok(is_epoch_stale),
         Ok(_) => Err(RequestError::Invalid("unexpected response".to_owned())),
         Err(error) => Err(error),
     };
@@ -71,7 +73,7 @@ impl BlockClient {
             let placement = self.get_placement().await?;
             match self.write_to_group(&placement, segment_id, &blocks, &mut errors).await {
                 WriteOutcome::Durable { epoch } => return Ok(epoch),
-                WriteOutcome::EpochChanged => errors.clear(),
+                WriteOutcome::ReplicasChanged => errors.clear(),
                 WriteOutcome::Refused => break format!("write refused (segment_id={segment_id})"),
                 WriteOutcome::TimedOut => {
                     break format!("write timed out (segment_id={segment_id}, timeout={write_timeout:?})");
@@ -106,6 +108,7 @@ impl BlockClient {
         let mut retry_timer = pin!(Fuse::terminated());
         let mut refresh = Fuse::terminated();
         let mut deadline = None;
+        let mut is_epoch_stale = false;
 
         while group.stores.len() - pending_ids.len() - failed_ids.len() < majority_count {
             if !failed_ids.is_empty() && retry_timer.is_terminated() {
@@ -115,7 +118,8 @@ impl BlockClient {
                 (store_id, result) = writes.select_next_some() => {
                     pending_ids.retain(|&pending_id| pending_id != store_id);
                     errors.remove(&store_id);
-                    let is_stale = matches!(result, Err(RequestError::StaleEpoch { .. }));
+                    let is_stale = matches!(result, Ok(true) | Err(RequestError::StaleEpoch { .. }));
+                    is_epoch_stale |= is_stale;
                     if let Err(error) = result {
                         failed_ids.push(store_id);
                         errors.insert(store_id, error);
@@ -129,8 +133,8 @@ impl BlockClient {
                     true
                 }
             };
-            if self.has_epoch_changed(segment_id, group.epoch) {
-                return WriteOutcome::EpochChanged;
+            if self.have_replicas_changed(placement, segment_id) {
+                return WriteOutcome::ReplicasChanged;
             }
             if errors.values().filter(|error| is_refusal(error)).count() > group.stores.len() - majority_count
             {
@@ -149,13 +153,11 @@ impl BlockClient {
             }
         }
 
-        // The server would refuse this epoch, and confirming one batch costs less than rewriting a commit.
-        if errors.values().any(|error| matches!(error, RequestError::StaleEpoch { .. }))
-            && !refresh.is_terminated()
-        {
+        // The server would refuse this epoch, and the flush needs the new map to confirm the batch.
+        if is_epoch_stale && !refresh.is_terminated() {
             let _ = refresh.await;
-            if self.has_epoch_changed(segment_id, group.epoch) {
-                return WriteOutcome::EpochChanged;
+            if self.have_replicas_changed(placement, segment_id) {
+                return WriteOutcome::ReplicasChanged;
             }
         }
         if !pending_ids.is_empty() {
@@ -166,12 +168,15 @@ impl BlockClient {
         WriteOutcome::Durable { epoch: group.epoch }
     }
 
-    fn has_epoch_changed(&self, segment_id: SegmentId, epoch: u64) -> bool {
-        self.0
-            .placement
-            .read()
-            .as_ref()
-            .is_some_and(|placement| placement.map.get_group(segment_id).epoch > epoch)
+    fn have_replicas_changed(&self, placement: &Placement, segment_id: SegmentId) -> bool {
+        let store_ids = &placement.map.get_group(segment_id).stores;
+        self.0.placement.read().as_ref().is_some_and(|current| {
+            let has_new_address =
+                |id| current.map.store_addresses.get(id) != placement.map.store_addresses.get(id);
+            current.map.epoch > placement.map.epoch
+                && (current.map.get_group(segment_id).stores != *store_ids
+                    || store_ids.iter().any(has_new_address))
+        })
     }
 
     /// Cancels `writes` instead if one of `replicas` is too far behind. Reconciliation then supplies its copy.

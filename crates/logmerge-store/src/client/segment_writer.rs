@@ -132,6 +132,7 @@ impl SegmentWriter {
             self.unflushed.record_epoch(Box::pin(write).await?);
         }
         self.unflushed.wait_for_batches(0).await?;
+        self.client.confirm_writes(&mut [&mut self.unflushed.segment_writes]).await;
         self.is_poisoned = false;
         Ok(std::mem::take(&mut self.unflushed.segment_writes))
     }

@@ -10,7 +10,9 @@ use tokio::time::Instant;
 
 use super::NodeState;
 use super::missing::{FetchFailures, FetchTask};
-use crate::protocol::{Block, MAX_READ_BLOCKS, ReadResult, RequestError, StoreRequest, StoreResponse};
+use crate::protocol::{
+    MAX_READ_BLOCKS, ReadResult, RequestError, StoreRequest, StoreResponse, select_valid_blocks,
+};
 
 /// Bounds the buffers to `MAX_CONCURRENT_FETCHES` responses of at most 16 MiB.
 const MAX_CONCURRENT_FETCHES: usize = 8;
@@ -93,9 +95,8 @@ impl Fetcher {
         let leaving_stores = &placement.map.get_group(segment_id).leaving_stores;
         let (mut has_answer, mut is_releasable) = (false, true);
         for peer in peers {
-            let response =
-                tokio::time::timeout(state.get_lease(), peer.call(&StoreRequest::Read(ids.clone()))).await;
-            let Ok(Ok(StoreResponse::Blocks { results, .. })) = response else {
+            let response = peer.call(&StoreRequest::Fetch(ids.clone())).await;
+            let Ok(StoreResponse::Blocks { results, .. }) = response else {
                 peer.mark_slow();
                 is_releasable = false;
                 has_unavailable_peer = true;
@@ -105,12 +106,7 @@ impl Fetcher {
             has_answer = true;
             is_releasable &=
                 !(leaving_stores.contains(&peer.store_id) && results.contains(&ReadResult::Unreadable));
-            let blocks: Vec<Block> = std::iter::zip(results, &ids)
-                .filter_map(|(result, &id)| match result {
-                    ReadResult::Found(block) if block.id == id && block.is_valid() => Some(block),
-                    _ => None,
-                })
-                .collect();
+            let blocks = select_valid_blocks(results, &ids);
             ids.retain(|&id| blocks.iter().all(|block| block.id != id));
             let block_count = blocks.len() as u64;
             let next_fetch_time = self.charge_bytes(blocks.iter().map(|block| block.contents.len()).sum());

@@ -1,8 +1,10 @@
 //! Answers the requests of block clients and peers.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
+use logmerge_format::BlockId;
 use logmerge_rpc::Listener;
 use tokio::task::JoinSet;
 
@@ -37,7 +39,8 @@ fn check_id_count(id_count: usize, max_count: usize) -> Result<(), RequestError>
 async fn handle_request(state: &NodeState, request: StoreRequest) -> StoreResult {
     match request {
         StoreRequest::Write { epoch, blocks } => {
-            check_write(state, epoch, &blocks)?;
+            check_registration(state)?;
+            let is_epoch_stale = check_write(state, epoch, &blocks)?;
             state.highest_epoch.fetch_max(epoch, Ordering::SeqCst);
             // A writer cannot tell a long queue from a hung disk, so the store ends its wait.
             let mut is_disk_hung = state.is_disk_hung.subscribe();
@@ -46,22 +49,16 @@ async fn handle_request(state: &NodeState, request: StoreRequest) -> StoreResult
                 _ = is_disk_hung.wait_for(|is_hung| *is_hung) => {
                     Err(RequestError::Unavailable("a disk write has not returned for a lease".to_owned()))
                 }
-                result = state.storage.write_blocks(blocks) => result.map(|()| StoreResponse::Durable),
+                result = state.storage.write_blocks(blocks) => result.map(|()| StoreResponse::Durable { is_epoch_stale }),
             }
         }
-        StoreRequest::Read(ids) => {
-            check_id_count(ids.len(), MAX_READ_BLOCKS)?;
-            let results = match ids.iter().map(|&id| state.storage.try_read_block(id)).collect() {
-                Some(results) => results,
-                None => {
-                    state
-                        .storage
-                        .run_blocking(|storage| ids.into_iter().map(|id| storage.read_block(id)).collect())
-                        .await
-                }
-            };
-            Ok(StoreResponse::Blocks { results, map_epoch: state.highest_epoch.load(Ordering::SeqCst) })
+        StoreRequest::Confirm { epoch, segment_id } => {
+            check_registration(state)?;
+            state.highest_epoch.fetch_max(epoch, Ordering::SeqCst);
+            Ok(StoreResponse::BlockIndexes(vec![state.storage.list_intact_blocks(segment_id)]))
         }
+        StoreRequest::Read(ids) => read_blocks(state, ids, Duration::MAX).await,
+        StoreRequest::Fetch(ids) => read_blocks(state, ids, state.get_lease()).await,
         StoreRequest::List(ids) => {
             check_id_count(ids.len(), MAX_LISTED_SEGMENTS)?;
             Ok(StoreResponse::BlockIndexes(
@@ -71,16 +68,51 @@ async fn handle_request(state: &NodeState, request: StoreRequest) -> StoreResult
     }
 }
 
-fn check_write(state: &NodeState, epoch: u64, blocks: &[Block]) -> Result<(), RequestError> {
+/// Fails if the disk returns no block during one `progress_timeout`.
+async fn read_blocks(state: &NodeState, ids: Vec<BlockId>, progress_timeout: Duration) -> StoreResult {
+    check_id_count(ids.len(), MAX_READ_BLOCKS)?;
+    let results = match ids.iter().map(|&id| state.storage.try_read_block(id)).collect() {
+        Some(results) => results,
+        None => {
+            let has_progress = Arc::new(AtomicBool::new(false));
+            let job_has_progress = has_progress.clone();
+            let mut job = std::pin::pin!(state.storage.run_blocking(move |storage| {
+                let results = ids.into_iter().map(|id| storage.read_block(id));
+                results.inspect(|_| job_has_progress.store(true, Ordering::Relaxed)).collect()
+            }));
+            loop {
+                if let Ok(results) = tokio::time::timeout(progress_timeout, &mut job).await {
+                    break results;
+                }
+                if !has_progress.swap(false, Ordering::Relaxed) {
+                    return Err(RequestError::Unavailable(format!(
+                        "a disk read has not returned (timeout={progress_timeout:?})"
+                    )));
+                }
+            }
+        }
+    };
+    Ok(StoreResponse::Blocks { results, map_epoch: state.highest_epoch.load(Ordering::SeqCst) })
+}
+
+fn check_registration(state: &NodeState) -> Result<(), RequestError> {
     if !state.is_registered.load(Ordering::SeqCst) {
         return Err(RequestError::Unavailable("store has not registered yet".to_owned()));
     }
+    Ok(())
+}
+
+/// Returns whether `epoch` is stale.
+fn check_write(state: &NodeState, epoch: u64, blocks: &[Block]) -> Result<bool, RequestError> {
     let placement = state.block_client.get_cached_placement();
+    let mut is_epoch_stale = false;
     for block in blocks {
-        let current_epoch =
-            placement.as_ref().map_or(0, |placement| placement.map.get_group(block.id.segment_id).epoch);
-        if epoch < current_epoch {
-            return Err(RequestError::StaleEpoch { epoch, current_epoch });
+        let group = placement.as_ref().map(|placement| placement.map.get_group(block.id.segment_id));
+        if let Some(group) = group.filter(|group| epoch < group.epoch) {
+            if !group.stores.contains(&state.store_id) {
+                return Err(RequestError::StaleEpoch { epoch, current_epoch: group.epoch });
+            }
+            is_epoch_stale = true;
         }
         if !block.is_valid() {
             return Err(RequestError::Invalid(format!(
@@ -89,5 +121,5 @@ fn check_write(state: &NodeState, epoch: u64, blocks: &[Block]) -> Result<(), Re
             )));
         }
     }
-    Ok(())
+    Ok(is_epoch_stale)
 }

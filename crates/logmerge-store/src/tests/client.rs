@@ -2,7 +2,8 @@ use bytes::Bytes;
 use futures::FutureExt;
 use logmerge_format::{BlockError, BlockReader, BlockWriter, MAX_BLOCK_BYTES, MAX_SEGMENT_BLOCKS, SegmentId};
 use logmerge_runtime::Settings;
-use tokio::time::Instant;
+use logmerge_runtime::simulated::SimulatedDisk;
+use tokio::time::{Instant, sleep};
 
 use super::cluster::{Cluster, LEASE, sum_footprints, write_blocks};
 
@@ -131,4 +132,50 @@ async fn write_times_out_if_two_disks_hang() {
     write_blocks(&mut writer, 1, 100).await;
     let message = writer.flush().await.unwrap_err().to_string();
     assert!(message.contains("write timed out") && message.contains("has not returned"), "{message}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_write_gets_the_current_epoch_while_a_store_restarts_in_every_lease() {
+    let mut cluster = Cluster::start(Settings::default()).await;
+    // The write needs 4 leases, and each batch is queued for 2.
+    for host in ["store0", "store1", "store2"] {
+        cluster.network.set_bandwidth(host, (2 << 20) / LEASE.as_secs());
+    }
+    let mut writer = cluster.create_writer();
+    let mut write = tokio::spawn(async move {
+        write_blocks(&mut writer, 32, MAX_BLOCK_BYTES).await;
+        writer.flush().await.unwrap()
+    });
+    for _ in 0..8 {
+        if let Ok(writes) = tokio::time::timeout(LEASE, &mut write).await {
+            return cluster.lock_leader().publish_writes(&writes.unwrap());
+        }
+        cluster.stop_store(0).await;
+        cluster.start_store(0).await;
+    }
+    panic!("the write did not finish in 8 leases");
+}
+
+#[tokio::test(start_paused = true)]
+async fn flush_raises_the_epoch_only_when_a_majority_holds_the_blocks() {
+    for empty_disk_count in [1, 2] {
+        let mut cluster = Cluster::start(Settings::default()).await;
+        cluster.stop_store(2).await;
+        let old_epoch = cluster.lock_leader().map.epoch;
+        let mut writer = cluster.create_writer();
+        let blocks = write_blocks(&mut writer, 20, MAX_BLOCK_BYTES).await;
+        sleep(LEASE).await;
+        for store_index in 0..empty_disk_count {
+            cluster.stop_store(store_index).await;
+            cluster.disks[store_index as usize] = SimulatedDisk::new(0);
+            cluster.start_store(store_index).await;
+        }
+        cluster.wait_until_reconciled().await;
+        let epoch = writer.flush().await.unwrap()[0].epoch;
+        if empty_disk_count == 1 {
+            assert_eq!((epoch, cluster.get_used_bytes(0)), (old_epoch + 1, sum_footprints(&blocks)));
+        } else {
+            assert_eq!(epoch, old_epoch);
+        }
+    }
 }

@@ -117,3 +117,25 @@ async fn corrupt_blocks_found_by_reads_or_scrubbing_are_repaired() {
         assert_eq!(cluster.get_used_bytes(0), sum_footprints(&blocks));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn store_fetches_blocks_whose_transfer_takes_several_leases() {
+    let mut cluster = Cluster::start(Settings::default()).await;
+    cluster.stop_store(0).await;
+    let blocks = cluster.publish_segments(8).await;
+    cluster.network.set_bandwidth("store0", sum_footprints(&blocks) / (LEASE * 6).as_secs());
+    cluster.start_store(0).await;
+    cluster.wait_until_reconciled().await;
+    assert_eq!(cluster.get_used_bytes(0), sum_footprints(&blocks));
+}
+
+#[tokio::test(start_paused = true)]
+async fn store_fetches_from_the_next_peer_if_a_disk_hangs() {
+    let mut cluster = Cluster::start(Settings::default()).await;
+    cluster.stop_store(0).await;
+    let blocks = cluster.publish_segments(3).await;
+    cluster.disks[1].set_latency(LEASE * 100..=LEASE * 100);
+    cluster.start_store(0).await;
+    cluster.wait_until_reconciled().await;
+    assert_eq!(cluster.get_used_bytes(0), sum_footprints(&blocks));
+}
