@@ -18,11 +18,13 @@ expires after its own duration, so one pause does not slow later failovers.
 | Symptom | Cause | Change | What still ends the wait |
 |---|---|---|---|
 | `ln` fenced a node that read the file from stores of 2 MB/s | A load pins its locks, and a page invalidation waits for reads, but only writes extended a revocation | A load that is polled, and that the oldest revocation may wait for, extends it | A suspended operation is not polled. A load that finds no replica suppresses extensions for 3/4 of a lease |
+| A node whose reads saturated its links was fenced during a small commit | Acknowledgements are queued behind read responses. After an early release the client had no revocation left to extend, while the leader's still waited for the retry of a refused record | A write that waits for a connected majority counts as progress; with that alone, 3 of 4 runs still failed. A pending early release is extended too | Silent stores fail its requests within half a lease, and hung disks within one |
 | Three writers of 48 MiB got `ENOSPC` with 227 MiB available | Credit costs twice its size until its commit ends, and a request waited three leases | A holder's progress and a store outage restart that time | The request would not fit without the credit either, or no holder makes progress |
-| SIGTERM lost part of a closed file | `--shutdown-timeout` limited the whole commit | It limits the time without a durable batch. The systemd scope has no stop timeout | Writes count as progress for eight rewrites only |
+| SIGTERM lost part of a closed file | `--shutdown-timeout` limited the whole commit | It limits the time without write progress. The systemd scope has no stop timeout | Writes count as progress for eight rewrites only |
 
 Counting any completed read as progress was rejected: reads of other files would keep a client with a suspended operation from being fenced. Ending the pins of a
 slow load was rejected too: the kernel's invalidation would still wait for that read.
+A request that is queued for over 30 leases still fails, and its client can then be fenced: seen in simulation at 13 kB/s for each store.
 
 ## Fetches
 

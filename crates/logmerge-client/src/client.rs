@@ -203,12 +203,12 @@ impl Client {
     /// Returns when no commit has made progress for `timeout`.
     pub async fn wait_for_commit_stall(&self, timeout: Duration) {
         let Shared { blocks, metrics, .. } = &*self.shared;
-        let (mut batch_count, mut retry_count) =
-            (blocks.get_durable_batch_count(), metrics.commit_retries.get());
+        let (mut progress_count, mut retry_count) =
+            (blocks.get_write_progress_count(), metrics.commit_retries.get());
         let (mut progress_time, mut rewrite_count) = (Instant::now(), 0);
         while progress_time.elapsed() < timeout {
             tokio::time::sleep(timeout.min(self.shared.settings().lease) / 10).await;
-            if replace(&mut batch_count, blocks.get_durable_batch_count()) < batch_count {
+            if replace(&mut progress_count, blocks.get_write_progress_count()) < progress_count {
                 rewrite_count +=
                     u32::from(replace(&mut retry_count, metrics.commit_retries.get()) < retry_count);
                 if rewrite_count <= MAX_COMMIT_REWRITES {

@@ -208,7 +208,7 @@ async fn run_stream(shared: &Shared, connection: LeaderConnection) -> StreamEnd 
     let mut relay_search: Option<BoxFuture<'_, LeaderConnection>> = None;
     let mut relay_timer = std::pin::pin!(sleep(lease / RELAY_CHECKS_PER_LEASE));
     let mut silent_check_count = 0;
-    let mut batch_count = shared.blocks.get_durable_batch_count();
+    let mut progress_count = shared.blocks.get_write_progress_count();
     loop {
         tokio::select! {
             biased;
@@ -226,8 +226,8 @@ async fn run_stream(shared: &Shared, connection: LeaderConnection) -> StreamEnd 
                     state.credit.decay_request_sizes();
                     state.return_committed_credit();
                     state.release_idle_locks();
-                    let previous_count = std::mem::replace(&mut batch_count, shared.blocks.get_durable_batch_count());
-                    state.extend_revocations(batch_count > previous_count);
+                    let previous_count = std::mem::replace(&mut progress_count, shared.blocks.get_write_progress_count());
+                    state.extend_revocations(progress_count > previous_count);
                     state.log_overdue_revocation();
                     state.send(&ClientMessage::RenewLease { sent_at: clock.get_monotonic_time() });
                 }

@@ -111,6 +111,43 @@ async fn client_with_a_suspended_read_is_fenced_while_its_other_reads_progress()
 }
 
 #[tokio::test(start_paused = true)]
+async fn client_whose_commit_is_queued_behind_its_reads_is_not_fenced() {
+    for is_record_refused in [false, true] {
+        let cluster = start_cluster(ClusterOptions::default()).await;
+        let (remote, reader) = create_input(&cluster).await;
+        remote.write("/input", vec![1; 16 * MIB]).await.unwrap();
+        remote.commit().await.unwrap();
+        reader.write("/output", "").await.unwrap();
+        reader.commit().await.unwrap();
+        reader.write("/output", "text").await.unwrap();
+        limit_bandwidth(&cluster, &STORES, MIB);
+        let read_size = async {
+            sleep(LEASE / 10).await;
+            let (attributes, _) = join(remote.metadata("/output"), async {
+                sleep(LEASE / 10).await;
+                if is_record_refused {
+                    cluster.finalize_trees().await;
+                }
+            })
+            .await;
+            attributes.unwrap().size_bytes
+        };
+        let (size_bytes, _) = join(read_size, reader.read("/input")).await;
+        assert_eq!((size_bytes, count_fences(&cluster)), (4, 0), "is_record_refused={is_record_refused}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn client_whose_awaited_commit_reaches_no_store_is_fenced() {
+    let cluster = start_cluster(ClusterOptions::default()).await;
+    let (writer, reader) = create_input(&cluster).await;
+    writer.write("/input", "text").await.unwrap();
+    partition_from_stores(&cluster, "writer");
+    let attributes = timeout(LEASE * 5 / 2, reader.metadata("/input")).await.unwrap().unwrap();
+    assert_eq!(attributes.size_bytes, MIB as u64);
+}
+
+#[tokio::test(start_paused = true)]
 async fn slow_commits_cause_enospc_only_when_the_file_system_is_full() {
     let cluster = start_small_cluster().await;
     let (_holder, writer) = exhaust_credit(&cluster).await;

@@ -32,15 +32,19 @@ impl State {
         let (now, lease) = (self.get_monotonic_time(), self.environment.settings.lease);
         let commit_start_time = self.items.frozen.front().and_then(|frozen| frozen.contents.first_write_time);
         let can_commit = has_write_progress || commit_start_time.is_none_or(|time| now < time + lease);
-        let awaits_slow_commit = self.revocations.first().is_some_and(|oldest| {
-            now > oldest.received_time + lease / 4
-                && self.needs_commit(&oldest.revocation.required, oldest.revocation.retained)
-        });
-        let holds_revoked_credit =
-            self.credit.is_revoked && commit_start_time.is_some_and(|time| now > time + lease / 4);
+        let revocation_time = (self.revocations.first())
+            .filter(|oldest| self.needs_commit(&oldest.revocation.required, oldest.revocation.retained))
+            .map(|oldest| oldest.received_time);
+        // For the leader, an early release answers its revocation only when a record applies, and the first may be refused.
+        let release_time = self.early_releases.get_oldest_time();
+        let credit_time = commit_start_time.filter(|_| self.credit.is_revoked);
+        let awaits_slow_commit = [revocation_time, release_time, credit_time]
+            .into_iter()
+            .flatten()
+            .any(|time| now > time + lease / 4);
         let has_slow_load = std::mem::take(&mut self.has_slow_load);
         if (std::mem::take(&mut self.is_writing_back) && can_commit)
-            || ((awaits_slow_commit || holds_revoked_credit) && has_write_progress)
+            || (awaits_slow_commit && has_write_progress)
             || has_slow_load
         {
             self.send(&ClientMessage::ExtendRevocations);

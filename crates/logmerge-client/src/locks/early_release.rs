@@ -38,6 +38,10 @@ impl EarlyReleases {
         self.0.is_empty()
     }
 
+    pub fn get_oldest_time(&self) -> Option<Duration> {
+        self.0.first().map(|releases| releases.first_release_time)
+    }
+
     /// If an early release forbids the use of `range` in `mode`, returns the time of its transaction's first one.
     pub fn find_blocking_time(&self, range: &KeyRange, mode: LockMode) -> Option<Duration> {
         let is_blocking =

@@ -55,7 +55,7 @@ struct ClientState {
     started_refresh_count: AtomicU64,
     /// Writes that are durable at a majority and still on their way to the other replicas.
     background_writes: Mutex<JoinSet<()>>,
-    durable_batch_count: AtomicU64,
+    write_progress_count: AtomicU64,
     /// The duration and the end time of the last request that returned a block.
     last_read: Mutex<Option<(Duration, Instant)>>,
     replica_seed: u64,
@@ -78,7 +78,7 @@ impl BlockClient {
             completed_refresh_number: Default::default(),
             started_refresh_count: AtomicU64::new(0),
             background_writes: Mutex::default(),
-            durable_batch_count: AtomicU64::new(0),
+            write_progress_count: AtomicU64::new(0),
             last_read: Mutex::default(),
             replica_seed: environment.random.generate_u64(),
             block_reads: register("block_reads", "Blocks requested from stores, except leaf readahead"),
@@ -123,9 +123,9 @@ impl BlockClient {
         Ok(block_indexes)
     }
 
-    /// Rises as long as writes make progress.
-    pub fn get_durable_batch_count(&self) -> u64 {
-        self.0.durable_batch_count.load(Ordering::Relaxed)
+    /// Rises when a batch becomes durable, and periodically while one waits for a majority that is connected but busy.
+    pub fn get_write_progress_count(&self) -> u64 {
+        self.0.write_progress_count.load(Ordering::Relaxed)
     }
 
     fn get_lease(&self) -> Duration {

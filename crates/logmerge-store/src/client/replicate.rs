@@ -109,6 +109,8 @@ impl BlockClient {
         let mut refresh = Fuse::terminated();
         let mut deadline = None;
         let mut is_epoch_stale = false;
+        // A silent replica has failed by then, so any that is still pending is connected and busy.
+        let mut progress_timer = pin!(sleep(self.get_lease() * 2 / 3).fuse());
 
         while group.stores.len() - pending_ids.len() - failed_ids.len() < majority_count {
             if !failed_ids.is_empty() && retry_timer.is_terminated() {
@@ -127,6 +129,11 @@ impl BlockClient {
                     is_stale
                 }
                 _ = refresh => false,
+                () = progress_timer => {
+                    self.0.write_progress_count.fetch_add(deadline.is_none().into(), Ordering::Relaxed);
+                    progress_timer.set(sleep(self.get_lease() / 20).fuse());
+                    continue;
+                }
                 () = retry_timer => {
                     writes.extend(start_writes(&failed_ids));
                     pending_ids.append(&mut failed_ids);
@@ -164,7 +171,7 @@ impl BlockClient {
             let size_bytes = blocks.iter().map(|block| block.contents.len()).sum();
             self.finish_in_background(&placement.get_connections(&pending_ids), size_bytes, writes.count());
         }
-        self.0.durable_batch_count.fetch_add(1, Ordering::Relaxed);
+        self.0.write_progress_count.fetch_add(1, Ordering::Relaxed);
         WriteOutcome::Durable { epoch: group.epoch }
     }
 
