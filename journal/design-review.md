@@ -128,3 +128,5 @@ Left as it is:
 | `drain_keeps_its_replicas_…` | Exactly the groups with blocks, not 256 | As strict: the used bytes must still be unchanged |
 | `format-1.tar.gz` | Regenerated three times | Format 1 is unreleased. On a cluster of 1a6a042, a server exits with `invalid encoding`, and the old binary still opens it |
 | The two `churn` cost tests, the simulation | Moved; a size workload and differing settings were added | Same limits and assertions |
+
+0cc1934 replaced `attempt_written_under_a_stale_epoch_is_redone` by two tests. A second reader judged them as strict: an attempt whose blocks are gone must still be redone, and both verify the contents.

@@ -164,3 +164,17 @@ These single runs of mdtest 4.2.0+dev were made at a load average of 90 to 150 o
 | CephFS, 1 rank | 660 | 740 | 3,900 | 400 |
 
 We lose every phase in one directory, presumably because nearly every name needs its own lock transfer.
+
+## Fourth series: commit 677918f
+
+Only `private`, with `--warmup 9 --duration 20`, to halve the weight of the last commit, and to test fat link-time optimization with one codegen unit ("fat"). MooseFS did not run. The
+virtual CPUs waited 295, 198 and 124 s for the host. Only the last round's pinned default build, example and CephFS had a quiet host (7 s).
+
+| Rounds 1, 2, 3 | logmerge | Reference | Ratios |
+|---|---|---|---|
+| Pinned, against in-memory | 55,151, 54,502, 72,150 | 153,637, 153,205, 165,831 | 35.9%, 35.6%, 43.5% |
+| The same, fat | 56,593, 59,406, 59,525 | | 36.8%, 38.8%, 35.9% |
+| Not pinned, fat, against CephFS | 19,000, 22,655, 22,365 | 1,549, 1,089, 1,444 | 12.3, 20.8, 15.5 |
+
+The median share is still 36%, although the one quiet pair exceeds 40%. CephFS is slower over 20 s than over 10, and its deletes still lagged. The fat build took 368 s
+instead of about 80, and was not adopted. `docs/performance.md` keeps the third series, which has the default build and both peers.
