@@ -110,31 +110,36 @@ async fn client_with_a_suspended_read_is_fenced_while_its_other_reads_progress()
     assert_eq!(count_fences(&cluster), 1);
 }
 
-#[tokio::test(start_paused = true)]
-async fn client_whose_commit_is_queued_behind_its_reads_is_not_fenced() {
-    for is_record_refused in [false, true] {
-        let cluster = start_cluster(ClusterOptions::default()).await;
-        let (remote, reader) = create_input(&cluster).await;
-        remote.write("/input", vec![1; 16 * MIB]).await.unwrap();
-        remote.commit().await.unwrap();
-        reader.write("/output", "").await.unwrap();
-        reader.commit().await.unwrap();
-        reader.write("/output", "text").await.unwrap();
-        limit_bandwidth(&cluster, &STORES, MIB);
-        let read_size = async {
+/// Calls `interrupt_commit` while the first write of the commit is queued.
+async fn assert_commit_behind_reads_succeeds(interrupt_commit: impl AsyncFn(&TestCluster)) {
+    let cluster = start_cluster(ClusterOptions::default()).await;
+    let (remote, reader) = create_input(&cluster).await;
+    remote.write("/input", vec![1; 16 * MIB]).await.unwrap();
+    remote.commit().await.unwrap();
+    reader.write("/output", "").await.unwrap();
+    reader.commit().await.unwrap();
+    reader.write("/output", "text").await.unwrap();
+    limit_bandwidth(&cluster, &STORES, MIB / 2);
+    let read_size = async {
+        sleep(LEASE / 10).await;
+        let interruption = async {
             sleep(LEASE / 10).await;
-            let (attributes, _) = join(remote.metadata("/output"), async {
-                sleep(LEASE / 10).await;
-                if is_record_refused {
-                    cluster.finalize_trees().await;
-                }
-            })
-            .await;
-            attributes.unwrap().size_bytes
+            interrupt_commit(&cluster).await;
         };
-        let (size_bytes, _) = join(read_size, reader.read("/input")).await;
-        assert_eq!((size_bytes, count_fences(&cluster)), (4, 0), "is_record_refused={is_record_refused}");
-    }
+        join(remote.metadata("/output"), interruption).await.0.unwrap().size_bytes
+    };
+    let (size_bytes, _) = join(read_size, reader.read("/input")).await;
+    assert_eq!((size_bytes, count_fences(&cluster)), (4, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn client_that_repeats_a_refused_record_behind_its_reads_is_not_fenced() {
+    assert_commit_behind_reads_succeeds(async |cluster| _ = cluster.finalize_trees().await).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn client_that_confirms_its_writes_behind_its_reads_is_not_fenced() {
+    assert_commit_behind_reads_succeeds(async |cluster| cluster.restart_node(STORES[0]).await).await;
 }
 
 #[tokio::test(start_paused = true)]

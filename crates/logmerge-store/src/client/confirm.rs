@@ -4,6 +4,7 @@
 //! repeated `Write`: it lists only synced blocks, and an id has only one content (I6). So I1 holds as for a new write.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
 
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
@@ -44,7 +45,15 @@ impl BlockClient {
             if confirmations.is_empty() {
                 return;
             }
-            if let Err(error) = try_join_all(confirmations).await {
+            let mut confirmations = try_join_all(confirmations);
+            // Requests to silent stores fail, so only busy stores prolong this wait.
+            let result = loop {
+                match tokio::time::timeout(self.get_lease() / 20, &mut confirmations).await {
+                    Ok(result) => break result,
+                    Err(_) => self.0.write_progress_count.fetch_add(1, Ordering::Relaxed),
+                };
+            };
+            if let Err(error) = result {
                 tracing::warn!(%error, "confirm writes failed");
                 return;
             }
