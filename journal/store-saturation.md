@@ -46,3 +46,33 @@ refused and written again. Queued batches were also stale on arrival, and merge 
 A store that is still in the group now accepts a write with a stale epoch, and says so. The write counts under its old epoch, so the server's check
 is unchanged. The flush and the splice then confirm each stale segment with one request to each store. They compare ids and no checksums, as reconciliation does
 (I6). A registration in the short time between a flush and its record still causes a rewrite.
+
+## A small store overflows (open)
+
+A store of 16 MiB beside three of 128 MiB became full in 3 of 32 runs that filled the file system. It holds 10 MB and about 9% of the groups, and a segment of
+up to 64 MiB goes to one group. The other two replicas are a majority, so the commit succeeds. Admission scales the fullest store's usage to the whole
+file system and refuses all growth, and the planner balances group counts, not bytes, so it moves nothing.
+
+Beside three stores of 256 MiB, writes failed with 50 to 67 MB of 235 MB used. In four runs every accepted byte was read back on another mount, and `fsck --read-data`
+passed after the recovery. A drain (two runs) or an unlink (two runs) restored health and writes in under 4 s. Raising the capacity was not tried.
+
+Larger stores were not measured. The table is a Poisson estimate for one store, with 64 MiB segments and a full file system. It ignores that admission stops writers
+when a store is 89% full, so it describes a rebalance or a repair, which has no such feedback.
+
+| Store capacity | 1 GiB | 4 GiB | 16 GiB | 64 GiB |
+|---|---|---|---|---|
+| Probability of overflow | 16% | 4% | 0.03% | below 1e-10 |
+
+| Possible fix | What it needs |
+|---|---|
+| Scale the segment size to the smallest store | A field in the cluster map. Segments that are older than the store stay large |
+| Move groups away from a full store | Bytes per group in the planner, or the rebalance moves them back |
+
+## Credit of a client that reaches no store (open)
+
+In simulation with default settings, such a client wrote until it blocked. Another client's write of 1 MiB then failed with `ENOSPC` at 86, 113 and 127 MiB
+available, and again 10 minutes later. It succeeded at 140 MiB and above. That matches two transactions of `dirty_limit` at twice their size.
+The test `credit_of_a_client_that_reaches_no_store_blocks_no_write_indefinitely` expects this error. No hazard requires it, and hazard 20 argues against it.
+The alternatives are an unbounded wait, or a fence that discards the holder's changes.
+
+A slow merge was checked only by reading. `df` reports the figure that admission uses for data, so it already shows the shortage.
