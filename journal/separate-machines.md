@@ -20,6 +20,10 @@ The test was repeated at f9deca6, with lock partitions and pipelined commits: 3 
 servers, one client machine, and then everything, and there was one full and one one-way partition. 422,751 operations, 16 fences, no violation at the first check, and a clean
 `fsck --read-data`. The skew bound was 10 ms. The clocks were set to within 1 ms before the run; the measurement after it failed.
 
+It was repeated at 288d878, where a flush confirms blocks under a new epoch: 3 servers, 4 stores and 6 mounts on 10 machines. Power was cut on three stores in turn, all stores, all servers,
+one client machine and everything, with the same two partitions. 438,869 operations, 12 fences, no violation at a skew bound of 10 ms, and a clean `fsck --read-data`. The offsets spanned
+8 ms afterward. An earlier run of that plan also had a clean `fsck`, but its history could not be checked: the machines were released before one host's files had been copied.
+
 ## From 8,500 files a second upward
 
 `lock-transfer.md` has the steps with 600 library clients on 40 machines, which reached 24,000. The runs below have 600 mounts on 600 one-core
