@@ -2,7 +2,7 @@
 
 The auditor, a model, wrote none of the system. The recorder and checker were throwaway Python scripts that share no code with `logmerge faults`.
 Everything ran on real mounts of `cluster up`, on one overloaded 32-core host with Linux 7.3. The [second audit](#second-audit) gives the
-state of these findings, and the [sixth](#sixth-audit) is the latest.
+state of these findings, and the [ninth](#ninth-audit) is the latest.
 
 ## Promises and checks
 
@@ -542,3 +542,77 @@ All are open at b973da6. G47, G48, G50 and G51 each have a control that passes.
 | G50 | A replaced store that receives 6 MB/s has copied less than a quarter of 108 MiB after 57 s. With a 20 s lease it finishes | Concurrent fetches time out after one lease, and their answers are discarded |
 | G51 | One of three stores restarts once in each lease, and a commit that needs 7 s does not finish in 40 s | Each start raises the epochs, and a refused commit rewrites all its data |
 | G52 | A mount reads from busy stores and writes one byte. A remote read of that file **fences it, and the write is lost** (2 of 3 runs) | The commit shows no progress. Inferred: its acknowledgements queue behind the mount's own read responses |
+
+## Ninth audit
+
+A ninth model, which wrote no product code, ran every earlier suite once on a release build of dab0a9a, at a load average of 34 to 165. Its judgments are model-made.
+**The histories passed, but the audit failed**, in 6 of 924 scenario runs: four show product defects, and two are errors of the scenarios.
+Within the tolerated faults, no run lost a commit, restored a deleted item or read stale file data. P6 does not hold for every call, and documented exceptions to P1 remain.
+
+| History | Seed | Faults | Requests | Violations |
+|---|---|---|---|---|
+| Defaults | 72794 | 33 | 79,178 | 0 |
+| Short lease | 39078 | 71 | 93,055 | 0 |
+| Relayed | 492491 | 70 | 80,293 | 0 |
+| `--legacy-kernel` | 520051 | 71 | 88,126 | 0 |
+| Repairs | 877472 | 30 | 104,514 | 0 |
+| Cuts | 710384 | 64 | 85,992 | 0 |
+| For the checker's 17 mutations, all detected | 379393 | 7 | 13,354 | 0 |
+| An ordinary user's mounts | 847518 | 42 | 47,677 | 0 |
+| The same with `--legacy-kernel` | 592269 | 45 | 54,524 | 0 |
+| Library clients and mounts; 17 mutations, all detected | 435169 | 48 | 51,448 | 0 |
+| Outages | 531494 | 16 | 35,544 | 0 |
+
+| Scenarios | Passed | Failures |
+|---|---|---|
+| Third audit | 231 of 232 | G53 |
+| Fourth and fifth, except that of G12 | 64 of 66 | G22 in both kernel modes, as documented |
+| Sixth, as root | 194 of 196 | Two errors of the scenarios |
+| Sixth, as an ordinary user | 310 of 310 | |
+| Seventh. The only change to a suite: the scenario of a lost log leaf runs `discard-lost-metadata` | 80 of 80 | |
+| Eighth | 39 of 40 | G55 |
+
+All 92 mutations of scenarios were detected. The two wrong scenarios were left unchanged:
+
+- One expects file times to follow a clock that is a day ahead. The fix of G38 bounds that lead, as documented. The times stayed in order.
+- One expects a single server to refuse to start without its first log segment, even if a snapshot covers it. The server had its last commit.
+  In 12 diagnostic runs with different log lengths, 4 refused to start, and 8 started with every file intact.
+
+Not checked: the omissions of the sixth to eighth audits, which include separate machines and latency.
+
+### Findings
+
+| | State at dab0a9a |
+|---|---|
+| G6 | Its scenarios pass, including that of the hole. **Open** and documented for `RWF_NOAPPEND` by a caller that the mount may not trace |
+| G11 | Its scenarios pass, as did 2,912 calls during directory exchanges on three nodes, too few to exclude a rare failure. **Open** and documented with a fault or a removal |
+| G22 | **Open**, documented and reproduced: an old `getcwd` on a mount that was paused past its lease |
+| G24 | Its scenarios pass, also with unreadable stacks. **Open** and documented without `CAP_SYS_ADMIN`, if the thread writes the same bytes at the same offset. No scenario tries that |
+| G32 | **Open** and documented; not run. `syncfs` commits nothing and reports success |
+| G40 | Passes with `discard-lost-metadata`. Changes stay blocked until an operator runs it |
+| G23, G25 to G31, G33 to G39, G41 to G52 | Fixed: their scenarios pass. The two of G52, which had failed intermittently, passed three further runs each |
+| G53, new | **Open.** After a fence, each store through a failed descriptor's mapping makes a `pread` or `close` of another, read-only descriptor fail with `EIO`. No file lock is involved. The mount refuses the writeback, and the kernel reports that to any caller. It is the rest of F11, and a deterministic scenario reproduces it at 1a6a042 too |
+| G54, new | **Open**, documented and reproduced without a fault or a race. After another node's committed resize, an append on a node without a reader got the position 1,000 instead of 2,000, and `EFBIG` under `RLIMIT_FSIZE` on an empty file |
+| G55, new | **Open.** [A small store overflows](store-saturation.md#a-small-store-overflows-open), and lacked 28 blocks |
+
+### Promises that the documented exceptions break
+
+By reading, except for G22 and G53 to G55. None breaks P2 to P5.
+
+| Exception | Breaks |
+|---|---|
+| The rest of G24 overwrites a committed append | **P1**, without a fault |
+| Zeros past the old end, for a preempted reader whose process the mount does not know | **P1 and P6.** The other two kernel exceptions violate a timing assumption |
+| An old `getcwd` or `..`; `EPERM` for a new owner, which needs no fault through `O_PATH`; an old size in `FIONREAD`, an append's position or `RLIMIT_FSIZE` | **P6**, and P1's visibility if the change was committed |
+| The rest of G6 writes at a wrong offset; G32; directory locks that exclude no other node (G9) | No numbered promise, but each reports a false success that can cost data |
+| G53, and the other listed `EIO`, `ESTALE`, `ENOENT`, `EINTR` and early `ENOSPC` | No numbered promise: the call fails. G53 contradicted "Other descriptors keep working" in semantics.md |
+| G55 | No numbered promise. Two replicas remain, and `status` reports it |
+| Directory times, link counts, atime, `AT_STATX_DONT_SYNC` | None |
+
+### Changes to the tests
+
+| Commit | Test | Judgment |
+|---|---|---|
+| 92b8e82 | `fionread_is_exact_after_a_write_that_a_remote_truncation_overtook` | The same calls, and a stricter assertion: exact at once, without polling. Its lease rose from 10 s to 200 s, so it cannot reach the correction after a timed-out wait, which no `FIONREAD` test now asserts. The longer lease hid no failure here: an independent copy was exact in 40 of 40 rounds with a 3 s lease |
+| e4874de | `watchdog_invalidates_no_file_that_has_had_no_pages` | Stricter: it only adds a condition |
+| e4874de | `idle_reader_finds_the_true_end_and_costs_no_message_once_closed` | Stricter: it only adds an assertion, of 100 to 109 announcements for 100 appends |
