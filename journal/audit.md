@@ -616,3 +616,8 @@ By reading, except for G22 and G53 to G55. None breaks P2 to P5.
 | 92b8e82 | `fionread_is_exact_after_a_write_that_a_remote_truncation_overtook` | The same calls, and a stricter assertion: exact at once, without polling. Its lease rose from 10 s to 200 s, so it cannot reach the correction after a timed-out wait, which no `FIONREAD` test now asserts. The longer lease hid no failure here: an independent copy was exact in 40 of 40 rounds with a 3 s lease |
 | e4874de | `watchdog_invalidates_no_file_that_has_had_no_pages` | Stricter: it only adds a condition |
 | e4874de | `idle_reader_finds_the_true_end_and_costs_no_message_once_closed` | Stricter: it only adds an assertion, of 100 to 109 announcements for 100 appends |
+
+### After the audit
+
+A refused writeback is now acknowledged if every `O_RDWR` descriptor of the file has failed, which fixes the scenarios of G53. With a usable one the error must reach it, and
+the kernel may deliver it elsewhere. The regression test also showed that the refused page stayed readable on its node, so it is now dropped. No audit has checked this change.

@@ -208,3 +208,16 @@ Each run of 2afa08e ended with [`shared-directory` on 600 clients](lock-partitio
 
 The suspect for `fsync` is the `fstat` after each sync, which detects a deleted data file. Reading a file's times makes the kernel update them at the next write. On a loaded machine, an overwrite
 and `fdatasync` took a median of 354 µs alone, 476 µs with `fstat`, and 316 µs with a `statx` of only the link count, which has replaced it.
+
+The series was repeated with dab0a9a, which has that change and the eighth audit's fixes. The virtual CPUs waited 4, 10 and 25 s for the host with 1a6a042, and 11, 21 and 2 s with dab0a9a.
+
+| Files/s | 1a6a042 | dab0a9a |
+|---|---|---|
+| `private`, 24 mounts | 22,289, 23,604, 23,092 | 21,237, 21,431, 23,035 |
+| `churn` | 7,864, 7,852, 7,990 | 7,713, 7,741, 8,606 |
+| `shared-directory` | 3,873, 3,934, 4,079 | 3,921, 3,911, 4,261 |
+| `pipeline` | 3,012, 3,122, 3,216 | 3,118, 3,171, 3,273 |
+| `fsync` | 4,765, 4,782, 4,789 | 4,768, 4,738, 5,087 |
+| `churn`, 600 library clients | 50,897, 48,244, 48,857 | 43,815, 41,756, 49,180 |
+
+`fsync` has recovered. The medians of the first and last rows are 7 and 10% lower. Only the disturbed runs are slow, but **a regression is not excluded**.

@@ -58,6 +58,10 @@ impl BypassingWrites {
 #[derive(Default)]
 pub(crate) struct PageWriters(Mutex<HashMap<InodeNumber, Vec<Arc<HandleStatus>>>>);
 
+fn have_all_failed(writers: &[Arc<HandleStatus>], inode: InodeNumber) -> bool {
+    writers.iter().all(|writer| writer.check_usable(inode).is_err())
+}
+
 impl PageWriters {
     pub fn remove_writer(&self, inode: InodeNumber, handle: &Arc<HandleStatus>) {
         if let Entry::Occupied(mut entry) = self.0.lock().entry(inode) {
@@ -72,8 +76,7 @@ impl PageWriters {
     /// one that lost an advisory lock.
     fn refuses_writebacks(&self, inode: InodeNumber) -> bool {
         self.0.lock().get(&inode).is_some_and(|writers| {
-            writers.iter().all(|writer| writer.check_usable(inode).is_err())
-                || writers.iter().any(|writer| writer.has_lost_lock())
+            have_all_failed(writers, inode) || writers.iter().any(|writer| writer.has_lost_lock())
         })
     }
 }
@@ -154,6 +157,12 @@ impl File {
         }
         Self::record_lost_writes(std::iter::once(self.clone()));
         self.check_usable()
+    }
+
+    /// Whether the file has [page writers](Self::allow_page_writes) on this client, and all of them have failed.
+    pub fn has_only_failed_page_writers(&self) -> bool {
+        let writers = self.description.shared.page_writers.0.lock();
+        writers.get(&self.inode()).is_some_and(|writers| have_all_failed(writers, self.inode()))
     }
 
     /// Declares, once, that cached pages may be modified through this handle. Until it is closed, they are read under

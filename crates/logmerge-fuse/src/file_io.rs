@@ -52,7 +52,13 @@ impl Context {
     pub async fn write_pages_back(&self, handle: FileHandle, offset: u64, data: Bytes) -> Result<()> {
         let (file, page_cache) = (self.get_file(handle)?, &self.state.page_cache);
         let mode = page_cache.get_writeback_mode(file.inode(), offset, self.file_system.fence_count());
-        page_cache.writebacks.write_or_defer(Writeback { file, data, mode }).await
+        let result = page_cache.writebacks.write_or_defer(Writeback { file: file.clone(), data, mode }).await;
+        if result.is_err() && !page_cache.has_running_pass(file.inode()) {
+            // The pages keep the lost data, and cannot be dropped before the reply.
+            tokio::spawn(page_cache.clone().invalidate_inode(file.inode()));
+        }
+        // The kernel reports an error to any descriptor of the file, and the failed ones report it themselves.
+        result.or_else(|error| if file.has_only_failed_page_writers() { Ok(()) } else { Err(error) })
     }
 
     /// Returns the length that was written, unless the request has been answered.

@@ -235,6 +235,11 @@ impl KernelPageCache {
         WriteMode::Writeback { offset, fence_count }
     }
 
+    /// Such an invalidation drops every page that is cached now, and writes the modified ones back one by one.
+    pub fn has_running_pass(&self, inode: InodeNumber) -> bool {
+        self.get_pages(inode).running_pass_count > 0
+    }
+
     pub async fn invalidate_inode(self: Arc<Self>, inode: InodeNumber) {
         self.clone().delay_fills_during(inode, self.run_passes(inode)).await
     }

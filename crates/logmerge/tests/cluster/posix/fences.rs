@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{Seek, SeekFrom};
+use std::os::fd::IntoRawFd;
 
 use rustix::process::Signal;
 
@@ -67,6 +68,32 @@ fn mapping_of_a_descriptor_that_lost_its_lock_cannot_overwrite_the_new_holder() 
             fs::rename(fenced.join("file"), fenced.join("renamed")).unwrap_err().raw_os_error(),
             Some(libc::EIO)
         );
+    });
+}
+
+#[test]
+fn store_through_a_failed_descriptor_fails_no_other_descriptor() {
+    run_in_each_kernel_mode("--set lease=3s --set commit_interval=1h", |cluster, [fenced, other, _]| {
+        cluster.run_script("printf old > mnt/0/file; sync mnt/0");
+        let writer = super::open_read_write(fenced.join("file"));
+        let mapping = super::mappings::Mapping::new(&writer);
+        rustix::io::write(&writer, b"lost").unwrap();
+        cluster.send_signal("mount-0", Signal::STOP);
+        let contents = fs::read(other.join("file"));
+        cluster.send_signal("mount-0", Signal::CONT);
+        assert_eq!(contents.unwrap(), b"old");
+
+        let reader = File::open(fenced.join("file")).unwrap();
+        wait_until(|| {
+            super::sizes::read_with_sendfile(&reader, 0, 3).unwrap() == b"old"
+                && mapping.try_write_byte(0, b'x')
+        });
+        // SAFETY: nothing else owns the descriptor.
+        assert_eq!(unsafe { libc::close(reader.into_raw_fd()) }, 0);
+        assert_eq!(rustix::fs::fsync(&writer), Err(rustix::io::Errno::IO));
+        let reader = File::open(fenced.join("file")).unwrap();
+        wait_until(|| super::sizes::read_with_sendfile(&reader, 0, 3).unwrap() == b"old");
+        assert_eq!(fs::read(other.join("file")).unwrap(), b"old");
     });
 }
 
