@@ -3,49 +3,18 @@
 //! The kernel caches only what the client has locked (I10): `metadata_cache` covers names and attributes,
 //! `page_cache` file contents, `kernel_size` file sizes, and `watchdog` the end of the lease.
 
-mod convert;
-mod core_dumps;
-mod directory_times;
+mod attributes;
+mod directories;
 mod dispatch;
-mod file_io;
-mod future_slots;
-mod handles;
-mod kernel;
+mod files;
 mod kernel_size;
-mod link_counts;
-mod lookup_barrier;
-mod lookups;
+mod linux;
 mod metadata_cache;
-mod mount_paths;
-mod move_retries;
-mod moved_directories;
-mod name_changes;
-mod namespace;
-mod negotiate;
-mod notifications;
-mod open;
-mod open_directories;
+mod names;
 mod own_mount;
-mod owners;
-mod page_cache;
-mod page_readers;
-mod permission_refresh;
-mod placement;
-mod process;
-mod replies;
-mod request_barrier;
-mod request_buffer;
-mod requests;
-mod resolved_names;
-mod retained_inodes;
-mod setattr;
-mod shutdown;
-mod stale;
-mod tlb_barrier;
+mod pages;
+mod session;
 mod watchdog;
-mod working_directories;
-mod writebacks;
-mod xattrs;
 
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
@@ -58,9 +27,9 @@ use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::dispatch::{Adapter, MountState};
-pub use crate::mount_paths::unmount_path;
-use crate::request_buffer::REQUEST_BUFFER_BYTES;
-pub use crate::shutdown::LOSSES_XATTR_NAME;
+pub use crate::own_mount::mount_paths::unmount_path;
+use crate::session::request_buffer::REQUEST_BUFFER_BYTES;
+pub use crate::session::shutdown::LOSSES_XATTR_NAME;
 pub use crate::watchdog::{WATCHDOG_ARGUMENT, run_watchdog};
 
 const MAX_DEFAULT_THREAD_COUNT: usize = 4;
@@ -131,7 +100,7 @@ pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountO
         io::Result::Ok((session, Vec::with_capacity(REQUEST_BUFFER_BYTES)))
     };
     let (session, handshake_memory) = tokio::task::spawn_blocking(start_session).await??;
-    core_dumps::disable_core_dumps();
+    session::core_dumps::disable_core_dumps();
     let lease_task = state.publish_lease()?;
     state
         .watchdog
@@ -147,8 +116,8 @@ pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountO
         device,
     )));
 
-    let attachment =
-        mount_paths::get_mount_id(&state.mount_point).zip(Some(session.as_fd().try_clone_to_owned()?));
+    let attachment = own_mount::mount_paths::get_mount_id(&state.mount_point)
+        .zip(Some(session.as_fd().try_clone_to_owned()?));
     let (sender, session_result) = oneshot::channel();
     std::thread::Builder::new().name("fuse-session".into()).spawn(move || sender.send(session.run()))?;
     state.cache_alias_directory();

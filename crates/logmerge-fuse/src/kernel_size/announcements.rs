@@ -21,9 +21,9 @@ use tokio::time::{sleep, sleep_until, timeout};
 use super::table::{Resize, SizeTable};
 use super::{KernelSizes, SHORT_WAITS_PER_LEASE, SizeHandle};
 use crate::dispatch::{Context, MountState};
-use crate::notifications::{POLL_INTERVAL, drop_pages, run_until_blocked};
+use crate::linux::notifications::{POLL_INTERVAL, drop_pages, run_until_blocked};
+use crate::linux::process::identify_sleep;
 use crate::own_mount::InodeUse;
-use crate::process::identify_sleep;
 use crate::watchdog::hold_inode_lock;
 
 /// A thread that waits this long for a page or an inode lock counts as blocked.

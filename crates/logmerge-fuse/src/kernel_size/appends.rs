@@ -23,7 +23,7 @@ use super::append_offsets::AppendOffsets;
 use super::request_origin::WriteOrigin;
 use super::{KernelSizes, SHORT_WAITS_PER_LEASE, UNBOUNDED_BYTES};
 use crate::dispatch::Context;
-use crate::notifications::POLL_INTERVAL;
+use crate::linux::notifications::POLL_INTERVAL;
 use crate::own_mount::{InodeUse, read_status};
 
 /// How long a write waits for the thread that lowers the size to start.

@@ -42,8 +42,8 @@ use self::retention::CallerRetentions;
 pub use self::table::Resize;
 use self::table::{OpenInode, ReplyEffect, SizeTable};
 use crate::dispatch::Context;
-use crate::notifications::{raise_size, run_until_blocked};
-use crate::page_readers::PageReaders;
+use crate::linux::notifications::{raise_size, run_until_blocked};
+use crate::pages::page_readers::PageReaders;
 use crate::watchdog::Watchdog;
 
 /// This size and every larger one stand for any size. Its low 32 bits are 0, and `FIONREAD` returns only those.

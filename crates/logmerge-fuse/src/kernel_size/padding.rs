@@ -3,7 +3,7 @@
 //! A local write that bypasses the page cache changes the size before it invalidates that page. A request that has read the
 //! new size drops the page itself. It cannot wait for the write, which waits for other nodes and for locked pages.
 //!
-//! A reader may still have a reference to the dropped page, so the size rises only after a grace period ([`crate::page_readers`]).
+//! A reader may still have a reference to the dropped page, so the size rises only after a grace period ([`crate::pages::page_readers`]).
 
 use std::ops::Range;
 use std::os::fd::AsFd;
@@ -14,7 +14,7 @@ use logmerge_fs::{Bytes, File, InodeNumber, ReadMode, Result};
 use super::KernelSizes;
 use super::unapplied_replies::LONG_WAITS_PER_LEASE;
 use crate::dispatch::Context;
-use crate::notifications::{drop_pages, run_until_blocked};
+use crate::linux::notifications::{drop_pages, run_until_blocked};
 
 fn round_down_to_page(offset: u64) -> u64 {
     offset - offset % rustix::param::page_size() as u64

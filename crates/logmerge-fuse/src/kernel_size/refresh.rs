@@ -17,7 +17,7 @@ use super::table::{ReplyEffect, Resize};
 use super::unapplied_replies::LONG_WAITS_PER_LEASE;
 use super::{KernelSizes, SHORT_WAITS_PER_LEASE, SizeHandle, UNBOUNDED_BYTES};
 use crate::dispatch::Context;
-use crate::notifications::POLL_INTERVAL;
+use crate::linux::notifications::POLL_INTERVAL;
 
 /// A refresh fails after this many attempts, if a quarter of the lease has passed too.
 const MIN_ATTEMPT_COUNT: u32 = 16;

@@ -15,8 +15,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::appends::WriteRequest;
 use super::system_calls::{SystemCall, ThreadMemory, WriteArguments};
 use crate::dispatch::Context;
+use crate::linux::process::{ThreadStatistics, read_short_file};
 use crate::own_mount::{identify_file, run_without_descriptors};
-use crate::process::{ThreadStatistics, read_short_file};
 
 /// The entries of exited threads are removed from [`ThreadHistories`] at each multiple of this size (I12).
 const HISTORY_SWEEP_COUNT: usize = 1 << 10;

@@ -21,8 +21,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::{KernelSizes, Resize};
 use crate::dispatch::{Context, MountState};
-use crate::notifications::POLL_INTERVAL;
-use crate::process::{ProgressProbe, identify_sleep};
+use crate::linux::notifications::POLL_INTERVAL;
+use crate::linux::process::{ProgressProbe, identify_sleep};
 
 /// A client that leaves a revocation unanswered for a whole lease is fenced.
 const RETENTION_TIMEOUTS_PER_LEASE: u32 = 2;

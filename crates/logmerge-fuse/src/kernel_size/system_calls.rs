@@ -3,8 +3,8 @@
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 
-use crate::notifications::POLL_INTERVAL;
-use crate::process::read_short_file;
+use crate::linux::notifications::POLL_INTERVAL;
+use crate::linux::process::read_short_file;
 
 /// How long a request waits for its sender to sleep.
 const MAX_POLL_COUNT: usize = 10_000;

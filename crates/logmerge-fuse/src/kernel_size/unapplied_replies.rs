@@ -9,8 +9,8 @@ use logmerge_fs::InodeNumber;
 use super::table::{ReplyEffect, SizeTable, UnappliedReply};
 use super::{IDLE_PERIODS_PER_LEASE, KernelSizes, SHORT_WAITS_PER_LEASE};
 use crate::dispatch::Context;
-use crate::notifications::POLL_INTERVAL;
-use crate::process::ProgressProbe;
+use crate::linux::notifications::POLL_INTERVAL;
+use crate::linux::process::ProgressProbe;
 
 pub(super) const LONG_WAITS_PER_LEASE: u32 = 8;
 /// The most that one poll counts toward a timeout. During a longer one, this process may have been stopped.

@@ -16,8 +16,8 @@ use logmerge_fs::{Attributes, Bytes};
 use rustix::time::{ClockId, clock_gettime};
 use smallvec::SmallVec;
 
-use crate::convert::to_fuse_attributes;
-use crate::open::OpenReply;
+use crate::files::open::OpenReply;
+use crate::linux::convert::to_fuse_attributes;
 
 const CREATE_REPLY_BYTES: usize = 160;
 

@@ -34,10 +34,10 @@ use tokio::time::{sleep, timeout};
 pub use self::deadline::EncodedReply;
 use self::deadline::send_before_deadline;
 use self::table::{CacheTable, CachedItem, UnconfirmedReply};
-use crate::convert::to_fuse_attributes;
-use crate::open::OpenReply;
-use crate::process::ProgressProbe;
-use crate::replies::GENERATION;
+use crate::dispatch::replies::GENERATION;
+use crate::files::open::OpenReply;
+use crate::linux::convert::to_fuse_attributes;
+use crate::linux::process::ProgressProbe;
 
 /// 50 ms at the default lease. A busy path five deep then costs 100 requests a second.
 const TTLS_PER_LEASE: u32 = 200;

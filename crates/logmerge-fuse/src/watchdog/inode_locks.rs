@@ -17,10 +17,10 @@ use parking_lot::Mutex;
 use rustix::fs::{CWD, Mode, OFlags};
 
 use super::memory::SharedState;
-use crate::mount_paths::list_paths;
-use crate::notifications::POLL_INTERVAL;
+use crate::linux::notifications::POLL_INTERVAL;
+use crate::linux::process::ThreadStatus;
+use crate::own_mount::mount_paths::list_paths;
 use crate::own_mount::{identify_file, run_without_descriptors};
-use crate::process::ThreadStatus;
 
 /// The kernel checks no permission for this namespace, and no inode can have such an xattr.
 pub const LOCK_XATTR_NAME: &str = "system.logmerge.lock";

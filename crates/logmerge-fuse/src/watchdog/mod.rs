@@ -43,7 +43,7 @@ use self::memory::{SLOT_COUNT, SharedMemory};
 pub use self::process::run_watchdog;
 use self::timer::{ExpiryTimer, read_clock};
 use crate::dispatch::MountState;
-use crate::notifications::POLL_INTERVAL;
+use crate::linux::notifications::POLL_INTERVAL;
 use crate::own_mount::identify_file;
 
 /// The only argument with which [`mount`](crate::mount) runs the current executable, which must then call [`run_watchdog`].

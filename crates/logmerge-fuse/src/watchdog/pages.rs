@@ -18,8 +18,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::process::DEVICE;
 use crate::kernel_size::UNBOUNDED_BYTES;
-use crate::notifications::{BLOCKED_POLL_COUNT, POLL_INTERVAL, drop_pages};
-use crate::process::ThreadStatistics;
+use crate::linux::notifications::{BLOCKED_POLL_COUNT, POLL_INTERVAL, drop_pages};
+use crate::linux::process::ThreadStatistics;
 
 /// Each locked or modified page blocks one until the mount process answers.
 const MAX_WORKER_COUNT: u32 = 8192;

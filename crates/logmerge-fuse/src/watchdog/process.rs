@@ -16,8 +16,8 @@ use super::pages::{CachedFile, PageInvalidation, wait_for_workers};
 use super::timer::{ExpiryTimer, read_clock};
 use super::{MARGINS_PER_LEASE, POLLS_PER_LEASE};
 use crate::kernel_size::{IDLE_PERIODS_PER_LEASE, UNBOUNDED_BYTES};
-use crate::notifications::{POLL_INTERVAL, is_connected, raise_size};
-use crate::process::is_traced_or_frozen;
+use crate::linux::notifications::{POLL_INTERVAL, is_connected, raise_size};
+use crate::linux::process::is_traced_or_frozen;
 
 // SAFETY: no thread that uses the standard output closes it.
 pub const DEVICE: BorrowedFd<'static> = unsafe { BorrowedFd::borrow_raw(libc::STDOUT_FILENO) };
@@ -47,7 +47,7 @@ pub fn prepare_process(parent_id: Pid) -> io::Result<()> {
 /// The main function of the process that [`mount`](crate::mount) starts with [`WATCHDOG_ARGUMENT`](crate::WATCHDOG_ARGUMENT).
 pub fn run_watchdog() -> io::Result<()> {
     rustix::thread::set_name(c"mount-watchdog")?;
-    crate::core_dumps::disable_core_dumps();
+    crate::session::core_dumps::disable_core_dumps();
     let state: &SharedState = Box::leak(Box::new(SharedMemory::map_file(&io::stdin())?));
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let mount_process = open_mount_process(state);

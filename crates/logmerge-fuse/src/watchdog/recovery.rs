@@ -15,8 +15,8 @@ use tokio::time::{sleep, timeout};
 use super::inode_locks::{hold_inode_lock, list_writable_inodes};
 use crate::dispatch::{Context, MountState};
 use crate::kernel_size::UNBOUNDED_BYTES;
+use crate::linux::notifications::POLL_INTERVAL;
 use crate::metadata_cache::EncodedReply;
-use crate::notifications::POLL_INTERVAL;
 use crate::own_mount::run_without_descriptors;
 
 const MAX_CONCURRENT_RESTORATIONS: usize = 8;

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio_util::sync::CancellationToken;
 
-use crate::process::ThreadStatistics;
+use crate::linux::process::ThreadStatistics;
 
 const CHECKS_PER_LEASE: u32 = 40;
 /// The mount stops after this many consecutive watchdogs have failed to start or ended before their first check.

@@ -4,10 +4,10 @@ use std::ffi::OsStr;
 
 use logmerge_fs::{Attributes, FileType, InodeNumber, InodePin, Result};
 
+use crate::directories::lookup_barrier::LookupGuard;
+use crate::directories::move_retries::wait_until;
+use crate::directories::moved_directories::Revalidation;
 use crate::dispatch::Context;
-use crate::lookup_barrier::LookupGuard;
-use crate::move_retries::wait_until;
-use crate::moved_directories::Revalidation;
 
 impl Context {
     pub async fn lookup_entry(

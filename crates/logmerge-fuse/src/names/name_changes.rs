@@ -6,11 +6,11 @@ use std::sync::Arc;
 
 use logmerge_fs::{Attributes, InodeNumber, RenameMode, RenameOptions, Result};
 
+use crate::dispatch::replies::GENERATION;
 use crate::dispatch::{Context, MountState};
-use crate::link_counts::RemovalGuard;
 use crate::metadata_cache::EncodedReply;
-use crate::replies::GENERATION;
-use crate::resolved_names::ResolvedName;
+use crate::names::link_counts::RemovalGuard;
+use crate::names::resolved_names::ResolvedName;
 
 /// Updates the paths of its directories when dropped. After a fatal signal, the kernel moves no dentry even if the rename is applied.
 struct AbortedRenameGuard<'a> {

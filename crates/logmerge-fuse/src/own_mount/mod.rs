@@ -5,9 +5,11 @@
 //!
 //! - A file gets a temporary second dentry in the **alias directory**, which exists only in the kernel's cache.
 //! - A directory has one dentry, and a second name would move it. It is opened by the path that the kernel has cached.
-//! - The walk starts at the first path of [`crate::mount_paths`] from which it succeeds.
+//! - The walk starts at the first path of [`crate::own_mount::mount_paths`] from which it succeeds.
 //!
 //! See `journal/permission-refresh.md`.
+
+pub mod mount_paths;
 
 use std::ffi::OsStr;
 use std::hash::{BuildHasher, RandomState};
@@ -23,9 +25,9 @@ use logmerge_runtime::HashMap;
 use parking_lot::RwLock;
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, Statx, StatxFlags};
 
-use crate::convert::to_fuse_attributes;
+use crate::dispatch::replies::GENERATION;
 use crate::dispatch::{Context, MountState};
-use crate::replies::GENERATION;
+use crate::linux::convert::to_fuse_attributes;
 
 /// The root is the only inode of its group.
 pub const ALIAS_DIRECTORY: InodeNumber = InodeNumber(2);

@@ -9,11 +9,13 @@ use fuser::*;
 use logmerge_fs::{Bytes, Error, FileLock, InodeNumber, RenameMode, XattrMode};
 use tokio_util::sync::CancellationToken;
 
-use crate::convert::{from_fuse_file_type, to_attribute_changes, to_create_options, to_owner, to_posix_lock};
+use crate::dispatch::replies::*;
 use crate::dispatch::{Adapter, Context, SignalPolicy};
+use crate::linux::convert::{
+    from_fuse_file_type, to_attribute_changes, to_create_options, to_owner, to_posix_lock,
+};
+use crate::names::resolved_names::ResolvedName;
 use crate::own_mount::{ALIAS_DIRECTORY, send_alias_directory};
-use crate::replies::*;
-use crate::resolved_names::ResolvedName;
 
 fn to_inode(inode: INodeNo) -> InodeNumber {
     InodeNumber(inode.0)

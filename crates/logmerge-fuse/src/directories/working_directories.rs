@@ -10,11 +10,11 @@ use logmerge_fs::InodeNumber;
 use logmerge_runtime::HashSet;
 use rustix::io::Errno;
 
+use crate::directories::move_retries::wait_until;
 use crate::dispatch::{Context, MountState};
-use crate::mount_paths::list_processes;
-use crate::move_retries::wait_until;
-use crate::notifications::POLL_INTERVAL;
-use crate::process::ProgressProbe;
+use crate::linux::notifications::POLL_INTERVAL;
+use crate::linux::process::ProgressProbe;
+use crate::own_mount::mount_paths::list_processes;
 
 /// Until the kernel has applied a local rename, a lookup can find the old dentry for one TTL. The backoff lasts five.
 const MAX_PATH_FAILURE_COUNT: u32 = 8;

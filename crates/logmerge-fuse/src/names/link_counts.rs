@@ -23,10 +23,10 @@ use parking_lot::RwLock;
 use rustix::fs::{AtFlags, StatxFlags};
 
 use crate::dispatch::{Context, MountState};
-use crate::notifications::POLL_INTERVAL;
+use crate::linux::notifications::POLL_INTERVAL;
+use crate::linux::process::ProgressProbe;
+use crate::names::resolved_names::ResolvedName;
 use crate::own_mount::read_status;
-use crate::process::ProgressProbe;
-use crate::resolved_names::ResolvedName;
 
 /// Also precedes the first probe.
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use logmerge_fs::InodeNumber;
 
-use crate::process::ThreadStatistics;
+use crate::linux::process::ThreadStatistics;
 
 const FUSE_NOTIFY_INVAL_INODE: u32 = 2;
 const FUSE_NOTIFY_STORE: u32 = 4;

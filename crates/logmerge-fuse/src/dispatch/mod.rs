@@ -4,6 +4,13 @@
 //! wake-up of another thread. Otherwise that thread sends the lock or block request, and the answer resumes the FUSE
 //! request as a task. So a FUSE thread never blocks.
 
+pub mod future_slots;
+pub mod handles;
+pub mod kernel;
+pub mod replies;
+pub mod request_barrier;
+pub mod requests;
+
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -17,26 +24,26 @@ use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
 use crate::MountOptions;
-use crate::directory_times::DirectoryTimePolicy;
-use crate::future_slots::poll_once;
-use crate::handles::HandleTable;
+use crate::attributes::directory_times::DirectoryTimePolicy;
+use crate::attributes::permission_refresh::KernelPermissions;
+use crate::directories::lookup_barrier::LookupBarrier;
+use crate::directories::move_retries::MoveRetries;
+use crate::directories::moved_directories::DirectoryLocations;
+use crate::directories::stale::Retries;
+use crate::dispatch::future_slots::poll_once;
+use crate::dispatch::handles::HandleTable;
+use crate::dispatch::request_barrier::RequestBarrier;
+use crate::files::open::OpenFile;
 use crate::kernel_size::KernelSizes;
-use crate::link_counts::PendingRemovals;
-use crate::lookup_barrier::LookupBarrier;
+use crate::linux::process::{ProcessIds, ThreadStatus};
 use crate::metadata_cache::KernelMetadataCache;
-use crate::move_retries::MoveRetries;
-use crate::moved_directories::DirectoryLocations;
-use crate::open::OpenFile;
+use crate::names::link_counts::PendingRemovals;
+use crate::names::resolved_names::ResolvedNames;
+use crate::names::retained_inodes::RetainedInodes;
 use crate::own_mount::OwnThreads;
-use crate::page_cache::KernelPageCache;
-use crate::permission_refresh::KernelPermissions;
-use crate::placement::ThreadPlacement;
-use crate::process::{ProcessIds, ThreadStatus};
-use crate::request_barrier::RequestBarrier;
-use crate::request_buffer::populate_request_buffer;
-use crate::resolved_names::ResolvedNames;
-use crate::retained_inodes::RetainedInodes;
-use crate::stale::Retries;
+use crate::pages::page_cache::KernelPageCache;
+use crate::session::placement::ThreadPlacement;
+use crate::session::request_buffer::populate_request_buffer;
 use crate::watchdog::Watchdog;
 
 pub trait ErrorReply: Send + 'static {

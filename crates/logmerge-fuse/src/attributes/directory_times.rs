@@ -8,7 +8,7 @@ use logmerge_fs::{FileSystem, InodeNumber};
 use logmerge_runtime::HashMap;
 use parking_lot::Mutex;
 
-use crate::process::is_checking_permission;
+use crate::linux::process::is_checking_permission;
 
 /// The table is cleared at this size (I12).
 const MAX_DIRECTORY_COUNT: usize = 1 << 14;

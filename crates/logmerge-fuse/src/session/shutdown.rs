@@ -14,8 +14,8 @@ use tokio::time::{sleep, timeout};
 
 use crate::Mount;
 use crate::dispatch::MountState;
-use crate::mount_paths::unmount_path;
-use crate::notifications::is_connected;
+use crate::linux::notifications::is_connected;
+use crate::own_mount::mount_paths::unmount_path;
 
 /// An unlisted xattr of the root. It describes the lost changes that no `fsync` has reported, and is absent if there are none.
 pub const LOSSES_XATTR_NAME: &str = "system.logmerge.losses";

@@ -16,10 +16,10 @@ use logmerge_runtime::{HashMap, HashSet};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
+use crate::directories::moved_directories::insert_transient;
 use crate::dispatch::{Context, MountState};
-use crate::moved_directories::insert_transient;
-use crate::notifications::POLL_INTERVAL;
-use crate::process::ProgressProbe;
+use crate::linux::notifications::POLL_INTERVAL;
+use crate::linux::process::ProgressProbe;
 
 enum Phase {
     /// The thread's next call must let a dentry move take a kernel lock first.

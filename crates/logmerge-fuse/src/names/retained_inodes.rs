@@ -13,8 +13,8 @@ use parking_lot::Mutex;
 use rustix::fs::CWD;
 
 use crate::dispatch::{Context, MountState};
-use crate::mount_paths::list_processes;
 use crate::own_mount::identify_file;
+use crate::own_mount::mount_paths::list_processes;
 
 /// Limits each table (I12).
 const MAX_INODE_COUNT: usize = 1 << 16;

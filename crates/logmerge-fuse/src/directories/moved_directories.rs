@@ -18,8 +18,8 @@ use parking_lot::Mutex;
 use rustix::fs::{AtFlags, CWD, StatxFlags};
 use rustix::io::Errno;
 
+use crate::dispatch::replies::GENERATION;
 use crate::own_mount::run_without_descriptors;
-use crate::replies::GENERATION;
 
 /// At this count, the half that was looked up least recently is evicted (I12).
 const MAX_DIRECTORY_COUNT: usize = 1 << 17;

@@ -9,9 +9,9 @@ use fuser::{
 };
 use logmerge_fs::{Attributes, Bytes, DirectoryEntry, FileLock, MAX_NAME_BYTES, SpaceStatus};
 
-use crate::convert::{PAGE_BYTES, to_fuse_attributes, to_fuse_file_type};
 use crate::dispatch::ErrorReply;
-use crate::open::OpenReply;
+use crate::files::open::OpenReply;
+use crate::linux::convert::{PAGE_BYTES, to_fuse_attributes, to_fuse_file_type};
 
 /// Replies that the kernel may cache are sent by `metadata_cache`.
 const TTL: Duration = Duration::ZERO;

@@ -8,9 +8,9 @@ use rustix::thread::CapabilitySet;
 
 use crate::dispatch::Context;
 use crate::kernel_size::WriteRequest;
+use crate::linux::process::ThreadStatus;
 use crate::metadata_cache::EncodedReply;
-use crate::process::ThreadStatus;
-use crate::writebacks::Writeback;
+use crate::pages::writebacks::Writeback;
 
 impl Context {
     pub async fn read_file(&self, handle: FileHandle, offset: u64, length: usize) -> Result<Vec<Bytes>> {

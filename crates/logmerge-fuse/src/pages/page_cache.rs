@@ -25,9 +25,9 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
-use crate::notifications::run_until_blocked;
+use crate::linux::notifications::run_until_blocked;
+use crate::pages::writebacks::Writebacks;
 use crate::watchdog::Watchdog;
-use crate::writebacks::Writebacks;
 
 const FILL_DELAYS_PER_LEASE: u32 = 5000;
 /// The delay at the default lease. A fill that is in the way of a pass delays the release by as much.

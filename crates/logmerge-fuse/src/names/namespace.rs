@@ -5,9 +5,9 @@ use logmerge_fs::{
 };
 use rustix::thread::CapabilitySet;
 
-use crate::convert::to_create_options;
 use crate::dispatch::Context;
-use crate::process::ThreadStatus;
+use crate::linux::convert::to_create_options;
+use crate::linux::process::ThreadStatus;
 
 impl Context {
     pub async fn get_attributes(&self, inode: InodeNumber) -> Result<Attributes> {

@@ -15,10 +15,10 @@ use logmerge_fs::InodeNumber;
 use logmerge_runtime::{HashMap, HashSet};
 use parking_lot::Mutex;
 
-use crate::mount_paths::list_paths;
-use crate::notifications::POLL_INTERVAL;
-use crate::process::{ThreadStatus, read_short_file};
-use crate::retained_inodes::list_process_inodes;
+use crate::linux::notifications::POLL_INTERVAL;
+use crate::linux::process::{ThreadStatus, read_short_file};
+use crate::names::retained_inodes::list_process_inodes;
+use crate::own_mount::mount_paths::list_paths;
 
 /// Far more than a thread needs to read the size.
 const MIN_CPU_TIME: Duration = Duration::from_millis(1);

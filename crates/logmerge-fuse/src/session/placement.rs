@@ -29,7 +29,7 @@ use rustix::time::{
     Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create, timerfd_settime,
 };
 
-use crate::process::ThreadStatistics;
+use crate::linux::process::ThreadStatistics;
 
 /// A starvation lasts at most two of these after the next core check was due.
 const MONITOR_PERIOD: Duration = Duration::from_millis(3);

@@ -9,9 +9,9 @@ use logmerge_fs::{AttributeChanges, Attributes, CreateOptions, Error, File, Inod
 
 use crate::dispatch::Context;
 use crate::kernel_size::{IDLE_PERIODS_PER_LEASE, SizeHandle};
-use crate::page_cache::MappableHandle;
-use crate::page_readers::ReaderHandle;
-use crate::process::{ThreadStatus, wait_until_exiting};
+use crate::linux::process::{ThreadStatus, wait_until_exiting};
+use crate::pages::page_cache::MappableHandle;
+use crate::pages::page_readers::ReaderHandle;
 
 pub struct OpenFile {
     file: File,

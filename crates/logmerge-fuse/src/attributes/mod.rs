@@ -1,0 +1,5 @@
+//! Attributes other than a file's size.
+
+pub mod directory_times;
+pub mod permission_refresh;
+pub mod xattrs;

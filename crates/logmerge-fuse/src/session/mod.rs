@@ -1,0 +1,7 @@
+//! The FUSE connection: its features, its threads and its end.
+
+pub mod core_dumps;
+pub mod negotiate;
+pub mod placement;
+pub mod request_buffer;
+pub mod shutdown;
