@@ -16,8 +16,20 @@ pub use node::*;
 pub use summary::*;
 pub use values::*;
 
-/// Version stamped into every stored structure.
-pub const FORMAT_VERSION: u8 = 1;
+/// The version of a data directory that this build writes.
+pub const FORMAT_VERSION: u8 = 2;
+/// The version in tree nodes, zone headers and block records, whose layouts version 2 did not change.
+pub const BLOCK_FORMAT_VERSION: u8 = 1;
+
+/// Fails unless this build can open a data directory of `version`.
+pub fn check_format_version(version: u8) -> Result<(), String> {
+    match version {
+        1..=FORMAT_VERSION => Ok(()),
+        _ => Err(format!(
+            "the data directory has an unsupported format version (maximum={FORMAT_VERSION}, actual={version})"
+        )),
+    }
+}
 
 /// Stored bytes that do not decode.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

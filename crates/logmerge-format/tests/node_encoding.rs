@@ -232,8 +232,11 @@ fn nearly_empty_directories_cost_little_more_than_their_times_and_sample_numbers
 
 #[test]
 fn other_format_version_is_reported() {
-    let error = Node::decode(&[FORMAT_VERSION + 1, 0, 0]).unwrap_err();
-    assert!(error.0.contains(&format!("version (expected={FORMAT_VERSION}, actual={})", FORMAT_VERSION + 1)));
+    let error = Node::decode(&[BLOCK_FORMAT_VERSION + 1, 0, 0]).unwrap_err();
+    assert!(error.0.contains(&format!(
+        "version (expected={BLOCK_FORMAT_VERSION}, actual={})",
+        BLOCK_FORMAT_VERSION + 1
+    )));
 }
 
 #[test]

@@ -21,6 +21,7 @@ const MEASUREMENT_TIME: Duration = Duration::from_secs(5);
 struct LargeCommands(imbl::Vector<Bytes>);
 
 impl StateMachine for LargeCommands {
+    type Version1 = Self;
     type Command = Bytes;
     type Output = ();
 

@@ -24,6 +24,9 @@ use serde::de::DeserializeOwned;
 
 /// The replicated state. `clone` must be cheap, since a snapshot clones the state under its lock.
 pub trait StateMachine: Clone + Default + Serialize + DeserializeOwned + Send + Sync + 'static {
+    /// The state as a snapshot of format version 1 stores it.
+    type Version1: DeserializeOwned + Into<Self>;
+    /// Logs of every format version are replayed as this type, so a stored command keeps its encoding and its effect.
     type Command: Serialize + DeserializeOwned + Send + 'static;
     type Output: Send + 'static;
 

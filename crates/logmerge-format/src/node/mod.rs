@@ -19,7 +19,9 @@ pub use delta::*;
 pub use leaf::*;
 pub use parent::*;
 
-use crate::{BlockRef, FORMAT_VERSION, FormatError, Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, NodeRef, Sequence};
+use crate::{
+    BLOCK_FORMAT_VERSION, BlockRef, FormatError, Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, NodeRef, Sequence,
+};
 
 /// The largest size limit of a node, in uncompressed bytes.
 pub const MAX_NODE_SIZE_BYTES: usize = 64 << 10;
@@ -37,7 +39,7 @@ pub enum Node {
 impl Node {
     /// Panics on a node that [`Node::decode`] would reject: one that is empty, unsorted or too large.
     pub fn encode(&self) -> Bytes {
-        let mut block = vec![FORMAT_VERSION, self.level()];
+        let mut block = vec![BLOCK_FORMAT_VERSION, self.level()];
         match self {
             Self::Leaf(leaf) => leaf_codec::encode_leaf(leaf, &mut block),
             Self::Parent(parent) => parent.encode(&mut block),
@@ -47,10 +49,10 @@ impl Node {
 
     pub fn decode(block: &[u8]) -> Result<Self, FormatError> {
         let (level, input) = match *block {
-            [FORMAT_VERSION, level, ref body @ ..] => (level, ColumnReader(body)),
+            [BLOCK_FORMAT_VERSION, level, ref body @ ..] => (level, ColumnReader(body)),
             [version, _, ..] => {
                 return Err(FormatError(format!(
-                    "unsupported node format version (expected={FORMAT_VERSION}, actual={version})"
+                    "unsupported node format version (expected={BLOCK_FORMAT_VERSION}, actual={version})"
                 )));
             }
             _ => return Err(FormatError(format!("node header is truncated (length_bytes={})", block.len()))),

@@ -3,7 +3,7 @@
 use std::io;
 
 use crc_fast::{CrcAlgorithm, Digest};
-use logmerge_format::FORMAT_VERSION;
+use logmerge_format::{FORMAT_VERSION, check_format_version};
 use logmerge_runtime::DiskFile;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -54,13 +54,18 @@ pub(super) fn read_frame(file: &dyn DiskFile, offset: &mut u64) -> io::Result<Op
     if header != encode_header(version, *offset, &payload) {
         return Ok(None);
     }
-    if version != FORMAT_VERSION {
-        return Err(io::Error::other(format!(
-            "the data directory has an unsupported format version (expected={FORMAT_VERSION}, actual={version})"
-        )));
-    }
+    check_format_version(version).map_err(io::Error::other)?;
     *offset = payload_offset + u64::from(length);
     Ok(Some(payload))
+}
+
+/// Returns the unverified format version of the first frame, or `None` if the file is too short.
+pub(super) fn read_format_version(file: &dyn DiskFile) -> io::Result<Option<u8>> {
+    let mut header = [0; HEADER_BYTES];
+    if file.get_length()? < HEADER_BYTES as u64 {
+        return Ok(None);
+    }
+    file.read_exact_at(&mut header, 0).map(|()| Some(header[3]))
 }
 
 /// Whether a valid frame starts at `start_offset` or anywhere after it.

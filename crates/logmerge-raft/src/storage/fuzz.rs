@@ -10,6 +10,7 @@ use super::*;
 const MAX_ALLOCATION_BYTES: usize = 1 << 20;
 
 impl StateMachine for Vec<u64> {
+    type Version1 = Self;
     type Command = u64;
     type Output = ();
 

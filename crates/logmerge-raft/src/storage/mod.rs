@@ -3,6 +3,9 @@
 //! Corruption is reduced to the cases that the restart rule covers. A log is cut at its first corrupt frame,
 //! which makes an old disk. A corrupt identity or snapshot discards all files, which makes an empty disk. The
 //! only server of a cluster has no peer to catch up from, so it refuses to start instead and changes nothing.
+//!
+//! Opening a directory of format version 1 rewrites its identity, which older builds then refuse, and its snapshot,
+//! so that no server sends an old one. Log records and commands decode alike in both versions.
 
 mod directory;
 mod frame;
@@ -117,6 +120,7 @@ fn check_index(log_id: Option<LogId>) -> io::Result<()> {
 struct DiskContents<S> {
     applied: AppliedState<S>,
     snapshot: Option<Snapshot>,
+    has_version_1_snapshot: bool,
     log: LogContents,
     log_end: LogEnd,
 }
@@ -126,7 +130,13 @@ impl<S: StateMachine> DiskContents<S> {
         let mut contents = Self::default();
         match SnapshotFile::open(directory) {
             Ok(file) => {
-                contents.applied = file.decode()?;
+                contents.has_version_1_snapshot = file.is_version_1()?;
+                contents.applied = if contents.has_version_1_snapshot {
+                    let (meta, term, command_count, state): (_, _, _, S::Version1) = file.decode()?;
+                    AppliedState { meta, term, command_count, state: state.into() }
+                } else {
+                    file.decode()?
+                };
                 check_index(contents.applied.meta.last_log_id)?;
                 contents.snapshot =
                     Some(Snapshot { meta: contents.applied.meta.clone(), snapshot: Arc::new(file) });
@@ -190,16 +200,15 @@ impl<S: StateMachine> Storage<S> {
         contents: Option<DiskContents<S>>,
     ) -> io::Result<Self> {
         let is_discarded = contents.is_none();
-        let DiskContents { applied, snapshot, mut log, log_end } = contents.unwrap_or_default();
+        let DiskContents { applied, snapshot, has_version_1_snapshot, mut log, log_end } =
+            contents.unwrap_or_default();
         let writer = directory.modify(|disk| {
             remove_files(disk, TEMPORARY_SUFFIX)?;
             if is_discarded {
                 discard_files(disk)?;
             }
             let mut writer = SegmentWriter::open(disk, log_end, (log_size_bytes / SEGMENTS_PER_LOG).max(1))?;
-            if is_discarded {
-                identity.write_generation(disk, generation)?;
-            }
+            identity.write_generation(disk, generation)?;
             if let Some(record) = log.align_with_snapshot(applied.meta.last_log_id) {
                 let mut payload = Vec::new();
                 encode_value(&record, &mut payload);
@@ -210,6 +219,9 @@ impl<S: StateMachine> Storage<S> {
         })?;
         let log = LogStore::new(directory.clone(), log, writer);
         let snapshots = Arc::new(SnapshotStore::new(directory, snapshot));
+        if has_version_1_snapshot {
+            snapshots.publish(applied.meta.clone(), snapshots.write_snapshot(&applied)?)?;
+        }
         Ok(Self { identity, log_size_bytes, generation, log, snapshots, applied })
     }
 

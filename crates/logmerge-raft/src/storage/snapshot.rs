@@ -11,7 +11,9 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::frame::{create_corruption_error, decode_value, encode_frame, encode_value, read_frame};
+use super::frame::{
+    create_corruption_error, decode_value, encode_frame, encode_value, read_format_version, read_frame,
+};
 use super::{DataDirectory, TEMPORARY_SUFFIX};
 use crate::types::SnapshotMeta;
 
@@ -56,6 +58,11 @@ impl SnapshotFile {
 
     pub fn length_bytes(&self) -> u64 {
         self.length_bytes
+    }
+
+    /// Blocks.
+    pub(super) fn is_version_1(&self) -> io::Result<bool> {
+        Ok(read_format_version(self.file())? == Some(1))
     }
 
     /// Whether a read has failed, so that the snapshot has to be written again.

@@ -82,13 +82,13 @@ async fn newer_format_version_is_refused_unchanged() {
     let formatted_disk = cluster.disks[0].take_snapshot();
     for (name, mut frame) in read_files(&cluster.disks[0]) {
         cluster.disks[0].restore_snapshot(&formatted_disk);
-        frame[3] = 2;
+        frame[3] = 3;
         let checksum =
             crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, &[&frame[..16], &frame[24..]].concat());
         frame[16..24].copy_from_slice(&checksum.to_le_bytes());
         let file = cluster.disks[0].open_file(&name).unwrap();
         file.write_all_at(&frame, 0).and_then(|()| file.sync_data()).unwrap();
-        assert_refused_unchanged(&mut cluster, "unsupported format version (expected=1, actual=2)").await;
+        assert_refused_unchanged(&mut cluster, "unsupported format version (maximum=2, actual=3)").await;
     }
 }
 

@@ -15,6 +15,7 @@ mod recovery;
 #[cfg(test)]
 pub(crate) mod tests;
 mod trees;
+mod version_1;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -35,6 +36,7 @@ pub const EVENT_TARGET: &str = "logmerge::event";
 
 const BLOCK_OVERHEAD_BYTES: u64 = logmerge_store::BLOCK_OVERHEAD_BYTES as u64;
 
+/// Stored in the Raft log, so a change appends a variant: see `version_1.rs`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
     /// Creates the cluster map if there is none. Output: `Done`.
@@ -100,6 +102,7 @@ pub struct ClusterState {
 }
 
 impl StateMachine for ClusterState {
+    type Version1 = version_1::ClusterState;
     type Command = Command;
     type Output = Output;
 

@@ -1,6 +1,6 @@
 //! Opens mutated data directories. Most mutations get a valid checksum, so that they reach the code behind it.
 
-use logmerge_format::{FORMAT_VERSION, StoreId};
+use logmerge_format::{BLOCK_FORMAT_VERSION, StoreId};
 use logmerge_fuzz::{fuzz_message, limit_allocations, mutate_in_place, run_cases};
 use logmerge_runtime::ClusterId;
 use logmerge_runtime::simulated::SimulatedDisk;
@@ -19,7 +19,7 @@ const OPTIONS: StorageOptions =
 fn create_block(block_index: u32) -> Block {
     Block::new(
         BlockId { block_index, ..FIRST_BLOCK_ID },
-        vec![FORMAT_VERSION; 1 + 20_000 * block_index as usize].into(),
+        vec![BLOCK_FORMAT_VERSION; 1 + 20_000 * block_index as usize].into(),
     )
 }
 

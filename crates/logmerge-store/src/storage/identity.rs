@@ -2,7 +2,7 @@
 
 use std::io;
 
-use logmerge_format::{FORMAT_VERSION, StoreId};
+use logmerge_format::{FORMAT_VERSION, StoreId, check_format_version};
 use logmerge_runtime::{ClusterId, Disk};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
@@ -43,7 +43,7 @@ pub fn load_geometry(disk: &dyn Disk, options: StorageOptions) -> Result<Geometr
     let file_names = disk.list_files()?;
     if file_names.iter().all(|name| name == TEMPORARY_FILE_NAME) {
         file_names.iter().try_for_each(|name| disk.remove_file(name))?;
-        write_identity(disk, options)?;
+        write_identity(disk, options, Geometry::choose_zone_bytes(options.max_file_bytes))?;
     } else if !file_names.iter().any(|name| name == IDENTITY_FILE_NAME) {
         return refuse(format!(
             "data directory is neither empty nor a store's (first_file={:?})",
@@ -55,12 +55,7 @@ pub fn load_geometry(disk: &dyn Disk, options: StorageOptions) -> Result<Geometr
     let mut bytes = vec![0; file.get_length()?.min(MAX_IDENTITY_BYTES) as usize];
     file.read_exact_at(&mut bytes, 0)?;
     match bytes.strip_prefix(&MAGIC) {
-        Some([FORMAT_VERSION, ..]) => {}
-        Some([version, ..]) => {
-            return refuse(format!(
-                "unsupported format version (expected={FORMAT_VERSION}, actual={version})"
-            ));
-        }
+        Some([version, ..]) => check_format_version(*version).map_err(StoreError::Refused)?,
         _ => return refuse(format!("data directory is not a store's (file={IDENTITY_FILE_NAME})")),
     }
     let Some(identity) = decode_with_checksum::<Identity>(&bytes) else {
@@ -83,16 +78,19 @@ pub fn load_geometry(disk: &dyn Disk, options: StorageOptions) -> Result<Geometr
             identity.zone_bytes
         }));
     }
+    if identity.format_version != FORMAT_VERSION {
+        write_identity(disk, options, identity.zone_bytes)?;
+    }
     Ok(Geometry::new(identity.zone_bytes, options.max_file_bytes))
 }
 
-fn write_identity(disk: &dyn Disk, options: StorageOptions) -> io::Result<()> {
+fn write_identity(disk: &dyn Disk, options: StorageOptions, zone_bytes: u32) -> io::Result<()> {
     let identity = Identity {
         magic: MAGIC,
         format_version: FORMAT_VERSION,
         cluster_id: options.cluster_id.0,
         store_id: options.store_id.0,
-        zone_bytes: Geometry::choose_zone_bytes(options.max_file_bytes),
+        zone_bytes,
     };
     let file = disk.create_file(TEMPORARY_FILE_NAME)?;
     file.write_all_at(&encode_with_checksum(&identity), 0)?;

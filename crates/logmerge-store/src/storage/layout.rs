@@ -6,7 +6,7 @@
 use std::io;
 
 use bytes::Bytes;
-use logmerge_format::{BlockId, FORMAT_VERSION, MAX_BLOCK_BYTES, SegmentId};
+use logmerge_format::{BLOCK_FORMAT_VERSION, BlockId, MAX_BLOCK_BYTES, SegmentId};
 use logmerge_runtime::DiskFile;
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
@@ -116,7 +116,7 @@ pub struct ZoneHeader {
 
 impl ZoneHeader {
     pub fn new(state: ZoneState, generation: u64) -> Self {
-        Self { format_version: FORMAT_VERSION, state: state as u8, generation, ..Self::new_zeroed() }
+        Self { format_version: BLOCK_FORMAT_VERSION, state: state as u8, generation, ..Self::new_zeroed() }
     }
 
     pub fn for_summary(generation: u64, summary_offset: u32, summary: &[SummaryEntry]) -> Self {
@@ -188,7 +188,7 @@ impl SummaryEntry {
 
 pub fn encode_record(block: &Block, generation: u64, output: &mut Vec<u8>) {
     let header = RecordHeader {
-        format_version: FORMAT_VERSION,
+        format_version: BLOCK_FORMAT_VERSION,
         descriptor: BlockDescriptor::new(block),
         checksum: block.checksum ^ generation,
     };
@@ -202,7 +202,7 @@ fn decode_record(bytes: &Bytes, offset: u32, generation: u64) -> Option<Block> {
     let contents = bytes.slice_ref(suffix.get(..header.descriptor.length_bytes as usize)?);
     let block =
         Block { id: header.descriptor.to_block_id(), checksum: header.checksum ^ generation, contents };
-    (header.format_version == FORMAT_VERSION).then_some(block)
+    (header.format_version == BLOCK_FORMAT_VERSION).then_some(block)
 }
 
 fn verify_record(bytes: &Bytes, id: BlockId, generation: u64) -> Option<Block> {

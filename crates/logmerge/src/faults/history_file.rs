@@ -9,8 +9,8 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, ensure};
 use logmerge_check::history::{Event, HistoryReport, Record, check_history, parse_event};
 use logmerge_check::workload::Recorder;
-use logmerge_format::FORMAT_VERSION;
 
+const FORMAT_VERSION: u8 = 1;
 const HEADER: [u8; 8] = [b'L', b'M', b'G', b'H', b'I', b'S', b'T', FORMAT_VERSION];
 
 /// Histories count microseconds of the wall clock, as logs do.
