@@ -1,9 +1,36 @@
 //! `flock` and `fcntl` locks. The leader decides; the client keeps a copy of its locks for its next report.
 
-use logmerge_rpc::messages::{AdvisoryAction, AdvisoryLock, ClientMessage};
+use logmerge_rpc::messages::{AdvisoryAction, AdvisoryLock, ClientAdvisoryMessage, ServerAdvisoryMessage};
 
+use crate::state::State;
 use crate::stream::PendingRequest;
 use crate::{Client, ClientError};
+
+impl State {
+    pub fn apply_advisory_message(&mut self, message: ServerAdvisoryMessage) {
+        match message {
+            ServerAdvisoryMessage::Advisory { request_id, conflict } => {
+                if let Some(PendingRequest::Advisory(action, lock, reply)) = self.remove_request(request_id) {
+                    if conflict.is_none() {
+                        action.apply_to(&mut self.advisory_locks, lock);
+                    }
+                    if reply.send(conflict).is_err() {
+                        self.signals.state_changed.notify_waiters();
+                    }
+                }
+            }
+            ServerAdvisoryMessage::AdvisoryLocksChanged(_) => {
+                self.signals.advisory_locks_changed.notify_waiters()
+            }
+            ServerAdvisoryMessage::ConfirmAdvisoryLocks { confirmation_id, inode } => {
+                self.stream
+                    .iter_mut()
+                    .for_each(|stream| stream.confirmations.push((confirmation_id, inode, false)));
+                self.signals.confirmation_requested.notify_one();
+            }
+        }
+    }
+}
 
 impl Client {
     /// Returns a lock that conflicts with `lock`.
@@ -33,7 +60,12 @@ impl Client {
             let changed = self.shared.signals.advisory_locks_changed.notified();
             let sent = self.shared.send_request(
                 |reply| PendingRequest::Advisory(action, lock, reply),
-                |request_id| ClientMessage::Advisory { request_id, action, lock, confirms_conflict: false },
+                |request_id| ClientAdvisoryMessage::Advisory {
+                    request_id,
+                    action,
+                    lock,
+                    confirms_conflict: false,
+                },
             );
             let reply = tokio::select! {
                 biased;
@@ -83,8 +115,12 @@ impl Client {
         action: AdvisoryAction,
         lock: AdvisoryLock,
     ) -> Result<Option<AdvisoryLock>, ClientError> {
-        let create_message =
-            |request_id| ClientMessage::Advisory { request_id, action, lock, confirms_conflict: true };
+        let create_message = |request_id| ClientAdvisoryMessage::Advisory {
+            request_id,
+            action,
+            lock,
+            confirms_conflict: true,
+        };
         self.shared.call_leader(|reply| PendingRequest::Advisory(action, lock, reply), create_message).await
     }
 }

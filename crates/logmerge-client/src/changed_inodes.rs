@@ -4,11 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use logmerge_format::{InodeGroup, InodeNumber};
-use logmerge_rpc::messages::{ChangeKind, ClientMessage, InodeChange, InodeSet, RequestId};
+use logmerge_rpc::messages::{
+    ChangeKind, ClientChangeMessage, InodeChange, InodeSet, RequestId, ServerChangeMessage,
+};
 use rangemap::RangeInclusiveSet;
 
 use crate::client::Shared;
 use crate::state::State;
+use crate::stream::PendingRequest;
 use crate::{Client, MoveLock, Operation};
 
 /// Beyond this many ranges of private inodes, the lowest counts as shared (I12).
@@ -92,10 +95,24 @@ impl Client {
 }
 
 impl State {
+    pub fn apply_change_message(&mut self, message: ServerChangeMessage) {
+        match message {
+            ServerChangeMessage::InodesChanged(kind, inodes) => self.receive_changed_inodes(kind, inodes),
+            ServerChangeMessage::ChangeAnnounced { request_id } => {
+                self.finish_change_announcement(request_id)
+            }
+            ServerChangeMessage::MovesLocked { request_id, is_granted } => {
+                if let Some(PendingRequest::MoveLock(reply)) = self.remove_request(request_id) {
+                    let _ = reply.send(is_granted);
+                }
+            }
+        }
+    }
+
     fn announce_change(&mut self, change: InodeChange) -> RequestId {
         let request_id = self.advance_tick();
         self.changed_inodes.announcements.insert(request_id, change);
-        self.send(&ClientMessage::AnnounceChange { request_id, change });
+        self.send(ClientChangeMessage::AnnounceChange { request_id, change });
         request_id
     }
 
@@ -117,7 +134,7 @@ impl State {
     pub fn resynchronize_changed_inodes(&mut self) {
         for (&request_id, &change) in &self.changed_inodes.announcements {
             self.changed_inodes.unordered_ids.extend((change.kind == ChangeKind::Path).then_some(request_id));
-            self.send(&ClientMessage::AnnounceChange { request_id, change });
+            self.send(ClientChangeMessage::AnnounceChange { request_id, change });
         }
         ChangeKind::ALL.into_iter().for_each(|kind| self.receive_changed_inodes(kind, InodeSet::All));
     }
@@ -136,7 +153,7 @@ pub(crate) async fn forward_changed_inodes(shared: Arc<Shared>, kind: ChangeKind
         let mut state = shared.state.lock();
         let notifications = &mut state.changed_inodes.notifications[kind as usize];
         if notifications.tick.take_if(|tick| Some(*tick) == handled_tick).is_some() {
-            state.send(&ClientMessage::ChangesHandled(kind));
+            state.send(ClientChangeMessage::ChangesHandled(kind));
         }
     }
 }

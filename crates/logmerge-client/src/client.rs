@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use logmerge_btree::NodeReader;
 use logmerge_format::{InodeNumber, Key, KeyRange, Sequence};
-use logmerge_rpc::messages::ClientMessage;
+use logmerge_rpc::messages::{ClientLockMessage, ClientMessage};
 use logmerge_rpc::{ServerClient, Transport};
 use logmerge_runtime::Settings;
 use logmerge_store::BlockClient;
@@ -230,7 +230,7 @@ impl Client {
             .wait_until(|state| {
                 if state.lifecycle == Lifecycle::Draining {
                     state.advance_lifecycle(Lifecycle::Unregistering);
-                    state.send(&ClientMessage::Close);
+                    state.send(ClientMessage::Close);
                 }
                 (state.lifecycle == Lifecycle::Closed).then_some(())
             })
@@ -241,7 +241,7 @@ impl Client {
     pub fn close_inode(&self, inode: InodeNumber) {
         let mut state = self.shared.state.lock();
         if state.open_inodes.close_inode(inode) {
-            state.send(&ClientMessage::CloseInodes(vec![inode]));
+            state.send(ClientLockMessage::CloseInodes(vec![inode]));
         }
     }
 
@@ -283,7 +283,7 @@ impl Client {
 
 impl Shared {
     pub async fn check_open_elsewhere(&self, inode: InodeNumber) -> Result<bool, ClientError> {
-        let create_message = |request_id| ClientMessage::CheckOpenElsewhere { request_id, inode };
+        let create_message = |request_id| ClientLockMessage::CheckOpenElsewhere { request_id, inode };
         self.call_leader(PendingRequest::OpenElsewhere, create_message).await
     }
 }

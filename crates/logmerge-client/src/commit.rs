@@ -427,7 +427,7 @@ impl Committer {
         }
         // Segments are used in id order. If the message is lost, the next record seals the recent ones.
         if let Some(last_id) = self.unsealed_segments.iter().max() {
-            self.shared.state.lock().send(&ClientMessage::SealSegments { end_id: SegmentId(last_id.0 + 1) });
+            self.shared.state.lock().send(ClientMessage::SealSegments { end_id: SegmentId(last_id.0 + 1) });
         }
         self.unsealed_segments.drain(..self.unsealed_segments.len().saturating_sub(MAX_UNSEALED_SEGMENTS));
     }
@@ -489,7 +489,7 @@ impl Committer {
         }));
         let (outcome_sender, outcome) = oneshot::channel();
         let mut state = shared.state.lock();
-        state.send(&message);
+        state.queue_message(&message, false);
         state.pending_records.push(PendingRecord {
             message,
             transaction_number,

@@ -109,7 +109,7 @@ impl State {
                 (state.desired_bytes * 2).min(max_bytes).max(MIN_REQUEST_BYTES).max(required_bytes);
             (state.requested_bytes, state.desired_bytes) = (Some(required_bytes), desired_bytes);
             self.return_committed_credit();
-            self.send(&ClientMessage::RequestCredit { kind, required_bytes, desired_bytes });
+            self.send(ClientMessage::RequestCredit { kind, required_bytes, desired_bytes });
         }
     }
 

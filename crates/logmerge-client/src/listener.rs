@@ -5,7 +5,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use futures::{StreamExt, stream};
 use logmerge_format::InodeNumber;
-use logmerge_rpc::messages::{ChangeKind, ClientMessage, InodeSet};
+use logmerge_rpc::messages::{ChangeKind, ClientAdvisoryMessage, InodeSet};
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 
@@ -90,7 +90,7 @@ pub(crate) async fn run_lock_confirmations(shared: Arc<Shared>) {
         for (confirmation_id, ..) in
             Vec::from_iter(stream.confirmations.extract_if(.., |(.., is_started)| *is_started))
         {
-            state.send(&ClientMessage::AdvisoryLocksConfirmed { confirmation_id });
+            state.send(ClientAdvisoryMessage::AdvisoryLocksConfirmed { confirmation_id });
         }
     }
 }

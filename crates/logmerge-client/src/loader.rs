@@ -9,7 +9,7 @@ use logmerge_format::{
     BlockError, BlockId, BlockReader, BlockRef, DataValue, DirectoryTimeValue, FixedValue, InodeNumber, Key,
     KeyKind, KeyRange,
 };
-use logmerge_rpc::messages::{ClientMessage, View};
+use logmerge_rpc::messages::{ClientLockMessage, View};
 use logmerge_runtime::HashSet;
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
@@ -71,7 +71,7 @@ pub(crate) fn validate_value(key: &Key, value: &Bytes) -> Result<(), ClientError
 impl Shared {
     pub async fn fetch_view(&self, range: &KeyRange) -> Result<Arc<View>, ClientError> {
         self.metrics.view_requests.inc();
-        let create_message = |request_id| ClientMessage::GetView { request_id, range: range.clone() };
+        let create_message = |request_id| ClientLockMessage::GetView { request_id, range: range.clone() };
         Ok(self.call_leader(PendingRequest::View, create_message).await?.into())
     }
 

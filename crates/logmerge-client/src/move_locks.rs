@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use logmerge_format::InodeNumber;
-use logmerge_rpc::messages::{ClientMessage, MoveLockMode, RequestId};
+use logmerge_rpc::messages::{ClientChangeMessage, MoveLockMode, RequestId};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
@@ -41,7 +41,7 @@ impl MoveLock {
 
 impl Drop for MoveLock {
     fn drop(&mut self) {
-        self.shared.state.lock().send(&ClientMessage::UnlockMoves { request_id: self.request_id });
+        self.shared.state.lock().send(ClientChangeMessage::UnlockMoves { request_id: self.request_id });
     }
 }
 
@@ -54,7 +54,7 @@ impl Client {
                 let (sender, receiver) = oneshot::channel();
                 let create_message = |id| {
                     request_id = id;
-                    ClientMessage::LockMoves { request_id, mode }
+                    ClientChangeMessage::LockMoves { request_id, mode }
                 };
                 state.send_request(PendingRequest::MoveLock(sender), create_message).map(|()| receiver)
             });

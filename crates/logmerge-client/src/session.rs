@@ -229,7 +229,7 @@ async fn run_stream(shared: &Shared, connection: LeaderConnection) -> StreamEnd 
                     let previous_count = std::mem::replace(&mut progress_count, shared.blocks.get_write_progress_count());
                     state.extend_revocations(progress_count > previous_count);
                     state.log_overdue_revocation();
-                    state.send(&ClientMessage::RenewLease { sent_at: clock.get_monotonic_time() });
+                    state.send(ClientMessage::RenewLease { sent_at: clock.get_monotonic_time() });
                 }
             }
             message = receiver.receive() => {

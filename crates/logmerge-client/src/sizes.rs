@@ -6,7 +6,7 @@
 //! returns, so a release first raises it, if the inode is watched there too.
 
 use logmerge_format::{FixedValue, InodeNumber, InodeValue, Key, KeyRange};
-use logmerge_rpc::messages::{ClientMessage, RequestId};
+use logmerge_rpc::messages::{ClientSizeMessage, RequestId, ServerSizeMessage};
 use tokio::sync::oneshot;
 
 use crate::client::Shared;
@@ -126,17 +126,34 @@ impl Client {
         }
         state.size_cache.as_ref().inspect(|cache| cache.record_size(inode, None));
         if watch.is_reported {
-            state.queue_message(&ClientMessage::UnwatchSize(inode), true);
+            state.queue_message(&ClientSizeMessage::UnwatchSize(inode).into(), true);
         }
     }
 
     /// Makes the watchers of `inode` answer this client's running announcements without the lock.
     pub fn report_blocked_release(&self, inode: InodeNumber) {
-        self.shared.state.lock().send(&ClientMessage::ReleaseBlocked(inode));
+        self.shared.state.lock().send(ClientSizeMessage::ReleaseBlocked(inode));
     }
 }
 
 impl State {
+    pub fn apply_size_message(&mut self, message: ServerSizeMessage) {
+        match message {
+            ServerSizeMessage::UpdateSize { announcement_id, inode, size_bytes } => {
+                self.start_size_update(announcement_id, inode, size_bytes);
+            }
+            ServerSizeMessage::UpdateSizeWithoutLock { announcement_id, inode } => {
+                self.queue_size_update(Some(announcement_id), inode, crate::SizeUpdateMode::WithoutLock);
+            }
+            ServerSizeMessage::SizeAnnounced { request_id, is_watched } => {
+                if let Some(PendingRequest::SizeAnnouncement(announcement)) = self.remove_request(request_id)
+                {
+                    self.finish_size_announcement(request_id, announcement, is_watched);
+                }
+            }
+        }
+    }
+
     fn record_size(&self, inode: InodeNumber, size_bytes: u64) {
         if let Some(cache) = self.size_cache.as_ref().filter(|_| self.size_watches.contains_key(&inode)) {
             cache.record_size(inode, Some(size_bytes));
@@ -149,7 +166,7 @@ impl State {
             if let Some(watch) = self.size_watches.get_mut(inode)
                 && !std::mem::replace(&mut watch.is_reported, true)
             {
-                self.queue_message(&ClientMessage::WatchSize(*inode), true);
+                self.queue_message(&ClientSizeMessage::WatchSize(*inode).into(), true);
             }
         }
     }
@@ -174,7 +191,7 @@ impl State {
         self.watched_elsewhere.insert(inode, RemoteWatch { is_pending: true, change_tick: self.tick });
         self.metrics.size_announcements.inc();
         let request = PendingRequest::SizeAnnouncement(SizeAnnouncement { inode, reply });
-        self.send_request(request, |request_id| ClientMessage::AnnounceSize {
+        self.send_request(request, |request_id| ClientSizeMessage::AnnounceSize {
             request_id,
             inode,
             size_bytes,
@@ -254,7 +271,7 @@ impl Shared {
             return state.signals.state_changed.notify_waiters();
         };
         if state.stream.as_ref().is_some_and(|stream| stream.opened_tick < received_tick) {
-            state.send(&ClientMessage::SizeUpdated { announcement_id });
+            state.send(ClientSizeMessage::SizeUpdated { announcement_id });
         }
     }
 }

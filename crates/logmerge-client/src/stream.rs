@@ -66,14 +66,14 @@ impl State {
         self.open_inodes.mark_reported(&report.open_inodes);
         let stream_number = self.advance_tick();
         let lease = self.environment.settings.lease;
-        self.send(&ClientMessage::Open { client_id: self.client_id, stream_number, name, lease, report });
+        self.send(ClientMessage::Open { client_id: self.client_id, stream_number, name, lease, report });
         self.resynchronize_changed_inodes();
         for pending in &self.pending_records {
-            self.send(&pending.message);
+            self.queue_message(&pending.message, false);
         }
         self.repeat_early_releases();
         if self.lifecycle == Lifecycle::Unregistering {
-            self.send(&ClientMessage::Close);
+            self.send(ClientMessage::Close);
         }
         self.signals.state_changed.notify_waiters();
     }
@@ -88,8 +88,8 @@ impl State {
     }
 
     /// A message that cannot be sent is dropped: its stream has ended, and the next report supersedes it.
-    pub fn send(&self, message: &ClientMessage) {
-        self.queue_message(message, false);
+    pub fn send(&self, message: impl Into<ClientMessage>) {
+        self.queue_message(&message.into(), false);
     }
 
     /// A deferred message shares the packet of the next other one, which is at the latest a lease renewal.
@@ -104,24 +104,24 @@ impl State {
     }
 
     /// Returns `None` if no request can be sent until the state changes.
-    pub fn send_request(
+    pub fn send_request<Message: Into<ClientMessage>>(
         &mut self,
         pending: PendingRequest,
-        create_message: impl FnOnce(RequestId) -> ClientMessage,
+        create_message: impl FnOnce(RequestId) -> Message,
     ) -> Option<()> {
         let request_id = self.advance_tick();
         let stream =
             self.stream.as_mut().filter(|stream| stream.requests.len() < MAX_OUTSTANDING_REQUESTS)?;
         stream.requests.insert(request_id, pending);
-        self.send(&create_message(request_id));
+        self.send(create_message(request_id));
         Some(())
     }
 
     /// Sends a request unless one of its kind is outstanding.
-    pub fn send_unique_request(
+    pub fn send_unique_request<Message: Into<ClientMessage>>(
         &mut self,
         pending: PendingRequest,
-        create_message: impl FnOnce(RequestId) -> ClientMessage,
+        create_message: impl FnOnce(RequestId) -> Message,
     ) {
         let kind = std::mem::discriminant(&pending);
         let mut outstanding = self.stream.iter().flat_map(|stream| stream.requests.values());
@@ -130,7 +130,7 @@ impl State {
         }
     }
 
-    fn remove_request(&mut self, request_id: RequestId) -> Option<PendingRequest> {
+    pub fn remove_request(&mut self, request_id: RequestId) -> Option<PendingRequest> {
         let requests = &mut self.stream.as_mut()?.requests;
         if requests.len() == MAX_OUTSTANDING_REQUESTS {
             self.signals.state_changed.notify_waiters();
@@ -141,35 +141,6 @@ impl State {
     /// Applies a message that neither renews the lease nor ends the stream.
     pub fn apply_message(&mut self, message: ServerMessage) {
         match message {
-            ServerMessage::Grant(grant) => {
-                self.stream.iter_mut().for_each(|stream| stream.grant_count += 1);
-                let waiter = match self.remove_request(grant.request_id) {
-                    Some(PendingRequest::Locks(waiter)) => waiter,
-                    _ => None,
-                };
-                self.apply_grant(*grant, waiter.as_ref().map(|(operation_id, _)| *operation_id));
-            }
-            ServerMessage::Revoke(revocation) => self.add_revocation(revocation),
-            ServerMessage::View { request_id, view } => {
-                if let Some(PendingRequest::View(reply)) = self.remove_request(request_id) {
-                    reply.send(view).ok();
-                }
-            }
-            ServerMessage::OpenElsewhere { request_id, is_open } => {
-                if let Some(PendingRequest::OpenElsewhere(reply)) = self.remove_request(request_id) {
-                    reply.send(is_open).ok();
-                }
-            }
-            ServerMessage::Advisory { request_id, conflict } => {
-                if let Some(PendingRequest::Advisory(action, lock, reply)) = self.remove_request(request_id) {
-                    if conflict.is_none() {
-                        action.apply_to(&mut self.advisory_locks, lock);
-                    }
-                    if reply.send(conflict).is_err() {
-                        self.signals.state_changed.notify_waiters();
-                    }
-                }
-            }
             ServerMessage::Segments { request_id, batch } => {
                 self.remove_request(request_id);
                 self.free_segments.extend(batch.map(logmerge_format::SegmentId));
@@ -187,35 +158,11 @@ impl State {
             }
             ServerMessage::Credit { kind, result } => self.credit.apply_reply(kind, result),
             ServerMessage::RevokeCredit => self.return_all_credit(),
-            ServerMessage::AdvisoryLocksChanged(_) => self.signals.advisory_locks_changed.notify_waiters(),
-            ServerMessage::ConfirmAdvisoryLocks { confirmation_id, inode } => {
-                self.stream
-                    .iter_mut()
-                    .for_each(|stream| stream.confirmations.push((confirmation_id, inode, false)));
-                self.signals.confirmation_requested.notify_one();
-            }
-            ServerMessage::InodesChanged(kind, inodes) => self.receive_changed_inodes(kind, inodes),
-            ServerMessage::ChangeAnnounced { request_id } => self.finish_change_announcement(request_id),
-            ServerMessage::MovesLocked { request_id, is_granted } => {
-                if let Some(PendingRequest::MoveLock(reply)) = self.remove_request(request_id) {
-                    let _ = reply.send(is_granted);
-                }
-            }
-            ServerMessage::ProbeWriter(directory) => self.answer_writer_probe(directory),
-            ServerMessage::UpdateSize { announcement_id, inode, size_bytes } => {
-                self.start_size_update(announcement_id, inode, size_bytes);
-            }
-            ServerMessage::UpdateSizeWithoutLock { announcement_id, inode } => {
-                self.queue_size_update(Some(announcement_id), inode, crate::SizeUpdateMode::WithoutLock);
-            }
-            ServerMessage::SizeAnnounced { request_id, is_watched } => {
-                if let Some(PendingRequest::SizeAnnouncement(announcement)) = self.remove_request(request_id)
-                {
-                    self.finish_size_announcement(request_id, announcement, is_watched);
-                }
-            }
-            ServerMessage::DirectoryWalked(directory) => self.commit_for_walker(directory),
             ServerMessage::SweepOrphans => self.signals.sweep_requested.notify_one(),
+            ServerMessage::Lock(message) => self.apply_lock_message(message),
+            ServerMessage::Advisory(message) => self.apply_advisory_message(message),
+            ServerMessage::Size(message) => self.apply_size_message(message),
+            ServerMessage::Change(message) => self.apply_change_message(message),
             message => tracing::warn!(?message, "unexpected message from the leader"),
         }
     }
@@ -223,10 +170,10 @@ impl State {
 
 impl Shared {
     /// Waits for a stream and sends one request on it. Nothing is sent if the future is dropped.
-    pub async fn send_request<Reply>(
+    pub async fn send_request<Reply, Message: Into<ClientMessage>>(
         &self,
         create_pending: impl Fn(oneshot::Sender<Reply>) -> PendingRequest,
-        create_message: impl Fn(RequestId) -> ClientMessage,
+        create_message: impl Fn(RequestId) -> Message,
     ) -> Result<oneshot::Receiver<Reply>, ClientError> {
         self.wait_until(|state| {
             let (sender, receiver) = oneshot::channel();
@@ -236,10 +183,10 @@ impl Shared {
     }
 
     /// Sends a request on successive streams until it is answered.
-    pub async fn call_leader<Reply>(
+    pub async fn call_leader<Reply, Message: Into<ClientMessage>>(
         &self,
         create_pending: impl Fn(oneshot::Sender<Reply>) -> PendingRequest,
-        create_message: impl Fn(RequestId) -> ClientMessage,
+        create_message: impl Fn(RequestId) -> Message,
     ) -> Result<Reply, ClientError> {
         loop {
             if let Ok(reply) = self.send_request(&create_pending, &create_message).await?.await {

@@ -47,7 +47,7 @@ impl State {
             || (awaits_slow_commit && has_write_progress)
             || has_slow_load
         {
-            self.send(&ClientMessage::ExtendRevocations);
+            self.send(ClientMessage::ExtendRevocations);
         }
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use logmerge_format::{Key, KeyKind, KeyRange};
-use logmerge_rpc::messages::{ClientMessage, Grant, LockMode, LockSpec, Ticket};
+use logmerge_rpc::messages::{ClientLockMessage, Grant, LockMode, LockSpec, ServerLockMessage, Ticket};
 use tokio::sync::oneshot;
 
 use crate::items::ViewSlot;
@@ -12,6 +12,32 @@ use crate::state::State;
 use crate::stream::PendingRequest;
 
 impl State {
+    pub fn apply_lock_message(&mut self, message: ServerLockMessage) {
+        match message {
+            ServerLockMessage::Grant(grant) => {
+                self.stream.iter_mut().for_each(|stream| stream.grant_count += 1);
+                let waiter = match self.remove_request(grant.request_id) {
+                    Some(PendingRequest::Locks(waiter)) => waiter,
+                    _ => None,
+                };
+                self.apply_grant(*grant, waiter.as_ref().map(|(operation_id, _)| *operation_id));
+            }
+            ServerLockMessage::Revoke(revocation) => self.add_revocation(revocation),
+            ServerLockMessage::View { request_id, view } => {
+                if let Some(PendingRequest::View(reply)) = self.remove_request(request_id) {
+                    reply.send(view).ok();
+                }
+            }
+            ServerLockMessage::OpenElsewhere { request_id, is_open } => {
+                if let Some(PendingRequest::OpenElsewhere(reply)) = self.remove_request(request_id) {
+                    reply.send(is_open).ok();
+                }
+            }
+            ServerLockMessage::ProbeWriter(directory) => self.answer_writer_probe(directory),
+            ServerLockMessage::DirectoryWalked(directory) => self.commit_for_walker(directory),
+        }
+    }
+
     /// Sends one request for `locks`. The grant pins them for the operation and then completes the receiver,
     /// which also completes if the stream ends. Returns `None` if no request can be sent now.
     pub fn request_locks(
@@ -32,7 +58,11 @@ impl State {
         let locks = locks.into_iter().map(to_spec).collect();
         let (sender, receiver) = oneshot::channel();
         let pending = PendingRequest::Locks(operation_id.map(|id| (id, sender)));
-        self.send_request(pending, |request_id| ClientMessage::RequestLocks { request_id, ticket, locks })?;
+        self.send_request(pending, |request_id| ClientLockMessage::RequestLocks {
+            request_id,
+            ticket,
+            locks,
+        })?;
         self.metrics.lock_requests.inc();
         Some(receiver)
     }

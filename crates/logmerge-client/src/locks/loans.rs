@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 
 use logmerge_format::{KeyFields, KeyKind, KeyRange};
-use logmerge_rpc::messages::{ClientMessage, LockMode, Transfer};
+use logmerge_rpc::messages::{ClientLockMessage, LockMode, Transfer};
 
 use super::transfer::{Offer, get_child_range};
 use super::{get_spanned_inodes, is_single_name, join_ranges};
@@ -91,7 +91,7 @@ impl State {
         let mut ranges = self.loans.lent.pop_front().unwrap_or_default();
         ranges.retain(|range| !self.locks.is_held(range, LockMode::Exclusive) && self.should_reclaim(range));
         if !ranges.is_empty() {
-            self.queue_message(&ClientMessage::ReclaimLocks(ranges), true);
+            self.queue_message(&ClientLockMessage::ReclaimLocks(ranges).into(), true);
         }
     }
 

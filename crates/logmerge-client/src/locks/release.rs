@@ -16,7 +16,7 @@
 use std::time::Duration;
 
 use logmerge_format::{InodeNumber, KeyKind, KeyRange};
-use logmerge_rpc::messages::{ClientMessage, LockMode, Release, Revocation};
+use logmerge_rpc::messages::{ClientLockMessage, LockMode, Release, Revocation};
 
 use super::is_single_name;
 use super::transfer::get_retained_mode;
@@ -294,7 +294,7 @@ impl State {
                 time: self.hybrid_clock.latest_time,
                 ..release
             };
-            self.queue_message(&ClientMessage::Release(release), is_deferred);
+            self.queue_message(&ClientLockMessage::Release(release).into(), is_deferred);
         }
         for (range, retained) in ranges {
             self.locks.restrict_locks(&range, retained);

@@ -1,7 +1,7 @@
 //! This client's part in directories that several clients write.
 
 use logmerge_format::{InodeNumber, Key, KeyRange};
-use logmerge_rpc::messages::{ClientMessage, LockMode, WRITER_WINDOWS_PER_LEASE};
+use logmerge_rpc::messages::{ClientLockMessage, LockMode, WRITER_WINDOWS_PER_LEASE};
 
 use crate::Client;
 use crate::state::State;
@@ -24,6 +24,6 @@ impl State {
             self.items.get_uncommitted(&key).is_some_and(|change| change.ctime > Some(window_start));
         // The commit record withdraws this answer, so it must follow it.
         let is_unsent = self.has_unsent_changes(&KeyRange::for_key(key));
-        self.send(&ClientMessage::WriterProbed { directory, is_writing: is_recent && is_unsent });
+        self.send(ClientLockMessage::WriterProbed { directory, is_writing: is_recent && is_unsent });
     }
 }

@@ -1,19 +1,38 @@
 //! Messages exchanged with the servers. The store and Raft protocols are private to their crates.
 
+/// Converts the messages of one service into those of their stream.
+macro_rules! impl_from_variant {
+    ($stream:ident::$variant:ident($service:ty)) => {
+        impl From<$service> for $stream {
+            fn from(message: $service) -> Self {
+                Self::$variant(message)
+            }
+        }
+    };
+}
+
+mod advisory;
+mod changes;
 mod commit;
 mod ledger;
+mod locks;
 mod merge;
 mod server;
 mod session;
+mod sizes;
 mod snapshot;
 mod status;
 mod view;
 
+pub use advisory::*;
+pub use changes::*;
 pub use commit::*;
 pub use ledger::*;
+pub use locks::*;
 pub use merge::*;
 pub use server::*;
 pub use session::*;
+pub use sizes::*;
 pub use snapshot::*;
 pub use status::*;
 pub use view::*;

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use logmerge_format::{ClientId, InodeNumber};
-use logmerge_rpc::messages::{AdvisoryAction, AdvisoryLock, RequestId, ServerMessage};
+use logmerge_rpc::messages::{AdvisoryAction, AdvisoryLock, RequestId, ServerAdvisoryMessage};
 
 #[derive(Default)]
 struct InodeLocks {
@@ -42,7 +42,7 @@ pub(crate) struct AdvisoryTable {
     inodes: BTreeMap<InodeNumber, InodeLocks>,
     confirmations: BTreeMap<u64, PendingConfirmation>,
     last_confirmation_id: u64,
-    messages: Vec<(ClientId, ServerMessage)>,
+    messages: Vec<(ClientId, ServerAdvisoryMessage)>,
 }
 
 impl AdvisoryTable {
@@ -62,10 +62,10 @@ impl AdvisoryTable {
             self.confirmations.insert(confirmation_id, pending);
             self.messages.push((
                 holder_id,
-                ServerMessage::ConfirmAdvisoryLocks { confirmation_id, inode: lock.inode },
+                ServerAdvisoryMessage::ConfirmAdvisoryLocks { confirmation_id, inode: lock.inode },
             ));
         } else {
-            self.messages.push((client_id, ServerMessage::Advisory { request_id, conflict }));
+            self.messages.push((client_id, ServerAdvisoryMessage::Advisory { request_id, conflict }));
         }
         holder_id
     }
@@ -133,7 +133,7 @@ impl AdvisoryTable {
         }
     }
 
-    pub fn take_messages(&mut self) -> Vec<(ClientId, ServerMessage)> {
+    pub fn take_messages(&mut self) -> Vec<(ClientId, ServerAdvisoryMessage)> {
         std::mem::take(&mut self.messages)
     }
 
@@ -150,7 +150,7 @@ impl AdvisoryTable {
             locks.held.remove(&client_id);
         }
         let watchers = std::mem::take(&mut locks.watchers).into_iter();
-        self.messages.extend(watchers.map(|id| (id, ServerMessage::AdvisoryLocksChanged(inode))));
+        self.messages.extend(watchers.map(|id| (id, ServerAdvisoryMessage::AdvisoryLocksChanged(inode))));
         if locks.held.is_empty() {
             self.inodes.remove(&inode);
         }

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 
 use logmerge_format::{ClientId, InodeNumber, KeyKind, KeyRange};
-use logmerge_rpc::messages::{LockMode, LockSpec, Revocation, ServerMessage};
+use logmerge_rpc::messages::{LockMode, LockSpec, Revocation, ServerLockMessage};
 use smallvec::{SmallVec, smallvec};
 
 use super::grant::GrantBuilder;
@@ -44,7 +44,7 @@ impl UnblockedRequests {
     /// Must follow each change of `partition.active_writers` that can advance a query.
     pub fn flush_writer_queries(&mut self, table: &LockTable, partition: &mut Partition) {
         for (client_id, directory) in partition.active_writers.probes.drain(..) {
-            table.send_message(client_id, ServerMessage::ProbeWriter(directory));
+            table.send_message(client_id, ServerLockMessage::ProbeWriter(directory));
         }
         self.remove_blocker(partition.active_writers.resumed_readers.drain(..));
     }
@@ -208,7 +208,7 @@ impl<'a> Evaluation<'a> {
             };
             partition.revocations.insert((holder_id, revocation_id), Box::new(pending));
             let revocation = Revocation { revocation_id, required, desired, retained, requester };
-            self.table.send_message(holder_id, ServerMessage::Revoke(revocation));
+            self.table.send_message(holder_id, ServerLockMessage::Revoke(revocation));
         }
         holder_ids.len()
     }

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering;
 
 use logmerge_format::{KeyKind, KeyRange};
-use logmerge_rpc::messages::{Grant, LockMode, LockSpec, ServerMessage, Ticket, Transfer};
+use logmerge_rpc::messages::{Grant, LockMode, LockSpec, ServerLockMessage, Ticket, Transfer};
 use smallvec::SmallVec;
 
 use super::evaluation::get_time_directory;
@@ -61,7 +61,8 @@ impl<'a, 'b> GrantBuilder<'a, 'b> {
         } else if let Some(loan) = self.table.transfers.copy_transfers(required, self.partitions, output) {
             self.grant.is_loan = true;
             if let Some(writer) = loan.writer.filter(|writer| self.table.get_time() < writer.expiry) {
-                self.table.send_message(writer.client_id, ServerMessage::DirectoryWalked(writer.directory));
+                self.table
+                    .send_message(writer.client_id, ServerLockMessage::DirectoryWalked(writer.directory));
             }
         }
     }

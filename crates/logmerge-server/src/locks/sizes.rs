@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use logmerge_format::{ClientId, InodeNumber};
-use logmerge_rpc::messages::{RequestId, ServerMessage};
+use logmerge_rpc::messages::{RequestId, ServerSizeMessage};
 
 use super::open_inodes::OpenInodes;
 
@@ -18,12 +18,12 @@ struct Announcement {
 }
 
 impl Announcement {
-    fn build_message(&self, announcement_id: u64) -> ServerMessage {
-        ServerMessage::UpdateSize { announcement_id, inode: self.inode, size_bytes: self.size_bytes }
+    fn build_message(&self, announcement_id: u64) -> ServerSizeMessage {
+        ServerSizeMessage::UpdateSize { announcement_id, inode: self.inode, size_bytes: self.size_bytes }
     }
 
-    fn build_repetition(&self, announcement_id: u64) -> ServerMessage {
-        ServerMessage::UpdateSizeWithoutLock { announcement_id, inode: self.inode }
+    fn build_repetition(&self, announcement_id: u64) -> ServerSizeMessage {
+        ServerSizeMessage::UpdateSizeWithoutLock { announcement_id, inode: self.inode }
     }
 }
 
@@ -32,7 +32,7 @@ pub(crate) struct SizeWatchTable {
     pub watchers: OpenInodes,
     announcements: BTreeMap<u64, Announcement>,
     last_announcement_id: u64,
-    messages: Vec<(ClientId, ServerMessage)>,
+    messages: Vec<(ClientId, ServerSizeMessage)>,
 }
 
 impl SizeWatchTable {
@@ -81,7 +81,7 @@ impl SizeWatchTable {
         let Announcement { writer_id, request_id, inode, .. } = announcement;
         if announcement.awaited_ids.is_empty() {
             let is_watched = self.is_watched(writer_id, inode);
-            self.messages.push((writer_id, ServerMessage::SizeAnnounced { request_id, is_watched }));
+            self.messages.push((writer_id, ServerSizeMessage::SizeAnnounced { request_id, is_watched }));
         } else {
             self.announcements.insert(announcement_id, announcement);
         }
@@ -125,7 +125,7 @@ impl SizeWatchTable {
         self.announcements.values().flat_map(|announcement| &announcement.awaited_ids).copied()
     }
 
-    pub fn take_messages(&mut self) -> Vec<(ClientId, ServerMessage)> {
+    pub fn take_messages(&mut self) -> Vec<(ClientId, ServerSizeMessage)> {
         std::mem::take(&mut self.messages)
     }
 }
@@ -142,11 +142,11 @@ mod tests {
             table.replace_client(client_id, &[inode]);
         }
         table.announce_size(writer_id, 9, inode, 100);
-        let update = ServerMessage::UpdateSize { announcement_id: 1, inode, size_bytes: 100 };
+        let update = ServerSizeMessage::UpdateSize { announcement_id: 1, inode, size_bytes: 100 };
         assert_eq!(table.take_messages(), [(reconnecting_id, update.clone()), (fenced_id, update.clone())]);
         table.replace_client(fenced_id, &[]);
         table.record_blocked_release(writer_id, inode);
-        let repetition = ServerMessage::UpdateSizeWithoutLock { announcement_id: 1, inode };
+        let repetition = ServerSizeMessage::UpdateSizeWithoutLock { announcement_id: 1, inode };
         assert_eq!(table.take_messages(), [(reconnecting_id, repetition.clone())]);
         table.replace_client(reconnecting_id, &[inode]);
         assert_eq!(table.take_messages(), [(reconnecting_id, update), (reconnecting_id, repetition)]);
@@ -154,7 +154,7 @@ mod tests {
         table.confirm_update(reconnecting_id, 1);
         assert_eq!(
             table.take_messages(),
-            [(writer_id, ServerMessage::SizeAnnounced { request_id: 9, is_watched: true })]
+            [(writer_id, ServerSizeMessage::SizeAnnounced { request_id: 9, is_watched: true })]
         );
     }
 }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use logmerge_format::{ClientId, InodeGroup, Key, KeyRange};
-use logmerge_rpc::messages::{Grant, ServerMessage};
+use logmerge_rpc::messages::{Grant, ServerLockMessage, ServerMessage};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 use tokio::sync::mpsc::{UnboundedSender, WeakUnboundedSender};
@@ -88,11 +88,11 @@ impl LockStream {
     }
 
     /// Drops `message` if the stream has ended.
-    pub(super) fn send_message(&self, message: ServerMessage) {
+    pub(super) fn send_message(&self, message: ServerLockMessage) {
         #[cfg(test)]
         super::tests::inject_delay();
         if let Some(outgoing) = self.outgoing.upgrade() {
-            let _ = outgoing.send(message);
+            let _ = outgoing.send(message.into());
         }
     }
 
@@ -105,7 +105,7 @@ impl LockStream {
             history.record_group(range.start.group());
             history.recent_grants.push_back((history.grant_count, range));
         }
-        self.send_message(ServerMessage::Grant(grant));
+        self.send_message(ServerLockMessage::Grant(grant));
     }
 
     /// Forgets the first `grant_count` grants.

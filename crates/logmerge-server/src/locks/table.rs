@@ -19,7 +19,7 @@ use std::time::Duration;
 use logmerge_format::{ClientId, InodeNumber, KeyFields, KeyKind, KeyRange};
 use logmerge_rpc::messages::{
     ClientReport, ContendedDirectory, LockMode, LockSpec, MAX_CONTENDED_DIRECTORIES, Release, RequestId,
-    ServerMessage, Ticket, Transfer,
+    ServerLockMessage, Ticket, Transfer,
 };
 use logmerge_runtime::{Counter, HashMap, Metrics, Settings};
 use parking_lot::RwLock;
@@ -102,7 +102,7 @@ impl LockTable {
     }
 
     /// The caller has locked a partition, so the client's stream is not being replaced.
-    pub(super) fn send_message(&self, client_id: ClientId, message: ServerMessage) {
+    pub(super) fn send_message(&self, client_id: ClientId, message: ServerLockMessage) {
         if let Some(stream) = self.streams.read().get(&client_id) {
             stream.send_message(message);
         }

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use logmerge_format::{ClientId, InodeNumber};
-use logmerge_rpc::messages::{ChangeKind, InodeSet, RequestId, ServerMessage};
+use logmerge_rpc::messages::{ChangeKind, InodeSet, RequestId, ServerChangeMessage};
 
 /// No further batches are sent in a timer tick after this many.
 const NOTIFICATIONS_PER_TICK: usize = 500;
@@ -39,7 +39,7 @@ pub(super) struct ChangedInodes {
     unanswered: BTreeMap<ClientId, Notification>,
     /// The clients that have finished a check of all their inodes, and have thereby locked them under this leader.
     checked_ids: BTreeSet<ClientId>,
-    pub messages: Vec<(ClientId, ServerMessage)>,
+    pub messages: Vec<(ClientId, ServerChangeMessage)>,
 }
 
 impl ChangedInodes {
@@ -137,7 +137,7 @@ impl ChangedInodes {
         for Announcement { client_id, request_id, .. } in
             self.announcements.extract_if(.., |announcement| announcement.awaited_ids.is_empty())
         {
-            self.messages.push((client_id, ServerMessage::ChangeAnnounced { request_id }));
+            self.messages.push((client_id, ServerChangeMessage::ChangeAnnounced { request_id }));
         }
     }
 
@@ -153,7 +153,7 @@ impl ChangedInodes {
             && let Some(inodes) = self.unsent.remove(&client_id)
         {
             self.tick_notification_count += 1;
-            self.messages.push((client_id, ServerMessage::InodesChanged(self.kind, inodes.clone())));
+            self.messages.push((client_id, ServerChangeMessage::InodesChanged(self.kind, inodes.clone())));
             let last_announcement_number = self.last_announcement_number;
             self.unanswered
                 .insert(client_id, Notification { inodes, last_announcement_number, tick_count: 0 });
@@ -170,13 +170,13 @@ mod tests {
         table.announce_change(ClientId(0), number, InodeNumber(number), recipients);
     }
 
-    fn create_reply(request_id: RequestId) -> (ClientId, ServerMessage) {
-        (ClientId(0), ServerMessage::ChangeAnnounced { request_id })
+    fn create_reply(request_id: RequestId) -> (ClientId, ServerChangeMessage) {
+        (ClientId(0), ServerChangeMessage::ChangeAnnounced { request_id })
     }
 
-    fn create_notification(client_id: u64, inode: u64) -> (ClientId, ServerMessage) {
+    fn create_notification(client_id: u64, inode: u64) -> (ClientId, ServerChangeMessage) {
         let inodes = InodeSet::Listed(vec![InodeNumber(inode)]);
-        (ClientId(client_id), ServerMessage::InodesChanged(ChangeKind::Path, inodes))
+        (ClientId(client_id), ServerChangeMessage::InodesChanged(ChangeKind::Path, inodes))
     }
 
     #[test]
@@ -214,8 +214,8 @@ mod tests {
         (1..600).for_each(|id| table.record_answer(ClientId(id)));
         assert_eq!(table.messages.split_off(0).len(), 600);
         table.start_tick(|_| true);
-        let expected =
-            (1..600).map(|id| (ClientId(id), ServerMessage::InodesChanged(ChangeKind::Path, InodeSet::All)));
+        let expected = (1..600)
+            .map(|id| (ClientId(id), ServerChangeMessage::InodesChanged(ChangeKind::Path, InodeSet::All)));
         assert_eq!(table.messages, Vec::from_iter(expected));
     }
 }

@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use logmerge_rpc::messages::{ClientMessage, CommitOutcome};
+use logmerge_rpc::messages::{ClientLockMessage, ClientMessage, CommitOutcome};
 
 use super::validation::MAX_REQUEST_COUNT;
 
@@ -17,7 +17,11 @@ pub(super) struct HeldReleases {
 }
 
 fn get_awaited_transaction(message: &ClientMessage) -> u64 {
-    if let ClientMessage::Release(release) = message { release.awaited_transaction } else { 0 }
+    if let ClientMessage::Lock(ClientLockMessage::Release(release)) = message {
+        release.awaited_transaction
+    } else {
+        0
+    }
 }
 
 impl HeldReleases {
@@ -28,7 +32,11 @@ impl HeldReleases {
     pub fn must_hold(&self, message: &ClientMessage) -> bool {
         get_awaited_transaction(message) > 0
             || !self.is_empty()
-                && matches!(message, ClientMessage::Release(_) | ClientMessage::CloseInodes(_))
+                && matches!(
+                    message,
+                    ClientMessage::Lock(ClientLockMessage::Release(_))
+                        | ClientMessage::Lock(ClientLockMessage::CloseInodes(_))
+                )
     }
 
     pub fn hold_message(&mut self, message: ClientMessage) -> Result<(), String> {
@@ -51,7 +59,7 @@ impl HeldReleases {
         let mut message = self
             .messages
             .pop_front_if(|message| get_awaited_transaction(message) <= last_applied_transaction)?;
-        if let ClientMessage::Release(release) = &mut message
+        if let ClientMessage::Lock(ClientLockMessage::Release(release)) = &mut message
             && (1..=self.last_refused_transaction).contains(&release.awaited_transaction)
         {
             // The awaited record was refused, so the contents may refer to data blocks that were never published.

@@ -10,7 +10,7 @@
 use std::time::Duration;
 
 use logmerge_format::{ClientId, InodeNumber};
-use logmerge_rpc::messages::{MoveLockMode, RequestId, ServerMessage};
+use logmerge_rpc::messages::{MoveLockMode, RequestId, ServerChangeMessage};
 
 use super::changed_inodes::ChangedInodes;
 
@@ -51,7 +51,7 @@ pub(super) struct MoveLocks {
     requests: Vec<Request>,
     /// A client's retries can queue in its kernel, so the end of one restarts the timeouts of the others.
     has_finished_retry: bool,
-    pub messages: Vec<(ClientId, ServerMessage)>,
+    pub messages: Vec<(ClientId, ServerChangeMessage)>,
 }
 
 impl MoveLocks {
@@ -80,9 +80,9 @@ impl MoveLocks {
         let Some(request) = self.requests.extract_if(.., is_match).next() else { return };
         match request.expiry {
             Some(_) => self.has_finished_retry |= request.mode == MoveLockMode::Retry,
-            None => {
-                self.messages.push((client_id, ServerMessage::MovesLocked { request_id, is_granted: false }))
-            }
+            None => self
+                .messages
+                .push((client_id, ServerChangeMessage::MovesLocked { request_id, is_granted: false })),
         }
     }
 
@@ -103,7 +103,8 @@ impl MoveLocks {
             if expiry.is_none() && (retrying_id == Some(client_id) || self.may_grant_move(index, context)) {
                 self.requests[index].expiry = Some(now + timeout);
                 retrying_id = self.select_retrying_client(context);
-                self.messages.push((client_id, ServerMessage::MovesLocked { request_id, is_granted: true }));
+                self.messages
+                    .push((client_id, ServerChangeMessage::MovesLocked { request_id, is_granted: true }));
             } else if expiry.is_none() && matches!(mode, MoveLockMode::Move { waits: false, .. }) {
                 self.remove_request(client_id, request_id);
                 continue;
@@ -164,7 +165,7 @@ mod tests {
             may_use_directory: &|_, directory| directory == SHARED,
         };
         locks.answer_requests(&context, Duration::from_secs(now_seconds), Duration::from_secs(1));
-        let is_grant = |message| matches!(message, ServerMessage::MovesLocked { is_granted: true, .. });
+        let is_grant = |message| matches!(message, ServerChangeMessage::MovesLocked { is_granted: true, .. });
         locks.messages.drain(..).map(|(client_id, message)| (client_id.0, is_grant(message))).collect()
     }
 

@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use logmerge_format::{ClientId, InodeNumber, KeyRange, TreeId};
 use logmerge_rpc::messages::{
-    ChangeKind, ClientMessage, ClientReport, InodeChange, LockMode, Release, ServerMessage,
+    ChangeKind, ClientAdvisoryMessage, ClientChangeMessage, ClientLockMessage, ClientMessage, ClientReport,
+    ClientSizeMessage, InodeChange, LockMode, Release, ServerLockMessage, ServerMessage,
 };
 use logmerge_runtime::Settings;
 use tokio::sync::mpsc;
@@ -99,14 +100,20 @@ pub(super) fn apply_lock_message(
     message: ClientMessage,
 ) -> Option<ClientMessage> {
     match message {
-        ClientMessage::RequestLocks { request_id, ticket, locks } => {
+        ClientMessage::Lock(ClientLockMessage::RequestLocks { request_id, ticket, locks }) => {
             table.request_locks(stream, LockRequest { request_id, ticket, locks })
         }
-        ClientMessage::ReclaimLocks(ranges) => table.reclaim_locks(stream, ranges),
-        ClientMessage::Release(release) => table.release_locks(stream, release),
+        ClientMessage::Lock(ClientLockMessage::ReclaimLocks(ranges)) => table.reclaim_locks(stream, ranges),
+        ClientMessage::Lock(ClientLockMessage::Release(release)) => table.release_locks(stream, release),
         message => return Some(message),
     }
     None
+}
+
+fn convert_messages(
+    messages: impl IntoIterator<Item = (ClientId, impl Into<ServerMessage>)>,
+) -> impl Iterator<Item = (ClientId, ServerMessage)> {
+    messages.into_iter().map(|(client_id, message)| (client_id, message.into()))
 }
 
 pub(super) struct SoftState {
@@ -249,7 +256,9 @@ impl SoftState {
             deferred.extend(client.deferred.drain(..).map(|message| (*client_id, message)));
         }
         // An `UpdateSize` precedes every later grant.
-        deferred.sort_by_key(|(_, message)| !matches!(message, ClientMessage::AnnounceSize { .. }));
+        deferred.sort_by_key(|(_, message)| {
+            !matches!(message, ClientMessage::Size(ClientSizeMessage::AnnounceSize { .. }))
+        });
         for (client_id, message) in deferred {
             self.apply_request(client_id, message);
             self.dispatch_messages();
@@ -326,44 +335,57 @@ impl SoftState {
         let lock_stream = self.get_client(stream)?.get_lock_stream().clone();
         let (is_recovering, waiter_count) = (self.recovery.is_some(), lock_stream.count_waiters());
         let waiter_count = match message {
-            ClientMessage::Advisory { .. } => waiter_count + self.advisory.count_client_requests(client_id),
-            ClientMessage::AnnounceSize { .. } => waiter_count + self.sizes.count_client_requests(client_id),
-            ClientMessage::AnnounceChange { change, .. } => self.changed_inodes[change.kind as usize]
+            ClientMessage::Advisory(ClientAdvisoryMessage::Advisory { .. }) => {
+                waiter_count + self.advisory.count_client_requests(client_id)
+            }
+            ClientMessage::Size(ClientSizeMessage::AnnounceSize { .. }) => {
+                waiter_count + self.sizes.count_client_requests(client_id)
+            }
+            ClientMessage::Change(ClientChangeMessage::AnnounceChange { change, .. }) => self.changed_inodes
+                [change.kind as usize]
                 .iter_announcers()
                 .filter(|id| *id == client_id)
                 .count(),
-            ClientMessage::LockMoves { .. } => {
+            ClientMessage::Change(ClientChangeMessage::LockMoves { .. }) => {
                 waiter_count + self.move_locks.count_client_requests(client_id)
             }
             _ => waiter_count,
         };
         let client = self.get_client(stream)?;
         match message {
-            ClientMessage::Release(mut release) if is_recovering => {
+            ClientMessage::Lock(ClientLockMessage::Release(mut release)) if is_recovering => {
                 client.released_ranges.append(&mut release.ranges);
                 self.locks.release_locks(&lock_stream, release);
             }
-            ClientMessage::Release(release) => self.locks.release_locks(&lock_stream, release),
-            ClientMessage::CloseInodes(inodes) => self.locks.close_inodes(&lock_stream, &inodes),
-            ClientMessage::AdvisoryLocksConfirmed { confirmation_id } => {
+            ClientMessage::Lock(ClientLockMessage::Release(release)) => {
+                self.locks.release_locks(&lock_stream, release)
+            }
+            ClientMessage::Lock(ClientLockMessage::CloseInodes(inodes)) => {
+                self.locks.close_inodes(&lock_stream, &inodes)
+            }
+            ClientMessage::Advisory(ClientAdvisoryMessage::AdvisoryLocksConfirmed { confirmation_id }) => {
                 self.advisory.confirm_locks(confirmation_id)
             }
-            ClientMessage::WatchSize(inode) => self.sizes.watchers.add_inodes(client_id, &[inode]),
-            ClientMessage::UnwatchSize(inode) => self.sizes.watchers.remove_inodes(client_id, &[inode]),
-            ClientMessage::SizeUpdated { announcement_id } => {
+            ClientMessage::Size(ClientSizeMessage::WatchSize(inode)) => {
+                self.sizes.watchers.add_inodes(client_id, &[inode])
+            }
+            ClientMessage::Size(ClientSizeMessage::UnwatchSize(inode)) => {
+                self.sizes.watchers.remove_inodes(client_id, &[inode])
+            }
+            ClientMessage::Size(ClientSizeMessage::SizeUpdated { announcement_id }) => {
                 self.sizes.confirm_update(client_id, announcement_id)
             }
             ClientMessage::ExtendRevocations => {
                 self.locks.restart_revocation_deadlines(self.advanced_at, |holder_id| holder_id == client_id);
                 self.admission.restart_request_timeouts(self.advanced_at, |holder_id| holder_id == client_id);
             }
-            ClientMessage::ChangesHandled(kind) => {
+            ClientMessage::Change(ClientChangeMessage::ChangesHandled(kind)) => {
                 self.changed_inodes[kind as usize].record_answer(client_id);
                 if self.move_locks.find_next_retrying_client() == Some(client_id) {
                     self.answer_move_requests();
                 }
             }
-            ClientMessage::WriterProbed { directory, is_writing } => {
+            ClientMessage::Lock(ClientLockMessage::WriterProbed { directory, is_writing }) => {
                 self.locks.record_probe_answer(&lock_stream, directory, is_writing)
             }
             ClientMessage::ReturnCredit(credit) => self.admission.return_credit(client_id, credit),
@@ -386,32 +408,42 @@ impl SoftState {
         let lock_stream = self.clients[&client_id].get_lock_stream();
         let Some(message) = apply_lock_message(&self.locks, lock_stream, message) else { return };
         let holder_id = match message {
-            ClientMessage::AnnounceSize { request_id, inode, size_bytes } => {
+            ClientMessage::Size(ClientSizeMessage::AnnounceSize { request_id, inode, size_bytes }) => {
                 return self.sizes.announce_size(client_id, request_id, inode, size_bytes);
             }
-            ClientMessage::ReleaseBlocked(inode) => {
+            ClientMessage::Size(ClientSizeMessage::ReleaseBlocked(inode)) => {
                 return self.sizes.record_blocked_release(client_id, inode);
             }
-            ClientMessage::AnnounceChange { request_id, change } => {
+            ClientMessage::Change(ClientChangeMessage::AnnounceChange { request_id, change }) => {
                 return self.announce_change(client_id, request_id, change);
             }
-            ClientMessage::LockMoves { request_id, mode } => {
+            ClientMessage::Change(ClientChangeMessage::LockMoves { request_id, mode }) => {
                 self.move_locks.add_request(client_id, request_id, mode);
                 return self.answer_move_requests();
             }
-            ClientMessage::UnlockMoves { request_id } => {
+            ClientMessage::Change(ClientChangeMessage::UnlockMoves { request_id }) => {
                 self.move_locks.remove_request(client_id, request_id);
                 return self.answer_move_requests();
             }
-            ClientMessage::CheckOpenElsewhere { request_id, inode } => {
+            ClientMessage::Lock(ClientLockMessage::CheckOpenElsewhere { request_id, inode }) => {
                 let holder_id = self.locks.list_other_openers(client_id, inode).first().copied();
-                self.clients[&client_id]
-                    .send_message(ServerMessage::OpenElsewhere { request_id, is_open: holder_id.is_some() });
+                self.clients[&client_id].send_message(ServerMessage::Lock(
+                    ServerLockMessage::OpenElsewhere { request_id, is_open: holder_id.is_some() },
+                ));
                 holder_id
             }
-            ClientMessage::Advisory { request_id, action, lock, confirms_conflict } => self
-                .advisory
-                .handle_request(AdvisoryRequest { client_id, request_id, action, lock, confirms_conflict }),
+            ClientMessage::Advisory(ClientAdvisoryMessage::Advisory {
+                request_id,
+                action,
+                lock,
+                confirms_conflict,
+            }) => self.advisory.handle_request(AdvisoryRequest {
+                client_id,
+                request_id,
+                action,
+                lock,
+                confirms_conflict,
+            }),
             message => unreachable!("the stream task handles {message:?}"),
         };
         if let Some(holder) = holder_id.and_then(|holder_id| self.clients.get(&holder_id)) {
@@ -499,11 +531,15 @@ impl SoftState {
 
     /// Moves the messages that the tables have produced to their clients' streams.
     pub fn dispatch_messages(&mut self) {
-        for (client_id, message) in (self.sizes.take_messages().into_iter())
-            .chain(self.advisory.take_messages())
+        for (client_id, message) in convert_messages(self.sizes.take_messages())
+            .chain(convert_messages(self.advisory.take_messages()))
             .chain(self.admission.messages.drain(..))
-            .chain(self.changed_inodes.iter_mut().flat_map(|changes| changes.messages.drain(..)))
-            .chain(self.move_locks.messages.drain(..))
+            .chain(
+                self.changed_inodes
+                    .iter_mut()
+                    .flat_map(|changes| convert_messages(changes.messages.drain(..))),
+            )
+            .chain(convert_messages(self.move_locks.messages.drain(..)))
         {
             if let Some(client) = self.clients.get(&client_id) {
                 client.send_message(message);
@@ -541,7 +577,9 @@ mod tests {
                 (StreamId { client_id, stream_number }, mpsc::unbounded_channel());
             state.open_stream(stream, ClientReport::default(), sender, || 0).unwrap();
             let ranges = vec![KeyRange::for_attributes(InodeNumber::ROOT)];
-            state.handle_message(stream, ClientMessage::ReclaimLocks(ranges)).unwrap();
+            state
+                .handle_message(stream, ClientMessage::Lock(ClientLockMessage::ReclaimLocks(ranges)))
+                .unwrap();
             receiver
         });
         state.dispatch_messages();
@@ -561,10 +599,13 @@ mod tests {
         });
         let locks =
             vec![LockSpec { required: range.clone(), desired: range.clone(), mode: LockMode::Exclusive }];
-        let request = ClientMessage::RequestLocks { request_id: 1, ticket: None, locks };
+        let request =
+            ClientMessage::Lock(ClientLockMessage::RequestLocks { request_id: 1, ticket: None, locks });
         state.handle_message(get_stream(1), request).unwrap();
         let release = Release { ranges: vec![(range, None)], ..Release::default() };
-        state.handle_message(get_stream(2), ClientMessage::Release(release)).unwrap();
+        state
+            .handle_message(get_stream(2), ClientMessage::Lock(ClientLockMessage::Release(release)))
+            .unwrap();
         assert_eq!(receivers.each_ref().map(|receiver| receiver.len()), [0, 0, 0]);
         state.finish_recovery();
         assert_eq!(receivers.map(|receiver| receiver.len()), [0, 0, 1]);

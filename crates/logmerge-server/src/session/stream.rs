@@ -7,7 +7,10 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use logmerge_format::{ClientId, KeyKind, KeyRange};
-use logmerge_rpc::messages::{ClientMessage, CommitOutcome, Grant, LockMode, Release, ServerMessage};
+use logmerge_rpc::messages::{
+    ClientLockMessage, ClientMessage, CommitOutcome, Grant, LockMode, Release, ServerLockMessage,
+    ServerMessage,
+};
 use logmerge_rpc::{StreamReceiver, StreamSender};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
@@ -106,7 +109,7 @@ impl<'a> Stream<'a> {
     fn apply_message(&self, mut message: ClientMessage) -> Result<(), StreamError> {
         let context = self.context;
         if let Some(lock_stream) = self.lock_stream.as_ref().filter(|_| !context.is_recovering()) {
-            if matches!(message, ClientMessage::RequestLocks { .. }) {
+            if matches!(message, ClientMessage::Lock(ClientLockMessage::RequestLocks { .. })) {
                 check_request_count(lock_stream.count_waiters())?;
             }
             let start_time = Instant::now();
@@ -206,9 +209,9 @@ impl<'a> Stream<'a> {
 
     /// Sends a message of the soft state.
     async fn send_message(&mut self, message: ServerMessage) -> Result<(), StreamError> {
-        if let ServerMessage::Grant(grant) = message {
+        if let ServerMessage::Lock(ServerLockMessage::Grant(grant)) = message {
             return self.send_grant(grant).await;
-        } else if let ServerMessage::Revoke(revocation) = &message {
+        } else if let ServerMessage::Lock(ServerLockMessage::Revoke(revocation)) = &message {
             self.context.metrics.revocation_count.inc();
             self.revocation_sampler.record_request(revocation.revocation_id);
         }
@@ -224,7 +227,7 @@ impl<'a> Stream<'a> {
         let max_name_count = self.context.environment.settings.view_names;
         let build_message = move |state: &ClusterState| {
             complete_grant(&mut grant, state, max_name_count);
-            ServerMessage::Grant(grant)
+            ServerMessage::Lock(ServerLockMessage::Grant(grant))
         };
         let message = self.context.leadership.read_async(build_message).await;
         metrics.view_nanos.inc_by(start_time.elapsed().as_nanos() as u64);
@@ -268,10 +271,13 @@ impl<'a> Stream<'a> {
         let (context, id, client_id) = (self.context, self.id, self.id.client_id);
         context.metrics.message_count.inc();
         match message {
-            ClientMessage::RequestLocks { request_id, .. } => self.grant_sampler.record_request(request_id),
-            ClientMessage::Release(Release { revocation_id: Some(revocation_id), .. }) => {
-                self.revocation_sampler.record_answer(revocation_id, &context.metrics.revocation_seconds)
+            ClientMessage::Lock(ClientLockMessage::RequestLocks { request_id, .. }) => {
+                self.grant_sampler.record_request(request_id)
             }
+            ClientMessage::Lock(ClientLockMessage::Release(Release {
+                revocation_id: Some(revocation_id),
+                ..
+            })) => self.revocation_sampler.record_answer(revocation_id, &context.metrics.revocation_seconds),
             _ => {}
         }
         validate_message(&message).map_err(StreamError::Protocol)?;
@@ -335,11 +341,11 @@ impl<'a> Stream<'a> {
                     output => Err(output),
                 });
             }
-            ClientMessage::GetView { request_id, range } => {
+            ClientMessage::Lock(ClientLockMessage::GetView { request_id, range }) => {
                 let max_name_count = context.environment.settings.view_names;
                 let build_view = move |state: &ClusterState| state.build_view(&[range], max_name_count);
                 let view = Box::new(context.leadership.read_async(build_view).await);
-                self.sender.send(&ServerMessage::View { request_id, view })?;
+                self.sender.send(&ServerMessage::Lock(ServerLockMessage::View { request_id, view }))?;
             }
             ClientMessage::RequestCredit { kind, required_bytes, desired_bytes } => {
                 let request = CreditRequest {
@@ -358,7 +364,7 @@ impl<'a> Stream<'a> {
             }
             message => {
                 // A directory time may be read without a lock, which is linearizable only on a current leader.
-                if let ClientMessage::RequestLocks { locks, .. } = &message
+                if let ClientMessage::Lock(ClientLockMessage::RequestLocks { locks, .. }) = &message
                     && locks.iter().any(|lock| {
                         lock.mode == LockMode::Shared
                             && lock.required.start.kind() == Some(KeyKind::DirectoryTime)

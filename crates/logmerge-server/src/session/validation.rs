@@ -2,7 +2,8 @@
 
 use logmerge_format::KeyRange;
 use logmerge_rpc::messages::{
-    AdvisoryLock, ClientMessage, ItemRange, LockMode, LockSpec, MAX_TRANSFER_BYTES, Transfer,
+    AdvisoryLock, ClientAdvisoryMessage, ClientLockMessage, ClientMessage, ItemRange, LockMode, LockSpec,
+    MAX_TRANSFER_BYTES, Transfer,
 };
 use logmerge_runtime::Settings;
 
@@ -77,18 +78,24 @@ pub(super) fn validate_message(message: &ClientMessage) -> Result<(), String> {
             report.advisory_locks.iter().try_for_each(check_advisory_lock)?;
             report.credit.iter().try_for_each(check_credit)
         }
-        ClientMessage::RequestLocks { locks, .. } if locks.len() > MAX_REQUEST_COUNT => {
+        ClientMessage::Lock(ClientLockMessage::RequestLocks { locks, .. })
+            if locks.len() > MAX_REQUEST_COUNT =>
+        {
             Err(format!("too many locks in one request (count={}, limit={MAX_REQUEST_COUNT})", locks.len()))
         }
-        ClientMessage::RequestLocks { locks, .. } => locks.iter().try_for_each(check_lock),
-        ClientMessage::Release(release) => {
+        ClientMessage::Lock(ClientLockMessage::RequestLocks { locks, .. }) => {
+            locks.iter().try_for_each(check_lock)
+        }
+        ClientMessage::Lock(ClientLockMessage::Release(release)) => {
             release.ranges.iter().try_for_each(|(range, _)| check_range(range))?;
             check_transfers(&release.transfers)
         }
-        ClientMessage::ReclaimLocks(ranges) => ranges.iter().try_for_each(check_range),
-        ClientMessage::GetView { range, .. } => check_range(range),
+        ClientMessage::Lock(ClientLockMessage::ReclaimLocks(ranges)) => {
+            ranges.iter().try_for_each(check_range)
+        }
+        ClientMessage::Lock(ClientLockMessage::GetView { range, .. }) => check_range(range),
         ClientMessage::RequestCredit { required_bytes, .. } => check_credit(required_bytes),
-        ClientMessage::Advisory { lock, .. } => check_advisory_lock(lock),
+        ClientMessage::Advisory(ClientAdvisoryMessage::Advisory { lock, .. }) => check_advisory_lock(lock),
         _ => Ok(()),
     }
 }

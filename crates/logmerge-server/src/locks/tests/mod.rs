@@ -8,7 +8,7 @@ use logmerge_format::{ClientId, InodeNumber, Key, KeyKind, KeyRange};
 use logmerge_rpc::messages::LockMode::{ConcurrentWrite, Exclusive, Shared};
 use logmerge_rpc::messages::{
     AdvisoryAction, AdvisoryLock, ClientReport, Grant, ItemRange, LockMode, LockSpec, Release, Revocation,
-    ServerMessage, Transfer,
+    ServerAdvisoryMessage, ServerLockMessage, ServerMessage, Transfer,
 };
 use logmerge_runtime::{Metrics, Settings};
 use tokio::sync::mpsc;
@@ -97,9 +97,11 @@ fn take_events(table: &mut TestTable) -> Events {
     for (&client, stream) in &mut table.streams {
         while let Ok(message) = stream.receiver.try_recv() {
             match message {
-                ServerMessage::Grant(grant) => events.grants.push((client, grant)),
-                ServerMessage::ProbeWriter(_) => events.probed_clients.push(client),
-                ServerMessage::Revoke(revocation) => events.revocations.push((client, revocation)),
+                ServerMessage::Lock(ServerLockMessage::Grant(grant)) => events.grants.push((client, grant)),
+                ServerMessage::Lock(ServerLockMessage::ProbeWriter(_)) => events.probed_clients.push(client),
+                ServerMessage::Lock(ServerLockMessage::Revoke(revocation)) => {
+                    events.revocations.push((client, revocation))
+                }
                 _ => {}
             }
         }
@@ -310,10 +312,7 @@ fn advisory_conflict_is_notified_when_the_holder_is_removed() {
     let conflict = table.apply_action(ClientId(2), AdvisoryAction::Lock, lock);
     assert_eq!(conflict, Some((ClientId(1), AdvisoryLock { last_byte: 3, ..lock })));
     table.replace_client(ClientId(1), &[]);
-    assert_eq!(
-        table.take_messages(),
-        [(ClientId(2), logmerge_rpc::messages::ServerMessage::AdvisoryLocksChanged(FILE))]
-    );
+    assert_eq!(table.take_messages(), [(ClientId(2), ServerAdvisoryMessage::AdvisoryLocksChanged(FILE))]);
     assert_eq!(table.apply_action(ClientId(2), AdvisoryAction::Lock, lock), None);
 }
 

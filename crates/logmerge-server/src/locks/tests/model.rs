@@ -10,7 +10,8 @@ use std::time::Duration;
 use logmerge_format::{ClientId, InodeGroup, InodeNumber, KeyRange};
 use logmerge_rpc::messages::LockMode::{ConcurrentWrite, Exclusive, Shared};
 use logmerge_rpc::messages::{
-    ClientReport, Grant, ItemRange, LockMode, LockSpec, Release, Revocation, ServerMessage, Transfer,
+    ClientReport, Grant, ItemRange, LockMode, LockSpec, Release, Revocation, ServerLockMessage,
+    ServerMessage, Transfer,
 };
 use logmerge_runtime::simulated::list_test_seeds;
 use logmerge_runtime::{Metrics, Settings};
@@ -225,8 +226,10 @@ impl Client<'_> {
 
     fn receive_message(&mut self) {
         match self.stream.receiver.try_recv() {
-            Ok(ServerMessage::Grant(grant)) => self.apply_grant(*grant),
-            Ok(ServerMessage::Revoke(revocation)) => self.answer_revocation(revocation),
+            Ok(ServerMessage::Lock(ServerLockMessage::Grant(grant))) => self.apply_grant(*grant),
+            Ok(ServerMessage::Lock(ServerLockMessage::Revoke(revocation))) => {
+                self.answer_revocation(revocation)
+            }
             _ => {}
         }
     }

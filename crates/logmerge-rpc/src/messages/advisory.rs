@@ -1,0 +1,84 @@
+//! `flock` and `fcntl` locks.
+
+use logmerge_format::InodeNumber;
+use serde::{Deserialize, Serialize};
+
+use super::RequestId;
+
+/// A `flock` or `fcntl` lock. The two families do not conflict with each other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AdvisoryLock {
+    pub inode: InodeNumber,
+    pub is_flock: bool,
+    /// Unique within a client.
+    pub owner: u64,
+    pub process_id: u32,
+    pub first_byte: u64,
+    pub last_byte: u64,
+    pub is_exclusive: bool,
+}
+
+impl AdvisoryLock {
+    pub fn overlaps(&self, other: &Self) -> bool {
+        (self.inode, self.is_flock) == (other.inode, other.is_flock)
+            && self.first_byte <= other.last_byte
+            && other.first_byte <= self.last_byte
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AdvisoryAction {
+    Test,
+    /// Never waits. After a conflict the leader sends one `AdvisoryLocksChanged` when a retry may succeed.
+    Lock,
+    Unlock,
+}
+
+impl AdvisoryAction {
+    /// Applies this successful action to `held`, the locks of one client.
+    pub fn apply_to(self, held: &mut Vec<AdvisoryLock>, lock: AdvisoryLock) {
+        if self == Self::Test {
+            return;
+        }
+        let replaced: Vec<_> =
+            held.extract_if(.., |old| old.owner == lock.owner && old.overlaps(&lock)).collect();
+        for old in replaced {
+            if old.first_byte < lock.first_byte {
+                held.push(AdvisoryLock { last_byte: lock.first_byte - 1, ..old });
+            }
+            if old.last_byte > lock.last_byte {
+                held.push(AdvisoryLock { first_byte: lock.last_byte + 1, ..old });
+            }
+        }
+        if self == Self::Lock {
+            held.push(lock);
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ClientAdvisoryMessage {
+    Advisory {
+        request_id: RequestId,
+        action: AdvisoryAction,
+        lock: AdvisoryLock,
+        /// A conflict is answered only after its holder has confirmed that it is not closing the file.
+        confirms_conflict: bool,
+    },
+    /// Follows the unlocks of every file that was closed when `ConfirmAdvisoryLocks` arrived on this stream.
+    AdvisoryLocksConfirmed { confirmation_id: u64 },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ServerAdvisoryMessage {
+    /// `conflict: None` is success.
+    Advisory {
+        request_id: RequestId,
+        conflict: Option<AdvisoryLock>,
+    },
+    AdvisoryLocksChanged(InodeNumber),
+    ConfirmAdvisoryLocks {
+        confirmation_id: u64,
+        inode: InodeNumber,
+    },
+}

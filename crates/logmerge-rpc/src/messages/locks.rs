@@ -1,0 +1,201 @@
+//! Key-range locks, their views, and the inodes that clients use without a lock.
+
+use bytes::Bytes;
+use logmerge_format::{ClientId, HybridTime, InodeNumber, Key, KeyRange, Sequence};
+use serde::{Deserialize, Serialize};
+
+use super::{RequestId, View};
+
+/// The queue position of an operation. The leader assigns it at the operation's first request; lower is served
+/// first. It is valid on one stream.
+pub type Ticket = u64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum LockMode {
+    Shared,
+    /// Permits writing a directory time item, but not reading it.
+    ConcurrentWrite,
+    Exclusive,
+}
+
+impl LockMode {
+    /// Whether a holder of `self` may do all that `other` permits.
+    pub fn includes(self, other: Self) -> bool {
+        self == other || self == Self::Exclusive
+    }
+
+    /// Whether two clients may hold these modes on one key.
+    pub fn is_compatible(self, other: Self) -> bool {
+        self == other && self != Self::Exclusive
+    }
+
+    /// The weakest mode that includes both.
+    pub fn union(self, other: Self) -> Self {
+        if self == other { self } else { Self::Exclusive }
+    }
+
+    /// What remains of `self` when its holder may keep at most `retained`.
+    pub fn restrict_to(self, retained: Option<Self>) -> Option<Self> {
+        let retained = retained?;
+        if retained.includes(self) { Some(self) } else { self.includes(retained).then_some(retained) }
+    }
+}
+
+/// Both ranges are lock ranges, and `desired` contains `required`.
+///
+/// The required range of a directory time is `KeyRange::for_kind(directory, KeyKind::DirectoryTime)`, that of a
+/// name is `KeyRange::for_key`, and that of any other item is `KeyRange::for_attributes`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LockSpec {
+    pub required: KeyRange,
+    pub desired: KeyRange,
+    pub mode: LockMode,
+}
+
+/// A client counts as writing a directory for one window after a change: 100 ms at the default lease.
+pub const WRITER_WINDOWS_PER_LEASE: u32 = 100;
+
+/// The limit on the sum of [`ItemRange::size_bytes`] in one release.
+pub const MAX_TRANSFER_BYTES: usize = 32 << 10;
+
+/// Every committed item of `keys`, in key order.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ItemRange {
+    pub keys: KeyRange,
+    pub items: Vec<(Key, Bytes)>,
+}
+
+impl ItemRange {
+    pub fn size_bytes(&self) -> usize {
+        let item_bytes = self.items.iter().map(|(key, value)| key.as_bytes().len() + value.len());
+        size_of::<Self>() + item_bytes.sum::<usize>()
+    }
+}
+
+/// A lock that a release offers to the next holder, with what the previous one has cached under it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Transfer {
+    pub range: KeyRange,
+    pub mode: LockMode,
+    /// Within the keys that `range` protects. Empty unless `mode` permits reading.
+    pub contents: Vec<ItemRange>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Grant {
+    /// 0 in the answer to `ReclaimLocks`.
+    pub request_id: RequestId,
+    pub ticket: Ticket,
+    /// The client's mode on each range becomes the union of this mode and the one it holds. Required ranges
+    /// that it already holds, by the leader's table, are omitted: if it has released one meanwhile, it repeats
+    /// the request under `ticket`.
+    pub locks: Vec<(KeyRange, LockMode)>,
+    /// Further locks, which `view` need not cover. Their contents are current.
+    pub transfers: Vec<Transfer>,
+    /// Few clients have asked for `transfers`, so their previous holder probably needs them next.
+    pub is_loan: bool,
+    /// Directories with several writers, whose time was requested shared and is not locked. The operation
+    /// reads it once from `view`, which is then linearizable.
+    pub unlocked_times: Vec<InodeNumber>,
+    /// Covers `locks` and `unlocked_times`.
+    pub view: View,
+    /// Inodes in the exclusive `locks` and `transfers` that other clients have reported open.
+    pub open_elsewhere: Vec<InodeNumber>,
+    /// Those of them whose size other clients watch, and whether an `AnnounceSize` for each is unanswered.
+    pub watched_elsewhere: Vec<(InodeNumber, bool)>,
+    /// The highest committed sequence. The client stamps above it.
+    pub max_sequence: Sequence,
+    pub time: HybridTime,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Revocation {
+    pub revocation_id: u64,
+    pub required: KeyRange,
+    /// The holder also gives up as much of this range as it is not using.
+    pub desired: KeyRange,
+    /// The strongest mode that the holder may keep.
+    pub retained: Option<LockMode>,
+    /// The client to which the holder may offer transfers. `None` if the range has many holders.
+    pub requester: Option<ClientId>,
+}
+
+/// Every revocation is answered by one release, also if the client no longer holds the range.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Release {
+    /// `None` for a voluntary release.
+    pub revocation_id: Option<u64>,
+    /// The number of grants that the client had received on this stream. The release has no effect on what
+    /// later grants, still in transit, gave it. A client reports a new count with its next lease renewal at the latest.
+    pub grant_count: u64,
+    /// The client's mode on each range is restricted to the given one ([`LockMode::restrict_to`]).
+    pub ranges: Vec<(KeyRange, Option<LockMode>)>,
+    /// Only in the answer to a revocation.
+    pub transfers: Vec<Transfer>,
+    /// Inodes in `ranges` that are still open on this client.
+    pub open_inodes: Vec<InodeNumber>,
+    pub time: HybridTime,
+    /// Unless 0, this release and the later ones take effect only when a record with at least this number has applied.
+    pub awaited_transaction: u64,
+    /// The revoked name is that of this directory, which the client is writing. See [`ServerLockMessage::DirectoryWalked`].
+    pub walked_directory: Option<InodeNumber>,
+}
+
+/// Locks that a client has released early. It holds them unless a record with at least that number has applied.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ReleasedLocks {
+    pub transaction_number: u64,
+    pub locks: Vec<(KeyRange, LockMode)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ClientLockMessage {
+    /// Lists the locks that an operation lacks and, under a ticket, also those that it holds and must not lose.
+    /// They are granted together, and the
+    /// client pins nothing while it waits, so requests cannot deadlock. An operation that turns out to need
+    /// more sends a larger request under its ticket before it unpins, so the oldest operation always finishes.
+    RequestLocks {
+        request_id: RequestId,
+        ticket: Option<Ticket>,
+        locks: Vec<LockSpec>,
+    },
+    /// Asks for exclusive locks on those of `ranges` that nobody else holds or waits for. Answered by a `Grant`
+    /// that lists them as transfers without contents, and that may be delayed until the next message.
+    ReclaimLocks(Vec<KeyRange>),
+    Release(Release),
+    /// Withdraws inodes that were reported open.
+    CloseInodes(Vec<InodeNumber>),
+    /// Asks for a view of a lock range, which need not be held. Answered by `View`.
+    GetView {
+        request_id: RequestId,
+        range: KeyRange,
+    },
+    /// Asks whether another client has `inode` open. Answered by `OpenElsewhere`, after lock recovery.
+    CheckOpenElsewhere {
+        request_id: RequestId,
+        inode: InodeNumber,
+    },
+    /// Whether the client has changed `directory` within the last window, and has not sent that change's commit.
+    WriterProbed {
+        directory: InodeNumber,
+        is_writing: bool,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ServerLockMessage {
+    Grant(Box<Grant>),
+    Revoke(Revocation),
+    View {
+        request_id: RequestId,
+        view: Box<View>,
+    },
+    OpenElsewhere {
+        request_id: RequestId,
+        is_open: bool,
+    },
+    /// Answered by `WriterProbed`.
+    ProbeWriter(InodeNumber),
+    /// A hint that a further client has looked up the `walked_directory` of a recent release.
+    DirectoryWalked(InodeNumber),
+}
