@@ -7,6 +7,8 @@ use std::sync::Arc;
 pub trait Disk: Send + Sync {
     /// Fails with `NotFound` if `name` does not exist.
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
+    /// Syncs and opens a file. Reads through this handle return what the disk holds, whatever the page cache does.
+    fn open_uncached_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
     /// Fails with `AlreadyExists` if `name` exists.
     fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
     fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()>;
@@ -18,6 +20,9 @@ pub trait Disk: Send + Sync {
 }
 
 /// After a power loss, each 512-byte sector written since the last `sync_data` holds old or new contents.
+///
+/// After a failed `sync_data`, those writes may stay readable in the page cache, also for the next process, although no
+/// later sync makes them durable. So recovery reads through [`Disk::open_uncached_file`].
 pub trait DiskFile: Send + Sync {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
     /// Fills `buffer` from the page cache, or returns false. This is the one method that does not block.
@@ -28,6 +33,21 @@ pub trait DiskFile: Send + Sync {
     fn sync_data(&self) -> io::Result<()>;
     fn get_length(&self) -> io::Result<u64>;
     fn set_length(&self, length_bytes: u64) -> io::Result<()>;
+}
+
+/// The suffix of a file that is being written under a temporary name.
+pub const TEMPORARY_SUFFIX: &str = ".tmp";
+
+/// Creates or replaces the file `name` atomically and durably.
+pub fn replace_file(disk: &dyn Disk, name: &str, contents: &[u8]) -> io::Result<()> {
+    let temporary_name = format!("{name}{TEMPORARY_SUFFIX}");
+    if disk.list_files()?.contains(&temporary_name) {
+        disk.remove_file(&temporary_name)?;
+    }
+    let file = disk.create_file(&temporary_name)?;
+    file.write_all_at(contents, 0)?;
+    file.sync_data()?;
+    disk.rename_file(&temporary_name, name)
 }
 
 /// Runs `job` through [`Disk::spawn_blocking`] and returns its result.

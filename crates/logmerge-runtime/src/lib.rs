@@ -12,6 +12,7 @@ mod metrics;
 mod settings;
 pub mod simulated;
 mod system;
+mod system_disk;
 
 pub use config::*;
 pub use disk::*;
@@ -20,7 +21,7 @@ pub use executor::*;
 pub use inline_poll::{poll_woken_futures, spawn_pollable, spawn_when_woken};
 pub use metrics::*;
 pub use settings::*;
-pub use system::*;
+pub use system_disk::*;
 
 /// A hash map whose iteration order is the same in every run.
 pub type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

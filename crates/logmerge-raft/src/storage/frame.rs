@@ -34,29 +34,46 @@ pub(super) fn encode_versioned_frame(version: u8, offset: u64, payload: &[u8]) -
     [&encode_header(version, offset, payload), payload].concat()
 }
 
-fn is_header_at(header: &[u8], offset: u64) -> bool {
+fn is_header_at(header: &[u8; HEADER_BYTES], offset: u64) -> bool {
     header.starts_with(MAGIC) && header[8..16] == offset.to_le_bytes()
+}
+
+/// Returns the unverified length of the frame that starts with `header`.
+fn get_frame_length(header: &[u8; HEADER_BYTES]) -> usize {
+    HEADER_BYTES + u32::from_le_bytes([header[4], header[5], header[6], header[7]]) as usize
+}
+
+/// `bytes` are a file's from `offset` on. If they start with a valid frame, returns its payload and advances `offset`.
+pub(super) fn decode_frame<'a>(bytes: &'a [u8], offset: &mut u64) -> io::Result<Option<&'a [u8]>> {
+    let Some(header) = bytes.first_chunk().filter(|header| is_header_at(header, *offset)) else {
+        return Ok(None);
+    };
+    let Some(payload) = bytes.get(HEADER_BYTES..get_frame_length(header)) else { return Ok(None) };
+    let version = header[3];
+    if *header != encode_header(version, *offset, payload) {
+        return Ok(None);
+    }
+    check_format_version(version).map_err(io::Error::other)?;
+    *offset += get_frame_length(header) as u64;
+    Ok(Some(payload))
 }
 
 /// Returns the payload of the frame at `offset` and advances `offset`, or `None` if no valid frame is there.
 pub(super) fn read_frame(file: &dyn DiskFile, offset: &mut u64) -> io::Result<Option<Vec<u8>>> {
-    let payload_offset = *offset + HEADER_BYTES as u64;
-    let Some(remaining_bytes) = file.get_length()?.checked_sub(payload_offset) else { return Ok(None) };
+    let remaining_bytes = file.get_length()?.saturating_sub(*offset) as usize;
     let mut header = [0; HEADER_BYTES];
+    if remaining_bytes < HEADER_BYTES {
+        return Ok(None);
+    }
     file.read_exact_at(&mut header, *offset)?;
-    let version = header[3];
-    let length = u32::from_le_bytes([header[4], header[5], header[6], header[7]]);
-    if !is_header_at(&header, *offset) || u64::from(length) > remaining_bytes {
-        return Ok(None);
-    }
-    let mut payload = vec![0; length as usize];
-    file.read_exact_at(&mut payload, payload_offset)?;
-    if header != encode_header(version, *offset, &payload) {
-        return Ok(None);
-    }
-    check_format_version(version).map_err(io::Error::other)?;
-    *offset = payload_offset + u64::from(length);
-    Ok(Some(payload))
+    let mut frame = vec![0; get_frame_length(&header).min(remaining_bytes)];
+    file.read_exact_at(&mut frame, *offset)?;
+    Ok(decode_frame(&frame, offset)?.map(Vec::from))
+}
+
+pub(super) fn read_contents(file: &dyn DiskFile) -> io::Result<Vec<u8>> {
+    let mut contents = vec![0; file.get_length()? as usize];
+    file.read_exact_at(&mut contents, 0).map(|()| contents)
 }
 
 /// Returns the unverified format version of the first frame, or `None` if the file is too short.
@@ -69,11 +86,9 @@ pub(super) fn read_format_version(file: &dyn DiskFile) -> io::Result<Option<u8>>
 }
 
 /// Whether a valid frame starts at `start_offset` or anywhere after it.
-pub(super) fn contains_frame(file: &dyn DiskFile, start_offset: u64) -> io::Result<bool> {
-    let mut contents = vec![0; (file.get_length()? - start_offset) as usize];
-    file.read_exact_at(&mut contents, start_offset)?;
-    for (header, mut offset) in contents.windows(HEADER_BYTES).zip(start_offset..) {
-        if is_header_at(header, offset) && read_frame(file, &mut offset)?.is_some() {
+pub(super) fn contains_frame(contents: &[u8], start_offset: u64) -> io::Result<bool> {
+    for mut offset in start_offset..contents.len() as u64 {
+        if decode_frame(&contents[offset as usize..], &mut offset)?.is_some() {
             return Ok(true);
         }
     }

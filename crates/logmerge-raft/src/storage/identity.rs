@@ -2,10 +2,9 @@
 
 use std::io;
 
-use logmerge_runtime::{ClusterId, Disk};
+use logmerge_runtime::{ClusterId, Disk, replace_file};
 use serde::{Deserialize, Serialize};
 
-use super::TEMPORARY_SUFFIX;
 use super::frame::{create_corruption_error, decode_value, encode_frame, encode_value, read_frame};
 
 pub(super) const IDENTITY_NAME: &str = "raft-identity";
@@ -52,10 +51,6 @@ impl Identity {
     pub(super) fn write_generation(&self, disk: &dyn Disk, generation: u32) -> io::Result<()> {
         let mut payload = Vec::new();
         encode_value(&(self, generation), &mut payload);
-        let temporary_name = format!("{IDENTITY_NAME}{TEMPORARY_SUFFIX}");
-        let file = disk.create_file(&temporary_name)?;
-        file.write_all_at(&encode_frame(0, &payload), 0)?;
-        file.sync_data()?;
-        disk.rename_file(&temporary_name, IDENTITY_NAME)
+        replace_file(disk, IDENTITY_NAME, &encode_frame(0, &payload))
     }
 }

@@ -26,7 +26,7 @@ use identity::IDENTITY_NAME;
 pub(crate) use identity::Identity;
 use log_contents::{LogContents, Record};
 pub(crate) use log_store::LogStore;
-use logmerge_runtime::Disk;
+use logmerge_runtime::{Disk, TEMPORARY_SUFFIX};
 use openraft::LogIdOptionExt;
 use segments::{LogEnd, SegmentWriter, read_segments};
 use snapshot::SNAPSHOT_NAME;
@@ -38,7 +38,6 @@ use crate::restart_rule::Activation;
 use crate::types::{LogId, RaftId, create_generation_entry};
 
 const FILE_PREFIX: &str = "raft-";
-const TEMPORARY_SUFFIX: &str = ".tmp";
 const DISCARDED_SUFFIX: &str = ".discarded";
 /// The log is freed by whole segments, each this fraction of `Settings::raft_log_size`.
 const SEGMENTS_PER_LOG: u64 = 8;

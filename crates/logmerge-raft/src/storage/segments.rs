@@ -2,6 +2,9 @@
 //!
 //! A frame is synced before the next one is written. So an invalid frame is a torn write if it is the last, and
 //! corruption if a valid frame follows it. An empty frame ends a segment; the next segment exists by then.
+//!
+//! Segments are read past the page cache. A frame whose sync failed may be intact there, and the frames appended after
+//! it would follow a hole on the disk.
 
 use std::collections::VecDeque;
 use std::io;
@@ -9,7 +12,7 @@ use std::sync::Arc;
 
 use logmerge_runtime::{Disk, DiskFile};
 
-use super::frame::{contains_frame, create_corruption_error, encode_frame, read_frame};
+use super::frame::{contains_frame, create_corruption_error, decode_frame, encode_frame, read_contents};
 
 const NAME_PREFIX: &str = "raft-log-";
 /// A segment is filled with zeros this far ahead, so that most syncs change no file system metadata.
@@ -17,6 +20,10 @@ const PREALLOCATION_BYTES: u64 = 256 << 10;
 
 fn get_segment_name(number: u64) -> String {
     format!("{NAME_PREFIX}{number:012}")
+}
+
+fn read_segment(disk: &dyn Disk, number: u64) -> io::Result<Vec<u8>> {
+    read_contents(&*disk.open_uncached_file(&get_segment_name(number))?)
 }
 
 /// Where the valid frames of a log end.
@@ -42,7 +49,7 @@ impl LogEnd {
         let mut is_corrupt = !numbers.contains(&self.segment_number);
         for number in numbers.into_iter().filter(|number| *number >= self.segment_number) {
             let offset = if number == self.segment_number { self.offset } else { 0 };
-            is_corrupt = is_corrupt || contains_frame(&*disk.open_file(&get_segment_name(number))?, offset)?;
+            is_corrupt = is_corrupt || contains_frame(&read_segment(disk, number)?, offset)?;
         }
         if is_corrupt {
             return Err(create_corruption_error(&get_segment_name(self.segment_number), self.offset));
@@ -67,12 +74,12 @@ pub(super) fn read_segments(
     let numbers = list_segments(disk)?;
     let mut end = LogEnd { segment_number: numbers.first().copied().unwrap_or(0), ..LogEnd::default() };
     while numbers.contains(&end.segment_number) {
-        let file = disk.open_file(&get_segment_name(end.segment_number))?;
+        let contents = read_segment(disk, end.segment_number)?;
         loop {
-            match read_frame(&*file, &mut end.offset)? {
+            match decode_frame(&contents[end.offset as usize..], &mut end.offset)? {
                 None => return Ok(end),
-                Some(payload) if payload.is_empty() => break,
-                Some(payload) => end.index_bound = end.index_bound.max(visit(&payload)?),
+                Some([]) => break,
+                Some(payload) => end.index_bound = end.index_bound.max(visit(payload)?),
             }
         }
         end.start_next_segment();

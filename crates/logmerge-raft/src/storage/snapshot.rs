@@ -6,15 +6,15 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
-use logmerge_runtime::DiskFile;
+use logmerge_runtime::{DiskFile, TEMPORARY_SUFFIX};
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::DataDirectory;
 use super::frame::{
     create_corruption_error, decode_value, encode_frame, encode_value, read_format_version, read_frame,
 };
-use super::{DataDirectory, TEMPORARY_SUFFIX};
 use crate::types::SnapshotMeta;
 
 pub(super) const SNAPSHOT_NAME: &str = "raft-snapshot";
@@ -49,7 +49,7 @@ impl SnapshotFile {
     }
 
     pub(super) fn open(directory: &DataDirectory) -> io::Result<Self> {
-        Self::new(directory, directory.disk.open_file(SNAPSHOT_NAME)?, None)
+        Self::new(directory, directory.disk.open_uncached_file(SNAPSHOT_NAME)?, None)
     }
 
     fn file(&self) -> &dyn DiskFile {

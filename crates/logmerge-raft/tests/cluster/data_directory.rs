@@ -196,3 +196,28 @@ async fn power_loss_after_any_failed_disk_operation_keeps_every_command() {
         cluster.verify().await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn restart_after_a_failed_sync_appends_after_no_hole() {
+    for (seed, server_count) in (0..8).zip([1, 3].into_iter().cycle()) {
+        let mut cluster = Cluster::format(server_count, seed);
+        cluster.start_stopped_servers().await;
+        cluster.verify().await;
+        for index in 0..server_count {
+            // Lets the idle log write its marker, so that the frame that fails crosses a page.
+            sleep(Duration::from_secs(1)).await;
+            let (_, leadership) = cluster.wait_for_leader().await;
+            cluster.disks[index].fail_next_writeback();
+            let _ = cluster.history.propose(&leadership, Command::new(seed, 7000)).await;
+            timeout(RECOVERY_TIMEOUT, cluster.get_replica(index).wait_for_failure()).await.unwrap();
+            cluster.servers[index] = None;
+            cluster.kill_server(index).await;
+            cluster.start_server(index).await;
+            cluster.verify().await;
+            cluster.commit_batches(1).await;
+        }
+        cluster.crash_all_servers().await;
+        cluster.start_stopped_servers().await;
+        cluster.verify().await;
+    }
+}

@@ -40,6 +40,8 @@ struct FileContents {
     /// The contents, at the last sync, of each page that has changed since. `None` is a hole.
     synced_pages: BTreeMap<usize, Option<Arc<Page>>>,
     synced_length_bytes: u64,
+    /// The contents on disk of each clean page whose cached copy differs, as after a failed sync.
+    diverged_pages: BTreeMap<usize, Option<Arc<Page>>>,
     unreadable_pages: BTreeSet<usize>,
 }
 
@@ -49,6 +51,7 @@ impl FileContents {
     }
 
     fn modify_page(&mut self, page_index: usize) -> &mut Page {
+        self.synced_pages.extend(self.diverged_pages.remove_entry(&page_index));
         self.synced_pages.entry(page_index).or_insert_with(|| self.pages.get(&page_index).cloned());
         self.allocate_page(page_index)
     }
@@ -56,6 +59,7 @@ impl FileContents {
     fn set_length(&mut self, length_bytes: u64) {
         self.length_bytes = length_bytes;
         let length = length_bytes as usize;
+        self.synced_pages.extend(self.diverged_pages.split_off(&length.div_ceil(PAGE_BYTES)));
         for (page_index, page) in self.pages.split_off(&length.div_ceil(PAGE_BYTES)) {
             self.synced_pages.entry(page_index).or_insert(Some(page));
         }
@@ -69,8 +73,23 @@ impl FileContents {
         self.synced_length_bytes = self.length_bytes;
     }
 
+    /// Marks the modified pages clean, as Linux does. Those for which `is_lost` returns true are not written.
+    fn fail_sync(&mut self, mut is_lost: impl FnMut() -> bool) {
+        let modified_pages = self.synced_pages.extract_if(.., |index, _| self.pages.contains_key(index));
+        self.diverged_pages.extend(modified_pages.filter(|_| is_lost()));
+    }
+
+    fn drop_cached_pages(&mut self) {
+        for (page_index, page) in std::mem::take(&mut self.diverged_pages) {
+            let valid_bytes = (self.length_bytes as usize - page_index * PAGE_BYTES).min(PAGE_BYTES);
+            self.allocate_page(page_index)[..valid_bytes]
+                .copy_from_slice(&page.as_deref().unwrap_or(&ZERO_PAGE)[..valid_bytes]);
+        }
+    }
+
     /// Reverts each unsynced sector, and the length, for which `is_lost` returns true.
     fn revert_unsynced_writes(&mut self, mut is_lost: impl FnMut() -> bool) {
+        self.drop_cached_pages();
         for (page_index, synced_page) in std::mem::take(&mut self.synced_pages) {
             let synced_sectors = synced_page.as_deref().unwrap_or(&ZERO_PAGE).chunks(SECTOR_BYTES);
             for (sector, synced_sector) in
@@ -97,6 +116,7 @@ struct DiskState {
     generation: u64,
     operation_count: u64,
     failing_operations: Range<u64>,
+    fails_next_writeback: bool,
     capacity_bytes: Option<u64>,
     latency: RangeInclusive<Duration>,
     sync_count: u64,
@@ -130,6 +150,7 @@ impl SimulatedDisk {
             generation: 0,
             operation_count: 0,
             failing_operations: 0..0,
+            fails_next_writeback: false,
             capacity_bytes: None,
             latency: Duration::ZERO..=Duration::ZERO,
             sync_count: 0,
@@ -192,6 +213,17 @@ impl SimulatedDisk {
         Ok(())
     }
 
+    /// Inverts one synced byte on the disk, and leaves the cached page intact.
+    pub fn corrupt_uncached_byte(&self, name: &str, offset: u64) -> io::Result<()> {
+        let file = self.0.lock().get_file(name)?;
+        let (mut contents, page_index) = (file.lock(), offset as usize / PAGE_BYTES);
+        assert!(!contents.synced_pages.contains_key(&page_index), "the page is dirty (offset={offset})");
+        let mut page = **contents.pages.get(&page_index).ok_or(io::ErrorKind::UnexpectedEof)?;
+        page[offset as usize % PAGE_BYTES] ^= 0xff;
+        contents.diverged_pages.insert(page_index, Some(Arc::new(page)));
+        Ok(())
+    }
+
     /// Reads and partial writes of the page at `offset` fail with `EIO`, until a write replaces the whole page.
     pub fn add_bad_sector(&self, name: &str, offset: u64) -> io::Result<()> {
         self.0.lock().get_file(name)?.lock().unreadable_pages.insert(offset as usize / PAGE_BYTES);
@@ -203,6 +235,12 @@ impl SimulatedDisk {
         let mut state = self.0.lock();
         let first_failure = state.operation_count.saturating_add(success_count);
         state.failing_operations = first_failure..first_failure.saturating_add(failure_count);
+        state.fails_next_writeback = false;
+    }
+
+    /// Fails the next sync of a modified file with `EIO`, unless `inject_errors` is called first.
+    pub fn fail_next_writeback(&self) {
+        self.0.lock().fails_next_writeback = true;
     }
 
     /// Writes that would allocate more than `capacity_bytes` in total fail with `ENOSPC`.
@@ -233,8 +271,9 @@ impl SimulatedDisk {
         Ok(state)
     }
 
-    fn open_handle(&self, state: &DiskState, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+    fn open_handle(&self, state: &DiskState, name: &str, is_cached: bool) -> io::Result<Arc<dyn DiskFile>> {
         Ok(Arc::new(SimulatedFile {
+            is_cached,
             disk: self.clone(),
             generation: state.generation,
             contents: state.get_file(name)?,
@@ -244,7 +283,14 @@ impl SimulatedDisk {
 
 impl Disk for SimulatedDisk {
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        self.open_handle(&*self.start_operation()?, name)
+        self.open_handle(&*self.start_operation()?, name, true)
+    }
+
+    fn open_uncached_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        let file = self.open_handle(&*self.start_operation()?, name, false)?;
+        file.sync_data()?;
+        self.0.lock().get_file(name)?.lock().drop_cached_pages();
+        Ok(file)
     }
 
     fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
@@ -253,7 +299,7 @@ impl Disk for SimulatedDisk {
             return Err(Errno::EXIST.into());
         }
         state.files.insert(name.to_owned(), Arc::default());
-        self.open_handle(&state, name)
+        self.open_handle(&state, name, true)
     }
 
     fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
@@ -292,16 +338,19 @@ impl Disk for SimulatedDisk {
 struct SimulatedFile {
     disk: SimulatedDisk,
     generation: u64,
+    is_cached: bool,
     /// Locked after the disk.
     contents: Arc<Mutex<FileContents>>,
 }
 
 impl SimulatedFile {
+    fn lock_disk(&self) -> io::Result<MutexGuard<'_, DiskState>> {
+        let state = self.disk.0.lock();
+        if state.generation == self.generation { Ok(state) } else { Err(Errno::BADF.into()) }
+    }
+
     fn start_operation(&self) -> io::Result<MutexGuard<'_, DiskState>> {
-        let mut state = self.disk.0.lock();
-        if state.generation != self.generation {
-            return Err(Errno::BADF.into());
-        }
+        let mut state = self.lock_disk()?;
         state.count_operation()?;
         Ok(state)
     }
@@ -318,7 +367,9 @@ impl DiskFile for SimulatedFile {
             if contents.unreadable_pages.contains(&page_index) {
                 return Err(Errno::IO.into());
             }
-            let page = contents.pages.get(&page_index).map_or(&ZERO_PAGE, |page| page);
+            let diverged_page = contents.diverged_pages.get(&page_index).filter(|_| !self.is_cached);
+            let page = diverged_page.map_or(contents.pages.get(&page_index), Option::as_ref);
+            let page = page.map_or(&ZERO_PAGE, |page| page);
             buffer[buffer_range].copy_from_slice(&page[page_range]);
         }
         Ok(())
@@ -349,9 +400,17 @@ impl DiskFile for SimulatedFile {
     }
 
     fn sync_data(&self) -> io::Result<()> {
-        let mut disk = self.start_operation()?;
+        let disk = &mut *self.lock_disk()?;
+        let mut contents = self.contents.lock();
+        if disk.count_operation().is_err()
+            || (!contents.synced_pages.is_empty() && std::mem::take(&mut disk.fails_next_writeback))
+        {
+            let loss_probability = [1.0, 0.5][disk.random.random_range(0..2)];
+            contents.fail_sync(|| disk.random.random_bool(loss_probability));
+            return Err(Errno::IO.into());
+        }
         disk.sync_count += 1;
-        self.contents.lock().sync();
+        contents.sync();
         Ok(())
     }
 

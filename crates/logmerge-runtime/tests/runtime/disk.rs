@@ -22,6 +22,7 @@ fn run_random_operation(disk: &dyn Disk, seed: u64) -> std::io::Result<Vec<u8>> 
         2..6 => drop(disk.create_file(&name)?),
         6..9 => disk.open_file(&name)?.set_length(offset)?,
         9..14 => disk.open_file(&name)?.write_all_at(&buffer, offset)?,
+        14..16 if !buffer.is_empty() => disk.open_uncached_file(&name)?.read_exact_at(&mut buffer, offset)?,
         _ => disk.open_file(&name)?.read_exact_at(&mut buffer, offset)?,
     }
     Ok(buffer)
@@ -105,4 +106,18 @@ fn sync_of_a_deleted_file_fails() {
     file.sync_data().unwrap();
     directory.close().unwrap();
     assert!(file.sync_data().unwrap_err().to_string().contains("deleted"));
+}
+
+#[test]
+fn write_whose_sync_failed_stays_readable_and_no_later_sync_makes_it_durable() {
+    let disk = SimulatedDisk::new(0);
+    let (file, contents) = (disk.create_file("data").unwrap(), [1; 1 << 17]);
+    file.write_all_at(&contents, 0).unwrap();
+    disk.fail_next_writeback();
+    assert!(file.sync_data().is_err());
+    disk.close_files();
+    disk.open_file("data").unwrap().sync_data().unwrap();
+    assert!(read_file(&disk, "data") == contents);
+    disk.lose_power();
+    assert!(read_file(&disk, "data").contains(&0));
 }

@@ -66,6 +66,8 @@ pub enum FaultKind {
     SlowDisk,
     /// The disk fails from one of its next operations on, such as the sync of a write. A power loss follows.
     FailingDisk,
+    /// One sync fails. The process then restarts, with the pages that were not written still cached.
+    FailedWriteback,
     FullDisk,
     Corruption,
     OldDisk,
@@ -74,7 +76,7 @@ pub enum FaultKind {
 
 impl FaultKind {
     /// A repeated kind is more frequent.
-    const CHOICES: [Self; 21] = [
+    const CHOICES: [Self; 22] = [
         Self::Kill,
         Self::Kill,
         Self::PowerLoss,
@@ -92,6 +94,7 @@ impl FaultKind {
         Self::MergePause,
         Self::SlowDisk,
         Self::FailingDisk,
+        Self::FailedWriteback,
         Self::FullDisk,
         Self::Corruption,
         Self::OldDisk,

@@ -38,8 +38,13 @@ impl FaultInjector<'_> {
                 sleep(duration).await;
                 self.scheduler.set_paused(&target.to_host(), false);
             }
-            (FaultKind::FailingDisk, Target::Node(node)) => {
-                self.cluster.get_disk(node).inject_errors(random.random_range(0..20), u64::MAX);
+            (FaultKind::FailingDisk | FaultKind::FailedWriteback, Target::Node(node)) => {
+                let disk = self.cluster.get_disk(node);
+                if kind == FaultKind::FailingDisk {
+                    disk.inject_errors(random.random_range(0..20), u64::MAX);
+                } else {
+                    disk.fail_next_writeback();
+                }
                 self.wait_for_server_failure(node, duration).await;
                 self.restart_process(Fault { duration: duration / 4, ..fault }, |disk| {
                     disk.inject_errors(0, 0)
@@ -83,7 +88,8 @@ impl FaultInjector<'_> {
         modify_disk: impl FnOnce(&SimulatedDisk),
     ) {
         let (host, network) = (target.to_host(), self.cluster.network());
-        let is_power_loss = !matches!(kind, FaultKind::Kill | FaultKind::FullDisk);
+        let is_power_loss =
+            !matches!(kind, FaultKind::Kill | FaultKind::FailedWriteback | FaultKind::FullDisk);
         if is_power_loss {
             network.isolate_host(&host);
         } else {
@@ -92,7 +98,8 @@ impl FaultInjector<'_> {
         match target {
             Target::Client(index) => self.clients.kill_client(index),
             Target::Node(node) => {
-                if !matches!(kind, FaultKind::FailingDisk | FaultKind::FullDisk) {
+                if !matches!(kind, FaultKind::FailingDisk | FaultKind::FailedWriteback | FaultKind::FullDisk)
+                {
                     let failure = self.cluster.find_server_failure(node);
                     assert!(
                         failure.is_none(),

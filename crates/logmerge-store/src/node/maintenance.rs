@@ -54,7 +54,7 @@ pub(super) async fn run_scrubber(state: Arc<NodeState>) {
 
 /// Returns the cost in bytes.
 fn scrub_blocks(storage: &BlockStorage, ids: &[BlockId]) -> usize {
-    let scrub_block = |&id| match storage.read_block(id) {
+    let scrub_block = |&id| match storage.scrub_block(id) {
         ReadResult::Found(block) => block.contents.len().max(MIN_SCRUB_COST_BYTES),
         ReadResult::Absent | ReadResult::Corrupt | ReadResult::Unreadable => MIN_SCRUB_COST_BYTES,
     };

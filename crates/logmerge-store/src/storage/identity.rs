@@ -3,14 +3,13 @@
 use std::io;
 
 use logmerge_format::{FORMAT_VERSION, StoreId, check_format_version};
-use logmerge_runtime::{ClusterId, Disk};
+use logmerge_runtime::{ClusterId, Disk, TEMPORARY_SUFFIX, replace_file};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::layout::{Geometry, MIN_FILE_BYTES, decode_with_checksum, encode_with_checksum};
 use crate::StoreError;
 
 pub const IDENTITY_FILE_NAME: &str = "identity";
-const TEMPORARY_FILE_NAME: &str = "identity.new";
 const MAGIC: [u8; 8] = *b"LMGSTORE";
 const MAX_IDENTITY_BYTES: u64 = 512;
 
@@ -41,8 +40,7 @@ pub fn load_geometry(disk: &dyn Disk, options: StorageOptions) -> Result<Geometr
         ));
     }
     let file_names = disk.list_files()?;
-    if file_names.iter().all(|name| name == TEMPORARY_FILE_NAME) {
-        file_names.iter().try_for_each(|name| disk.remove_file(name))?;
+    if file_names.iter().all(|name| name.strip_suffix(TEMPORARY_SUFFIX) == Some(IDENTITY_FILE_NAME)) {
         write_identity(disk, options, Geometry::choose_zone_bytes(options.max_file_bytes))?;
     } else if !file_names.iter().any(|name| name == IDENTITY_FILE_NAME) {
         return refuse(format!(
@@ -92,8 +90,5 @@ fn write_identity(disk: &dyn Disk, options: StorageOptions, zone_bytes: u32) -> 
         store_id: options.store_id.0,
         zone_bytes,
     };
-    let file = disk.create_file(TEMPORARY_FILE_NAME)?;
-    file.write_all_at(&encode_with_checksum(&identity), 0)?;
-    file.sync_data()?;
-    disk.rename_file(TEMPORARY_FILE_NAME, IDENTITY_FILE_NAME)
+    replace_file(disk, IDENTITY_FILE_NAME, &encode_with_checksum(&identity))
 }

@@ -76,6 +76,8 @@ impl StorageMetrics {
 pub struct BlockStorage {
     disk: Arc<dyn Disk>,
     file: ZoneFile,
+    /// For recovery and scrubbing, and for blocks that were found corrupt: the page cache may have an intact copy.
+    uncached_file: ZoneFile,
     index: Mutex<BlockIndex>,
     write_queue: Mutex<WriteQueue>,
     /// `None` after `close`.
@@ -106,10 +108,11 @@ impl BlockStorage {
             disk.create_file(BLOCK_FILE_NAME)?;
         }
         let open_file = || disk.open_file(BLOCK_FILE_NAME).map(|file| ZoneFile { file, geometry });
-        let file = open_file()?;
+        let uncached_file = ZoneFile { file: disk.open_uncached_file(BLOCK_FILE_NAME)?, geometry };
         Ok(Arc::new(Self {
-            index: Mutex::new(recovery::recover_index(&file)?),
-            file,
+            index: Mutex::new(recovery::recover_index(&uncached_file)?),
+            file: open_file()?,
+            uncached_file,
             write_queue: Mutex::default(),
             write_appender: Mutex::new(Some(Appender::new(open_file()?, COMPACTION_ZONE_COUNT))),
             compaction_appender: Mutex::new(Some(Appender::new(open_file()?, 0))),
@@ -159,12 +162,22 @@ impl BlockStorage {
 
     /// Reads and verifies a block. Blocks.
     pub fn read_block(&self, id: BlockId) -> ReadResult {
+        self.read_block_from(&self.file, id)
+    }
+
+    /// Reads a block from the disk itself and verifies it. Blocks.
+    pub fn scrub_block(&self, id: BlockId) -> ReadResult {
+        self.read_block_from(&self.uncached_file, id)
+    }
+
+    fn read_block_from(&self, file: &ZoneFile, id: BlockId) -> ReadResult {
         loop {
             let Some((entry, generation)) = self.index.lock().locate_block(id) else {
                 return ReadResult::Absent;
             };
             self.metrics.read_blocks.inc();
-            let result = self.file.read_record(id, entry.location, generation);
+            let file = if entry.is_corrupt { &self.uncached_file } else { file };
+            let result = file.read_record(id, entry.location, generation);
             if let Ok(Some(block)) = result {
                 if entry.is_corrupt
                     && let Some(entry) = self.index.lock().get_entry(id)

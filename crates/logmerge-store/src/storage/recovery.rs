@@ -40,6 +40,7 @@ impl ReadErrors {
     }
 }
 
+/// `file` must be uncached, so that only durable records are indexed.
 pub fn recover_index(file: &ZoneFile) -> Result<BlockIndex, StoreError> {
     let geometry = file.geometry;
     let zone_count = file.file.get_length()?.div_ceil(geometry.zone_bytes.into()) as u32;
@@ -50,8 +51,6 @@ pub fn recover_index(file: &ZoneFile) -> Result<BlockIndex, StoreError> {
             geometry.zone_bytes
         )));
     }
-    // After a process crash, the page cache may hold records that are not durable yet.
-    file.file.sync_data()?;
 
     let mut zones = ZoneTable::new(geometry);
     let mut errors = ReadErrors::default();

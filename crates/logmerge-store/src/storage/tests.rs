@@ -409,3 +409,32 @@ async fn write_of_a_stored_id_is_acknowledged_only_with_the_same_contents() {
     write_blocks(&[&block]).await.unwrap();
     assert_eq!(fixture.storage.read_block(block.id), ReadResult::Found(block));
 }
+
+#[tokio::test(start_paused = true)]
+async fn write_that_is_repeated_after_a_failed_sync_and_a_restart_is_durable() {
+    let mut fixture = Fixture::new(1, MIN_FILE_BYTES);
+    fixture.write_blocks([100]).await.unwrap();
+    let block = fixture.create_block(100_000);
+    fixture.disk.fail_next_writeback();
+    assert!(fixture.storage.write_blocks(vec![block.clone()]).await.is_err());
+    fixture.reopen_storage();
+    fixture.storage.write_blocks(vec![block.clone()]).await.unwrap();
+    fixture.expected.insert(block.id, block);
+    fixture.disk.lose_power();
+    fixture.reopen_storage();
+    fixture.verify_blocks();
+}
+
+#[tokio::test(start_paused = true)]
+async fn scrub_finds_corruption_behind_the_page_cache_and_the_repair_is_written() {
+    let mut fixture = Fixture::new(1, MIN_FILE_BYTES);
+    fixture.write_blocks([10_000]).await.unwrap();
+    let block = fixture.expected.values().next().unwrap().clone();
+    fixture.disk.corrupt_uncached_byte(BLOCK_FILE_NAME, 5000).unwrap();
+    assert!(matches!(fixture.storage.read_block(block.id), ReadResult::Found(_)));
+    assert_eq!(fixture.storage.scrub_block(block.id), ReadResult::Corrupt);
+    fixture.storage.write_blocks(vec![block]).await.unwrap();
+    fixture.disk.lose_power();
+    fixture.reopen_storage();
+    fixture.verify_blocks();
+}

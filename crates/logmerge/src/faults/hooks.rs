@@ -97,6 +97,11 @@ impl Disk for FaultyDisk {
         Ok(file)
     }
 
+    fn open_uncached_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.open_file(name)?.sync_data()?;
+        self.disk.open_uncached_file(name)
+    }
+
     fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
         self.faults.check_space()?;
         self.disk.create_file(name)?;
