@@ -115,4 +115,4 @@ An audit on Linux 7.3 (protocol 7.46) found that `sync -f` returned 0 and commit
 | Mount as `fuseblk`, which sets the flag | Needs root and a loop device for each mount, and `fuser` has no such mount option |
 | Keep one page of a hidden file dirty, and delay its WRITE until a commit | Its mapping keeps the mount busy. Kernels with `SB_I_NO_DATA_INTEGRITY` or `AS_NO_DATA_INTEGRITY` do not wait for FUSE writeback in `sync` |
 
-So the commit timer bounds what `sync` leaves uncommitted. Where SYNCFS arrives, it fails once after any caller's loss. That is tested only through the library.
+The first was [built later](unmount.md).

@@ -23,11 +23,13 @@ use std::sync::Arc;
 
 use fuser::{Config, MountOption, Session, SessionACL};
 use logmerge_fs::{FileSystem, TEMPORARY_DIRECTORY};
+use rustix::mount::MountFlags;
 use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::dispatch::{Adapter, MountState};
 pub use crate::own_mount::mount_paths::unmount_path;
+use crate::session::block_mount::{FILE_SYSTEM_NAME, may_mount_block_devices, mount_on_loop_device};
 use crate::session::request_buffer::REQUEST_BUFFER_BYTES;
 pub use crate::session::shutdown::LOSSES_XATTR_NAME;
 pub use crate::watchdog::{WATCHDOG_ARGUMENT, run_watchdog};
@@ -47,6 +49,9 @@ pub struct MountOptions {
     /// Leaves the placement of FUSE threads to the scheduler. Off by default because a busy caller's requests then
     /// wake other cores; turn it on if another tool sets their affinity. See `journal/fuse-thread-placement.md`.
     pub no_thread_placement: bool,
+    /// Makes root mount as other users do, without a loop device. Off by default because `umount` and `syncfs` then return
+    /// before the commit; turn it on in a container that has no loop devices. See `journal/unmount.md`.
+    pub no_loop_device: bool,
 }
 
 /// A mounted file system. Dropping it unmounts, which blocks the thread.
@@ -81,8 +86,8 @@ pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountO
     config.n_threads = Some(options.thread_count.unwrap_or(default_thread_count));
     config.acl = if rustix::process::geteuid().is_root() { SessionACL::All } else { SessionACL::Owner };
     config.mount_options = vec![
-        MountOption::FSName("logmerge".into()),
-        MountOption::Subtype("logmerge".into()),
+        MountOption::FSName(FILE_SYSTEM_NAME.into()),
+        MountOption::Subtype(FILE_SYSTEM_NAME.into()),
         MountOption::DefaultPermissions,
         MountOption::NoAtime,
     ];
@@ -92,9 +97,16 @@ pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountO
         std::path::absolute(mount_point)?,
         MountOptions { thread_count: config.n_threads, ..options.clone() },
     )?);
-    let (adapter, path) = (Adapter(state.clone()), mount_point.to_owned());
+    let (adapter, path) = (Adapter(state.clone()), std::path::absolute(mount_point)?);
+    let uses_loop_device = !options.no_loop_device && may_mount_block_devices()?;
     let start_session = move || {
-        let session = Session::new(adapter, &path, &config).map_err(|error| {
+        let result = if uses_loop_device {
+            mount_on_loop_device(&path, MountFlags::empty())
+                .and_then(|device| Session::from_fd(adapter, device, config.acl, config))
+        } else {
+            Session::new(adapter, &path, &config)
+        };
+        let session = result.map_err(|error| {
             io::Error::new(error.kind(), format!("mount failed: {error} (mount_point={path:?})"))
         })?;
         io::Result::Ok((session, Vec::with_capacity(REQUEST_BUFFER_BYTES)))

@@ -82,6 +82,12 @@ impl Filesystem for Adapter {
         self.0.negotiate_features(config)
     }
 
+    fn destroy(&self) {
+        // `fuser` also calls this when a session is dropped, which may be on a thread of the runtime.
+        let _runtime_guard = self.0.runtime.enter();
+        futures::executor::block_on(self.0.commit_before_unmount());
+    }
+
     fn interrupt(&self, _: &Request, request_id: RequestId) -> Result<(), Errno> {
         self.0.interrupt_request(request_id)
     }
@@ -416,7 +422,12 @@ impl Filesystem for Adapter {
         reply: ReplyEmpty,
     ) {
         self.respond_with_policy(SignalPolicy::Ignore, request, reply, send_empty, |context| async move {
-            context.close_file(handle).await
+            // Older kernels make `close` wait for this reply, and no signal ends that wait.
+            let mut close = Box::pin(async move { context.close_file(handle).await });
+            if futures::poll!(&mut close).is_pending() {
+                tokio::spawn(close);
+            }
+            Ok(())
         });
     }
 
@@ -448,10 +459,13 @@ impl Filesystem for Adapter {
     }
 
     fn syncfs(&self, request: &Request, _: INodeNo, reply: ReplyEmpty) {
-        self.respond(request, reply, send_empty, |context| async move {
-            context.state.page_cache.writebacks.wait_for_all_deferred_writes().await;
-            context.report_process_loss(context.file_system.sync_file_system().await)
-        });
+        self.respond_with_policy(
+            SignalPolicy::AbortIfFatal,
+            request,
+            reply,
+            send_empty,
+            |context| async move { context.sync_file_system().await },
+        );
     }
 
     fn fallocate(

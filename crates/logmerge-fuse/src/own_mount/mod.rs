@@ -81,14 +81,19 @@ pub fn read_status(descriptor: BorrowedFd<'_>, sync_flag: AtFlags, fields: Statx
 pub async fn run_without_descriptors<T: Send + 'static>(
     system_calls: impl FnOnce() -> T + Send + 'static,
 ) -> Option<T> {
+    tokio::task::spawn_blocking(|| call_without_descriptors(system_calls)).await.ok()?
+}
+
+/// The blocking form of [`run_without_descriptors`].
+pub fn call_without_descriptors<T: Send + 'static>(
+    system_calls: impl FnOnce() -> T + Send + 'static,
+) -> Option<T> {
     let run_thread = move || {
         // SAFETY: `CLOSE_RANGE_UNSHARE` closes the descriptors only for this thread, which uses none of them.
         (unsafe { libc::syscall(libc::SYS_close_range, 3u32, u32::MAX, libc::CLOSE_RANGE_UNSHARE) } == 0)
             .then(system_calls)
     };
-    tokio::task::spawn_blocking(move || std::thread::Builder::new().spawn(run_thread).ok()?.join().ok()?)
-        .await
-        .ok()?
+    std::thread::Builder::new().spawn(run_thread).ok()?.join().ok()?
 }
 
 fn build_placeholder_attributes(inode: InodeNumber, file_type: FileType, permissions: u32) -> Attributes {

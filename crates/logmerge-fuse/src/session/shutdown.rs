@@ -13,8 +13,10 @@ use rustix::mount::UnmountFlags;
 use tokio::time::{sleep, timeout};
 
 use crate::Mount;
-use crate::dispatch::MountState;
-use crate::linux::notifications::is_connected;
+use crate::dispatch::{Context, MountState};
+use crate::linux::notifications::{POLL_INTERVAL, is_connected};
+use crate::linux::process::read_short_file;
+use crate::own_mount::call_without_descriptors;
 use crate::own_mount::mount_paths::unmount_path;
 
 /// An unlisted xattr of the root. It describes the lost changes that no `fsync` has reported, and is absent if there are none.
@@ -49,7 +51,7 @@ impl Mount {
         deadline.clone().now_or_never();
 
         let lease = state.file_system.environment().settings.lease;
-        // After it has detached the mount, `umount` waits for a SYNCFS.
+        // After it has detached the mount, the call may wait for the commit.
         let unmount = timeout(lease, tokio::task::spawn_blocking(self.prepare_unmount())).await;
         // If the cluster is unreachable, the watchdog takes over at the end of the lease.
         let _ = timeout(lease, state.create_context().invalidate_open_files()).await;
@@ -69,7 +71,9 @@ impl Mount {
             let Some((mount_id, device)) = attachment else { return Ok(()) };
             // The kernel reuses mount ids too.
             let mount_point = state.find_mount_point(mount_id).filter(|_| is_connected(device.as_fd()));
-            mount_point.map_or(Ok(()), |path| unmount_path(&path, UnmountFlags::DETACH))
+            let Some(path) = mount_point else { return Ok(()) };
+            call_without_descriptors(move || unmount_path(&path, UnmountFlags::DETACH))
+                .unwrap_or_else(|| Err(io::Error::other("the thread for the unmount failed")))
         }
     }
 }
@@ -105,6 +109,22 @@ impl MountState {
         }
     }
 
+    /// Commits for a caller that cannot receive an error. A loss is left to the next `fsync`, `syncfs` or exit status.
+    pub async fn commit_without_report(&self) {
+        self.page_cache.writebacks.wait_for_all_deferred_writes().await;
+        let _ = self.file_system.commit().await;
+    }
+
+    /// Handles DESTROY, for whose reply `umount` waits.
+    pub async fn commit_before_unmount(&self) {
+        if self.describe_uncommitted_inodes().is_some() {
+            tokio::select! {
+                () = self.commit_without_report() => {}
+                () = self.wait_until_committed() => {}
+            }
+        }
+    }
+
     async fn close_client(&self, deadline: impl Future<Output = ()>) -> io::Result<()> {
         let close = async {
             self.page_cache.writebacks.wait_for_all_deferred_writes().await;
@@ -121,5 +141,20 @@ impl MountState {
         }
         tracing::warn!("unregistering timed out; no change is uncommitted");
         Ok(())
+    }
+}
+
+impl Context {
+    /// Handles SYNCFS. `sync` sends it too, but ignores the result, so it must not use up the report of a loss.
+    pub async fn sync_file_system(&self) -> logmerge_fs::Result<()> {
+        self.state.commit_without_report().await;
+        while self.state.describe_losses().is_some() {
+            match read_short_file(self.thread_id(), "syscall").split_whitespace().next() {
+                Some("running") => sleep(POLL_INTERVAL).await,
+                Some(number) if number.parse() == Ok(libc::SYS_sync) => return Ok(()),
+                _ => break,
+            }
+        }
+        self.report_process_loss(self.file_system.sync_file_system().await)
     }
 }

@@ -235,7 +235,8 @@ async fn invalidate_after_exit(state: &SharedState) {
         timeout(state.get_lease() / 4, wait_until(POLL_INTERVAL, || pages.has_reached_every_page())).await;
     // Without `resend_requests`, only an abort ends the requests that block notifications. Those keep the file system
     // mounted, so if one remains, the device number was not reused when the file was opened.
-    let abort_path = format!("/sys/fs/fuse/connections/{}/abort", state.get_device().1);
+    let (major, minor) = state.get_device();
+    let abort_path = format!("/sys/fs/fuse/connections/{}/abort", major << 20 | minor);
     if let Ok(mut abort_file) = std::fs::File::options().write(true).open(abort_path)
         && pages.count_blocked_notifications() > 0
     {

@@ -42,6 +42,9 @@ pub struct Arguments {
     /// Do not move a FUSE thread to the core of a busy caller
     #[arg(long)]
     no_thread_placement: bool,
+    /// As root, mount without a loop device. `umount` and `syncfs` then return before the commit
+    #[arg(long)]
+    no_loop_device: bool,
     /// How long to wait for a leader before mounting
     #[arg(long, value_name = "DURATION", default_value = "5min", value_parser = humantime::parse_duration)]
     timeout: Duration,
@@ -59,6 +62,7 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Resul
         local_posix_locks,
         legacy_kernel,
         no_thread_placement,
+        no_loop_device,
         timeout,
         shutdown_timeout,
         daemon,
@@ -85,6 +89,7 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Resul
         legacy_kernel,
         local_posix_locks,
         no_thread_placement,
+        no_loop_device,
     };
     let mount = match logmerge_fuse::mount(file_system.clone(), &mount_point, &mount_options).await {
         Ok(mount) => mount,

@@ -14,3 +14,4 @@ mod repair;
 mod server_restarts;
 mod shutdown;
 mod stored_cluster;
+mod unmount;

@@ -1,0 +1,99 @@
+//! Mounts with the type `fuseblk`, for which `umount` waits for the reply to DESTROY, and `syncfs` sends SYNCFS.
+//!
+//! That type needs a block device, which it never accesses. Each mount gets an empty loop device that the kernel detaches
+//! after the unmount, or when this process exits before it has mounted. See `journal/unmount.md`.
+
+use std::ffi::CString;
+use std::fs::File;
+use std::io;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::path::Path;
+
+use linux_raw_sys::loop_device::{LO_FLAGS_AUTOCLEAR, LOOP_CONFIGURE, LOOP_CTL_GET_FREE, loop_config};
+use rustix::fs::{AtFlags, FileType, MemfdFlags, Mode, OFlags};
+use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, MountFlags};
+use rustix::thread::{CapabilitySet, UnshareFlags};
+
+/// The source and the subtype in the mount table.
+pub const FILE_SYSTEM_NAME: &str = "logmerge";
+/// Each attempt can lose a free device to another process.
+const MAX_ATTACH_ATTEMPTS: usize = 1024;
+
+/// Whether this process is root, with `CAP_SYS_ADMIN`, in the initial user namespace.
+pub fn may_mount_block_devices() -> io::Result<bool> {
+    let has_all_uids = std::fs::read_to_string("/proc/self/uid_map")
+        .map_or(true, |map| map.split_whitespace().eq(["0", "0", "4294967295"]));
+    Ok(has_all_uids
+        && rustix::process::geteuid().is_root()
+        && rustix::thread::capabilities(None)?.effective.contains(CapabilitySet::SYS_ADMIN))
+}
+
+/// Mounts at the absolute path `mount_point`, for all users. Returns the FUSE device.
+pub fn mount_on_loop_device(mount_point: &Path, flags: MountFlags) -> io::Result<OwnedFd> {
+    let node_directory = create_detached_directory()?;
+    let _loop_device = attach_loop_device(&node_directory).map_err(|error| {
+        let message = format!(
+            "attach loop device failed: {error} (a mount by root needs /dev/loop-control, or --no-loop-device)"
+        );
+        io::Error::new(error.kind(), message)
+    })?;
+    let fuse_device = File::options().read(true).write(true).open("/dev/fuse")?;
+    let options = CString::new(format!(
+        "fd={},rootmode=40000,user_id=0,group_id=0,allow_other,default_permissions,blksize={}",
+        fuse_device.as_raw_fd(),
+        rustix::param::page_size()
+    ))?;
+    // The device's path is relative, so that the source in the mount table equals the one in `/etc/fstab`.
+    let mount = || {
+        // SAFETY: only this thread's working directory is unshared, and no descriptor.
+        unsafe { rustix::thread::unshare_unsafe(UnshareFlags::FS) }?;
+        rustix::process::fchdir(&node_directory)?;
+        let flags = flags | MountFlags::NODEV | MountFlags::NOSUID | MountFlags::NOATIME;
+        let type_name = format!("fuseblk.{FILE_SYSTEM_NAME}");
+        rustix::mount::mount(FILE_SYSTEM_NAME, mount_point, type_name, flags, options.as_c_str())
+    };
+    std::thread::scope(|scope| scope.spawn(mount).join()).expect("system calls do not panic")?;
+    Ok(fuse_device.into())
+}
+
+/// Returns the root of a `tmpfs` that has no path, and ends with its last descriptor.
+fn create_detached_directory() -> io::Result<OwnedFd> {
+    let context = rustix::mount::fsopen("tmpfs", FsOpenFlags::FSOPEN_CLOEXEC)?;
+    rustix::mount::fsconfig_create(&context)?;
+    Ok(rustix::mount::fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())?)
+}
+
+/// Returns an open loop device, whose node is `FILE_SYSTEM_NAME` in `node_directory`.
+fn attach_loop_device(node_directory: &OwnedFd) -> io::Result<OwnedFd> {
+    let control_device = File::open("/dev/loop-control")?;
+    let backing_file = rustix::fs::memfd_create(FILE_SYSTEM_NAME, MemfdFlags::CLOEXEC)?;
+    // SAFETY: zeros are a valid `loop_config`.
+    let mut config: loop_config = unsafe { std::mem::zeroed() };
+    (config.fd, config.info.lo_flags) = (backing_file.as_raw_fd() as u32, LO_FLAGS_AUTOCLEAR as u32);
+    let check_result = |result: i32| u32::try_from(result).map_err(|_| io::Error::last_os_error());
+    let try_attach = || {
+        // SAFETY: this request takes no argument.
+        let index = check_result(unsafe { libc::ioctl(control_device.as_raw_fd(), LOOP_CTL_GET_FREE as _) })?;
+        let device = open_loop_device(node_directory, index)?;
+        // SAFETY: this request reads one `loop_config`.
+        check_result(unsafe { libc::ioctl(device.as_raw_fd(), LOOP_CONFIGURE as _, &config) })?;
+        io::Result::Ok(device)
+    };
+    let is_conflict = |error: &io::Error| matches!(error.raw_os_error(), Some(libc::EBUSY | libc::ENXIO));
+    (std::iter::repeat_with(try_attach).take(MAX_ATTACH_ATTEMPTS))
+        .find(|result| !result.as_ref().is_err_and(is_conflict))
+        .unwrap_or(Err(io::ErrorKind::ResourceBusy.into()))
+}
+
+/// Does not use `/dev`, which in a container lacks the devices that are newer than the container.
+fn open_loop_device(node_directory: &OwnedFd, index: u32) -> io::Result<OwnedFd> {
+    let text = std::fs::read_to_string(format!("/sys/block/loop{index}/dev"))?;
+    let device_number = (text.trim().split_once(':'))
+        .and_then(|(major, minor)| Some(rustix::fs::makedev(major.parse().ok()?, minor.parse().ok()?)))
+        .ok_or_else(|| io::Error::other(format!("invalid device number (text={text:?})")))?;
+    // An earlier attempt has left its node.
+    let _ = rustix::fs::unlinkat(node_directory, FILE_SYSTEM_NAME, AtFlags::empty());
+    let mode = Mode::RUSR | Mode::WUSR;
+    rustix::fs::mknodat(node_directory, FILE_SYSTEM_NAME, FileType::BlockDevice, mode, device_number)?;
+    Ok(rustix::fs::openat(node_directory, FILE_SYSTEM_NAME, OFlags::RDWR | OFlags::CLOEXEC, Mode::empty())?)
+}

@@ -1,0 +1,72 @@
+//! `umount` and `syncfs` of a mount made by root.
+
+use crate::fixture::Cluster;
+use crate::isolation::run_as_root;
+
+/// Defines `start_mount`, which mounts `extra` and writes 200 files, and `kill_mount`.
+const FUNCTIONS: &str = r#"
+    start_mount() {
+        "$0" mount --config cluster.toml extra 2>> extra.log &
+        mount_id=$!
+        trap 'kill -KILL $mount_id 2> /dev/null || true' EXIT
+        until mountpoint -q extra; do kill -0 $mount_id; sleep 0.05; done
+        for name in {1..200}; do echo text > extra/$name; done
+    }
+    kill_mount() { kill -KILL $mount_id 2> /dev/null || true; wait $mount_id || true; }
+"#;
+
+/// Runs `script` in its own mount namespace, so that no other test's namespace has a copy of the mount.
+fn run_mount_script(script: &str) -> Cluster {
+    let cluster =
+        Cluster::start("--mounts 1 --servers 1 --workers 0 --set lease=4s --set commit_interval=1h");
+    std::fs::write(cluster.get_path("script"), format!("{FUNCTIONS}{script}")).unwrap();
+    cluster.run_script(&format!(
+        r#"mkdir extra; timeout 300 unshare --mount bash -euc "$(< script)" "{}""#,
+        env!("CARGO_BIN_EXE_logmerge")
+    ));
+    cluster
+}
+
+/// The stores are stopped for the first second of `command`, so a commit that it does not wait for is lost.
+fn assert_command_commits(command: &str) {
+    let cluster = run_mount_script(&format!(
+        "start_mount
+        kill -STOP $(cat store-*/pid)
+        (sleep 1; kill -CONT $(cat store-*/pid)) &
+        {command}
+        kill_mount
+        wait"
+    ));
+    assert_eq!(cluster.run_script("find mnt/0 -type f -exec cat {} +"), "text\n".repeat(200));
+}
+
+#[test]
+fn plain_umount_returns_after_the_commit() {
+    run_as_root(|| assert_command_commits("umount extra"));
+}
+
+#[test]
+fn syncfs_returns_after_the_commit() {
+    let release = std::fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
+    if release.split('.').map_while(|number| number.parse::<u32>().ok()).lt([6, 18]) {
+        return eprintln!("skipped: the kernel forwards syncfs from Linux 6.18 on (release={release})");
+    }
+    run_as_root(|| assert_command_commits("sync --file-system extra"));
+}
+
+#[test]
+fn loop_device_is_detached_after_an_unmount_a_termination_and_a_crash() {
+    run_as_root(|| {
+        run_mount_script(
+            r#"for command in 'umount extra' 'kill $mount_id' 'kill_mount; umount --no-canonicalize extra'; do
+                start_mount
+                [[ $(findmnt --noheadings --output SOURCE,FSTYPE extra) == "logmerge fuseblk.logmerge" ]]
+                # Reads fail after the detachment, also if another process attaches the device again.
+                exec 3< /sys/dev/block/$(mountpoint --fs-devno extra)/loop/backing_file
+                grep -q memfd:logmerge /dev/fd/3
+                eval "$command"
+                while cat /dev/fd/3 &> /dev/null; do sleep 0.05; done
+            done"#,
+        );
+    });
+}

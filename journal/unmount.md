@@ -1,0 +1,26 @@
+# `umount` and `syncfs` wait for the commit
+
+At 5523b82, 200 files were written, `umount` or `sync -f` returned 0, the mount's process was killed, and no file survived. For the type `fuse`
+the kernel sends no DESTROY, and no SYNCFS before protocol 7.47.
+
+| Option | Outcome |
+|---|---|
+| A helper, `/sbin/umount.fuse.logmerge` | Not built. It needs the package, and misses `umount(2)`, `umount -i` and `syncfs` |
+| Keep a descriptor of the mount while anything is uncommitted | Not built. `umount` would fail with `EBUSY` instead of waiting |
+| **The type `fuseblk`, on an empty loop device** | `umount` waits for the reply to DESTROY on every kernel. `syncfs` is forwarded from Linux 6.18 on |
+
+The backing file is an empty `memfd`, and `LO_FLAGS_AUTOCLEAR` detaches the device with its last user, so no code cleans up.
+
+## What else `fuseblk` changes
+
+From the source of Linux 6.12 and 7.2:
+
+| Change | Response |
+|---|---|
+| The source in the mount table is the device's path, which `mount -a` would not match with `/etc/fstab` | The path is the relative name `logmerge`, in a detached `tmpfs` that is the mounting thread's working directory |
+| The wait for DESTROY cannot be killed. A killed process that was unmounting itself would keep `/dev/fuse` open and wait forever | That thread first gives up its descriptors |
+| Older kernels send RELEASE synchronously, and that wait cannot be killed either | RELEASE is answered before it waits for the release of file locks |
+| The device's major number is not 0, and is part of the name in `/sys/fs/fuse/connections` | The watchdog uses both numbers. The minor alone could name another file system |
+| `sync(2)` also sends SYNCFS, and ignores its error | It commits, but does not use up the one report of a loss |
+
+A root that has no loop device is refused, since a silent fallback would bring the loss back. `--no-loop-device` accepts it.
