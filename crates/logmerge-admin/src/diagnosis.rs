@@ -1,7 +1,9 @@
 //! Describes what is wrong with a cluster, and what its administrator should do.
 
 use futures::future::join_all;
-use logmerge_rpc::messages::{ClusterStatus, MAX_CLOCK_LEAD, REPLICA_COUNT, StoreMembership, StoreStatus};
+use logmerge_rpc::messages::{
+    ClusterStatus, MAX_CLOCK_LEAD, REPLICA_COUNT, ServerCondition, StoreMembership, StoreStatus,
+};
 use logmerge_rpc::{RpcError, Service, Transport};
 use logmerge_runtime::{ByteSize, Settings};
 
@@ -32,6 +34,24 @@ pub fn list_problems(status: &ClusterStatus, settings: &Settings) -> Vec<String>
             "is down. Start it, on an empty data directory if its disk is lost. Restart no other server until then."
         };
         problems.push(format!("Server {} ({}) {advice}", server.index, server.address));
+    }
+    for server in status.servers.iter().filter(|server| server.caught_up && server.slow) {
+        problems.push(format!(
+            "Server {} ({}) is slow. Check its network and its load.",
+            server.index, server.address
+        ));
+    }
+    for server in &status.shard_servers {
+        let advice = match server.condition {
+            ServerCondition::Ready => continue,
+            ServerCondition::Slow => "is slow or catching up. If this lasts, check its network and its load.",
+            ServerCondition::Draining => "is passing its lock shards on before it stops.",
+            ServerCondition::Down => {
+                "does not answer the leader. Start it, or check its address and the firewalls. Otherwise it is \
+                 removed after six leases."
+            }
+        };
+        problems.push(format!("Shard server {} ({}) {advice}", server.id, server.address));
     }
     let active_count =
         status.stores.iter().filter(|store| store.membership == StoreMembership::Active).count();

@@ -4,30 +4,20 @@ use std::io;
 use std::sync::Arc;
 
 use futures::{Stream, TryStreamExt};
+use openraft::RaftSnapshotBuilder;
 use openraft::alias::StoredMembershipOf;
 use openraft::storage::{EntryResponder, RaftStateMachine};
-use openraft::{EntryPayload, RaftSnapshotBuilder};
-use serde::{Deserialize, Serialize};
 
 use crate::StateMachine;
+use crate::applied_state::AppliedState;
 use crate::replica::Shared;
-use crate::storage::{Snapshot, SnapshotFile, SnapshotStore, decode_value};
+use crate::storage::{Snapshot, SnapshotFile, SnapshotStore};
 use crate::task_scope::spawn_in_scope;
-use crate::types::{CommandBatch, Entry, EntryData, LogId, SnapshotMeta, Types};
+use crate::types::{LogId, SnapshotMeta, Types, count_command_bytes};
 
 const MAX_CHUNK_ENTRIES: usize = 64;
 /// Raft's thread applies this many bytes of commands itself, which takes less time than waking another thread.
 const MAX_INLINE_BYTES: usize = 1024;
-
-/// The contents of a snapshot.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct AppliedState<S> {
-    pub meta: SnapshotMeta,
-    /// The index of the last blank entry. Each one ends the term of the current `Leadership`.
-    pub term: u64,
-    pub command_count: u64,
-    pub state: S,
-}
 
 #[derive(Clone)]
 pub(crate) struct Applier<S: StateMachine> {
@@ -37,71 +27,23 @@ pub(crate) struct Applier<S: StateMachine> {
 
 impl<S: StateMachine> Applier<S> {
     fn apply_entries(&self, entries: Vec<EntryResponder<Types>>) -> io::Result<()> {
-        let start_time = tokio::time::Instant::now();
+        let shared = &self.shared;
         for (entry, responder) in entries {
-            self.apply_entry(entry)?;
+            if let Some(batch) = shared.applied.apply_entry(entry, || shared.end_leadership())?
+                && let Some(leadership) =
+                    shared.get_leadership().filter(|current| current.term() == batch.term)
+            {
+                leadership.deliver_outputs(batch.outputs);
+            }
             if let Some(responder) = responder {
                 responder.send(());
             }
-        }
-        self.shared.metrics.apply_busy_nanos.inc_by(start_time.elapsed().as_nanos() as u64);
-        Ok(())
-    }
-
-    fn apply_entry(&self, entry: Entry) -> io::Result<()> {
-        if let EntryPayload::Normal(EntryData::Commands(batch)) = &entry.payload {
-            return self.apply_batch(entry.log_id, batch);
-        }
-        self.shared.applied.write(|applied| {
-            applied.meta.last_log_id = Some(entry.log_id);
-            if let EntryPayload::Membership(membership) = entry.payload {
-                applied.meta.last_membership =
-                    StoredMembershipOf::<Types>::new(Some(entry.log_id), membership);
-            } else if let EntryPayload::Normal(EntryData::Recovery { wall_time_nanos }) = entry.payload {
-                applied.state.apply_recovery(wall_time_nanos);
-            } else {
-                applied.term = entry.log_id.index;
-                self.shared.end_leadership();
-            }
-        });
-        Ok(())
-    }
-
-    fn apply_batch(&self, log_id: LogId, batch: &CommandBatch) -> io::Result<()> {
-        let mut input = &batch.encoded_commands[..];
-        let commands: Vec<S::Command> =
-            (0..batch.command_count).map(|_| decode_value(&mut input)).collect::<io::Result<_>>()?;
-
-        let outputs = self.shared.applied.write(|applied| {
-            applied.meta.last_log_id = Some(log_id);
-            if batch.term != applied.term || batch.first_command_index != applied.command_count + 1 {
-                return None;
-            }
-            applied.command_count += batch.command_count;
-            let indexed_commands = commands.into_iter().zip(batch.first_command_index..);
-            let mut outputs = Vec::with_capacity(batch.command_count as usize);
-            for (command, index) in indexed_commands {
-                self.shared.applied.run_queued_reads(applied);
-                outputs.push(applied.state.apply(index, command));
-            }
-            Some(outputs)
-        });
-        let Some(outputs) = outputs else { return Ok(()) };
-
-        self.shared.metrics.applied_commands.inc_by(batch.command_count);
-        self.shared.metrics.applied_batches.inc();
-        if let Some(leadership) = self.shared.get_leadership().filter(|current| current.term() == batch.term)
-        {
-            leadership.deliver_outputs(outputs);
         }
         Ok(())
     }
 
     pub fn replace_state(&self, applied: AppliedState<S>) {
-        let replaced = self.shared.applied.write(|current| {
-            self.shared.end_leadership();
-            std::mem::replace(current, applied)
-        });
+        let replaced = self.shared.applied.replace_state(applied, || self.shared.end_leadership());
         self.snapshots.directory.drop_in_background(replaced);
     }
 }
@@ -121,11 +63,8 @@ impl<S: StateMachine> RaftStateMachine<Types> for Applier<S> {
     {
         let mut chunks = entries.try_ready_chunks(MAX_CHUNK_ENTRIES);
         while let Some(chunk) = chunks.try_next().await.map_err(|error| error.1)? {
-            let get_size_bytes = |(entry, _): &EntryResponder<Types>| match &entry.payload {
-                EntryPayload::Normal(data) => data.size_bytes(),
-                _ => 0,
-            };
-            if chunk.iter().map(get_size_bytes).sum::<usize>() <= MAX_INLINE_BYTES {
+            self.shared.applied.recent_entries.append_entries(chunk.iter().map(|(entry, _)| entry));
+            if chunk.iter().map(|(entry, _)| count_command_bytes(entry)).sum::<usize>() <= MAX_INLINE_BYTES {
                 self.apply_entries(chunk)?;
             } else {
                 let applier = self.clone();

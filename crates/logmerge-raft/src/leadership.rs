@@ -19,14 +19,12 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 
-use crate::applier::AppliedState;
 use crate::leader::get_matched_index;
 use crate::network::Peers;
 use crate::replica::Shared;
-use crate::state_lock::StateLock;
 use crate::storage::encode_value;
 use crate::types::{CommandBatch, EntryData, LogId, Raft, RaftId, RaftMetrics, Types};
-use crate::{NotLeader, StateMachine};
+use crate::{NotLeader, StateMachine, StateReader};
 
 /// The size at which a batch takes no more commands.
 const BATCH_BYTES: usize = 256 << 10;
@@ -63,7 +61,7 @@ struct Queues<Output> {
 struct Term<S: StateMachine> {
     entry: LogId,
     first_command_index: u64,
-    applied: Arc<StateLock<AppliedState<S>>>,
+    state: StateReader<S>,
     peers: Arc<Peers>,
     raft_metrics: WatchReceiverOf<Types, RaftMetrics>,
     /// `None` once the term has ended.
@@ -90,6 +88,18 @@ impl<S: StateMachine> Leadership<S> {
     /// Sets the least time between Raft entries, which trades commit latency for fewer packets. It starts at zero.
     pub fn set_batch_interval(&self, interval: Duration) {
         self.0.batch_interval_nanos.store(interval.as_nanos() as u64, Ordering::Relaxed);
+        if !interval.is_zero() {
+            self.enable_prompt_commit_notices();
+        }
+    }
+
+    /// For the rest of this term, tells the followers of each commit at once, and not with the next entry.
+    pub fn enable_prompt_commit_notices(&self) {
+        self.0.peers.has_prompt_commit_notices.store(true, Ordering::Relaxed);
+    }
+
+    pub fn state(&self) -> &StateReader<S> {
+        &self.0.state
     }
 
     /// Queues `command` at once, and returns its output when it has been committed and applied. Dropping the future
@@ -131,12 +141,12 @@ impl<S: StateMachine> Leadership<S> {
     /// Reads the applied state, which includes every command whose output has been returned. `reader` blocks
     /// commits, and must not call `read` again.
     pub fn read<T>(&self, reader: impl FnOnce(&S) -> T) -> T {
-        reader(&self.0.applied.read().state)
+        self.0.state.read(reader)
     }
 
     /// Like [`Self::read`], but does not block the thread while commands are being applied.
     pub async fn read_async<T: Send + 'static>(&self, reader: impl FnOnce(&S) -> T + Send + 'static) -> T {
-        self.0.applied.read_async(|applied| reader(&applied.state)).await
+        self.0.state.read_async(reader).await
     }
 
     /// Succeeds if a quorum confirms, after this call has started, that no later term exists.
@@ -219,7 +229,7 @@ impl<S: StateMachine> Leadership<S> {
         let leadership = Self(Arc::new(Term {
             entry,
             first_command_index: applied.command_count + 1,
-            applied: shared.applied.clone(),
+            state: StateReader(shared.applied.clone()),
             peers: shared.peers.clone(),
             raft_metrics: raft.metrics(),
             queues: Mutex::new(Some(Queues {
@@ -235,6 +245,7 @@ impl<S: StateMachine> Leadership<S> {
             has_stepped_down: AtomicBool::new(false),
             ended: CancellationToken::new(),
         }));
+        shared.peers.has_prompt_commit_notices.store(false, Ordering::Relaxed);
         shared.set_leadership(leadership.clone());
         Some(leadership)
     }

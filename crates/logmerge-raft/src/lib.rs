@@ -1,9 +1,12 @@
 //! Replicated state machine with a restart rule that tolerates old disks.
 //!
 //! A [`Replica`] runs on every server. The leader's replica hands out a [`Leadership`], through which commands
-//! are proposed. [`restart_rule`] explains how a server returns after a restart.
+//! are proposed. [`restart_rule`] explains how a server returns after a restart. A [`NonVotingReplica`] follows the
+//! committed commands of any other replica.
 
+mod applied_state;
 mod applier;
+mod feed;
 mod incarnation;
 mod leader;
 mod leadership;
@@ -17,6 +20,8 @@ mod task_scope;
 mod timeouts;
 mod types;
 
+pub use applied_state::StateReader;
+pub use feed::{FeedSource, NonVotingReplica};
 pub use leadership::{Leadership, ServerHealth};
 pub use replica::Replica;
 use serde::Serialize;

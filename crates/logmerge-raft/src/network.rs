@@ -5,6 +5,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -95,6 +96,8 @@ pub(crate) struct Peers {
     pub live_ids: Mutex<Vec<Option<RaftId>>>,
     /// No entries or heartbeats are sent before this time.
     pub replication_resume_time: Mutex<Instant>,
+    /// See [`crate::Leadership::enable_prompt_commit_notices`].
+    pub has_prompt_commit_notices: AtomicBool,
 }
 
 impl Peers {
@@ -104,6 +107,7 @@ impl Peers {
             disk,
             live_ids: Mutex::new(vec![None; transport.server_addresses().len()]),
             replication_resume_time: Mutex::new(Instant::now()),
+            has_prompt_commit_notices: AtomicBool::new(false),
             transport,
         }
     }
@@ -293,20 +297,23 @@ impl NetSnapshot<Types> for RaftClient {
 }
 
 /// openraft follows each entry with an empty request that only raises the commit index. The next request carries that
-/// index too, so it replaces an empty one that is less than `max_delay` older. A heartbeat ends its stream, and so is
+/// index too, so it replaces an empty one that is less than `get_max_delay()` older. A heartbeat ends its stream, and so is
 /// not delayed.
 fn merge_empty_requests(
     requests: impl Stream<Item = AppendEntriesRequest<Types>> + Unpin,
-    max_delay: Duration,
+    get_max_delay: impl Fn() -> Duration,
 ) -> impl Stream<Item = AppendEntriesRequest<Types>> {
-    futures::stream::unfold(requests.fuse(), move |mut requests| async move {
-        let (mut request, deadline) = (requests.next().await?, Instant::now() + max_delay);
+    futures::stream::unfold((requests.fuse(), get_max_delay), |(mut requests, get_max_delay)| async move {
+        let mut request = requests.next().await?;
+        let max_delay = get_max_delay();
+        let deadline = Instant::now() + max_delay;
         while request.entries.is_empty()
+            && !max_delay.is_zero()
             && let Ok(Some(next_request)) = timeout_at(deadline, requests.next()).await
         {
             request = next_request;
         }
-        Some((request, requests))
+        Some((request, (requests, get_max_delay)))
     })
 }
 
@@ -360,6 +367,11 @@ impl NetStreamAppend<Types> for RaftClient {
             if Instant::now() < *self.peers.replication_resume_time.lock() {
                 return Err(convert_error(io::Error::other("replication is suspended")));
             }
+            let peers = self.peers.clone();
+            let get_max_delay = move || match peers.has_prompt_commit_notices.load(Ordering::Relaxed) {
+                true => Duration::ZERO,
+                false => peers.timeouts.retry_interval / 5,
+            };
             let pipeline = AppendPipeline {
                 channel: self
                     .connection
@@ -368,9 +380,7 @@ impl NetStreamAppend<Types> for RaftClient {
                     .await
                     .map_err(convert_error::<RPCError<Types>>)?,
                 target: self.target,
-                requests: merge_empty_requests(requests, self.peers.timeouts.retry_interval / 5)
-                    .boxed()
-                    .fuse(),
+                requests: merge_empty_requests(requests, get_max_delay).boxed().fuse(),
                 response_timeout: self.peers.timeouts.election,
             };
             let results = futures::stream::try_unfold(pipeline, |mut pipeline| async move {
@@ -402,7 +412,7 @@ mod tests {
         {
             let (requests, start_time) =
                 (stream::iter([1, 2]).map(create_request).chain(rest), Instant::now());
-            let merged = merge_empty_requests(requests, max_delay).boxed().next().await.unwrap();
+            let merged = merge_empty_requests(requests, || max_delay).boxed().next().await.unwrap();
             assert_eq!((merged.vote, start_time.elapsed()), (create_request(2).vote, expected_delay));
         }
     }

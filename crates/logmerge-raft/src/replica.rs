@@ -12,17 +12,13 @@ use tokio::sync::{Notify, SetOnce};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
-use crate::applier::AppliedState;
+use crate::applied_state::ReplicaState;
 use crate::incarnation::{Incarnation, ProbeRound};
 use crate::network::{Connection, Peers, Request};
-use crate::state_lock::StateLock;
 use crate::storage::{DataDirectory, Identity, Storage, check_disk, format_disk};
-use crate::{Leadership, ReplicaError, StateMachine, peer_service};
+use crate::{FeedSource, Leadership, ReplicaError, StateMachine, StateReader, peer_service};
 
 pub(crate) struct ReplicaMetrics {
-    pub applied_commands: Counter,
-    pub applied_batches: Counter,
-    pub apply_busy_nanos: Counter,
     pub leader_terms: Counter,
     pub written_snapshots: Counter,
     pub installed_snapshots: Counter,
@@ -33,13 +29,6 @@ pub(crate) struct ReplicaMetrics {
 impl ReplicaMetrics {
     fn register(metrics: &logmerge_runtime::Metrics) -> Self {
         Self {
-            applied_commands: metrics.register_metric("raft_applied_commands", "Commands applied"),
-            applied_batches: metrics
-                .register_metric("raft_applied_batches", "Raft entries with commands applied"),
-            apply_busy_nanos: metrics.register_metric(
-                "raft_apply_busy_nanoseconds",
-                "Time spent applying commands, by one thread",
-            ),
             leader_terms: metrics
                 .register_metric("raft_leader_terms", "Terms that this server started as leader"),
             written_snapshots: metrics.register_metric("raft_written_snapshots", "Snapshots taken"),
@@ -58,7 +47,8 @@ pub(crate) struct Shared<S: StateMachine> {
     /// Runs Raft and its connections, so that no other work delays a heartbeat.
     raft_thread: TaskThread,
     pub apply_thread: TaskThread,
-    pub applied: Arc<StateLock<AppliedState<S>>>,
+    pub applied: Arc<ReplicaState<S>>,
+    feed_source: Arc<FeedSource<S>>,
     incarnation: Mutex<Option<Arc<Incarnation<S>>>>,
     leadership: Mutex<Option<Leadership<S>>>,
     leadership_started: Notify,
@@ -232,15 +222,18 @@ impl<S: StateMachine> Replica<S> {
         let identity =
             directory.run_blocking(check).await.map_err(|error| ReplicaError::new("start server", error))?;
         let executor = transport.environment().executor;
-        let start_thread =
-            |name| executor.start_thread(name).map_err(|error| ReplicaError::new("start thread", error));
+        let convert_error = |error| ReplicaError::new("start thread", error);
+        let start_thread = |name| executor.start_thread(name).map_err(convert_error);
+        let applied = Arc::new(ReplicaState::new(transport.environment()));
         let shared = Arc::new(Shared {
             raft_thread: start_thread("raft")?,
             apply_thread: start_thread("apply")?,
+            feed_source: FeedSource::start(transport.environment(), StateReader(applied.clone()))
+                .map_err(convert_error)?,
             identity,
             metrics: ReplicaMetrics::register(&transport.environment().metrics),
             peers: Arc::new(Peers::new(transport, disk)),
-            applied: Arc::default(),
+            applied,
             incarnation: Mutex::new(None),
             leadership: Mutex::new(None),
             leadership_started: Notify::new(),
@@ -269,6 +262,14 @@ impl<S: StateMachine> Replica<S> {
     /// Reads the applied state, which may be arbitrarily old. `reader` must not call `read` again.
     pub fn read<T>(&self, reader: impl FnOnce(&S) -> T) -> T {
         reader(&self.0.shared.applied.read().state)
+    }
+
+    pub fn get_state_reader(&self) -> StateReader<S> {
+        StateReader(self.0.shared.applied.clone())
+    }
+
+    pub fn feed_source(&self) -> &Arc<FeedSource<S>> {
+        &self.0.shared.feed_source
     }
 
     /// Returns the server index of the last known leader.

@@ -43,13 +43,17 @@ pub(crate) enum EntryData {
     },
 }
 
-impl EntryData {
-    pub fn size_bytes(&self) -> usize {
-        match self {
-            Self::Commands(batch) => batch.encoded_commands.len(),
-            Self::Recovery { .. } => 0,
-        }
+pub(crate) fn count_command_bytes(entry: &Entry) -> usize {
+    match &entry.payload {
+        openraft::EntryPayload::Normal(EntryData::Commands(batch)) => batch.encoded_commands.len(),
+        _ => 0,
     }
+}
+
+pub(crate) fn estimate_memory_bytes(entry: &Entry) -> u64 {
+    /// The memory that an entry takes beside its commands.
+    const ENTRY_OVERHEAD_BYTES: u64 = 256;
+    ENTRY_OVERHEAD_BYTES + count_command_bytes(entry) as u64
 }
 
 impl fmt::Display for EntryData {

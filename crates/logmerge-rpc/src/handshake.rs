@@ -40,12 +40,16 @@ pub enum Service {
     RelayedSession,
     /// The sessions that one follower passes on. Admits servers.
     Relay,
+    /// The committed Raft entries, for a shard server. Admits servers.
+    Feed,
 }
 
 impl Service {
     fn get_provider_role(self) -> Role {
         match self {
-            Self::Session | Self::RelayedSession | Self::Relay | Self::Server | Self::Raft => Role::Server,
+            Self::Session | Self::RelayedSession | Self::Relay | Self::Server | Self::Raft | Self::Feed => {
+                Role::Server
+            }
             Self::Store(_) => Role::Store,
         }
     }
@@ -53,7 +57,7 @@ impl Service {
     fn admits_role(self, role: Role) -> bool {
         match self {
             Self::Session | Self::RelayedSession => matches!(role, Role::Client | Role::Admin),
-            Self::Raft | Self::Relay => role == Role::Server,
+            Self::Raft | Self::Relay | Self::Feed => role == Role::Server,
             Self::Server | Self::Store(_) => true,
         }
     }

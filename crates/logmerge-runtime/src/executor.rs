@@ -27,6 +27,19 @@ impl Executor {
         Ok(TaskThread { handle, runtime })
     }
 
+    /// Runs the long computation `job` without delaying the other tasks of the caller's thread.
+    pub async fn run_blocking<T: Send + 'static>(self, job: impl FnOnce() -> T + Send + 'static) -> T {
+        if self == Self::Simulated {
+            return job();
+        }
+        match tokio::task::spawn_blocking(job).await.map_err(tokio::task::JoinError::try_into_panic) {
+            Ok(output) => output,
+            Err(Ok(panic)) => std::panic::resume_unwind(panic),
+            // Only a runtime that is shutting down cancels a job, and it drops this task next.
+            Err(Err(_)) => std::future::pending().await,
+        }
+    }
+
     /// The timer belongs to the current runtime.
     pub fn create_timer(self) -> io::Result<PreciseTimer> {
         let create_descriptor = || {

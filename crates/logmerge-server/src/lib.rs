@@ -9,5 +9,5 @@ mod session;
 
 pub mod state;
 
-pub use server::{Server, ServerFailure};
+pub use server::{Server, ServerFailure, ShardServer};
 pub use state::{ClusterState, Command, Output};

@@ -96,7 +96,9 @@ pub async fn assert_clean_and_reclaimable(cluster: &TestCluster) {
 
 /// I5.
 async fn assert_server_states_equal(cluster: &TestCluster) {
-    let servers = (0..cluster.config().servers.len() as u32).map(NodeId::Server);
+    let servers = cluster.list_nodes().into_iter().filter(|node| {
+        matches!(node, NodeId::Server(_) | NodeId::ShardServer(_)) && cluster.is_running(*node)
+    });
     for _ in 0..100 {
         let states: Vec<_> = servers.clone().map(|node| cluster.get_server_state(node)).collect();
         if states.iter().all(|state| state.applied_index() == states[0].applied_index()) {

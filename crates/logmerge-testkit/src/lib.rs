@@ -1,7 +1,7 @@
 //! An in-process cluster of real servers, stores and workers, on a simulated network and simulated disks.
 //!
 //! Use it with `#[tokio::test(start_paused = true)]`, so that timeouts take no real time. Hosts are named
-//! `server-0`, `store-0`, `worker-0`, `client-0` and so on, and `admin`. Set `RUST_LOG` to see the nodes' logs.
+//! `server-0`, `shard-server-0`, `store-0`, `worker-0`, `client-0` and so on, and `admin`. Set `RUST_LOG` to see the nodes' logs.
 //! Every method panics on failure. A test that pauses nodes runs under a [`Scheduler`] instead.
 
 mod null_crypto;
@@ -18,7 +18,7 @@ use logmerge_rpc::messages::{ClusterStatus, ServerRequest, ServerResponse, Store
 use logmerge_rpc::{ClusterCredentials, Credentials, Role, RpcError, ServerClient, Transport};
 use logmerge_runtime::simulated::{SimulatedDisk, SimulatedNetwork};
 use logmerge_runtime::{ByteSize, ClusterConfig, ClusterId, Metrics, Settings, StoreConfig};
-use logmerge_server::{ClusterState, Server, ServerFailure};
+use logmerge_server::{ClusterState, Server, ServerFailure, ShardServer};
 use logmerge_store::{StoreNode, StoreOptions};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -34,6 +34,7 @@ const PORT: u16 = 7000;
 pub struct ClusterOptions {
     pub seed: u64,
     pub server_count: u32,
+    pub shard_server_count: u32,
     pub store_count: u32,
     /// Further stores, which are not configured or started. `start_node` adds one to the cluster.
     pub spare_store_count: u32,
@@ -47,6 +48,7 @@ impl Default for ClusterOptions {
         Self {
             seed: 1,
             server_count: 3,
+            shard_server_count: 0,
             store_count: 3,
             spare_store_count: 0,
             worker_count: 2,
@@ -61,6 +63,7 @@ pub enum NodeId {
     Server(u32),
     Store(u32),
     Worker(u32),
+    ShardServer(u32),
 }
 
 impl NodeId {
@@ -69,6 +72,7 @@ impl NodeId {
             Self::Server(index) => format!("server-{index}"),
             Self::Store(index) => format!("store-{index}"),
             Self::Worker(index) => format!("worker-{index}"),
+            Self::ShardServer(index) => format!("shard-server-{index}"),
         }
     }
 
@@ -80,6 +84,7 @@ impl NodeId {
 /// A running node, which stops when dropped.
 enum Process {
     Server(Server),
+    ShardServer(ShardServer),
     Store(StoreNode),
     Worker { _worker: Worker },
 }
@@ -95,6 +100,9 @@ async fn start_process(
         NodeId::Server(index) => {
             Process::Server(Server::start(transport, open_disk(), index).await.expect("start server"))
         }
+        NodeId::ShardServer(_) => Process::ShardServer(
+            ShardServer::start(transport, node.to_address()).await.expect("start shard server"),
+        ),
         NodeId::Store(index) => {
             let options =
                 StoreOptions { store_id: StoreId(index), address: node.to_address(), capacity_bytes };
@@ -162,6 +170,7 @@ impl TestCluster {
         let servers = (0..options.server_count).map(NodeId::Server);
         let stores = (0..options.store_count).map(NodeId::Store);
         let workers = (0..options.worker_count).map(NodeId::Worker);
+        let shard_servers = (0..options.shard_server_count).map(NodeId::ShardServer);
         let spare_stores: Vec<_> =
             (options.store_count..).take(options.spare_store_count as usize).map(NodeId::Store).collect();
         let config = ClusterConfig::new(
@@ -190,7 +199,13 @@ impl TestCluster {
             admin_client: ServerClient::new(factory.create_transport("admin", Role::Admin)),
             factory,
             scheduler,
-            disks: servers.chain(stores).chain(workers).chain(spare_stores.clone()).zip(disks).collect(),
+            disks: servers
+                .chain(stores)
+                .chain(workers)
+                .chain(spare_stores.clone())
+                .chain(shard_servers)
+                .zip(disks)
+                .collect(),
             processes: Mutex::default(),
             store_capacity: Mutex::new(options.store_capacity),
             client_count: AtomicU32::new(0),
@@ -264,11 +279,11 @@ impl TestCluster {
         self.processes.lock().contains_key(&node)
     }
 
-    /// Returns once the node listens. A worker may have any index.
+    /// Returns once the node listens. A worker or a shard server may have any index.
     pub async fn start_node(&self, node: NodeId) {
         assert!(!self.is_running(node), "node is already running (node={node:?})");
         let role = match node {
-            NodeId::Server(_) => Role::Server,
+            NodeId::Server(_) | NodeId::ShardServer(_) => Role::Server,
             NodeId::Store(_) => Role::Store,
             NodeId::Worker(_) => Role::Worker,
         };
@@ -302,6 +317,22 @@ impl TestCluster {
         let process = self.processes.lock().remove(&node);
         assert!(process.is_some(), "node is not running (node={node:?})");
         self.scheduler.as_ref().inspect(|scheduler| scheduler.kill_process(&node.to_host()));
+    }
+
+    /// Stops a shard server as SIGTERM does.
+    pub async fn drain_shard_server(&self, index: u32) {
+        let node = NodeId::ShardServer(index);
+        let process = self.processes.lock().remove(&node);
+        let Some((Process::ShardServer(server), _)) = process else {
+            panic!("node is not running (node={node:?})")
+        };
+        match &self.scheduler {
+            Some(scheduler) => {
+                scheduler.run_task(&node.to_host(), server.shutdown().boxed()).await;
+                scheduler.kill_process(&node.to_host());
+            }
+            None => server.shutdown().await,
+        }
     }
 
     pub async fn restart_node(&self, node: NodeId) {
@@ -350,10 +381,11 @@ impl TestCluster {
         NodeId::Server(self.get_status().await.leader.expect("only the leader answers GetStatus"))
     }
 
-    /// Returns the state that a running server has applied.
+    /// Returns the state that a running server or shard server has applied.
     pub fn get_server_state(&self, node: NodeId) -> ClusterState {
         match self.processes.lock().get(&node) {
             Some((Process::Server(server), _)) => server.replica().read(ClusterState::clone),
+            Some((Process::ShardServer(server), _)) => server.get_state().unwrap_or_default(),
             _ => panic!("node is not a running server (node={node:?})"),
         }
     }
@@ -369,6 +401,7 @@ impl TestCluster {
     pub fn find_server_failure(&self, node: NodeId) -> Option<ServerFailure> {
         match self.processes.lock().get(&node) {
             Some((Process::Server(server), _)) => server.wait_for_failure().now_or_never(),
+            Some((Process::ShardServer(server), _)) => server.wait_for_failure().now_or_never(),
             _ => None,
         }
     }

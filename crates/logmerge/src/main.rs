@@ -44,6 +44,8 @@ enum Command {
     Format(format::Arguments),
     /// Run a server, which holds commit records and locks
     Server(server::Arguments),
+    /// Run a shard server, which takes lock traffic off the servers and has no vote or disk
+    ShardServer(shard_server::Arguments),
     /// Run a store, which holds blocks
     Store(store::Arguments),
     /// Run a merge worker
@@ -81,7 +83,7 @@ impl Command {
     fn get_max_thread_count(&self) -> usize {
         match self {
             Self::Bench(_) | Self::Fsck(_) => usize::MAX,
-            Self::Server(_) => 4,
+            Self::Server(_) | Self::ShardServer(_) => 4,
             Self::Store(_) => 8,
             Self::Mount(_) => 2,
             _ => 1,
@@ -92,6 +94,7 @@ impl Command {
     fn get_log_filter(&self) -> &'static str {
         match self {
             Self::Server(_) | Self::Store(_) | Self::Worker(_) | Self::Mount(_) => process::NODE_LOG_FILTER,
+            Self::ShardServer(_) => process::SHARD_SERVER_LOG_FILTER,
             _ => "off",
         }
     }
@@ -101,6 +104,7 @@ impl Command {
             Self::Cluster(arguments) => cluster::run(arguments).await,
             Self::Format(arguments) => format::run(arguments, options),
             Self::Server(arguments) => server::run(arguments, options).await,
+            Self::ShardServer(arguments) => shard_server::run(arguments, options).await,
             Self::Store(arguments) => store::run(arguments, options).await,
             Self::Worker(arguments) => worker::run(arguments, options).await,
             Self::Mount(arguments) => mount::run(arguments, options).await,

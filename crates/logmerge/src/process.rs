@@ -9,6 +9,8 @@ use tokio::signal::unix::{SignalKind, signal};
 /// Starts the message of a command that fails.
 pub const ERROR_PREFIX: &str = "error: ";
 pub const NODE_LOG_FILTER: &str = "info,fuser=error,openraft=off";
+/// The voters log the events of the replicated state.
+pub const SHARD_SERVER_LOG_FILTER: &str = "info,logmerge::event=off";
 
 /// `default_log_filter` applies unless `RUST_LOG` is set.
 pub fn initialize_process(default_log_filter: &str) -> io::Result<()> {

@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 
-use logmerge_rpc::messages::{ClusterStatus, StoreMembership};
+use logmerge_rpc::messages::{ClusterStatus, ServerCondition, ServerId, ShardLoad, StoreMembership};
 use logmerge_runtime::{ByteSize, Settings};
 
 pub fn format_row(label: &str, value: impl Display) -> String {
@@ -59,11 +59,38 @@ fn describe_node(is_up: bool, is_caught_up: bool) -> &'static str {
     }
 }
 
+pub fn format_server_label(server_id: ServerId) -> String {
+    format!("server {server_id}")
+}
+
+/// Returns the text that continues the row of a server, which is empty if it has no lock shard.
+pub fn format_shard_load(load: &ShardLoad) -> String {
+    match *load {
+        ShardLoad { shards: 0, .. } => String::new(),
+        ShardLoad { shards, clients, lock_ranges, .. } => {
+            format!(", {shards} shards, {lock_ranges} lock ranges, {clients} clients")
+        }
+    }
+}
+
 pub fn format_nodes(status: &ClusterStatus) -> impl Iterator<Item = String> {
     let servers = status.servers.iter().map(|server| {
         let is_leader = status.leader == Some(server.index);
         let state = if is_leader { "leader" } else { describe_node(server.up, server.caught_up) };
-        format_row(&format!("server {}", server.index), format!("{}  {state}", server.address))
+        let speed = if server.slow && server.caught_up { ", SLOW" } else { "" };
+        let load = format_shard_load(&server.load);
+        let label = format_server_label(ServerId::for_voter(server.index));
+        format_row(&label, format!("{}  {state}{speed}{load}", server.address))
+    });
+    let shard_servers = status.shard_servers.iter().map(|server| {
+        let state = match server.condition {
+            ServerCondition::Ready => "up",
+            ServerCondition::Slow => "SLOW",
+            ServerCondition::Draining => "draining",
+            ServerCondition::Down => "DOWN",
+        };
+        let load = format_shard_load(&server.load);
+        format_row(&format_server_label(server.id), format!("{}  {state}, no vote{load}", server.address))
     });
     let stores = status.stores.iter().map(|store| {
         let state = if store.write_error.is_some() {
@@ -87,5 +114,5 @@ pub fn format_nodes(status: &ClusterStatus) -> impl Iterator<Item = String> {
             format!("{}  {state}{membership}{usage}", store.address),
         )
     });
-    servers.chain(stores)
+    servers.chain(shard_servers).chain(stores)
 }

@@ -3,13 +3,10 @@
 use std::collections::BTreeMap;
 use std::ops::{Bound, RangeBounds};
 
-use openraft::{EntryPayload, LogIdOptionExt};
+use openraft::LogIdOptionExt;
 use serde::{Deserialize, Serialize};
 
-use crate::types::{Entry, LogId};
-
-/// The memory that an entry takes beside its commands.
-const ENTRY_OVERHEAD_BYTES: u64 = 256;
+use crate::types::{Entry, LogId, estimate_memory_bytes};
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Record {
@@ -52,12 +49,8 @@ impl LogContents {
     pub fn apply_record(&mut self, record: Record) -> BTreeMap<u64, SizedEntry> {
         match record {
             Record::Append(entry) => {
-                let command_bytes = match &entry.payload {
-                    EntryPayload::Normal(data) => data.size_bytes() as u64,
-                    _ => 0,
-                };
                 let start_bytes = self.get_end_bytes();
-                let end_bytes = start_bytes + ENTRY_OVERHEAD_BYTES + command_bytes;
+                let end_bytes = start_bytes + estimate_memory_bytes(&entry);
                 self.entries.insert(entry.log_id.index, SizedEntry { entry, start_bytes, end_bytes });
                 BTreeMap::new()
             }

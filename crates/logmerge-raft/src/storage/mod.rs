@@ -33,7 +33,7 @@ use snapshot::SNAPSHOT_NAME;
 pub(crate) use snapshot::{Snapshot, SnapshotFile, SnapshotStore, SnapshotWriter};
 
 use crate::StateMachine;
-use crate::applier::AppliedState;
+use crate::applied_state::AppliedState;
 use crate::restart_rule::Activation;
 use crate::types::{LogId, RaftId, create_generation_entry};
 

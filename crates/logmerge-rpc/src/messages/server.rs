@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     ClientStatus, ClusterMap, ClusterStatus, ContendedDirectory, LedgerChanges, LedgerPage, LostNode,
-    SnapshotRequest, SnapshotResponse, StoreMembership, WorkerRequest, WorkerResponse,
+    ServerId, ServerProbe, ServerProbeAnswer, SnapshotRequest, SnapshotResponse, StoreMembership,
+    WorkerRequest, WorkerResponse,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -32,6 +33,10 @@ pub enum ServerRequest {
 
     /// Servers. Any server answers it, by `ReachableStores`.
     ProbeStores,
+    /// The leader. Any voter or shard server answers it, by `ProbeAnswer`.
+    ProbeServer(ServerProbe),
+    /// Shard servers. `process_nonce` is chosen at random at each start. Answered by `ServerId`.
+    RegisterShardServer { address: String, process_nonce: u64 },
 
     /// Answered by `Status`.
     GetStatus,
@@ -67,6 +72,8 @@ pub enum ServerResponse {
     LedgerChanges(Option<LedgerChanges>),
     Worker(WorkerResponse),
     ReachableStores(Vec<StoreId>),
+    ProbeAnswer(ServerProbeAnswer),
+    ServerId(ServerId),
     Status(Box<ClusterStatus>),
     Snapshot(SnapshotResponse),
     Clients(Vec<ClientStatus>),

@@ -3,13 +3,13 @@
 use logmerge_format::{ClientId, InodeNumber, StoreId};
 use serde::{Deserialize, Serialize};
 
-use super::StoreMembership;
+use super::{ServerCondition, ServerId, ShardLoad, StoreMembership};
 
 pub const MAX_CONTENDED_DIRECTORIES: usize = 10;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ClusterStatus {
-    /// Every server and store is up and has caught up.
+    /// Every server, shard server and store is up and has caught up.
     pub healthy: bool,
     /// A server index.
     pub leader: Option<u32>,
@@ -33,6 +33,7 @@ pub struct ClusterStatus {
     /// Placement groups in which no majority of the stores is up and accepts writes.
     pub unwritable_groups: u64,
     pub servers: Vec<ServerStatus>,
+    pub shard_servers: Vec<ShardServerStatus>,
     pub stores: Vec<StoreStatus>,
 }
 
@@ -100,6 +101,21 @@ pub struct ServerStatus {
     pub address: String,
     pub up: bool,
     pub caught_up: bool,
+    /// Its answers or its applied state are far later than those of the other servers.
+    pub slow: bool,
+    pub load: ShardLoad,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ShardServerStatus {
+    pub id: ServerId,
+    pub address: String,
+    pub condition: ServerCondition,
+    /// The server from which it gets the Raft log.
+    pub source: Option<ServerId>,
+    /// How long after the leader it confirmed having applied a command, in the latest probe.
+    pub delay_seconds: f64,
+    pub load: ShardLoad,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

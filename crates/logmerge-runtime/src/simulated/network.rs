@@ -32,6 +32,8 @@ pub(super) struct Links {
     partitions: HashMap<(HostPattern, HostPattern), Duration>,
     /// By host, and by its index in a packet's `[source, destination]`.
     bandwidth_limits: HashMap<(HostId, usize), BandwidthLimit>,
+    /// Added to each packet that a host sends.
+    send_delays: HashMap<HostId, Duration>,
 }
 
 struct BandwidthLimit {
@@ -63,7 +65,7 @@ impl Links {
                 limit.idle_time = time;
             }
         }
-        time + self.sample_latency()
+        time + self.sample_latency() + self.send_delays.get(&hosts[0]).copied().unwrap_or_default()
     }
 
     /// Returns since when `source` cannot reach `destination`.
@@ -117,6 +119,7 @@ impl SimulatedNetwork {
             latency: Duration::ZERO..=Duration::ZERO,
             partitions: HashMap::default(),
             bandwidth_limits: HashMap::default(),
+            send_delays: HashMap::default(),
         };
         let state = NetworkState {
             links,
@@ -165,6 +168,12 @@ impl SimulatedNetwork {
             .links
             .bandwidth_limits
             .extend([0, 1].map(|index| ((host_id, index), create_limit())));
+    }
+
+    /// Adds `delay` to the bytes that `host` sends from now on.
+    pub fn set_send_delay(&self, host: &str, delay: Duration) {
+        let host_id = self.register_host(host).0;
+        self.state.lock().links.send_delays.insert(host_id, delay);
     }
 
     pub fn partition_hosts(&self, first_host: &str, second_host: &str) {

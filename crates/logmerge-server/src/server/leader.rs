@@ -13,10 +13,10 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use super::Node;
 use super::health::{LagDetector, StoreHealth};
 use super::snapshots::HeldSnapshots;
 use super::store_probe::count_writable_groups;
+use super::{Node, Roster};
 use crate::merge::MergeScheduler;
 use crate::session::SessionService;
 use crate::state::{ClusterState, Command, StoreSpec};
@@ -25,6 +25,7 @@ pub(super) struct Leader {
     pub transport: Transport,
     pub server_index: u32,
     pub leadership: Leadership<ClusterState>,
+    pub roster: Arc<Roster>,
     pub sessions: SessionService,
     pub merge_scheduler: MergeScheduler,
     pub merge_request: Arc<Notify>,
@@ -56,6 +57,7 @@ impl Leader {
             leadership.propose(Command::InitializeMap { stores: stores.collect() }).await?;
         }
         let merge_request = Arc::new(Notify::new());
+        let roster = Arc::new(Roster::new(node.context.clone(), leadership.clone()));
         Ok(Self {
             sessions: SessionService::start(
                 transport.environment().clone(),
@@ -71,6 +73,7 @@ impl Leader {
             transport,
             server_index: node.server_index,
             leadership,
+            roster,
             merge_request,
             oldest_commit: Mutex::default(),
             store_health: Mutex::default(),

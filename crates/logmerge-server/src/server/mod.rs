@@ -1,28 +1,35 @@
 //! A server process: its Raft replica, its listener, and the services that it runs during each term as leader.
 
+mod context;
 mod health;
 mod leader;
 mod relay;
 mod repair;
 mod requests;
+mod roster;
+mod shard_server;
 mod snapshots;
 mod status;
 mod store_probe;
 mod threads;
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use logmerge_raft::{Replica, ReplicaError};
-use logmerge_rpc::messages::{ClientMessage, ServerMessage};
+use logmerge_rpc::messages::{ClientMessage, ServerId, ServerMessage};
 use logmerge_rpc::{Incoming, Listener, Service, StreamReceiver, StreamSender, Transport, resume_panic};
 use logmerge_runtime::{ClusterConfig, Disk, TaskThread};
 use parking_lot::RwLock;
 use tokio::sync::Notify;
 use tokio::task::{JoinError, JoinSet};
 
+pub(crate) use self::context::ServerContext;
 use self::leader::Leader;
 use self::relay::RelayThread;
+pub(crate) use self::roster::{Member, Roster};
+pub use self::shard_server::ShardServer;
 use self::threads::ThreadPool;
 use crate::ClusterState;
 
@@ -36,6 +43,10 @@ pub enum ServerFailure {
         "server index is not in the configuration (server_index={server_index}, server_count={server_count})"
     )]
     UnknownIndex { server_index: u32, server_count: usize },
+    #[error("a voting server has this address in the configuration (address={0})")]
+    VoterAddress(String),
+    #[error("register shard server failed: {0}")]
+    Register(logmerge_rpc::RpcError),
     #[error(transparent)]
     Listen(std::io::Error),
     #[error("start thread failed: {0}")]
@@ -56,6 +67,7 @@ struct Node {
     transport: Transport,
     server_index: u32,
     replica: Replica<ClusterState>,
+    context: ServerContext,
     leader: RwLock<Option<Arc<Leader>>>,
     leader_started: Notify,
     /// Run the leader's side of relayed sessions, and the lock table for their messages.
@@ -70,6 +82,21 @@ fn get_server_address(config: &ClusterConfig, server_index: u32) -> Result<&Stri
         .servers
         .get(server_index as usize)
         .ok_or(ServerFailure::UnknownIndex { server_index, server_count })
+}
+
+/// Runs `serve_connection` in a task for each connection. Dropping the future ends those tasks.
+async fn accept_connections<F: Future<Output = ()> + Send + 'static>(
+    listener: &mut Listener,
+    serve_connection: impl Fn(Incoming) -> F,
+) -> Infallible {
+    let mut connections = JoinSet::new();
+    loop {
+        tokio::select! {
+            biased;
+            Some(result) = connections.join_next() => resume_panic(result),
+            incoming = listener.accept() => drop(connections.spawn(serve_connection(incoming))),
+        }
+    }
 }
 
 impl Server {
@@ -104,7 +131,19 @@ impl Server {
             let follower_count = transport.config().servers.len().max(2) - 1;
             let relay_thread_count =
                 transport.environment().settings.session_threads.div_ceil(follower_count);
+            let get_leader_index = {
+                let replica = replica.clone();
+                move || replica.get_leader_hint()
+            };
+            let server_id = ServerId::for_voter(server_index);
+            let context = ServerContext::new(
+                transport.clone(),
+                server_id,
+                replica.get_state_reader(),
+                get_leader_index,
+            );
             let node = Arc::new(Node {
+                context,
                 session_threads: ThreadPool::start(executor, "sessions", follower_count * relay_thread_count)
                     .map_err(ServerFailure::StartThread)?,
                 relay_threads: ThreadPool::start(executor, "relay", relay_thread_count)
@@ -116,7 +155,7 @@ impl Server {
                 leader: RwLock::default(),
             });
             let mut tasks = JoinSet::new();
-            tasks.spawn(node.clone().accept_connections(listener));
+            tasks.spawn(node.clone().serve_connections(listener));
             tasks.spawn(node.clone().lead_terms(disk));
             tasks.spawn(node.clone().update_gauges());
             Ok(Self { node, tasks: tasks.into() })
@@ -168,6 +207,7 @@ impl Node {
                 self.leader_started.notify_waiters();
                 futures::try_join!(
                     leader.sweep_log_index(),
+                    leader.roster.monitor_members(),
                     leader.repair_placement(),
                     leader.monitor_server_lag(),
                     leader.probe_reporting_stores(),
@@ -185,17 +225,8 @@ impl Node {
         }
     }
 
-    async fn accept_connections(self: Arc<Self>, mut listener: Listener) {
-        let mut connections = JoinSet::new();
-        loop {
-            tokio::select! {
-                biased;
-                Some(result) = connections.join_next() => resume_panic(result),
-                incoming = listener.accept() => {
-                    connections.spawn(self.clone().serve_connection(incoming));
-                }
-            }
-        }
+    async fn serve_connections(self: Arc<Self>, mut listener: Listener) {
+        match accept_connections(&mut listener, |incoming| self.clone().serve_connection(incoming)).await {}
     }
 
     async fn serve_session(
@@ -219,6 +250,7 @@ impl Node {
     async fn serve_connection(self: Arc<Self>, incoming: Incoming) {
         match incoming.service {
             Service::Raft => self.replica.serve_peer(incoming).await,
+            Service::Feed => self.replica.feed_source().serve_subscriber(incoming).await,
             Service::Server => {
                 let role = incoming.role;
                 incoming

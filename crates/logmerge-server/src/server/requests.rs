@@ -16,14 +16,14 @@ use crate::state::{ClusterState, Command, Output, StoreSpec};
 /// A store may return to a former address after this much silence, which is longer than a restart of its process.
 const FORMER_ADDRESS_DELAY_LEASES: u32 = 6;
 
-fn authorize_request(role: Role, request: &ServerRequest) -> Result<(), ServerError> {
+pub(super) fn authorize_request(role: Role, request: &ServerRequest) -> Result<(), ServerError> {
     use ServerRequest::*;
     let allowed_roles: &[Role] = match request {
         GetClusterMap | GetStatus => return Ok(()),
         RegisterStore { .. } | ReportStore(_) => &[Role::Store],
         ReadLedger { .. } | ReadLedgerChanges { .. } => &[Role::Store, Role::Admin],
         Worker(_) => &[Role::Worker, Role::Client, Role::Admin],
-        ProbeStores => &[Role::Server],
+        ProbeStores | ProbeServer(_) | RegisterShardServer { .. } => &[Role::Server],
         SetMergePaused(_)
         | Finalize
         | EvictClient(_)
@@ -62,6 +62,10 @@ impl Node {
                 let addresses = self.replica.read(|state| state.cluster_map().store_addresses.clone());
                 let timeout = self.transport.environment().settings.lease / 10;
                 Ok(ServerResponse::ReachableStores(probe_stores(&self.transport, &addresses, timeout).await))
+            }
+            (ServerRequest::ProbeServer(probe), _) => {
+                self.context.check_probe(&probe)?;
+                Ok(ServerResponse::ProbeAnswer(self.context.answer_probe(&probe).await))
             }
             (ServerRequest::Recover { lost_server_indexes }, _) => {
                 let result = self.replica.recover(&lost_server_indexes).await;
@@ -178,7 +182,16 @@ impl Leader {
                 self.sessions.evict_client(client_id);
                 ServerResponse::Done
             }
-            ServerRequest::ProbeStores | ServerRequest::Recover { .. } => {
+            ServerRequest::RegisterShardServer { address, process_nonce } => {
+                let output =
+                    self.propose_command(Command::RegisterShardServer { address, process_nonce }).await?;
+                let Output::ServerId(server_id) = output else {
+                    unreachable!("RegisterShardServer returned {output:?}")
+                };
+                self.roster.add_registered_servers();
+                ServerResponse::ServerId(server_id)
+            }
+            ServerRequest::ProbeStores | ServerRequest::ProbeServer(_) | ServerRequest::Recover { .. } => {
                 unreachable!("Node::handle_request answers this request")
             }
         })
@@ -198,10 +211,10 @@ impl Leader {
         Ok(())
     }
 
-    async fn propose_command(&self, command: Command) -> Result<(), ServerError> {
+    async fn propose_command(&self, command: Command) -> Result<Output, ServerError> {
         match self.leadership.propose(command).await.map_err(convert_not_leader)? {
             Output::Invalid(reason) => Err(ServerError::Rejected(reason)),
-            _ => Ok(()),
+            output => Ok(output),
         }
     }
 

@@ -4,13 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use logmerge_rpc::messages::{
-    ClientStatus, ClusterStatus, MainTreeStatus, MergeStatus, ServerStatus, SpaceStatus, StoreStatus,
+    ClientStatus, ClusterStatus, MainTreeStatus, MergeStatus, ServerCondition, ServerStatus,
+    ShardServerStatus, SpaceStatus, StoreStatus,
 };
 use logmerge_runtime::{Environment, Gauge};
 use tokio::time::Instant;
 
 use super::health::StoreHealth;
-use super::{Leader, Node};
+use super::{Leader, Member, Node};
 use crate::ClusterState;
 
 /// Returns the figures that the replicated state holds.
@@ -67,9 +68,11 @@ impl Leader {
         status.throttled_count = self.sessions.get_throttled_count();
         status.merge.last_error = self.merge_scheduler.get_last_error();
         status.servers = self.list_servers();
+        status.shard_servers = self.list_shard_servers(state);
         status.stores = self.list_stores(state);
         status.unwritable_groups = self.count_unwritable_groups(state.cluster_map()) as u64;
         status.healthy = status.servers.iter().all(|server| server.caught_up)
+            && status.shard_servers.iter().all(|server| server.condition == ServerCondition::Ready)
             && status.stores.iter().all(|store| store.caught_up);
         status
     }
@@ -85,12 +88,34 @@ impl Leader {
 
     pub(super) fn list_servers(&self) -> Vec<ServerStatus> {
         let servers = (0..).zip(self.transport.server_addresses()).zip(self.leadership.get_server_health());
-        let statuses = servers.map(|((index, address), health)| ServerStatus {
-            index,
-            address: self.transport.resolve_server_address(address),
-            up: health.up,
-            caught_up: health.up && health.caught_up && !self.is_server_lagging(index),
+        let statuses = servers.zip(self.roster.list_members()).map(|(((index, address), health), member)| {
+            ServerStatus {
+                index,
+                address: self.transport.resolve_server_address(address),
+                up: health.up,
+                caught_up: health.up && health.caught_up && !self.is_server_lagging(index),
+                slow: member.condition == ServerCondition::Slow,
+                load: member.load,
+            }
         });
+        statuses.collect()
+    }
+
+    fn list_shard_servers(&self, state: &ClusterState) -> Vec<ShardServerStatus> {
+        let members = self
+            .roster
+            .list_members()
+            .into_iter()
+            .filter(|member| state.get_shard_server_address(member.id).is_some());
+        let statuses =
+            members.map(|Member { id, address, condition, feed_source, delay, load }| ShardServerStatus {
+                id,
+                address,
+                condition,
+                source: feed_source,
+                delay_seconds: delay.as_secs_f64(),
+                load,
+            });
         statuses.collect()
     }
 
@@ -162,12 +187,17 @@ fn set_gauges(environment: &Environment, status: &ClusterStatus) {
     let store_count = status.stores.iter().filter(|store| store.caught_up).count() as u64;
     let degraded_store_count =
         status.stores.iter().filter(|store| store.up && !store.caught_up).count() as u64;
+    let ready_count =
+        status.shard_servers.iter().filter(|server| server.condition == ServerCondition::Ready).count()
+            as u64;
     let settings = &environment.settings;
     let age_seconds = backlog.oldest_commit_seconds as u64;
     for (name, help, value) in [
         ("server_is_leader", "1 if this server is the leader", status.leader.is_some().into()),
         ("cluster_healthy", "1 if every server and store has caught up", status.healthy.into()),
         ("cluster_healthy_servers", "Servers that are up and have caught up", server_count),
+        ("cluster_shard_servers", "Registered shard servers", status.shard_servers.len() as u64),
+        ("cluster_ready_shard_servers", "Shard servers that can hold lock shards", ready_count),
         ("cluster_healthy_stores", "Stores that are up and have caught up", store_count),
         ("cluster_degraded_stores", "Stores that are up but lack blocks or writes", degraded_store_count),
         ("cluster_moving_groups", "Placement groups with a replica that is moving", status.moving_groups),

@@ -12,6 +12,7 @@ mod ledger;
 mod log_index;
 mod placement;
 mod recovery;
+mod shard_servers;
 #[cfg(test)]
 pub(crate) mod tests;
 mod trees;
@@ -22,7 +23,9 @@ use std::time::Duration;
 
 use logmerge_format::{ClientId, InodeGroup, KeyRange, NodeRef, SegmentId, StoreId};
 use logmerge_raft::StateMachine;
-use logmerge_rpc::messages::{ClusterMap, CommitOutcome, CommitRecord, SegmentBatch, StoreMembership, View};
+use logmerge_rpc::messages::{
+    ClusterMap, CommitOutcome, CommitRecord, SegmentBatch, ServerId, StoreMembership, View,
+};
 use serde::{Deserialize, Serialize};
 
 pub use self::ledger::{BATCH_SEGMENTS, Ledger, SegmentKind, WriteError, Writer};
@@ -65,6 +68,10 @@ pub enum Command {
     SweepLogIndex,
     /// Output: `Merge`.
     Merge(MergeCommand),
+    /// Output: `ServerId`.
+    RegisterShardServer { address: String, process_nonce: u64 },
+    /// Output: `Done`.
+    RemoveShardServer(ServerId),
 }
 
 #[derive(Debug, PartialEq)]
@@ -82,6 +89,7 @@ pub enum Output {
         cut_number: u64,
     },
     Merge(MergeOutput),
+    ServerId(ServerId),
     /// The command changed nothing, for this reason.
     Invalid(String),
 }
@@ -99,6 +107,7 @@ pub struct ClusterState {
     pub ledger: Ledger,
     pub main_root: Option<NodeRef>,
     pub(crate) round: RoundState,
+    shard_servers: shard_servers::ShardServers,
 }
 
 impl StateMachine for ClusterState {
@@ -162,6 +171,10 @@ impl ClusterState {
             Command::ChangePlacement { map_epoch, changes } => {
                 self.placement = Arc::new(self.placement.apply_changes(map_epoch, &changes)?);
             }
+            Command::RegisterShardServer { address, process_nonce } => {
+                return self.shard_servers.register_server(&address, process_nonce).map(Output::ServerId);
+            }
+            Command::RemoveShardServer(server_id) => self.shard_servers.remove_server(server_id),
             Command::SetMergePaused(is_paused) => self.is_merge_paused = is_paused,
             Command::SweepLogIndex => self.log_index.sweep_dead_rows(),
         }

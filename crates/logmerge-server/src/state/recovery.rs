@@ -31,6 +31,7 @@ impl ClusterState {
         }
         merge::apply_command(self, MergeCommand::CloseAllAttempts);
         self.clients.skip_ids(previous_floor, id_floor);
+        self.shard_servers.remove_all_servers(id_floor);
         self.round.skip_ids(id_floor);
         self.ledger.skip_ids(id_floor);
         std::sync::Arc::make_mut(&mut self.placement).supersede_lost_maps(id_floor);

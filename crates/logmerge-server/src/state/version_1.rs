@@ -41,6 +41,7 @@ impl From<ClusterState> for super::ClusterState {
             ledger: state.ledger,
             main_root: state.main_root,
             round: state.round,
+            shard_servers: Default::default(),
         }
     }
 }

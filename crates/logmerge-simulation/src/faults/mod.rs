@@ -153,7 +153,7 @@ fn has_caught_up(status: &ClusterStatus, node: NodeId) -> bool {
     match node {
         NodeId::Server(index) => status.servers[index as usize].caught_up,
         NodeId::Store(index) => status.stores[index as usize].caught_up,
-        NodeId::Worker(_) => true,
+        NodeId::Worker(_) | NodeId::ShardServer(_) => true,
     }
 }
 

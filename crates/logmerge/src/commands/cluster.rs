@@ -62,6 +62,9 @@ struct UpArguments {
     /// Servers [default: 3]
     #[arg(long = "servers", value_name = "COUNT")]
     server_count: Option<u32>,
+    /// Shard servers; a later run may add more [default: 0]
+    #[arg(long = "shard-servers", value_name = "COUNT", value_parser = value_parser!(u32).range(..=256))]
+    shard_server_count: Option<u32>,
     /// Stores; a later run may add more [default: 3]
     #[arg(long = "stores", value_name = "COUNT")]
     store_count: Option<u32>,
@@ -114,6 +117,7 @@ async fn start_cluster(mut arguments: UpArguments) -> anyhow::Result<()> {
     cluster.add_nodes(NodeRole::Store, config.stores.len() as u32)?;
     cluster.add_nodes(NodeRole::Worker, arguments.worker_count.unwrap_or(0))?;
     cluster.add_nodes(NodeRole::Mount, arguments.mount_count.unwrap_or(0))?;
+    add_shard_servers(&cluster, arguments.shard_server_count.unwrap_or(0))?;
     let started_count = cluster.start_nodes(config, &arguments.mount_options, arguments.timeout).await?;
 
     print_line(format!("processes started: {started_count}\nconfiguration: {}", config_path.display()))?;
@@ -121,6 +125,14 @@ async fn start_cluster(mut arguments: UpArguments) -> anyhow::Result<()> {
         .list_nodes(NodeRole::Mount)?
         .iter()
         .try_for_each(|node| print_line(format!("mount: {}", node.get_mount_point().display())))
+}
+
+/// Makes the cluster have at least `server_count` shard servers, each with an address.
+fn add_shard_servers(cluster: &LocalCluster, server_count: u32) -> anyhow::Result<()> {
+    cluster.add_nodes(NodeRole::ShardServer, server_count)?;
+    let nodes = cluster.list_nodes(NodeRole::ShardServer)?;
+    let new_nodes = nodes.iter().filter(|node| node.read_address().is_err());
+    new_nodes.zip(find_free_addresses()).try_for_each(|(node, address)| node.write_address(&address))
 }
 
 impl UpArguments {

@@ -11,6 +11,7 @@ pub mod merge;
 pub mod mount;
 pub mod recover;
 pub mod server;
+pub mod shard_server;
 pub mod status;
 pub mod store;
 pub mod stores;

@@ -8,12 +8,12 @@ use std::time::{Duration, Instant};
 
 use logmerge_admin::{AdminClient, list_problems};
 use logmerge_fs::{FileSystem, InodeNumber, Options};
-use logmerge_rpc::messages::ClusterStatus;
+use logmerge_rpc::messages::{ClusterStatus, ServerId, ShardLoad};
 use logmerge_runtime::{ByteSize, Settings};
 
 use crate::options::GlobalOptions;
 use crate::process::{format_node_name, print_line, watch_termination};
-use crate::status_text::{format_row, format_summary};
+use crate::status_text::{format_row, format_server_label, format_shard_load, format_summary};
 
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
@@ -71,6 +71,26 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Resul
     result
 }
 
+fn list_shard_loads(status: &ClusterStatus) -> BTreeMap<ServerId, ShardLoad> {
+    let voters = status.servers.iter().map(|server| (ServerId::for_voter(server.index), server.load));
+    voters.chain(status.shard_servers.iter().map(|server| (server.id, server.load))).collect()
+}
+
+/// Returns a row for each server that has lock shards.
+fn format_shard_rates(previous: &ClusterStatus, status: &ClusterStatus, elapsed_seconds: f64) -> Vec<String> {
+    let previous_loads = list_shard_loads(previous);
+    let loads = list_shard_loads(status).into_iter().filter(|(_, load)| load.shards > 0);
+    let rows = loads.map(|(server_id, load)| {
+        let previous_count = previous_loads.get(&server_id).map_or(0, |load| load.messages);
+        let rate = load.messages.saturating_sub(previous_count) as f64 / elapsed_seconds;
+        format_row(
+            &format_server_label(server_id),
+            format!("{rate:.0} lock messages/s{}", format_shard_load(&load)),
+        )
+    });
+    rows.collect()
+}
+
 impl Monitor {
     async fn print_reports(&mut self, arguments: &Arguments) -> anyhow::Result<()> {
         let interval = arguments.interval.max(logmerge_admin::POLL_INTERVAL);
@@ -111,6 +131,7 @@ impl Monitor {
             ByteSize(compute_rate(|status| status.merge.progress.written_bytes))
         );
         lines.extend([format_row("commit rate", commit_rates), format_row("merge rate", merge_rates)]);
+        lines.extend(format_shard_rates(&previous, &status, elapsed_seconds));
         lines.extend(self.format_contended_directories().await?);
         lines.extend(list_problems(&status, &self.settings).iter().map(|problem| format!("\n{problem}")));
         Ok(lines.join("\n"))

@@ -54,6 +54,9 @@ pub struct HarnessOptions {
     /// Servers
     #[arg(long = "servers", value_name = "COUNT", default_value_t = 3, value_parser = value_parser!(u32).range(3..=9))]
     server_count: u32,
+    /// Shard servers
+    #[arg(long = "shard-servers", value_name = "COUNT", default_value_t = 0, value_parser = value_parser!(u32).range(..=MAX_NODE_COUNT))]
+    shard_server_count: u32,
     /// Stores
     #[arg(long = "stores", value_name = "COUNT", default_value_t = 4, value_parser = value_parser!(u32).range(3..=MAX_NODE_COUNT))]
     store_count: u32,
@@ -78,7 +81,13 @@ pub struct HarnessOptions {
 
 impl HarnessOptions {
     fn create_nodes(&self) -> anyhow::Result<Nodes> {
-        let counts = [self.server_count, self.store_count, self.worker_count, self.mount_count];
+        let counts = [
+            self.server_count,
+            self.store_count,
+            self.worker_count,
+            self.mount_count,
+            self.shard_server_count,
+        ];
         let roles = NodeRole::ALL.into_iter().zip(counts);
         let ids: Vec<_> =
             roles.flat_map(|(role, count)| (0..count).map(move |index| NodeId { role, index })).collect();
@@ -95,6 +104,9 @@ impl HarnessOptions {
         })?;
         let cluster = LocalCluster::open(&self.directory)?;
         format_cluster(&cluster, &config_text)?;
+        for id in ids.iter().filter(|id| id.role == NodeRole::ShardServer) {
+            cluster.get_node(id.role, id.index).write_address(&format!("127.0.0.1:{}", id.get_port()))?;
+        }
         Ok(Nodes::new(cluster, ids))
     }
 }

@@ -21,6 +21,7 @@ use tokio::io::unix::AsyncFd;
 use super::LocalCluster;
 use crate::mount_table::{is_mounted, unmount_file_system};
 
+const ADDRESS_FILE_NAME: &str = "address";
 const LOG_TAIL_BYTES: usize = 4096;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,10 +30,11 @@ pub enum NodeRole {
     Store,
     Worker,
     Mount,
+    ShardServer,
 }
 
 impl NodeRole {
-    pub const ALL: [Self; 4] = [Self::Server, Self::Store, Self::Worker, Self::Mount];
+    pub const ALL: [Self; 5] = [Self::Server, Self::Store, Self::Worker, Self::Mount, Self::ShardServer];
 
     pub fn get_command_name(self) -> &'static str {
         match self {
@@ -40,6 +42,7 @@ impl NodeRole {
             Self::Store => "store",
             Self::Worker => "worker",
             Self::Mount => "mount",
+            Self::ShardServer => "shard-server",
         }
     }
 }
@@ -74,6 +77,19 @@ impl Node<'_> {
         self.cluster.directory.join("mnt").join(self.index.to_string())
     }
 
+    /// Of a shard server, which the configuration file does not list.
+    pub fn read_address(&self) -> anyhow::Result<String> {
+        let path = self.get_path(ADDRESS_FILE_NAME);
+        let text = fs::read_to_string(&path)
+            .with_context(|| format!("read address failed (path={})", path.display()))?;
+        Ok(text.trim().to_owned())
+    }
+
+    pub fn write_address(&self, address: &str) -> anyhow::Result<()> {
+        self.create_directories()?;
+        Ok(fs::write(self.get_path(ADDRESS_FILE_NAME), format!("{address}\n"))?)
+    }
+
     pub(super) fn create_directories(&self) -> anyhow::Result<()> {
         let path = self.get_data_directory();
         fs::create_dir_all(&path)
@@ -100,6 +116,7 @@ impl Node<'_> {
                     .args(["--index", &self.index.to_string(), "--data-directory"])
                     .arg(self.get_data_directory());
             }
+            NodeRole::ShardServer => _ = command.args(["--listen", &self.read_address()?]),
             NodeRole::Worker => {}
             NodeRole::Mount => {
                 self.detach_dead_mount()?;

@@ -71,7 +71,15 @@ impl LocalCluster {
         let stores = (0..)
             .zip(&config.stores)
             .map(|(index, store)| (NodeRole::Store, index, &store.address, Service::Store(StoreId(index))));
-        for (role, index, address, service) in servers.chain(stores) {
+        let shard_server_addresses: Vec<String> = self
+            .list_nodes(NodeRole::ShardServer)?
+            .iter()
+            .map(Node::read_address)
+            .collect::<Result<_, _>>()?;
+        let shard_servers = (0..)
+            .zip(&shard_server_addresses)
+            .map(|(index, address)| (NodeRole::ShardServer, index, address, Service::Server));
+        for (role, index, address, service) in servers.chain(stores).chain(shard_servers) {
             awaited_name.replace(self.get_node(role, index).to_string());
             while transport.connect::<(), ()>(address, service).await.is_err() {
                 sleep(POLL_INTERVAL).await;

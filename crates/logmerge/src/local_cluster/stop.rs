@@ -30,8 +30,11 @@ impl LocalCluster {
         }
         let (mounts, other_nodes): (Vec<_>, Vec<_>) =
             nodes.into_iter().partition(|node| node.role == NodeRole::Mount);
+        // A shard server leaves through the leader.
+        let (shard_servers, other_nodes): (Vec<_>, Vec<_>) =
+            other_nodes.into_iter().partition(|node| node.role == NodeRole::ShardServer);
         let mut errors = Vec::new();
-        for nodes in [mounts, other_nodes] {
+        for nodes in [mounts, shard_servers, other_nodes] {
             let results = join_all(nodes.iter().map(|node| stop_node(node, stop_timeout))).await;
             errors.extend(
                 nodes

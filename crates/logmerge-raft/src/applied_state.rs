@@ -1,0 +1,189 @@
+//! The state that a voting or non-voting replica has applied.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use logmerge_runtime::{Counter, Environment};
+use openraft::EntryPayload;
+use openraft::alias::StoredMembershipOf;
+use parking_lot::RwLockReadGuard;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+use crate::StateMachine;
+use crate::feed::RecentEntries;
+use crate::state_lock::StateLock;
+use crate::storage::decode_value;
+use crate::types::{CommandBatch, Entry, EntryData, LogId, SnapshotMeta, Types};
+
+/// The contents of a snapshot.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct AppliedState<S> {
+    pub meta: SnapshotMeta,
+    /// The index of the last blank entry. Each one ends the term of the current `Leadership`.
+    pub term: u64,
+    pub command_count: u64,
+    pub state: S,
+}
+
+/// The outputs of the commands of one entry.
+pub(crate) struct BatchOutputs<S: StateMachine> {
+    pub term: u64,
+    pub outputs: Vec<S::Output>,
+}
+
+pub(crate) struct ReplicaState<S> {
+    applied: StateLock<AppliedState<S>>,
+    /// `AppliedState::command_count`, for readers that do not take the lock.
+    applied_index: AtomicU64,
+    index_changes: watch::Sender<u64>,
+    /// Has each entry before it is applied, so it continues every clone of `applied`.
+    pub recent_entries: RecentEntries,
+    command_count: Counter,
+    batch_count: Counter,
+    busy_nanos: Counter,
+}
+
+impl<S: StateMachine> ReplicaState<S> {
+    pub fn new(environment: &Environment) -> Self {
+        let metrics = &environment.metrics;
+        Self {
+            applied: StateLock::default(),
+            applied_index: AtomicU64::new(0),
+            index_changes: watch::Sender::new(0),
+            recent_entries: RecentEntries::new(&environment.settings),
+            command_count: metrics.register_metric("raft_applied_commands", "Commands applied"),
+            batch_count: metrics
+                .register_metric("raft_applied_batches", "Raft entries with commands applied"),
+            busy_nanos: metrics.register_metric(
+                "raft_apply_busy_nanoseconds",
+                "Time spent applying commands, by one thread",
+            ),
+        }
+    }
+
+    /// Blocks while an entry is being applied.
+    pub fn read(&self) -> RwLockReadGuard<'_, AppliedState<S>> {
+        self.applied.read()
+    }
+
+    /// Calls `end_term` under the lock if `entry` is blank.
+    pub fn apply_entry(&self, entry: Entry, end_term: impl FnOnce()) -> io::Result<Option<BatchOutputs<S>>> {
+        if let EntryPayload::Normal(EntryData::Commands(batch)) = &entry.payload {
+            return self.apply_batch(entry.log_id, batch);
+        }
+        self.applied.write(|applied| {
+            applied.meta.last_log_id = Some(entry.log_id);
+            if let EntryPayload::Membership(membership) = entry.payload {
+                applied.meta.last_membership =
+                    StoredMembershipOf::<Types>::new(Some(entry.log_id), membership);
+            } else if let EntryPayload::Normal(EntryData::Recovery { wall_time_nanos }) = entry.payload {
+                applied.state.apply_recovery(wall_time_nanos);
+            } else {
+                applied.term = entry.log_id.index;
+                end_term();
+            }
+        });
+        Ok(None)
+    }
+
+    fn apply_batch(&self, log_id: LogId, batch: &CommandBatch) -> io::Result<Option<BatchOutputs<S>>> {
+        let start_time = Instant::now();
+        let mut input = &batch.encoded_commands[..];
+        let commands: Vec<S::Command> =
+            (0..batch.command_count).map(|_| decode_value(&mut input)).collect::<io::Result<_>>()?;
+
+        let outputs = self.applied.write(|applied| {
+            applied.meta.last_log_id = Some(log_id);
+            if batch.term != applied.term || batch.first_command_index != applied.command_count + 1 {
+                return None;
+            }
+            let mut outputs = Vec::with_capacity(commands.len());
+            for command in commands {
+                self.applied.run_queued_reads(applied);
+                applied.command_count += 1;
+                outputs.push(applied.state.apply(applied.command_count, command));
+                self.applied_index.store(applied.command_count, Ordering::Release);
+            }
+            Some(outputs)
+        });
+        let Some(outputs) = outputs else { return Ok(None) };
+        self.publish_index();
+        self.command_count.inc_by(batch.command_count);
+        self.batch_count.inc();
+        self.busy_nanos.inc_by(start_time.elapsed().as_nanos() as u64);
+        Ok(Some(BatchOutputs { term: batch.term, outputs }))
+    }
+
+    /// Calls `end_term` under the lock, and returns the previous state.
+    pub fn replace_state(&self, applied: AppliedState<S>, end_term: impl FnOnce()) -> AppliedState<S> {
+        let replaced = self.applied.write(|current| {
+            end_term();
+            self.recent_entries.reset(applied.meta.last_log_id);
+            self.applied_index.store(applied.command_count, Ordering::Release);
+            std::mem::replace(current, applied)
+        });
+        self.publish_index();
+        replaced
+    }
+
+    fn publish_index(&self) {
+        self.index_changes.send_replace(self.applied_index.load(Ordering::Acquire));
+    }
+}
+
+/// Reads a replica's applied state, which has only committed commands and may be arbitrarily old. Cheap to clone.
+///
+/// A closure that reads the state delays the next command, and must not read the state again.
+#[derive(Clone)]
+pub struct StateReader<S>(pub(crate) Arc<ReplicaState<S>>);
+
+impl<S: StateMachine> StateReader<S> {
+    /// The `log_index` of the last applied command. It falls when a voter takes a new Raft id and reloads its snapshot.
+    pub fn applied_index(&self) -> u64 {
+        self.0.applied_index.load(Ordering::Acquire)
+    }
+
+    /// The value is [`Self::applied_index`], and changes once for each Raft entry.
+    pub fn watch_applied_index(&self) -> watch::Receiver<u64> {
+        self.0.index_changes.subscribe()
+    }
+
+    /// Returns when [`Self::applied_index`] has reached `index`. Cancel-safe.
+    pub async fn wait_for_index(&self, index: u64) {
+        if self.applied_index() < index {
+            let mut changes = self.watch_applied_index();
+            changes.wait_for(|_| self.applied_index() >= index).await.expect("the reader owns the sender");
+        }
+    }
+
+    /// Blocks the thread while an entry is being applied.
+    pub fn read<T>(&self, reader: impl FnOnce(&S) -> T) -> T {
+        reader(&self.0.read().state)
+    }
+
+    /// Like [`Self::read`], but does not block the thread.
+    pub async fn read_async<T: Send + 'static>(&self, reader: impl FnOnce(&S) -> T + Send + 'static) -> T {
+        self.0.applied.read_async(|applied| reader(&applied.state)).await
+    }
+
+    /// Like [`Self::read_async`], for a state that has the commands up to `index`.
+    pub async fn read_at<T: Send + 'static>(
+        &self,
+        index: u64,
+        mut reader: impl FnOnce(&S) -> T + Send + 'static,
+    ) -> T {
+        loop {
+            self.wait_for_index(index).await;
+            let try_read = move |applied: &AppliedState<S>| {
+                if applied.command_count >= index { Ok(reader(&applied.state)) } else { Err(reader) }
+            };
+            match self.0.applied.read_async(try_read).await {
+                Ok(output) => return output,
+                Err(unused_reader) => reader = unused_reader,
+            }
+        }
+    }
+}

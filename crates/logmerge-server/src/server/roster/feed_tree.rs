@@ -1,0 +1,53 @@
+//! Plans from which member each shard server gets the Raft log.
+//!
+//! The tree has two levels. The leader sends to its followers and to a few shard servers, and these **relays** share the
+//! other shard servers evenly. With 5 voters and 38 shard servers, no member sends the log more than six times.
+
+use std::collections::BTreeMap;
+
+use logmerge_rpc::messages::ServerId;
+
+/// The number of followers and shard servers up to which the leader sends the log itself.
+const LEADER_FAN_OUT: usize = 6;
+
+/// `peers` are the other members in id order, each with whether it can relay. Returns the source of each shard server.
+pub(super) fn plan_feed_tree(
+    leader_id: ServerId,
+    peers: impl Iterator<Item = (ServerId, bool)>,
+) -> BTreeMap<ServerId, ServerId> {
+    let (mut sources, mut relay_ids, mut leaf_ids) = (BTreeMap::new(), Vec::new(), Vec::new());
+    for (id, can_relay) in peers {
+        if id.voter_index().is_some() {
+            relay_ids.extend(can_relay.then_some(id));
+        } else if can_relay && relay_ids.len() < LEADER_FAN_OUT {
+            relay_ids.push(id);
+            sources.insert(id, leader_id);
+        } else {
+            // This includes the servers that need a snapshot, which would cost the leader the most.
+            leaf_ids.push(id);
+        }
+    }
+    if relay_ids.is_empty() {
+        relay_ids.push(leader_id);
+    }
+    sources.extend(leaf_ids.into_iter().zip(relay_ids.into_iter().cycle()));
+    sources
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tree_has_two_levels_a_bounded_fan_out_and_no_unhealthy_relay() {
+        let (leader_id, unhealthy_ids) = (ServerId(0), [ServerId(2), ServerId(1000)]);
+        let ids = (1..5).chain(1000..1030).map(ServerId);
+        let sources = plan_feed_tree(leader_id, ids.map(|id| (id, !unhealthy_ids.contains(&id))));
+        let count_subscribers = |source_id| sources.values().filter(|id| **id == source_id).count();
+        assert_eq!((sources.len(), count_subscribers(leader_id)), (30, 3));
+        for source_id in sources.values() {
+            assert!(sources.get(source_id).is_none_or(|id| *id == leader_id), "source_id={source_id}");
+            assert!(!unhealthy_ids.contains(source_id) && count_subscribers(*source_id) <= 5);
+        }
+    }
+}

@@ -1,0 +1,217 @@
+//! A shard server: a server without a vote or a disk, which follows the committed Raft log and holds lock shards.
+//!
+//! It registers with the leader, whose probes then tell it where to get the log. When the probes stop, it repeats the
+//! registration. A new id shows that it was removed meanwhile, and it then starts again from an empty state.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use logmerge_raft::NonVotingReplica;
+use logmerge_rpc::messages::{
+    ServerError, ServerId, ServerProbe, ServerProbeAnswer, ServerRequest, ServerResponse,
+};
+use logmerge_rpc::{Incoming, Listener, Role, RpcError, ServerClient, Service, Transport};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+
+use super::requests::authorize_request;
+use super::{MAX_CONCURRENT_REQUESTS, ServerContext, ServerFailure, accept_connections};
+use crate::ClusterState;
+
+/// Stops when dropped.
+pub struct ShardServer {
+    process: Arc<Process>,
+    /// Of the current registration.
+    context: watch::Receiver<Option<ServerContext>>,
+    tasks: tokio::sync::Mutex<JoinSet<Result<Infallible, ServerFailure>>>,
+}
+
+struct Process {
+    transport: Transport,
+    leader: ServerClient,
+    address: String,
+    nonce: u64,
+    drain_requested: CancellationToken,
+}
+
+/// What a shard server runs under one id.
+struct Registration {
+    process: Arc<Process>,
+    context: ServerContext,
+    replica: NonVotingReplica<ClusterState>,
+    /// The term and the server index of the latest leader that has sent a probe.
+    leader: Arc<Mutex<Option<(u64, u32)>>>,
+    probe_received: Notify,
+}
+
+impl ShardServer {
+    /// Returns once the server listens on `address`, at which the other nodes must reach it.
+    // Boxed, so that it is compiled in this crate and not again in each caller's.
+    pub fn start(transport: Transport, address: String) -> BoxFuture<'static, Result<Self, ServerFailure>> {
+        Box::pin(async move {
+            if transport.server_addresses().contains(&address) {
+                return Err(ServerFailure::VoterAddress(address));
+            }
+            let listener = transport.listen(&address).await.map_err(ServerFailure::Listen)?;
+            let process = Arc::new(Process {
+                leader: ServerClient::new(transport.clone()),
+                nonce: transport.environment().random.generate_u64(),
+                drain_requested: CancellationToken::new(),
+                transport,
+                address,
+            });
+            let (context_sender, context) = watch::channel(None);
+            let mut tasks = JoinSet::new();
+            tasks.spawn(process.clone().run_registrations(listener, context_sender));
+            Ok(Self { process, context, tasks: tasks.into() })
+        })
+    }
+
+    /// Returns the applied state, or `None` before the first registration.
+    pub fn get_state(&self) -> Option<ClusterState> {
+        Some(self.context.borrow().as_ref()?.state.read(ClusterState::clone))
+    }
+
+    /// Waits for an error after which the process must exit.
+    pub async fn wait_for_failure(&self) -> ServerFailure {
+        match self.tasks.lock().await.join_next().await {
+            Some(Ok(Err(failure))) => failure,
+            Some(Err(error)) => error.into(),
+            None => std::future::pending().await,
+        }
+    }
+
+    /// Waits, for at most a lease, until the leader has moved the server's shards and removed it. Returns once the address
+    /// is released.
+    pub async fn shutdown(self) {
+        self.process.drain_requested.cancel();
+        let context = self.context.borrow().clone();
+        if let Some(ServerContext { state, server_id, transport, .. }) = context {
+            let wait_for_removal = async {
+                let mut index_changes = state.watch_applied_index();
+                while !state.read_async(move |state| state.is_shard_server_removed(server_id)).await {
+                    let _ = index_changes.changed().await;
+                }
+            };
+            let drain_timeout = transport.environment().settings.lease;
+            if timeout(drain_timeout, wait_for_removal).await.is_err() {
+                tracing::warn!(?drain_timeout, "stopping before the leader has moved this server's shards");
+            }
+        }
+        self.tasks.into_inner().shutdown().await;
+    }
+}
+
+impl Process {
+    async fn register_server(&self) -> Result<ServerId, ServerFailure> {
+        let request =
+            ServerRequest::RegisterShardServer { address: self.address.clone(), process_nonce: self.nonce };
+        match self.leader.call(request).await.map_err(ServerFailure::Register)? {
+            ServerResponse::ServerId(server_id) => Ok(server_id),
+            response => Err(ServerFailure::Register(RpcError::InvalidMessage(format!(
+                "unexpected response (response={response:?})"
+            )))),
+        }
+    }
+
+    async fn run_registrations(
+        self: Arc<Self>,
+        mut listener: Listener,
+        current_context: watch::Sender<Option<ServerContext>>,
+    ) -> Result<Infallible, ServerFailure> {
+        let mut server_id = self.register_server().await?;
+        loop {
+            tracing::info!(server_id = server_id.0, "registered as a shard server");
+            let registration = Arc::new(Registration::start(self.clone(), server_id)?);
+            current_context.send_replace(Some(registration.context.clone()));
+            let serve_connection = |incoming| registration.clone().serve_connection(incoming);
+            server_id = tokio::select! {
+                biased;
+                error = registration.replica.wait_for_failure() => return Err(error.into()),
+                new_id = registration.wait_for_new_id() => new_id?,
+                never = accept_connections(&mut listener, serve_connection) => match never {},
+            };
+        }
+    }
+}
+
+impl Registration {
+    fn start(process: Arc<Process>, server_id: ServerId) -> Result<Self, ServerFailure> {
+        let transport = process.transport.clone();
+        let replica = NonVotingReplica::start(transport.clone()).map_err(ServerFailure::StartThread)?;
+        let leader: Arc<Mutex<Option<(u64, u32)>>> = Arc::default();
+        let get_leader_index = {
+            let leader = leader.clone();
+            move || leader.lock().map(|(_, server_index)| server_index)
+        };
+        let context = ServerContext::new(transport, server_id, replica.state().clone(), get_leader_index);
+        Ok(Self { process, context, replica, leader, probe_received: Notify::new() })
+    }
+
+    async fn wait_for_new_id(&self) -> Result<ServerId, ServerFailure> {
+        let probe_timeout = self.context.transport.environment().settings.lease / 5;
+        loop {
+            if timeout(probe_timeout, self.probe_received.notified()).await.is_err()
+                && !self.process.drain_requested.is_cancelled()
+            {
+                let server_id = self.process.register_server().await?;
+                if server_id != self.context.server_id {
+                    return Ok(server_id);
+                }
+            }
+        }
+    }
+
+    async fn serve_connection(self: Arc<Self>, incoming: Incoming) {
+        match incoming.service {
+            Service::Feed => self.replica.feed_source().serve_subscriber(incoming).await,
+            Service::Server => {
+                let role = incoming.role;
+                incoming
+                    .serve_requests(MAX_CONCURRENT_REQUESTS, |request| self.handle_request(role, request))
+                    .await;
+            }
+            service => {
+                tracing::warn!(
+                    peer_address = incoming.peer_address,
+                    ?service,
+                    "a shard server lacks this service"
+                );
+            }
+        }
+    }
+
+    async fn handle_request(
+        &self,
+        role: Role,
+        request: ServerRequest,
+    ) -> Result<ServerResponse, ServerError> {
+        authorize_request(role, &request)?;
+        match request {
+            ServerRequest::ProbeServer(probe) => {
+                self.answer_probe(probe).await.map(ServerResponse::ProbeAnswer)
+            }
+            _ => Err(ServerError::NotLeader { leader: self.context.get_leader_index() }),
+        }
+    }
+
+    async fn answer_probe(&self, mut probe: ServerProbe) -> Result<ServerProbeAnswer, ServerError> {
+        self.context.check_probe(&probe)?;
+        {
+            let mut leader = self.leader.lock();
+            if leader.is_none_or(|(term, _)| term <= probe.term) {
+                *leader = Some((probe.term, probe.leader_index));
+                self.probe_received.notify_one();
+                if let Some(address) = probe.feed_source.take() {
+                    self.replica.set_source(address);
+                }
+            }
+        }
+        let answer = self.context.answer_probe(&probe).await;
+        Ok(ServerProbeAnswer { is_draining: self.process.drain_requested.is_cancelled(), ..answer })
+    }
+}

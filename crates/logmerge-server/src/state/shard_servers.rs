@@ -1,0 +1,80 @@
+//! The registered shard servers: servers without a vote or a disk, which join and leave online.
+
+use std::sync::Arc;
+
+use imbl::OrdMap;
+use logmerge_rpc::messages::ServerId;
+use serde::{Deserialize, Serialize};
+
+use super::ClusterState;
+
+const MAX_SHARD_SERVERS: usize = 256;
+/// The longest host name, a colon and a port.
+const MAX_ADDRESS_BYTES: usize = 253 + 6;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Registration {
+    address: Arc<str>,
+    /// Identifies a repeated request of the same process.
+    process_nonce: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct ShardServers {
+    registered: OrdMap<ServerId, Registration>,
+    next_id: ServerId,
+}
+
+impl ShardServers {
+    /// Replaces the registration of an earlier process at `address`.
+    pub fn register_server(&mut self, address: &str, process_nonce: u64) -> Result<ServerId, String> {
+        if address.len() > MAX_ADDRESS_BYTES {
+            return Err(format!(
+                "address is too long (length_bytes={}, limit_bytes={MAX_ADDRESS_BYTES})",
+                address.len()
+            ));
+        }
+        match self.registered.iter().find(|(_, registration)| *registration.address == *address) {
+            Some((&server_id, registration)) if registration.process_nonce == process_nonce => {
+                return Ok(server_id);
+            }
+            Some((&server_id, _)) => self.remove_server(server_id),
+            None if self.registered.len() >= MAX_SHARD_SERVERS => {
+                return Err(format!("too many shard servers (limit={MAX_SHARD_SERVERS})"));
+            }
+            None => {}
+        }
+        let server_id = self.next_id.max(ServerId::FIRST_SHARD_SERVER);
+        self.next_id = ServerId(server_id.0 + 1);
+        self.registered.insert(server_id, Registration { address: address.into(), process_nonce });
+        Ok(server_id)
+    }
+
+    pub fn remove_server(&mut self, server_id: ServerId) {
+        self.registered.remove(&server_id);
+    }
+
+    /// A shard server may have applied lost commands. It discards its state when it registers again.
+    pub fn remove_all_servers(&mut self, id_floor: u64) {
+        *self = Self { registered: OrdMap::new(), next_id: self.next_id.max(ServerId(id_floor)) };
+    }
+}
+
+impl ClusterState {
+    /// Returns the id and address of each registered shard server, oldest first.
+    pub fn get_shard_servers(&self) -> impl Iterator<Item = (ServerId, &str)> {
+        self.shard_servers
+            .registered
+            .iter()
+            .map(|(server_id, registration)| (*server_id, &*registration.address))
+    }
+
+    pub fn get_shard_server_address(&self, server_id: ServerId) -> Option<&str> {
+        Some(&self.shard_servers.registered.get(&server_id)?.address)
+    }
+
+    /// False in a state that precedes the registration.
+    pub(crate) fn is_shard_server_removed(&self, server_id: ServerId) -> bool {
+        server_id < self.shard_servers.next_id && !self.shard_servers.registered.contains_key(&server_id)
+    }
+}

@@ -1,0 +1,150 @@
+//! Shard servers join, follow the Raft log, fail and leave.
+
+use std::time::Duration;
+
+use logmerge_rpc::messages::{ClusterStatus, ServerCondition, ServerId, ShardServerStatus};
+use logmerge_runtime::{ByteSize, Settings};
+use logmerge_testkit::{ClusterOptions, NodeId, TestCluster};
+use tokio::time::sleep;
+
+const LATENCY: Duration = Duration::from_millis(1);
+
+async fn start_cluster(shard_server_count: u32, settings: Settings) -> TestCluster {
+    let options =
+        ClusterOptions { shard_server_count, worker_count: 0, settings, ..ClusterOptions::default() };
+    let cluster = TestCluster::start_with_options(options).await;
+    cluster.network().set_latency(LATENCY..=LATENCY);
+    cluster
+        .wait_for_status(|status| status.healthy && status.shard_servers.len() == shard_server_count as usize)
+        .await;
+    sleep(cluster.config().settings.lease / 2).await;
+    cluster
+}
+
+fn read_counter(cluster: &TestCluster, node: NodeId, name: &str) -> u64 {
+    cluster.get_transport(node).environment().metrics.read_counter(name).expect(name)
+}
+
+fn find_server(status: &ClusterStatus, node: NodeId) -> Option<&ShardServerStatus> {
+    status.shard_servers.iter().find(|server| server.address == node.to_address())
+}
+
+fn list_shard_servers(cluster: &TestCluster) -> Vec<NodeId> {
+    let mut nodes = cluster.list_nodes();
+    nodes.retain(|node| matches!(node, NodeId::ShardServer(_)) && cluster.is_running(*node));
+    nodes
+}
+
+/// Returns a shard server that is the source of another one.
+async fn find_relay(cluster: &TestCluster) -> NodeId {
+    let status = cluster.get_status().await;
+    let is_source = |id: ServerId| status.shard_servers.iter().any(|server| server.source == Some(id));
+    let mut nodes = list_shard_servers(cluster).into_iter();
+    nodes.find(|node| is_source(find_server(&status, *node).unwrap().id)).expect("a shard server relays")
+}
+
+async fn commit_entries(cluster: &TestCluster, entry_count: u64) {
+    for index in 0..entry_count {
+        cluster.set_merge_paused(index % 2 == 0).await;
+    }
+}
+
+/// Commits an entry, and returns the shard servers that lack the leader's state three network hops later.
+async fn list_lagging_servers(cluster: &TestCluster) -> Vec<NodeId> {
+    commit_entries(cluster, 1).await;
+    sleep(LATENCY * 3).await;
+    let encode_state = |node| postcard::to_vec(&cluster.get_server_state(node)).unwrap();
+    let expected = encode_state(cluster.find_leader().unwrap());
+    list_shard_servers(cluster).into_iter().filter(|node| encode_state(*node) != expected).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn leader_sends_each_entry_to_four_of_thirty_shard_servers_and_sends_no_snapshot() {
+    let cluster = start_cluster(30, Settings::default()).await;
+    let leader = cluster.wait_for_leader().await;
+    let read_counters =
+        || ["feed_sent_entries", "feed_sent_snapshots"].map(|name| read_counter(&cluster, leader, name));
+    let [entry_count, snapshot_count] = read_counters();
+    commit_entries(&cluster, 100).await;
+    assert_eq!(read_counters(), [entry_count + 4 * 100, snapshot_count]);
+    assert_eq!(list_lagging_servers(&cluster).await, []);
+
+    let node = find_relay(&cluster).await;
+    let old_id = find_server(&cluster.get_status().await, node).unwrap().id;
+    cluster.restart_node(node).await;
+    let status = cluster
+        .wait_for_status(|status| status.healthy && find_server(status, node).unwrap().id > old_id)
+        .await;
+    assert_eq!((status.shard_servers.len(), read_counters()[1]), (30, snapshot_count));
+    sleep(cluster.config().settings.lease / 10).await;
+    assert_eq!(list_lagging_servers(&cluster).await, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_relay_loses_its_subscribers_before_they_count_as_slow() {
+    let cluster = start_cluster(12, Settings::default()).await;
+    let relay = find_relay(&cluster).await;
+    cluster.network().set_send_delay(&relay.to_host(), Duration::from_millis(100));
+    assert_ne!(list_lagging_servers(&cluster).await, []);
+    cluster
+        .wait_for_status(|status| {
+            let mut others =
+                status.shard_servers.iter().filter(|server| server.address != relay.to_address());
+            assert!(others.all(|server| server.condition == ServerCondition::Ready), "status={status:#?}");
+            find_server(status, relay).unwrap().condition == ServerCondition::Slow
+        })
+        .await;
+    assert_eq!(list_lagging_servers(&cluster).await, []);
+    cluster.network().set_send_delay(&relay.to_host(), Duration::ZERO);
+    cluster.wait_until_healthy().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn election_costs_no_snapshot_and_no_registration() {
+    let cluster = start_cluster(12, Settings::default()).await;
+    let list_ids =
+        |status: ClusterStatus| Vec::from_iter(status.shard_servers.iter().map(|server| server.id));
+    let expected = (list_ids(cluster.get_status().await), cluster.sum_counters()["feed_sent_snapshots"]);
+    cluster.network().isolate_host(&cluster.wait_for_leader().await.to_host());
+    sleep(cluster.config().settings.lease * 3 / 10).await;
+    assert_eq!(list_lagging_servers(&cluster).await, []);
+    assert_eq!(
+        (list_ids(cluster.get_status().await), cluster.sum_counters()["feed_sent_snapshots"]),
+        expected
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn isolated_shard_server_catches_up_or_rejoins_under_a_new_id() {
+    let cluster =
+        start_cluster(2, Settings { raft_log_size: ByteSize::kib(16), ..Settings::default() }).await;
+    let node = NodeId::ShardServer(0);
+    let first_id = find_server(&cluster.get_status().await, node).unwrap().id;
+    for expected_condition in [Some(ServerCondition::Down), None] {
+        cluster.network().isolate_host(&node.to_host());
+        cluster.network().reset_connections(&node.to_host());
+        commit_entries(&cluster, 100).await;
+        cluster
+            .wait_for_status(|status| {
+                find_server(status, node).map(|server| server.condition) == expected_condition
+            })
+            .await;
+        assert_eq!(list_lagging_servers(&cluster).await, [node]);
+        cluster.network().heal_partitions();
+        let status =
+            cluster.wait_for_status(|status| status.healthy && status.shard_servers.len() == 2).await;
+        assert_eq!(find_server(&status, node).unwrap().id == first_id, expected_condition.is_some());
+        sleep(cluster.config().settings.lease / 10).await;
+        assert_eq!(list_lagging_servers(&cluster).await, []);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn drained_relay_is_removed_after_its_subscribers_have_moved() {
+    let cluster = start_cluster(12, Settings::default()).await;
+    let relay @ NodeId::ShardServer(index) = find_relay(&cluster).await else { unreachable!() };
+    cluster.drain_shard_server(index).await;
+    assert_eq!(list_lagging_servers(&cluster).await, []);
+    let status = cluster.get_status().await;
+    assert!(status.healthy && find_server(&status, relay).is_none(), "status={status:#?}");
+}
