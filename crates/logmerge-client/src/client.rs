@@ -144,9 +144,7 @@ impl Client {
             tasks.spawn(listener::run_invalidations(shared.clone(), invalidations));
             tasks.spawn(listener::run_orphan_sweeps(shared.clone()));
             tasks.spawn(listener::run_lock_confirmations(shared.clone()));
-            for kind in logmerge_rpc::messages::ChangeKind::ALL {
-                tasks.spawn(crate::changed_inodes::forward_changed_inodes(shared.clone(), kind));
-            }
+            tasks.spawn(crate::inode_uses::run_inode_events(shared.clone()));
             tasks.spawn(listener::watch_lease(shared.clone()));
             shared.wait_until(|state| state.client_id).await?;
             Ok(Self { shared, _tasks: Arc::new(tasks) })

@@ -136,7 +136,7 @@ impl State {
         // The operation that waits for a client's first group requests the lock itself.
         let is_prefetched = !self.free_inodes.0.is_empty();
         self.free_inodes.0.push_back(InodeNumber::new(group, 0));
-        self.changed_inodes.record_new_group(group);
+        self.inode_uses.record_new_group(group);
         if is_prefetched {
             self.request_locks(None, None, vec![(KeyRange::for_group(group), LockMode::Exclusive)]);
         }

@@ -6,7 +6,6 @@
 //! background task commits to the client's log tree.
 
 mod advisory;
-mod changed_inodes;
 mod chunks;
 mod client;
 mod commit;
@@ -14,6 +13,7 @@ mod credit;
 mod data_cache;
 mod error;
 mod hybrid_clock;
+mod inode_uses;
 mod inodes;
 mod items;
 mod listener;
@@ -22,7 +22,6 @@ mod locks;
 mod merged_cursor;
 mod metadata_cache;
 mod metrics;
-mod move_locks;
 mod operation;
 mod pages;
 mod runner;
@@ -35,12 +34,12 @@ mod view_reader;
 
 pub use client::{BacklogPolicy, Client, ClientOptions};
 pub use error::{Blocked, ClientError};
+pub use inode_uses::{InodeEvent, InodeUse, MAX_REPORTED_USES, MoveLock};
 pub use items::{TransactionHandle, TransactionStatus};
 pub use listener::ClientListener;
 pub use logmerge_rpc::messages::{AdvisoryLock, LockMode};
 pub use merged_cursor::MergedCursor;
 pub use metadata_cache::MetadataCache;
-pub use move_locks::MoveLock;
 pub use operation::Operation;
 pub use sizes::{SizeCache, SizeUpdate, SizeUpdateMode};
 pub use snapshot::EntryBatch;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use futures::{StreamExt, stream};
 use logmerge_format::InodeNumber;
-use logmerge_rpc::messages::{ChangeKind, ClientAdvisoryMessage, InodeSet};
+use logmerge_rpc::messages::ClientAdvisoryMessage;
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 
@@ -31,8 +31,8 @@ pub trait ClientListener: Send + Sync {
     /// not overlap.
     async fn finish_closes(&self, _inodes: Vec<InodeNumber>) {}
 
-    /// Other clients may have announced changes of `inodes`. Calls of one `kind` do not overlap.
-    async fn handle_changed_inodes(&self, _kind: ChangeKind, _inodes: InodeSet) {}
+    /// Calls can overlap.
+    async fn handle_inode_event(&self, _event: crate::InodeEvent) {}
 }
 
 pub(crate) enum Invalidation {

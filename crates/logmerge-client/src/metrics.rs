@@ -11,6 +11,8 @@ pub(crate) struct ClientMetrics {
     pub transferred_items: Counter,
     pub view_requests: Counter,
     pub size_announcements: Counter,
+    pub move_requests: Counter,
+    pub inode_changes: Counter,
     pub lookups: Counter,
     pub lookup_log_trees: Counter,
     pub scans: Counter,
@@ -42,6 +44,14 @@ impl ClientMetrics {
             size_announcements: register(
                 "client_size_announcements",
                 "Changes of a file's size that waited for its readers",
+            ),
+            move_requests: register(
+                "client_move_requests",
+                "Other clients' directory moves that needed acceptance",
+            ),
+            inode_changes: register(
+                "client_inode_changes",
+                "Other clients' moves and owner changes received",
             ),
             lookups: register("client_lookups", "Item lookups that missed the item cache"),
             lookup_log_trees: register("client_lookup_log_trees", "Log trees read by item lookups"),

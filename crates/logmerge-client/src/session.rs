@@ -226,6 +226,7 @@ async fn run_stream(shared: &Shared, connection: LeaderConnection) -> StreamEnd 
                     state.credit.decay_request_sizes();
                     state.return_committed_credit();
                     state.release_idle_locks();
+                    state.maintain_inode_uses();
                     let previous_count = std::mem::replace(&mut progress_count, shared.blocks.get_write_progress_count());
                     state.extend_revocations(progress_count > previous_count);
                     state.log_overdue_revocation();

@@ -10,11 +10,11 @@ use logmerge_rpc::messages::AdvisoryLock;
 use logmerge_runtime::{Environment, HashMap};
 use tokio::sync::{Notify, mpsc};
 
-use crate::changed_inodes::ChangedInodes;
 use crate::commit::PendingRecord;
 use crate::credit::CreditAccount;
 use crate::data_cache::SequentialReads;
 use crate::hybrid_clock::HybridClock;
+use crate::inode_uses::InodeUses;
 use crate::inodes::{FreeInodes, OpenInodes};
 use crate::items::Items;
 use crate::listener::{ClientListener, Invalidation};
@@ -35,8 +35,6 @@ pub(crate) struct Signals {
     pub commit_needed: Notify,
     pub sweep_requested: Notify,
     pub confirmation_requested: Notify,
-    /// By `ChangeKind`.
-    pub inodes_changed: [Notify; 2],
     /// Holds at most one entry for each revocation, announced size, lease expiry and fence.
     pub invalidations: mpsc::UnboundedSender<Invalidation>,
 }
@@ -50,7 +48,6 @@ impl Signals {
             commit_needed,
             sweep_requested,
             confirmation_requested: Notify::new(),
-            inodes_changed: Default::default(),
             invalidations,
         }
     }
@@ -81,6 +78,7 @@ pub(crate) struct State {
     pub max_sequence: Sequence,
     pub last_commit_sequence: Sequence,
     pub open_inodes: OpenInodes,
+    pub inode_uses: InodeUses,
     pub size_watches: BTreeMap<InodeNumber, SizeWatch>,
     pub size_cache: Option<Box<dyn crate::SizeCache>>,
     /// The number of running invalidations of each inode that has any.
@@ -100,7 +98,6 @@ pub(crate) struct State {
     pub loans: Loans,
     pub early_releases: EarlyReleases,
     pub scan_locks: ScanLocks,
-    pub changed_inodes: ChangedInodes,
     pub transfer_history: TransferHistory,
     pub items: Items,
     pub credit: CreditAccount,
@@ -159,7 +156,7 @@ impl State {
             loans: Loans::default(),
             early_releases: EarlyReleases::default(),
             scan_locks: ScanLocks::default(),
-            changed_inodes: ChangedInodes::default(),
+            inode_uses: InodeUses::default(),
             transfer_history: TransferHistory::default(),
             credit: CreditAccount::default(),
             free_inodes: FreeInodes::default(),
@@ -185,6 +182,7 @@ impl State {
         let rejoining = Self {
             listener: self.listener.take(),
             metadata_cache: self.metadata_cache.take(),
+            inode_uses: self.inode_uses.reset_registration(),
             lease_margin: self.lease_margin,
             lease_observer: std::mem::replace(&mut self.lease_observer, Box::new(drop)),
             lifecycle: self.lifecycle,

@@ -26,7 +26,6 @@ pub(crate) enum PendingRequest {
     OpenElsewhere(oneshot::Sender<bool>),
     SizeAnnouncement(crate::sizes::SizeAnnouncement),
     Advisory(AdvisoryAction, AdvisoryLock, oneshot::Sender<Option<AdvisoryLock>>),
-    MoveLock(oneshot::Sender<bool>),
     Segments,
     InodeGroup,
 }
@@ -59,6 +58,7 @@ impl State {
             released: self.early_releases.list_released_locks(),
             open_inodes: self.open_inodes.to_vec(),
             watched_inodes: self.report_all_size_watches(),
+            used_inodes: self.list_used_inodes(),
             advisory_locks: self.advisory_locks.clone(),
             credit: self.compute_held_credit(),
             time: self.hybrid_clock.latest_time,
@@ -67,7 +67,7 @@ impl State {
         let stream_number = self.advance_tick();
         let lease = self.environment.settings.lease;
         self.send(ClientMessage::Open { client_id: self.client_id, stream_number, name, lease, report });
-        self.resynchronize_changed_inodes();
+        self.repeat_change_requests(|_| true);
         for pending in &self.pending_records {
             self.queue_message(&pending.message, false);
         }

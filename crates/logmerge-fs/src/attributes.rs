@@ -4,9 +4,8 @@ use std::ffi::{OsStr, OsString};
 use std::os::unix::ffi::OsStringExt;
 use std::path::PathBuf;
 
-use logmerge_client::{LockMode, Operation};
+use logmerge_client::{InodeUse, LockMode, Operation};
 use logmerge_format::{InodeNumber, InodeValue, Key, Timestamp};
-use logmerge_rpc::messages::{ChangeKind, InodeChange};
 
 use crate::chunks::compute_end;
 use crate::error::ensure;
@@ -31,7 +30,7 @@ impl FileSystem {
 
     /// Like [`lookup`](Self::lookup), but a directory's mtime and ctime may omit changes to its entries, so clients
     /// that write in it are not disturbed. The same operation pins the inode if `always_pins` is set or it is a FIFO, which
-    /// a kernel opens without a request.
+    /// a kernel opens without a request. It also starts a use of a directory.
     ///
     /// Offers complete attributes, and the name of a directory, to the [`MetadataCache`](crate::MetadataCache).
     pub async fn lookup_for_walk(
@@ -39,7 +38,7 @@ impl FileSystem {
         parent: InodeNumber,
         name: &OsStr,
         always_pins: bool,
-    ) -> Result<(Attributes, Option<InodePin>)> {
+    ) -> Result<(Attributes, Option<InodePin>, Option<InodeUse>)> {
         let key = Entry::build_key(parent, name)?;
         let lookup = |operation: &mut Operation<'_>| {
             let inode = load_child(operation, &key)?;
@@ -51,10 +50,10 @@ impl FileSystem {
             if inode.is_directory() {
                 operation.offer_name(self.caller.id, &key, inode.number);
             }
-            Ok((attributes, is_pinned))
+            Ok((attributes, is_pinned, inode.is_directory().then(|| operation.use_inode(inode.number))))
         };
-        let (attributes, is_pinned) = self.run(lookup).await?;
-        Ok((attributes, is_pinned.then(|| InodePin::new(self, attributes.inode))))
+        let (attributes, is_pinned, directory_use) = self.run(lookup).await?;
+        Ok((attributes, is_pinned.then(|| InodePin::new(self, attributes.inode)), directory_use))
     }
 
     /// Returns the attributes and whether they are complete, in which case they are offered to the
@@ -153,7 +152,6 @@ impl FileSystem {
             inode.store(operation)?;
             let announcement = operation.announce_size(number, Some(old_bytes), inode.value.size_bytes);
             let is_truncating = inode.has_flag(InodeValue::TRUNCATION_PENDING);
-            let is_regular_file = inode.file_type == FileType::Regular;
             let announces_owner = old_owner != (inode.value.uid, inode.value.gid)
                 && match inode.file_type {
                     FileType::Regular => operation.may_be_open_elsewhere(number),
@@ -161,15 +159,10 @@ impl FileSystem {
                     // These cannot be opened.
                     _ => false,
                 };
-            let owner_change = announces_owner.then_some(InodeChange {
-                kind: ChangeKind::Owner,
-                inode: number,
-                is_regular_file,
-            });
-            Ok(Some((output, is_truncating, announcement, owner_change, operation.get_transaction())))
+            Ok(Some((output, is_truncating, announcement, announces_owner, operation.get_transaction())))
         };
         loop {
-            let Some((output, is_truncating, announcement, owner_change, transaction)) =
+            let Some((output, is_truncating, announcement, announces_owner, transaction)) =
                 self.run_change(&[number], try_modify).await?
             else {
                 let _ = Box::pin(reclaim_inode(&self.shared.client, number)).await?;
@@ -181,8 +174,8 @@ impl FileSystem {
             if let Some(reply) = announcement {
                 Box::pin(self.wait_for_watchers(number, reply)).await?;
             }
-            if let Some(change) = owner_change {
-                Box::pin(self.shared.client.announce_changes([change], None)).await;
+            if announces_owner {
+                Box::pin(self.shared.client.announce_owner_change(number)).await;
             }
             if is_truncating {
                 self.finish_cleanup(Cleanup::MoreChunks(number)).await;

@@ -4,7 +4,6 @@
 //! each unchanged name exactly once. [`Directory`] translates the numeric offsets of `readdir` to such names.
 
 use std::ffi::{OsStr, OsString};
-use std::path::PathBuf;
 
 use logmerge_client::{LockMode, Operation};
 use logmerge_format::{InodeNumber, KeyKind, KeyRange};
@@ -17,7 +16,7 @@ use crate::xattr::extract_name;
 use crate::{Attributes, DirectoryEntry, Error, FileSystem, FileType, InodePin, Result};
 
 /// Entries that one operation reads.
-const LIST_BATCH_COUNT: usize = 1024;
+pub(crate) const LIST_BATCH_COUNT: usize = 1024;
 
 impl FileSystem {
     /// Returns the first `limit` entries after `after_name`, in byte order, without `.` and `..`.
@@ -74,37 +73,6 @@ impl FileSystem {
             cursors: Mutex::new(Cursors::new(TEMPORARY_DIRECTORY)),
             readahead: Mutex::default(),
         })
-    }
-
-    /// Returns the path of `directory`, relative to the root. Lists the parent of each ancestor whose name
-    /// `guess_name` does not return. Not atomic: during a rename it may fail with `ENOENT`.
-    pub async fn find_directory_path(
-        &self,
-        mut directory: InodeNumber,
-        guess_name: impl Fn(InodeNumber) -> Option<OsString>,
-    ) -> Result<PathBuf> {
-        let mut names = Vec::new();
-        while directory != InodeNumber::ROOT {
-            ensure(names.len() < libc::PATH_MAX as usize, libc::ENAMETOOLONG)?;
-            let parent = self.get_parent(directory).await?;
-            names.push(match guess_name(directory) {
-                Some(name) if self.lookup_inode(parent, &name).await == Ok(directory) => name,
-                _ => self.find_name(parent, directory).await?,
-            });
-            directory = parent;
-        }
-        Ok(names.into_iter().rev().collect())
-    }
-
-    async fn find_name(&self, parent: InodeNumber, inode: InodeNumber) -> Result<OsString> {
-        let mut after_name = None;
-        loop {
-            let mut entries = self.list_entries(parent, after_name.as_deref(), LIST_BATCH_COUNT).await?;
-            if let Some(index) = entries.iter().position(|entry| entry.inode == inode) {
-                return Ok(entries.swap_remove(index).name);
-            }
-            after_name = Some(entries.pop().ok_or(Error::from_errno(libc::ENOENT))?.name);
-        }
     }
 
     /// Returns the `..` of a directory.

@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use logmerge_client::{
-    AdvisoryLock, BacklogPolicy, Client, ClientListener, ClientOptions, LockMode, Operation,
+    AdvisoryLock, BacklogPolicy, Client, ClientListener, ClientOptions, InodeEvent, LockMode, Operation,
     TransactionStatus,
 };
 use logmerge_format::{InodeNumber, Sequence};
-use logmerge_rpc::messages::{ChangeKind, InodeSet, ServerRequest, ServerResponse, SpaceStatus};
+use logmerge_rpc::messages::{ServerRequest, ServerResponse, SpaceStatus};
 use logmerge_rpc::{Role, ServerClient, Transport};
 use logmerge_runtime::{ClusterConfig, Environment};
 use parking_lot::Mutex;
@@ -74,8 +74,8 @@ pub trait Kernel: Send + Sync {
     /// [`File::close_descriptor`](crate::File::close_descriptor). Calls do not overlap.
     async fn deliver_closes(self: Arc<Self>, has_closed_descriptor: bool);
 
-    /// Other clients may have renamed the directories among `changed`, or changed owners or groups. They wait for this call.
-    async fn update_inodes(self: Arc<Self>, kind: ChangeKind, changed: InodeSet);
+    /// Returns when the kernel's copies of the inodes in use reflect `event`. Calls can overlap.
+    async fn handle_inode_event(self: Arc<Self>, event: InodeEvent);
 
     /// The process of the thread `caller_id`, which is making a change.
     fn get_process_id(&self, caller_id: u32) -> Option<u32>;
@@ -317,9 +317,9 @@ impl ClientListener for Shared {
         self.lock_holders.wait_for_releases().await;
     }
 
-    async fn handle_changed_inodes(&self, kind: ChangeKind, inodes: InodeSet) {
+    async fn handle_inode_event(&self, event: InodeEvent) {
         if let Some(kernel) = self.get_kernel() {
-            kernel.update_inodes(kind, inodes).await;
+            kernel.handle_inode_event(event).await;
         }
     }
 

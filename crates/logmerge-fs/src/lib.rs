@@ -31,6 +31,7 @@ mod error;
 mod file;
 mod file_system;
 mod inode;
+mod inode_uses;
 mod losses;
 mod orphans;
 mod pages;
@@ -49,11 +50,14 @@ pub use directory::Directory;
 pub use error::{Error, Result};
 pub use file::{File, MAX_ATOMIC_BYTES, ReadMode, WriteMode, WritePosition};
 pub use file_system::{Caller, FileSystem, Kernel, Options};
-pub use logmerge_client::{LockMode, MetadataCache, MoveLock, SizeCache, SizeUpdate, SizeUpdateMode};
+pub use logmerge_client::{
+    InodeEvent, InodeUse, LockMode, MAX_REPORTED_USES, MetadataCache, MoveLock, SizeCache, SizeUpdate,
+    SizeUpdateMode,
+};
 pub use logmerge_format::{CHUNK_BYTES, InodeNumber, MAX_NAME_BYTES, Sequence, Timestamp};
-pub use logmerge_rpc::messages::{ChangeKind, InodeSet, SpaceStatus};
+pub use logmerge_rpc::messages::SpaceStatus;
 pub use pages::RetainedLock;
 pub use pins::InodePin;
-pub use rename::RenameOptions;
+pub use rename::{RenameOutcome, RenameRequest};
 pub use types::*;
 pub use xattr::{MAX_XATTR_COUNT, MAX_XATTR_TOTAL_BYTES};

@@ -4,30 +4,51 @@
 //! changes the moved directory's pointer under an exclusive one, in one atomic operation. Two renames that would
 //! form a cycle therefore conflict on a lock, and the later one finds its source among the ancestors.
 
-use std::ffi::OsStr;
-use std::ops::ControlFlow::{Break, Continue};
+use std::ffi::{OsStr, OsString};
 
 use logmerge_client::{LockMode, MoveLock, Operation};
 use logmerge_format::{FormatError, InodeNumber, Key};
-use logmerge_rpc::messages::{ChangeKind, InodeChange, MoveLockMode};
+use logmerge_rpc::messages::MoveLockState;
 use logmerge_runtime::HashSet;
 
 use crate::error::ensure;
 use crate::inode::{Entry, Inode};
 use crate::losses::Removal;
+use crate::orphans::Cleanup;
 use crate::remove::check_expected_directory;
 use crate::{FileSystem, RenameMode, Result, UnlinkedInode};
 
-/// What a mount adds to a rename.
-#[derive(Default)]
-pub struct RenameOptions {
-    /// The directory that was at the new name. The rename fails with `EBUSY` if it has another name by now.
+/// The arguments of [`FileSystem::try_rename`].
+pub struct RenameRequest<'a> {
+    /// The parent and the name.
+    pub source: (InodeNumber, &'a OsStr),
+    /// The new parent and the new name.
+    pub target: (InodeNumber, &'a OsStr),
+    /// What happens to an existing `target`.
+    pub mode: RenameMode,
+    /// The directory that was at `target`. The rename fails with `EBUSY` if it has another name by now.
     pub expected_directory: Option<InodeNumber>,
-    /// From [`FileSystem::lock_directory_moves`]. It is released as soon as the rename has been applied.
-    pub move_lock: Option<MoveLock>,
-    /// Whether to fail with `EDEADLK` if the rename could wait for a client that waits for this one's
-    /// [`Kernel::update_inodes`](crate::Kernel::update_inodes).
-    pub avoids_deadlock: bool,
+    /// The parent and name of the new parent and of its ancestors, as far as they are known. They save the other users of
+    /// a moved directory the search for its path.
+    pub target_ancestors: Vec<(InodeNumber, OsString)>,
+}
+
+/// The result of [`FileSystem::try_rename`].
+pub enum RenameOutcome {
+    /// Has the inode that was replaced.
+    Renamed(Option<UnlinkedInode>),
+    /// Nothing has changed. Other clients may use these directories, so call [`MoveLock::lock_directories`] and try again.
+    NeedsMoveLock(Vec<InodeNumber>),
+}
+
+/// The result of a rename's operation.
+enum RenameStep {
+    Applied {
+        replaced: Option<(UnlinkedInode, Cleanup)>,
+        /// The moved directories: the source, and the target of an exchange.
+        moved: [Option<(InodeNumber, MoveLockState)>; 2],
+    },
+    NeedsMoveLock(Vec<InodeNumber>),
 }
 
 /// Whether `entry`, a child of `entry_parent`, is `directory` or one of its ancestors.
@@ -60,47 +81,40 @@ impl FileSystem {
         new_name: impl AsRef<OsStr>,
         mode: RenameMode,
     ) -> Result<()> {
-        self.rename_entry(
-            parent,
-            name.as_ref(),
-            new_parent,
-            new_name.as_ref(),
+        let request = RenameRequest {
+            source: (parent, name.as_ref()),
+            target: (new_parent, new_name.as_ref()),
             mode,
-            RenameOptions::default(),
-        )
-        .await
-        .map(drop)
+            expected_directory: None,
+            target_ancestors: Vec::new(),
+        };
+        let mut move_lock = None;
+        while let RenameOutcome::NeedsMoveLock(directories) =
+            self.try_rename(&request, &mut move_lock).await?
+        {
+            let move_lock = move_lock.get_or_insert_with(|| self.create_move_lock());
+            Box::pin(move_lock.lock_directories(&directories)).await?;
+        }
+        Ok(())
     }
 
-    /// Waits until this client has handled the other clients' renames of directories, and delays their further ones.
-    pub async fn lock_directory_moves(&self) -> Result<MoveLock> {
-        self.shared
-            .client
-            .lock_moves(MoveLockMode::Retry)
-            .await?
-            .ok_or(crate::Error::from_errno(libc::EDEADLK))
-    }
-
-    /// Whether a rename that has lost its move lock waits for other clients, which may be waiting for this one.
-    pub fn has_unordered_move(&self) -> bool {
-        self.shared.client.has_unordered_move()
-    }
-
-    /// Like [`rename`](Self::rename). Returns the inode that it replaced.
-    pub async fn rename_entry(
+    /// One attempt of [`rename`](Self::rename), for a caller that must control its wait for other clients. A rename that is
+    /// applied consumes `move_lock`.
+    pub async fn try_rename(
         &self,
-        parent: InodeNumber,
-        name: &OsStr,
-        new_parent: InodeNumber,
-        new_name: &OsStr,
-        mode: RenameMode,
-        options: RenameOptions,
-    ) -> Result<Option<UnlinkedInode>> {
-        let RenameOptions { expected_directory, mut move_lock, avoids_deadlock } = options;
+        request: &RenameRequest<'_>,
+        move_lock: &mut Option<MoveLock>,
+    ) -> Result<RenameOutcome> {
+        let &RenameRequest {
+            source: (parent, name),
+            target: (new_parent, new_name),
+            mode,
+            expected_directory,
+            ..
+        } = request;
         let source_key = Entry::build_key(parent, name)?;
         let target_key = Entry::build_key(new_parent, new_name)?;
-        // `Continue` has the directories for which `move_lock` must be acquired first.
-        let rename = |operation: &mut Operation<'_>, move_lock: Option<&MoveLock>| {
+        let rename = |operation: &mut Operation<'_>| {
             Entry::declare_change(operation, parent, &source_key);
             Entry::declare_change(operation, new_parent, &target_key);
             let source_directory = Inode::load_directory(operation, parent)?;
@@ -112,20 +126,22 @@ impl FileSystem {
             ensure(mode != RenameMode::Exchange || target.is_some(), libc::ENOENT)?;
             check_expected_directory(operation, expected_directory, target)?;
             if target == Some(source) {
-                return Ok(Removal::Done(Break((None, [None; 2]))));
+                return Ok(Removal::Done(RenameStep::Applied { replaced: None, moved: [None; 2] }));
             }
             if self.shared.losses.is_removal_guarded(self.caller.id, Some(source.inode)) {
                 return Ok(Removal::Guarded { source: Some(source.inode) });
             }
             ensure(!is_ancestor(operation, source, parent, new_parent)?, libc::EINVAL)?;
             let moved = [Some(source), target.filter(|_| mode == RenameMode::Exchange)].map(|entry| {
-                Some(
-                    entry.filter(|entry| entry.is_directory() && operation.may_be_shared(entry.inode))?.inode,
-                )
+                let directory = entry.filter(|entry| entry.is_directory())?.inode;
+                Some((directory, operation.get_move_lock_state(move_lock.as_ref(), directory)))
             });
-            let is_locked = |directory| move_lock.is_some_and(|lock| lock.permits_move(directory));
-            if let Some(unlocked) = moved.into_iter().flatten().find(|directory| !is_locked(*directory)) {
-                return Ok(Removal::Done(Continue(moved.map(|directory| directory.unwrap_or(unlocked)))));
+            if moved.iter().flatten().any(|(_, state)| *state == MoveLockState::Waiting) {
+                // The revocations make the other users report, so that the move lock asks all of them at once.
+                let lock_directory =
+                    |&(directory, _)| Ok(Inode::load(operation, directory, LockMode::Exclusive)?.number);
+                let directories = moved.iter().flatten().map(lock_directory).collect::<Result<_>>()?;
+                return Ok(Removal::Done(RenameStep::NeedsMoveLock(directories)));
             }
 
             operation
@@ -153,30 +169,27 @@ impl FileSystem {
             if new_parent != parent {
                 operation.touch_directory(new_parent)?;
             }
-            Ok(Removal::Done(Break((replaced, moved))))
+            Ok(Removal::Done(RenameStep::Applied { replaced, moved }))
         };
-        let (replaced, moved) = loop {
-            let parents = [parent, new_parent];
-            let removal =
-                self.run_change(&parents, |operation| rename(operation, move_lock.as_ref())).await?;
-            let directories = match self.finish_removal(removal)? {
-                Break(output) => break output,
-                Continue(directories) => directories,
-            };
-            drop(move_lock.take());
-            let lock_mode = MoveLockMode::Move { directories, waits: !avoids_deadlock };
-            move_lock = Box::pin(self.shared.client.lock_moves(lock_mode)).await?;
-            ensure(move_lock.is_some(), libc::EDEADLK)?;
+        let (replaced, moved) = match self
+            .finish_removal(self.run_change(&[parent, new_parent], rename).await?)?
+        {
+            RenameStep::Applied { replaced, moved } => (replaced, moved),
+            RenameStep::NeedsMoveLock(directories) => return Ok(RenameOutcome::NeedsMoveLock(directories)),
         };
-        if let (move_lock, true) = (move_lock, moved != [None; 2]) {
-            let changes = moved.map(|inode| {
-                Some(InodeChange { kind: ChangeKind::Path, inode: inode?, is_regular_file: false })
-            });
-            Box::pin(self.shared.client.announce_changes(changes.into_iter().flatten(), move_lock)).await;
+        if let Some(move_lock) = move_lock.take() {
+            let ancestor_keys = request
+                .target_ancestors
+                .iter()
+                .filter_map(|(parent, name)| Entry::build_key(*parent, name).ok());
+            let entry_keys = [[target_key].into_iter().chain(ancestor_keys).collect(), vec![source_key]];
+            let moves = (moved.into_iter().zip(entry_keys))
+                .filter_map(|(moved, keys)| moved.map(|(directory, state)| (directory, keys, state)));
+            Box::pin(move_lock.announce_moves(moves.collect())).await;
         }
-        let Some((unlinked, cleanup)) = replaced else { return Ok(None) };
+        let Some((unlinked, cleanup)) = replaced else { return Ok(RenameOutcome::Renamed(None)) };
         self.finish_cleanup(cleanup).await;
-        Ok(Some(unlinked))
+        Ok(RenameOutcome::Renamed(Some(unlinked)))
     }
 
     /// Writes `entry` under `new_key`, and updates its inode's ctime and parent pointer.

@@ -119,6 +119,9 @@ pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountO
         .start_process(session.as_fd(), &state.mount_point)
         .map_err(|error| io::Error::new(error.kind(), format!("start watchdog failed: {error}")))?;
     state.page_cache.set_notifier(session.notifier());
+    if !options.legacy_kernel {
+        state.pruner.enable_pruning(session.notifier());
+    }
     file_system.set_kernel(Arc::<MountState>::downgrade(&state));
     file_system.set_size_cache(Box::new(kernel_size::KernelSizeCache::new(&state)));
     let device = session.as_fd().try_clone_to_owned()?;

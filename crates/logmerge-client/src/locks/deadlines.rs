@@ -8,11 +8,16 @@ use crate::runner::OperationId;
 use crate::state::State;
 
 impl State {
+    /// Loads from unreachable stores fail, and are retried, at intervals of little over half a lease at most.
+    fn has_recent_load_failure(&self) -> bool {
+        let window = self.environment.settings.lease * 3 / 4;
+        self.load_failure_time.is_some_and(|time| self.get_monotonic_time() < time + window)
+    }
+
     /// Called periodically by an operation that waits for its loads, and so never by a suspended one.
     pub fn record_slow_load(&mut self, operation_id: OperationId) {
-        // Loads from unreachable stores fail, and are retried, at intervals of little over half a lease at most.
         let (now, lease) = (self.get_monotonic_time(), self.environment.settings.lease);
-        if self.has_slow_load || self.load_failure_time.is_some_and(|time| now < time + lease * 3 / 4) {
+        if self.has_slow_load || self.has_recent_load_failure() {
             return;
         }
         let Some(context) = self.operations.get(&operation_id) else { return };
@@ -42,8 +47,12 @@ impl State {
             .into_iter()
             .flatten()
             .any(|time| now > time + lease / 4);
+        // The update of a path can wait for a third client until its fence. By then, unreachable stores have failed a load.
+        let awaits_other_client = !self.has_recent_load_failure()
+            && (self.get_unanswered_change_time())
+                .is_some_and(|time| (time + lease * 2 / 3..time + lease * 3).contains(&now));
         let has_slow_load = std::mem::take(&mut self.has_slow_load);
-        if (std::mem::take(&mut self.is_writing_back) && can_commit)
+        if ((std::mem::take(&mut self.is_writing_back) || awaits_other_client) && can_commit)
             || (awaits_slow_commit && has_write_progress)
             || has_slow_load
         {

@@ -278,6 +278,7 @@ impl State {
     pub(super) fn send_release(&mut self, mut release: Release) {
         tracing::trace!(ranges = ?release.ranges, revocation_id = release.revocation_id, "releasing locks");
         let ranges = release.ranges.clone();
+        ranges.iter().for_each(|(range, retained)| self.prepare_inode_release(range, *retained));
         if let Some(held_parts) = release.revocation_id.and_then(|_| self.list_held_names(&ranges[0])) {
             release.ranges.splice(..1, held_parts);
         }
@@ -302,7 +303,6 @@ impl State {
                 self.items.discard_range(&range);
             }
             if let Some((first, last)) = range.get_locked_inodes() {
-                self.changed_inodes.record_release(first, last);
                 self.open_elsewhere.extract_if(first..=last, |_| true).for_each(drop);
                 self.watched_elsewhere.extract_if(first..=last, |_, _| true).for_each(drop);
             }

@@ -72,7 +72,7 @@ async fn racing_directory_renames_form_no_cycle() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn rename_of_a_directory_waits_only_for_clients_that_may_have_seen_it() {
+async fn rename_of_a_directory_waits_only_for_clients_that_use_it() {
     let (cluster, [renamer, reader, unrelated]) = start_cluster().await;
     let parent = renamer.mkdir(ROOT, "parent", 0o755).await.unwrap().inode;
     let directory = renamer.mkdir(parent, "0", 0o755).await.unwrap().inode;
@@ -89,10 +89,15 @@ async fn rename_of_a_directory_waits_only_for_clients_that_may_have_seen_it() {
     };
     assert_eq!(count_round_trips("0", "1").await, 0);
     reader.get_attributes(directory).await.unwrap();
-    // One for the move lock, one for the announcement, and one for the notification of `reader`.
-    assert_eq!(count_round_trips("1", "2").await, 3);
-    reader.close().await.unwrap();
-    assert_eq!(count_round_trips("2", "3").await, 2);
+    // The move lock finds no user.
+    assert_eq!(count_round_trips("1", "2").await, 1);
+    let directory_use = reader.use_inode(directory);
+    reader.get_attributes(directory).await.unwrap();
+    // The move lock and the announcement each reach `reader` through the server.
+    assert_eq!(count_round_trips("2", "3").await, 4);
+    drop(directory_use);
+    assert_eq!(count_round_trips("3", "4").await, 2);
+    assert_eq!(count_round_trips("4", "5").await, 1);
 }
 
 #[tokio::test(start_paused = true)]

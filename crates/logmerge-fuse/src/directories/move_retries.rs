@@ -2,7 +2,7 @@
 //!
 //! 1. A thread whose call may fail with `ESTALE` is marked, and the kernel's cached attributes are invalidated. So the retry
 //!    starts with a GETATTR, under no kernel lock.
-//! 2. That GETATTR waits for the leader's `Retry` lock. Every dentry is then current, and no other node can move one.
+//! 2. That GETATTR waits for a retry lock. Every dentry is then current, and no other node can move one.
 //! 3. The lock is released when the call has opened, renamed or removed something, or `/proc` shows that it has returned.
 //!
 //! See `journal/directory-moves.md`.
@@ -21,6 +21,11 @@ use crate::dispatch::{Context, MountState};
 use crate::linux::notifications::POLL_INTERVAL;
 use crate::linux::process::ProgressProbe;
 
+/// A rename waits for its move lock under kernel locks for `lease / LOCKED_WAIT_DIVISOR` at most.
+const LOCKED_WAIT_DIVISOR: u32 = 50;
+/// It stops earlier if a dentry move has run for this long.
+const MAX_DENTRY_MOVE_DELAY: Duration = Duration::from_millis(3);
+
 enum Phase {
     /// The thread's next call must let a dentry move take a kernel lock first.
     Yielding,
@@ -30,12 +35,14 @@ enum Phase {
     Retrying(RequestId, Option<MoveLock>),
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct Failure {
     /// A directory whose dentry may be at an old path.
     moved_directory: Option<InodeNumber>,
     /// Otherwise the first attempt may continue, with its kernel locks.
     is_certain: bool,
+    /// The directories that the first attempt was about to move.
+    renamed_directories: Vec<InodeNumber>,
 }
 
 fn create_restart_error() -> Error {
@@ -45,10 +52,8 @@ fn create_restart_error() -> Error {
 #[derive(Default)]
 pub struct MoveRetries {
     phases: Mutex<HashMap<u32, Phase>>,
-    /// As at the leader, the release of one lock restarts the timeouts of the others.
-    last_release_time: Mutex<Option<Instant>>,
-    /// Cloned by each rename that holds kernel locks although the leader has refused it.
-    pub refused_renames: Arc<()>,
+    /// Cloned by each rename that waits for its move lock under kernel locks, because it cannot be restarted.
+    pub waiting_renames: Arc<()>,
     /// Cloned by each running update of a directory's path.
     pub path_updates: Arc<()>,
 }
@@ -57,11 +62,7 @@ impl MoveRetries {
     /// Returns the thread's lock, if it has one.
     pub fn finish_retry(&self, thread_id: u32) -> Option<MoveLock> {
         let Phase::Retrying(_, lock) = self.phases.lock().remove(&thread_id)? else { return None };
-        lock.inspect(|_| self.record_release())
-    }
-
-    fn record_release(&self) {
-        *self.last_release_time.lock() = Some(Instant::now());
+        lock
     }
 }
 
@@ -94,13 +95,11 @@ impl MountState {
             let mut phases = self.move_retries.phases.lock();
             match (phases.get_mut(&thread_id), unfinished) {
                 (Some(Phase::Retrying(id, _)), None) if *id == request_id => {
-                    self.move_retries.record_release();
                     self.retries.finish_retry_of(thread_id, &create_restart_error());
                     return drop(phases.remove(&thread_id));
                 }
                 (Some(Phase::Retrying(id, lock)), Some(unfinished)) if *id == request_id => {
-                    let release_time = self.move_retries.last_release_time.lock().unwrap_or(start_time);
-                    if start_time.max(release_time).elapsed() >= duration {
+                    if start_time.elapsed() >= duration {
                         tracing::warn!(
                             thread_id,
                             "a retried call is slow; other nodes may rename its directories again"
@@ -122,8 +121,12 @@ impl Context {
 
     /// Call it before a reply that may end the caller's first attempt with `ESTALE`.
     pub fn prepare_move_retry(&self, moved_directory: Option<InodeNumber>, is_certain: bool) {
+        self.record_failure(Failure { moved_directory, is_certain, renamed_directories: Vec::new() });
+    }
+
+    fn record_failure(&self, failure @ Failure { is_certain, .. }: Failure) {
         if !self.state.directory_locations.is_move_thread(self.thread_id()) {
-            self.set_phase(Phase::Failed(Failure { moved_directory, is_certain }));
+            self.set_phase(Phase::Failed(failure));
             let lease = self.file_system.environment().settings.lease;
             self.state
                 .metadata_cache
@@ -148,10 +151,35 @@ impl Context {
         create_restart_error()
     }
 
+    /// Call it in a RENAME, whose kernel locks block dentry moves and other renames. With `may_restart`, a wait that delays
+    /// those continues in the retry, before the kernel has locked anything.
+    pub async fn wait_for_move_lock(
+        &self,
+        lock: &MoveLock,
+        directories: Vec<InodeNumber>,
+        may_restart: bool,
+    ) -> Result<()> {
+        let lease = self.file_system.environment().settings.lease;
+        let _guard = (!may_restart).then(|| self.state.move_retries.waiting_renames.clone());
+        let blocks_move = || self.state.directory_locations.has_move_older_than(MAX_DENTRY_MOVE_DELAY);
+        tokio::select! {
+            biased;
+            result = lock.lock_directories(&directories) => return Ok(result?),
+            _ = timeout(lease / LOCKED_WAIT_DIVISOR, wait_until(blocks_move)), if may_restart => {}
+        }
+        self.record_failure(Failure {
+            moved_directory: None,
+            is_certain: true,
+            renamed_directories: directories,
+        });
+        self.pin_retry_lookups();
+        Err(create_restart_error())
+    }
+
     /// Call it in a LOOKUP. The kernel ignores the error of a revalidation, and looks the name up again.
     pub fn repeat_ignored_restart(&self) -> Result<()> {
         let moved_directory = match self.state.move_retries.phases.lock().get(&self.thread_id()) {
-            Some(&Phase::Failed(Failure { moved_directory, is_certain: true })) => moved_directory,
+            Some(&Phase::Failed(Failure { moved_directory, is_certain: true, .. })) => moved_directory,
             _ => return Ok(()),
         };
         if self.state.metadata_cache.is_forcing_getattr(self.thread_id()) {
@@ -184,7 +212,7 @@ impl Context {
         let failure = match self.state.move_retries.phases.lock().get(&self.thread_id()) {
             None | Some(Phase::Retrying(..)) => return,
             Some(Phase::Yielding) => None,
-            Some(Phase::Failed(failure)) => Some(*failure),
+            Some(Phase::Failed(failure)) => Some(failure.clone()),
         };
         let (locations, lease) =
             (&self.state.directory_locations, self.file_system.environment().settings.lease);
@@ -199,10 +227,10 @@ impl Context {
         }
     }
 
-    async fn start_move_retry(&self, Failure { moved_directory, is_certain }: Failure) {
+    async fn start_move_retry(&self, Failure { moved_directory, is_certain, renamed_directories }: Failure) {
         let (state, lease) = (&self.state, self.file_system.environment().settings.lease);
         let acquire_lock = async {
-            let lock = self.file_system.lock_directory_moves().await.ok()?;
+            let lock = self.file_system.lock_moves_for_retry(&renamed_directories).await.ok()?;
             // A notification may have been lost with a leader, or answered early.
             let update_paths = async {
                 let recently_moved = state.directory_locations.list_recently_moved();
@@ -216,7 +244,7 @@ impl Context {
             let _ = timeout(lease / if is_certain { 2 } else { 8 }, update_paths).await;
             Some(lock)
         };
-        // The leader waits for this mount's dentry moves, which a first attempt may be blocking.
+        // The lock waits for this mount's dentry moves, which a first attempt may be blocking.
         let max_move_duration = if is_certain { lease } else { lease / 20 };
         let lock = tokio::select! {
             lock = acquire_lock => lock,

@@ -12,11 +12,12 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use fuser::Generation;
-use logmerge_fs::{Attributes, FileType, InodeNumber, MAX_NAME_BYTES};
-use logmerge_runtime::HashMap;
+use logmerge_fs::{Attributes, FileType, InodeNumber, InodeUse, MAX_NAME_BYTES};
+use logmerge_runtime::{HashMap, HashSet};
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, CWD, StatxFlags};
 use rustix::io::Errno;
+use tokio::sync::oneshot;
 
 use crate::dispatch::replies::GENERATION;
 use crate::own_mount::run_without_descriptors;
@@ -28,6 +29,12 @@ const MAX_TRANSIENT_COUNT: usize = 1 << 12;
 /// How long a revalidation of a directory's old name may still arrive after its dentry has moved.
 const FORMER_LOCATION_TTL: Duration = Duration::from_secs(1);
 const MAX_RECENT_MOVE_COUNT: usize = 8;
+/// A directory with more cached children cannot be pruned.
+const MAX_CHILD_COUNT: usize = 64;
+/// Limits the work of pruning, per requested directory.
+const MAX_SUBTREE_INODE_COUNT: usize = 1024;
+/// Limits the size of an announcement.
+const MAX_ANNOUNCED_ANCESTORS: usize = 32;
 const LOOKUP_RETRY_INTERVAL: Duration = Duration::from_millis(1);
 
 /// A parent directory and a name in it.
@@ -52,6 +59,11 @@ struct References {
     removal_count: u64,
     /// A previous parent under which the kernel may still have the dentry.
     old_parent: Option<InodeNumber>,
+    directory_use: Option<InodeUse>,
+    /// The inodes that lookups have last found in the directory, latest first.
+    children: VecDeque<InodeNumber>,
+    /// Dropping it ends `wait_until_forgotten`.
+    forget_waiter: Option<oneshot::Sender<()>>,
 }
 
 struct DentryMove {
@@ -121,8 +133,11 @@ impl Dentries {
             .map(|(directory, references)| (references.last_lookup_number, *directory))
             .collect();
         for (_, directory) in directories.select_nth_unstable(MAX_DIRECTORY_COUNT / 2).0 {
-            if self.references[directory].removal_count == 0 {
-                self.references.remove(directory);
+            if self.references[directory].removal_count == 0
+                && let Some(References { directory_use: Some(directory_use), .. }) =
+                    self.references.remove(directory)
+            {
+                directory_use.make_permanent();
             }
             self.remove_directory(*directory);
         }
@@ -170,17 +185,19 @@ impl Dentries {
 }
 
 /// Where the kernel believes each directory to be.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct DirectoryLocations(Arc<Mutex<Dentries>>);
 
 impl DirectoryLocations {
-    /// Returns whether the kernel may have the directory under another parent.
+    /// Keeps `directory_use` until the kernel forgets the directory. Returns whether the kernel may have the directory under
+    /// another parent.
     pub fn record_lookup(
         &self,
         thread_id: u32,
         directory: InodeNumber,
         parent: InodeNumber,
         name: &OsStr,
+        directory_use: Option<InodeUse>,
     ) -> bool {
         let mut dentries = self.0.lock();
         if dentries.references.len() >= MAX_DIRECTORY_COUNT {
@@ -189,8 +206,9 @@ impl DirectoryLocations {
         dentries.last_lookup_number += 1;
         let last_lookup_number = dentries.last_lookup_number;
         let references = dentries.references.entry(directory).or_default();
-        *references =
-            References { lookup_count: references.lookup_count + 1, last_lookup_number, ..*references };
+        references.lookup_count += 1;
+        references.last_lookup_number = last_lookup_number;
+        references.directory_use = references.directory_use.take().or(directory_use);
         let (location, mut old_parent) = ((parent, name.to_owned()), references.old_parent);
         let was_referenced = references.lookup_count > 1;
         if dentries.is_renaming(parent, name) {
@@ -353,6 +371,13 @@ impl DirectoryLocations {
         found_inode: Option<InodeNumber>,
     ) -> Revalidation {
         let (location, mut dentries) = ((parent, name.to_owned()), self.0.lock());
+        if let Some((child, References { children, .. })) =
+            found_inode.zip(dentries.references.get_mut(&parent))
+            && !children.contains(&child)
+        {
+            children.truncate(MAX_CHILD_COUNT - 1);
+            children.push_front(child);
+        }
         let revalidation = match dentries.directories.get(&location).copied() {
             None => Revalidation::Other,
             cached if cached == found_inode => Revalidation::Succeeds,
@@ -373,6 +398,48 @@ impl DirectoryLocations {
 
     pub fn get_location(&self, directory: InodeNumber) -> Option<Location> {
         self.0.lock().locations.get(&directory).cloned()
+    }
+
+    /// The locations of `directory` and of its nearest ancestors.
+    pub fn list_ancestor_locations(&self, directory: InodeNumber) -> Vec<Location> {
+        let locations = &self.0.lock().locations;
+        let ancestors = std::iter::successors(locations.get(&directory), |(parent, _)| locations.get(parent));
+        ancestors.take(MAX_ANNOUNCED_ANCESTORS).cloned().collect()
+    }
+
+    /// Whether the kernel has a reference to `directory` that this table counts.
+    pub fn is_tracked(&self, directory: InodeNumber) -> bool {
+        self.0.lock().references.contains_key(&directory)
+    }
+
+    /// A later call for the same directory ends the wait too.
+    pub async fn wait_until_forgotten(&self, directory: InodeNumber) {
+        let (sender, receiver) = oneshot::channel();
+        self.0
+            .lock()
+            .references
+            .entry(directory)
+            .and_modify(|references| references.forget_waiter = Some(sender));
+        let _ = receiver.await;
+    }
+
+    /// `directories` and the inodes that the kernel may have below them. Each precedes its parent.
+    pub fn list_cached_subtrees(&self, directories: &[InodeNumber]) -> Vec<InodeNumber> {
+        let (mut inodes, mut visited) = (Vec::new(), HashSet::default());
+        for &directory in directories {
+            let (references, start_index) = (&self.0.lock().references, inodes.len());
+            let mut unvisited = vec![directory];
+            while inodes.len() < start_index + MAX_SUBTREE_INODE_COUNT
+                && let Some(inode) = unvisited.pop()
+            {
+                if visited.insert(inode) {
+                    inodes.push(inode);
+                    unvisited.extend(references.get(&inode).into_iter().flat_map(|parent| &parent.children));
+                }
+            }
+            inodes[start_index..].reverse();
+        }
+        inodes
     }
 
     /// Whether `inode` may be a directory in the kernel's cache.
@@ -467,8 +534,8 @@ mod tests {
     fn directory_whose_name_has_another_inode_still_needs_a_move() {
         let (locations, name) = (DirectoryLocations::default(), OsStr::new("name"));
         let [old_parent, new_parent, moved, replacement] = [2, 3, 4, 5].map(InodeNumber);
-        locations.record_lookup(1, moved, old_parent, name);
-        locations.record_lookup(1, replacement, old_parent, name);
+        locations.record_lookup(1, moved, old_parent, name, None);
+        locations.record_lookup(1, replacement, old_parent, name, None);
         assert!(locations.needs_move(moved, new_parent, name));
     }
 }

@@ -46,7 +46,7 @@ impl MountState {
             });
             // Such a rename may hold a kernel lock that the move needs, and wait for the node that waits for this update.
             let may_be_deadlocked = || {
-                (Arc::strong_count(&self.move_retries.refused_renames) > 1
+                (Arc::strong_count(&self.move_retries.waiting_renames) > 1
                     || self.file_system.has_unordered_move())
                     && self.directory_locations.has_move_older_than(lease / 100)
             };

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use logmerge_fs::{ChangeKind, InodeNumber, InodeSet, Kernel};
+use logmerge_fs::{InodeEvent, InodeNumber, Kernel};
 
 use crate::dispatch::MountState;
 
@@ -41,20 +41,8 @@ impl Kernel for MountState {
         }
     }
 
-    async fn update_inodes(self: Arc<Self>, kind: ChangeKind, changed: InodeSet) {
-        self.lookup_barrier.start_notification().await;
-        let directories = match &changed {
-            InodeSet::Listed(inodes) => inodes
-                .iter()
-                .copied()
-                .filter(|inode| self.directory_locations.may_be_cached(*inode))
-                .collect(),
-            InodeSet::All => self.list_used_directories(InodeNumber::ROOT).await,
-        };
-        match kind {
-            ChangeKind::Path => self.update_directory_paths(directories).await,
-            ChangeKind::Owner => self.create_context().update_owners(changed, &directories).await,
-        }
+    async fn handle_inode_event(self: Arc<Self>, event: InodeEvent) {
+        self.apply_inode_event(event).await
     }
 
     fn get_process_id(&self, caller_id: u32) -> Option<u32> {

@@ -29,6 +29,7 @@ use crate::attributes::permission_refresh::KernelPermissions;
 use crate::directories::lookup_barrier::LookupBarrier;
 use crate::directories::move_retries::MoveRetries;
 use crate::directories::moved_directories::DirectoryLocations;
+use crate::directories::pruning::DirectoryPruner;
 use crate::directories::stale::Retries;
 use crate::dispatch::future_slots::poll_once;
 use crate::dispatch::handles::HandleTable;
@@ -105,6 +106,9 @@ pub struct MountState {
     pub mount_point: PathBuf,
     pub own_threads: OwnThreads,
     pub directory_locations: DirectoryLocations,
+    pub pruner: DirectoryPruner,
+    /// The kernel has the root without a lookup.
+    _root_use: logmerge_fs::InodeUse,
     pub lookup_barrier: LookupBarrier,
     pub move_retries: MoveRetries,
     pub resolved_names: ResolvedNames,
@@ -130,6 +134,7 @@ impl MountState {
         let metrics = &file_system.environment().metrics;
         let lease = file_system.environment().settings.lease;
         let watchdog = Arc::new(Watchdog::new(lease)?);
+        let directory_locations = DirectoryLocations::default();
         Ok(Self {
             placement: if options.no_thread_placement {
                 None
@@ -155,7 +160,9 @@ impl MountState {
             watchdog,
             mount_point,
             own_threads: OwnThreads::default(),
-            directory_locations: DirectoryLocations::default(),
+            pruner: DirectoryPruner::new(file_system.clone(), directory_locations.clone()),
+            _root_use: file_system.use_inode(InodeNumber::ROOT),
+            directory_locations,
             lookup_barrier: LookupBarrier::default(),
             move_retries: MoveRetries::default(),
             resolved_names: ResolvedNames::default(),

@@ -223,6 +223,7 @@ impl Filesystem for Adapter {
                 attributes.inode,
                 to_inode(parent),
                 &name,
+                Some(context.file_system.use_inode(attributes.inode)),
             );
             Ok(attributes)
         });

@@ -2,7 +2,7 @@
 
 use std::ffi::OsStr;
 
-use logmerge_fs::{Attributes, FileType, InodeNumber, InodePin, Result};
+use logmerge_fs::{Attributes, FileType, InodeNumber, InodePin, InodeUse, Result};
 
 use crate::directories::lookup_barrier::LookupGuard;
 use crate::directories::move_retries::wait_until;
@@ -25,7 +25,7 @@ impl Context {
         }
         self.repeat_ignored_restart()?;
         let (result, mut guard) = self.read_current_entry(parent, name).await;
-        let found = result.as_ref().ok().map(|(attributes, _)| attributes);
+        let found = result.as_ref().ok().map(|(attributes, ..)| attributes);
         let revalidation = match unhashed_directory {
             Some(_) => Revalidation::Other,
             None => locations.revalidate_name(thread_id, parent, name, found.map(|found| found.inode)),
@@ -36,7 +36,7 @@ impl Context {
             found,
             revalidation == Revalidation::Fails,
         );
-        let (attributes, pin) = result?;
+        let (attributes, pin, directory_use) = result?;
         self.prepare_attribute_reply(&attributes).await;
         if let Some(pin) = pin {
             if attributes.file_type == FileType::Fifo {
@@ -44,8 +44,10 @@ impl Context {
             }
             self.state.retries.pin_inode(thread_id, attributes.file_type, pin);
         }
-        let may_splice = attributes.file_type == FileType::Directory
-            && self.prepare_directory_reply(attributes.inode, parent, name, revalidation)?;
+        let may_splice = match directory_use {
+            Some(directory_use) => self.prepare_directory_reply(directory_use, parent, name, revalidation)?,
+            None => false,
+        };
         guard.take_if(|_| !may_splice);
         // A walk to a directory would wait for the lookup that creates its dentry.
         self.refresh_permissions(&attributes, !may_splice).await;
@@ -57,13 +59,13 @@ impl Context {
         &self,
         parent: InodeNumber,
         name: &OsStr,
-    ) -> (Result<(Attributes, Option<InodePin>)>, Option<LookupGuard>) {
+    ) -> (Result<(Attributes, Option<InodePin>, Option<InodeUse>)>, Option<LookupGuard>) {
         let is_retrying = self.state.retries.is_retrying(self.thread_id());
         let mut has_waited = false;
         loop {
             let notification_count = self.state.lookup_barrier.count_notifications();
             let result = self.file_system.lookup_for_walk(parent, name, is_retrying).await;
-            let Ok((Attributes { inode, file_type: FileType::Directory, .. }, _)) = result else {
+            let Ok((Attributes { inode, file_type: FileType::Directory, .. }, ..)) = result else {
                 return (result, None);
             };
             let locations = &self.state.directory_locations;
@@ -85,12 +87,13 @@ impl Context {
     /// Returns whether the reply may create or move the dentry of `directory`.
     fn prepare_directory_reply(
         &self,
-        directory: InodeNumber,
+        directory_use: InodeUse,
         parent: InodeNumber,
         name: &OsStr,
         revalidation: Revalidation,
     ) -> Result<bool> {
         let (locations, thread_id) = (&self.state.directory_locations, self.thread_id());
+        let directory = directory_use.inode();
         let restart_call = || {
             self.state.metadata_cache.confirm_reply(thread_id);
             Err(self.restart_call(Some(directory)))
@@ -102,7 +105,7 @@ impl Context {
         {
             return restart_call();
         }
-        let is_moving = locations.record_lookup(thread_id, directory, parent, name);
+        let is_moving = locations.record_lookup(thread_id, directory, parent, name, Some(directory_use));
         if is_moving && self.may_restart_call() {
             // Another thread's lookup has recorded this location, and its result is unknown.
             locations.record_discarded_reply(parent, name);

@@ -4,7 +4,7 @@ use std::ffi::{OsStr, OsString};
 use std::pin::pin;
 use std::sync::Arc;
 
-use logmerge_fs::{Attributes, InodeNumber, RenameMode, RenameOptions, Result};
+use logmerge_fs::{Attributes, InodeNumber, RenameMode, RenameOutcome, RenameRequest, Result};
 
 use crate::dispatch::replies::GENERATION;
 use crate::dispatch::{Context, MountState};
@@ -65,23 +65,26 @@ impl Context {
             .map(|_| self.state.directory_locations.start_rename([from.clone(), to.clone()]));
         let may_restart = self.may_restart_call();
         let mut move_lock = self.state.move_retries.finish_retry(self.thread_id());
+        let request = &RenameRequest {
+            source: (*parent, name),
+            target: (*new_parent, new_name),
+            mode,
+            expected_directory: removed.get_directory(),
+            target_ancestors: match source.get_directory() {
+                Some(_) => self.state.directory_locations.list_ancestor_locations(*new_parent),
+                None => Vec::new(),
+            },
+        };
         let rename = |file_system: logmerge_fs::FileSystem| {
             let mut move_lock = move_lock.take();
             async move {
-                let mut refusal_guard = None;
                 loop {
-                    let options = RenameOptions {
-                        expected_directory: removed.get_directory(),
-                        move_lock: move_lock.take(),
-                        avoids_deadlock: refusal_guard.is_none(),
+                    let directories = match file_system.try_rename(request, &mut move_lock).await? {
+                        RenameOutcome::Renamed(replaced) => return Ok(replaced),
+                        RenameOutcome::NeedsMoveLock(directories) => directories,
                     };
-                    match file_system.rename_entry(*parent, name, *new_parent, new_name, mode, options).await
-                    {
-                        Err(error) if error.errno() == libc::EDEADLK && !may_restart => {
-                            refusal_guard = Some(self.state.move_retries.refused_renames.clone())
-                        }
-                        result => return result,
-                    }
+                    let lock = move_lock.get_or_insert_with(|| file_system.create_move_lock());
+                    Box::pin(self.wait_for_move_lock(lock, directories, may_restart)).await?;
                 }
             }
         };

@@ -67,8 +67,8 @@ impl Context {
                 remove(self.file_system.with_caller(Caller { uid: 0, ..self.file_system.caller() })).await;
         }
         match result.as_ref().map_err(Error::errno) {
-            // The kernel's directory has moved, or the caller must release its kernel locks for another node's rename.
-            Err(libc::EBUSY | libc::EDEADLK) => return Err(self.restart_call(None)),
+            // The kernel's directory has moved.
+            Err(libc::EBUSY) => return Err(self.restart_call(None)),
             Err(libc::ESTALE) => {}
             _ => self.state.retries.finish_retry(self.thread_id()),
         }

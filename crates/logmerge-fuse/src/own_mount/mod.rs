@@ -276,7 +276,8 @@ impl Context {
         match attributes.file_type {
             FileType::Directory if is_alias => return Err(Error::from_errno(libc::ENOENT)),
             FileType::Directory => {
-                _ = locations.record_lookup(self.thread_id(), attributes.inode, parent, name)
+                let directory_use = Some(self.file_system.use_inode(attributes.inode));
+                locations.record_lookup(self.thread_id(), attributes.inode, parent, name, directory_use);
             }
             _ => self.retain_if_fifo(&attributes).await,
         }

@@ -50,6 +50,7 @@ pub struct ClientReport {
     pub locks: Vec<(KeyRange, LockMode)>,
     pub released: Vec<ReleasedLocks>,
     pub open_inodes: Vec<InodeNumber>,
+    pub used_inodes: Vec<super::UsedInodes>,
     /// See `WatchSize`.
     pub watched_inodes: Vec<InodeNumber>,
     pub advisory_locks: Vec<AdvisoryLock>,

@@ -7,6 +7,7 @@ mod evaluation;
 mod grant;
 mod holder_set;
 mod holders;
+mod inode_users;
 mod open_inodes;
 mod partition;
 mod policy;
@@ -20,6 +21,7 @@ mod tests;
 mod transfers;
 
 pub(crate) use advisory::{AdvisoryRequest, AdvisoryTable};
+pub(crate) use inode_users::InodeUserTable;
 pub(crate) use partition::PARTITION_COUNT;
 pub(crate) use sizes::SizeWatchTable;
 pub(crate) use stream::LockStream;

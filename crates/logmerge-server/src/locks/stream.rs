@@ -9,27 +9,11 @@ use parking_lot::Mutex;
 use rangemap::RangeSet;
 use tokio::sync::mpsc::{UnboundedSender, WeakUnboundedSender};
 
-/// 8 KiB for each client. Groups share a bit only after 2^32 inodes.
-const GROUP_FILTER_WORDS: usize = 1024;
-
-/// The word index and mask of `group` in a group filter.
-fn locate_group_bit(group: InodeGroup) -> (usize, u64) {
-    ((group.0 / 64) as usize % GROUP_FILTER_WORDS, 1 << (group.0 % 64))
-}
-
+#[derive(Default)]
 struct GrantHistory {
     grant_count: u64,
     /// The ranges of the grants that no release has counted yet, each with its 1-based position on the stream.
     recent_grants: VecDeque<(u64, KeyRange)>,
-    /// One bit for each group in which the client has held a lock.
-    group_filter: Box<[u64; GROUP_FILTER_WORDS]>,
-}
-
-impl GrantHistory {
-    fn record_group(&mut self, group: InodeGroup) {
-        let (word_index, mask) = locate_group_bit(group);
-        self.group_filter[word_index] |= mask;
-    }
 }
 
 pub(crate) struct LockStream {
@@ -49,11 +33,7 @@ impl LockStream {
             outgoing: outgoing.downgrade(),
             is_closed: AtomicBool::new(false),
             waiter_count: AtomicUsize::new(0),
-            history: Mutex::new(GrantHistory {
-                grant_count: 0,
-                recent_grants: VecDeque::new(),
-                group_filter: Box::new([0; _]),
-            }),
+            history: Mutex::default(),
         }
     }
 
@@ -68,23 +48,6 @@ impl LockStream {
 
     pub fn count_waiters(&self) -> usize {
         self.waiter_count.load(Ordering::Relaxed)
-    }
-
-    /// True at least if the client has held a lock in `group` on this stream.
-    pub fn has_used_group(&self, group: InodeGroup) -> bool {
-        let (word_index, mask) = locate_group_bit(group);
-        self.history.lock().group_filter[word_index] & mask != 0
-    }
-
-    /// Call it before the first grant on this stream.
-    pub fn copy_used_groups(&self, previous: &Self) {
-        let group_filter = previous.history.lock().group_filter.clone();
-        self.history.lock().group_filter = group_filter;
-    }
-
-    pub(super) fn record_groups(&self, groups: impl Iterator<Item = InodeGroup>) {
-        let mut history = self.history.lock();
-        groups.for_each(|group| history.record_group(group));
     }
 
     /// Drops `message` if the stream has ended.
@@ -102,7 +65,6 @@ impl LockStream {
         let history = &mut *self.history.lock();
         history.grant_count += 1;
         for range in ranges {
-            history.record_group(range.start.group());
             history.recent_grants.push_back((history.grant_count, range));
         }
         self.send_message(ServerLockMessage::Grant(grant));

@@ -278,7 +278,6 @@ impl LockTable {
     /// its share of the reported locks before it is next used.
     pub fn replace_client(&self, stream: &Arc<LockStream>, report: ClientReport) {
         let client_id = stream.client_id;
-        stream.record_groups(report.locks.iter().map(|(range, _)| range.start.group()));
         // Reconnecting does not extend the deadline of a revocation.
         let Some(sent_at) = self.reset_client(client_id, Some(stream.clone()), report) else { return };
         for mut partition in self.partitions.lock_each() {

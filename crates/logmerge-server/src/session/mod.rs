@@ -1,11 +1,9 @@
 //! Client sessions for one term as leader: leases, lock recovery, locks and credit.
 
 mod admission;
-mod changed_inodes;
 mod held_releases;
 mod lease;
 mod metrics;
-mod move_locks;
 mod recovery;
 mod soft_state;
 mod stream;
@@ -230,9 +228,7 @@ impl SessionService {
     }
 
     pub fn restart_revocation_deadlines(&self) {
-        let now = self.context.get_time();
-        self.context.locks.restart_revocation_deadlines(now, |_| true);
-        self.context.state.lock().admission.restart_request_timeouts(now, |_| true);
+        self.context.state.lock().restart_deadlines(self.context.get_time(), |_| true);
     }
 
     /// Returns when space was last short.

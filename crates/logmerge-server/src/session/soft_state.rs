@@ -7,22 +7,21 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use logmerge_format::{ClientId, InodeNumber, KeyRange, TreeId};
+use logmerge_format::{ClientId, KeyRange, TreeId};
 use logmerge_rpc::messages::{
-    ChangeKind, ClientAdvisoryMessage, ClientChangeMessage, ClientLockMessage, ClientMessage, ClientReport,
-    ClientSizeMessage, InodeChange, LockMode, Release, ServerLockMessage, ServerMessage,
+    ClientAdvisoryMessage, ClientChangeMessage, ClientLockMessage, ClientMessage, ClientReport,
+    ClientSizeMessage, LockMode, Release, ServerLockMessage, ServerMessage,
 };
 use logmerge_runtime::Settings;
 use tokio::sync::mpsc;
 
 use super::admission::{Admission, ClusterLoad, CreditRequest};
-use super::changed_inodes::ChangedInodes;
 use super::lease::SharedLease;
-use super::move_locks::{MoveContext, MoveLocks};
 use super::recovery::Recovery;
 use super::validation::MAX_REQUEST_COUNT;
 use crate::locks::{
-    AdvisoryRequest, AdvisoryTable, LockRequest, LockStatus, LockStream, LockTable, SizeWatchTable,
+    AdvisoryRequest, AdvisoryTable, InodeUserTable, LockRequest, LockStatus, LockStream, LockTable,
+    SizeWatchTable,
 };
 
 /// Identifies one stream of one client.
@@ -63,13 +62,6 @@ struct ClientState {
 impl ClientState {
     fn get_lock_stream(&self) -> &Arc<LockStream> {
         self.lock_stream.as_ref().expect("a client that has sent a message has a stream")
-    }
-
-    /// Whether the client's kernel may have `inode`, whose opens are not all reported.
-    fn may_use_inode(&self, inode: InodeNumber, changes: &ChangedInodes) -> bool {
-        self.lock_stream.as_ref().is_some_and(|stream| {
-            stream.has_used_group(inode.group()) || !changes.has_checked_inodes(stream.client_id)
-        })
     }
 
     fn is_connected(&self) -> bool {
@@ -126,9 +118,7 @@ pub(super) struct SoftState {
     locks: Arc<LockTable>,
     advisory: AdvisoryTable,
     pub sizes: SizeWatchTable,
-    /// By `ChangeKind`.
-    changed_inodes: [ChangedInodes; 2],
-    move_locks: MoveLocks,
+    inode_users: InodeUserTable,
     pub admission: Admission,
     announced_tree_id: TreeId,
     advanced_at: Duration,
@@ -152,8 +142,7 @@ impl SoftState {
             locks,
             advisory: AdvisoryTable::default(),
             sizes: SizeWatchTable::default(),
-            changed_inodes: ChangeKind::ALL.map(ChangedInodes::new),
-            move_locks: MoveLocks::default(),
+            inode_users: InodeUserTable::default(),
             admission: Admission::new(settings.clone()),
             announced_tree_id: TreeId::default(),
             advanced_at: now,
@@ -185,8 +174,7 @@ impl SoftState {
         self.advisory.replace_client(client_id, &[]);
         self.sizes.replace_client(client_id, &[]);
         self.admission.remove_client(client_id);
-        self.changed_inodes.iter_mut().for_each(|changes| changes.remove_client(client_id));
-        self.move_locks.remove_client(client_id);
+        self.inode_users.remove_client(client_id);
         self.mark_reported(client_id);
     }
 
@@ -215,7 +203,6 @@ impl SoftState {
         let lock_stream = Arc::new(LockStream::new(client_id, &outgoing));
         if let Some(previous) = client.lock_stream.replace(lock_stream.clone()) {
             previous.close();
-            lock_stream.copy_used_groups(&previous);
         }
         // Checked only now, since until it was closed the previous stream could pass these locks on.
         if !report.released.is_empty() {
@@ -228,8 +215,9 @@ impl SoftState {
         client.deferred.clear();
         client.released_ranges.clear();
 
-        self.changed_inodes.iter_mut().for_each(|changes| changes.replace_client(client_id));
-        self.move_locks.remove_client(client_id);
+        self.inode_users.replace_client(client_id, &report.used_inodes, self.advanced_at);
+        // `MoveLockChanged` precedes the grants that the report causes.
+        self.dispatch_messages();
         self.admission.replace_client(client_id, report.credit);
         self.advisory.replace_client(client_id, &report.advisory_locks);
         self.sizes.replace_client(client_id, &report.watched_inodes);
@@ -297,36 +285,20 @@ impl SoftState {
         }
     }
 
-    fn announce_change(&mut self, changer_id: ClientId, request_id: u64, change: InodeChange) {
-        let changes = &mut self.changed_inodes[change.kind as usize];
-        let recipient_ids = if change.is_regular_file {
-            self.locks.list_other_openers(changer_id, change.inode)
-        } else {
-            let others = self.clients.iter().filter(|(id, _)| **id != changer_id);
-            others
-                .filter(|(_, client)| client.may_use_inode(change.inode, changes))
-                .map(|(id, _)| *id)
-                .collect()
-        };
-        let recipients = recipient_ids
-            .into_iter()
-            .filter_map(|id| Some((id, !self.clients.get(&id)?.lease.lock().has_expired(self.advanced_at))));
-        changes.announce_change(changer_id, request_id, change.inode, recipients);
+    fn apply_change_message(&mut self, client_id: ClientId, message: ClientChangeMessage) {
+        let list_openers = |inode| self.locks.list_other_openers(client_id, inode);
+        if let Err(reason) =
+            self.inode_users.handle_message(client_id, message, self.advanced_at, list_openers)
+        {
+            self.evict_client(client_id, &reason);
+        }
     }
 
-    fn answer_move_requests(&mut self) {
-        let announced_moves = &self.changed_inodes[ChangeKind::Path as usize];
-        let may_use_directory = &|client_id, directory| {
-            self.clients
-                .get(&client_id)
-                .is_some_and(|client| client.may_use_inode(directory, announced_moves))
-        };
-        let context = MoveContext { announced_moves, may_use_directory };
-        self.move_locks.answer_requests(&context, self.advanced_at, self.lease_duration);
-        // All later retries wait for this client, so pacing its notification would permit one rename per tick.
-        if let Some(client_id) = self.move_locks.find_next_retrying_client() {
-            self.changed_inodes[ChangeKind::Path as usize].notify_client(client_id);
-        }
+    /// Gives the clients that `is_selected` accepts their full time again for everything that others wait for.
+    pub fn restart_deadlines(&mut self, now: Duration, is_selected: impl Fn(ClientId) -> bool) {
+        self.locks.restart_revocation_deadlines(now, &is_selected);
+        self.inode_users.restart_deadlines(now, &is_selected);
+        self.admission.restart_request_timeouts(now, &is_selected);
     }
 
     /// Handles a message that needs neither the clock nor the replicated state.
@@ -340,14 +312,6 @@ impl SoftState {
             }
             ClientMessage::Size(ClientSizeMessage::AnnounceSize { .. }) => {
                 waiter_count + self.sizes.count_client_requests(client_id)
-            }
-            ClientMessage::Change(ClientChangeMessage::AnnounceChange { change, .. }) => self.changed_inodes
-                [change.kind as usize]
-                .iter_announcers()
-                .filter(|id| *id == client_id)
-                .count(),
-            ClientMessage::Change(ClientChangeMessage::LockMoves { .. }) => {
-                waiter_count + self.move_locks.count_client_requests(client_id)
             }
             _ => waiter_count,
         };
@@ -376,15 +340,12 @@ impl SoftState {
                 self.sizes.confirm_update(client_id, announcement_id)
             }
             ClientMessage::ExtendRevocations => {
-                self.locks.restart_revocation_deadlines(self.advanced_at, |holder_id| holder_id == client_id);
-                self.admission.restart_request_timeouts(self.advanced_at, |holder_id| holder_id == client_id);
+                self.restart_deadlines(self.advanced_at, |holder_id| holder_id == client_id)
             }
-            ClientMessage::Change(ClientChangeMessage::ChangesHandled(kind)) => {
-                self.changed_inodes[kind as usize].record_answer(client_id);
-                if self.move_locks.find_next_retrying_client() == Some(client_id) {
-                    self.answer_move_requests();
-                }
-            }
+            // Like releases, these do not wait for lock recovery.
+            ClientMessage::Change(
+                message @ (ClientChangeMessage::StartUses(_) | ClientChangeMessage::EndUses(_)),
+            ) => self.apply_change_message(client_id, message),
             ClientMessage::Lock(ClientLockMessage::WriterProbed { directory, is_writing }) => {
                 self.locks.record_probe_answer(&lock_stream, directory, is_writing)
             }
@@ -414,17 +375,7 @@ impl SoftState {
             ClientMessage::Size(ClientSizeMessage::ReleaseBlocked(inode)) => {
                 return self.sizes.record_blocked_release(client_id, inode);
             }
-            ClientMessage::Change(ClientChangeMessage::AnnounceChange { request_id, change }) => {
-                return self.announce_change(client_id, request_id, change);
-            }
-            ClientMessage::Change(ClientChangeMessage::LockMoves { request_id, mode }) => {
-                self.move_locks.add_request(client_id, request_id, mode);
-                return self.answer_move_requests();
-            }
-            ClientMessage::Change(ClientChangeMessage::UnlockMoves { request_id }) => {
-                self.move_locks.remove_request(client_id, request_id);
-                return self.answer_move_requests();
-            }
+            ClientMessage::Change(message) => return self.apply_change_message(client_id, message),
             ClientMessage::Lock(ClientLockMessage::CheckOpenElsewhere { request_id, inode }) => {
                 let holder_id = self.locks.list_other_openers(client_id, inode).first().copied();
                 self.clients[&client_id].send_message(ServerMessage::Lock(
@@ -457,7 +408,7 @@ impl SoftState {
             self.clients.values().for_each(|client| client.lease.lock().extend_after_pause(now));
             // First, so that a revocation that another thread sends meanwhile has the new time.
             self.locks.set_time(now);
-            self.locks.restart_revocation_deadlines(now, |_| true);
+            self.restart_deadlines(now, |_| true);
         }
     }
 
@@ -485,19 +436,18 @@ impl SoftState {
             self.clients.entry(client_id).and_modify(|client| client.lease.lock().mark_awaited());
         }
         self.announce_cut(last_finalized_tree_id);
-        let has_lease =
-            |id| self.clients.get(&id).is_some_and(|client| !client.lease.lock().has_expired(now));
-        self.changed_inodes.iter_mut().for_each(|changes| changes.start_tick(has_lease));
-        self.move_locks.update_leases(has_lease);
-        self.answer_move_requests();
         if now >= self.last_sweep.1 + self.lease_duration / 4 && self.recovery.is_none() {
             self.request_orphan_sweep(now);
         }
 
+        let mut wait_times = lock_status.revocation_times.clone();
+        for (client_id, start_time) in self.inode_users.iter_awaited_clients() {
+            let oldest_time = wait_times.entry(client_id).or_insert(start_time);
+            *oldest_time = start_time.min(*oldest_time);
+        }
         let mut due = Vec::new();
         for (&client_id, client) in &mut self.clients {
-            let (mut lease, revocation_time) =
-                (client.lease.lock(), lock_status.revocation_times.get(&client_id).copied());
+            let (mut lease, revocation_time) = (client.lease.lock(), wait_times.get(&client_id).copied());
             lease.check_revocation_deadline(now, revocation_time);
             let is_unreported =
                 self.recovery.as_ref().is_some_and(|recovery| recovery.unreported.contains(&client_id));
@@ -534,12 +484,7 @@ impl SoftState {
         for (client_id, message) in convert_messages(self.sizes.take_messages())
             .chain(convert_messages(self.advisory.take_messages()))
             .chain(self.admission.messages.drain(..))
-            .chain(
-                self.changed_inodes
-                    .iter_mut()
-                    .flat_map(|changes| convert_messages(changes.messages.drain(..))),
-            )
-            .chain(convert_messages(self.move_locks.messages.drain(..)))
+            .chain(convert_messages(self.inode_users.messages.drain(..)))
         {
             if let Some(client) = self.clients.get(&client_id) {
                 client.send_message(message);

@@ -4,8 +4,9 @@ use std::ffi::OsStr;
 use std::sync::Arc;
 
 use futures::future::join_all;
-use logmerge_fs::{InodeNumber, Kernel, RenameMode, RenameOptions};
-use logmerge_rpc::messages::{ChangeKind, InodeSet};
+use logmerge_fs::{
+    InodeEvent, InodeNumber, InodeUse, Kernel, MoveLock, RenameMode, RenameOutcome, RenameRequest,
+};
 use logmerge_simulation::connect_client;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -18,6 +19,7 @@ struct Mount {
     /// Has one subdirectory, whose name is its number of renames.
     parent: InodeNumber,
     rename_mutex: tokio::sync::Mutex<()>,
+    directory_uses: std::sync::Mutex<Vec<InodeUse>>,
 }
 
 #[async_trait::async_trait]
@@ -27,8 +29,9 @@ impl Kernel for Mount {
     async fn detect_blocked_release(self: Arc<Self>, _: InodeNumber) {}
     async fn deliver_closes(self: Arc<Self>, _: bool) {}
 
-    async fn update_inodes(self: Arc<Self>, _: ChangeKind, _: InodeSet) {
-        while timeout(LEASE / 10, self.rename_mutex.lock()).await.is_err()
+    async fn handle_inode_event(self: Arc<Self>, event: InodeEvent) {
+        while matches!(event, InodeEvent::Moved(_))
+            && timeout(LEASE / 10, self.rename_mutex.lock()).await.is_err()
             && !self.client.has_unordered_move()
         {}
     }
@@ -43,36 +46,57 @@ impl Mount {
         for round in rounds {
             let names = [round, round + 1].map(|number| number.to_string());
             let [name, new_name] = names.each_ref().map(OsStr::new);
-            let rename = async |move_lock| {
-                let _guard = self.rename_mutex.lock().await;
-                let options = RenameOptions { move_lock, avoids_deadlock: true, expected_directory: None };
-                self.client
-                    .rename_entry(self.parent, name, self.parent, new_name, RenameMode::Replace, options)
-                    .await
+            let request = RenameRequest {
+                source: (self.parent, name),
+                target: (self.parent, new_name),
+                mode: RenameMode::Replace,
+                expected_directory: None,
+                target_ancestors: Vec::new(),
             };
-            if let Err(error) = rename(None).await {
-                assert_eq!(error.errno(), libc::EDEADLK);
-                rename(Some(self.client.lock_directory_moves().await.unwrap())).await.unwrap();
+            let mut retry_lock = None;
+            while let Err(directories) = self.attempt_rename(&request, retry_lock).await {
+                retry_lock = Some(self.client.lock_moves_for_retry(&directories).await.unwrap());
             }
         }
     }
+
+    /// An error has the directories whose move lock was not granted promptly.
+    async fn attempt_rename(
+        &self,
+        request: &RenameRequest<'_>,
+        mut move_lock: Option<MoveLock>,
+    ) -> Result<(), Vec<InodeNumber>> {
+        let _guard = self.rename_mutex.lock().await;
+        while let RenameOutcome::NeedsMoveLock(directories) =
+            self.client.try_rename(request, &mut move_lock).await.unwrap()
+        {
+            let lock = move_lock.get_or_insert_with(|| self.client.create_move_lock());
+            let result = timeout(LATENCY * 6, lock.lock_directories(&directories)).await;
+            result.map_err(|_| directories)?.unwrap();
+        }
+        Ok(())
+    }
 }
 
-/// Each mount has read the directories of all others.
-async fn start_mounts(cluster: &TestCluster, mount_count: usize) -> Vec<Arc<Mount>> {
+/// Each mount uses the directories of the following `used_count` mounts.
+async fn start_mounts(cluster: &TestCluster, mount_count: usize, used_count: usize) -> Vec<Arc<Mount>> {
     let start_mount = async |index: usize| {
         let client = connect_client(cluster).await;
         let parent = client.create_dir(index.to_string()).await.unwrap();
         let directory = client.mkdir(parent, "0", 0o755).await.unwrap().inode;
-        let mount = Arc::new(Mount { client, parent, rename_mutex: Default::default() });
+        let (rename_mutex, directory_uses) = Default::default();
+        let mount = Arc::new(Mount { client, parent, rename_mutex, directory_uses });
         mount.client.set_kernel(Arc::<Mount>::downgrade(&mount));
         (mount, directory)
     };
     let (mounts, directories): (Vec<_>, Vec<_>) =
         join_all((0..mount_count).map(start_mount)).await.into_iter().unzip();
-    for directory in directories {
-        join_all(mounts.iter().map(async |mount| mount.client.get_parent(directory).await.unwrap())).await;
+    for (index, mount) in mounts.iter().enumerate() {
+        let used = directories.iter().cycle().skip(index + 1).take(used_count);
+        mount.directory_uses.lock().unwrap().extend(used.map(|directory| mount.client.use_inode(*directory)));
     }
+    // The next renewal reports the uses.
+    sleep(mounts[0].client.environment().settings.lease / 5).await;
     cluster.network().set_latency(LATENCY..=LATENCY);
     mounts
 }
@@ -81,19 +105,21 @@ async fn close_mounts(mounts: &[Arc<Mount>]) {
     join_all(mounts.iter().map(async |mount| mount.client.close().await.unwrap())).await;
 }
 
-/// Prints the rate in simulated time. `LOGMERGE_MOUNT_COUNT` sets the number of mounts.
+/// The waits could form a cycle through all mounts. Prints the rate in simulated time. `LOGMERGE_MOUNT_COUNT` sets the number
+/// of mounts.
 #[test]
-fn serial_renames_do_not_wait_for_paced_notifications() {
+fn renames_of_directories_with_different_users_run_in_parallel() {
     let mount_count = std::env::var("LOGMERGE_MOUNT_COUNT").map_or(100, |count| count.parse().unwrap());
     let mut options = create_options();
     options.settings.lease = Settings::default().lease;
     Simulation::run(options, async move |Simulation { cluster, .. }| {
-        let mounts = start_mounts(cluster, mount_count).await;
-        let (start_time, rename_count) = (Instant::now(), 3 * mount_count as u32);
-        join_all(mounts.iter().map(|mount| mount.rename_directory(0..3))).await;
+        let mounts = start_mounts(cluster, mount_count, 1).await;
+        let (start_time, rename_count) = (Instant::now(), 10 * mount_count as u32);
+        join_all(mounts.iter().map(|mount| mount.rename_directory(0..10))).await;
         let mean_interval = start_time.elapsed() / rename_count;
         println!("renames_per_second={:.0}", 1.0 / mean_interval.as_secs_f64());
-        assert!(mean_interval < LATENCY * 12, "mean_interval={mean_interval:?}");
+        // One rename takes four round trips.
+        assert!(mean_interval < LATENCY * 2, "mean_interval={mean_interval:?}");
         close_mounts(&mounts).await;
     });
 }
@@ -102,7 +128,7 @@ fn serial_renames_do_not_wait_for_paced_notifications() {
 fn renames_finish_after_the_holder_of_the_retry_lock_or_the_leader_dies() {
     for delay in (0..100).step_by(11).map(Duration::from_millis) {
         run_scenario(create_options(), async move |Simulation { cluster, .. }| {
-            let mounts = start_mounts(cluster, 8).await;
+            let mounts = start_mounts(cluster, 8, 7).await;
             let rename_all = |rounds: Range<usize>| {
                 timeout(
                     LEASE * 5,
@@ -117,8 +143,8 @@ fn renames_finish_after_the_holder_of_the_retry_lock_or_the_leader_dies() {
 
             let transport = cluster.create_transport("holder", Role::Client);
             let holder = FileSystem::connect(transport, Options::default()).await.unwrap();
-            holder.resolve_path("0/5").await.unwrap();
-            let _lock = holder.lock_directory_moves().await.unwrap();
+            let _use = holder.use_inode(holder.resolve_path("0/5").await.unwrap());
+            let _lock = holder.lock_moves_for_retry(&[]).await.unwrap();
             cluster.network().partition_one_way("holder", &cluster.find_leader().unwrap().to_host());
             rename_all(5..10).await.unwrap();
             cluster.network().heal_partitions();

@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
+use std::process::{Child, Command};
 use std::sync::Barrier;
 
 use rustix::fs::{CWD, Mode, OFlags, RenameFlags, renameat_with};
@@ -123,25 +124,31 @@ fn rename_waits_for_a_stopped_mount_that_has_its_lease() {
     });
 }
 
-/// Stops mount 2, so that a move of `a/name` to `b` is applied and then waits. Returns its descriptors on the other mounts.
-fn prepare_blocked_rename(cluster: &Cluster) -> [OwnedFd; 2] {
-    // The renames revoke the locks of mount 2, which has used the inode group.
-    cluster.run_script("mkdir -p mnt/0/{a/name,b}; stat mnt/2/a; cd mnt/0; mv a/name b; mv b/name a");
-    let descriptors = [0, 1].map(|index| open_path(cluster.get_path(format!("mnt/{index}/a/name"))));
-    cluster.send_signal("mount-2", Signal::STOP);
-    descriptors
+/// Stops a fourth mount, for which mount 2 then waits under its rename mutex. So a move of `a/name` to `b` is applied and
+/// then waits for mount 2. Returns the directory's descriptors on the first three mounts, and the waiting process.
+fn prepare_blocked_rename(cluster: &Cluster) -> ([OwnedFd; 3], Child) {
+    cluster.run_command("cluster up . --mounts 4");
+    cluster.run_script("mkdir -p mnt/0/{a/name,b} mnt/2/{c,d}; touch mnt/2/c/file; ls mnt/3/d");
+    let descriptors = [0, 1, 2].map(|index| open_path(cluster.get_path(format!("mnt/{index}/a/name"))));
+    cluster.send_signal("mount-3", Signal::STOP);
+    let paths = ["mnt/2/c/file", "mnt/2/d/file"].map(|path| cluster.get_path(path));
+    let process = Command::new("mv").args(paths).spawn().unwrap();
+    let read_system_call = || fs::read_to_string(format!("/proc/{}/syscall", process.id())).unwrap();
+    wait_until(|| read_system_call().starts_with(&format!("{} ", libc::SYS_renameat2)));
+    (descriptors, process)
 }
 
 #[test]
 fn applied_rename_of_a_killed_process_updates_its_own_mount() {
     run_in_each_kernel_mode("--set lease=60s", |cluster, [local, remote, _]| {
-        let descriptors = prepare_blocked_rename(cluster);
+        let (descriptors, mut blocked_process) = prepare_blocked_rename(cluster);
         let paths = ["a/name", "b/name"].map(|path| local.join(path));
-        let mut process = std::process::Command::new("mv").args(paths).spawn().unwrap();
+        let mut process = Command::new("mv").args(paths).spawn().unwrap();
         wait_until(|| read_kernel_path(&descriptors[1]) == remote.join("b/name"));
         process.kill().unwrap();
         process.wait().unwrap();
-        cluster.send_signal("mount-2", Signal::CONT);
+        cluster.send_signal("mount-3", Signal::CONT);
+        assert!(blocked_process.wait().unwrap().success());
         wait_until(|| read_kernel_path(&descriptors[0]) == local.join("b/name"));
     });
 }
@@ -150,13 +157,14 @@ fn applied_rename_of_a_killed_process_updates_its_own_mount() {
 #[test]
 fn rename_that_reverts_an_unanswered_rename_updates_its_mount() {
     run_in_each_kernel_mode("--set lease=60s", |cluster, [first, second, _]| {
-        let descriptors = prepare_blocked_rename(cluster);
+        let (descriptors, mut blocked_process) = prepare_blocked_rename(cluster);
         std::thread::scope(|scope| {
             scope.spawn(|| fs::rename(first.join("a/name"), first.join("b/name")).unwrap());
             wait_until(|| read_kernel_path(&descriptors[1]) == second.join("b/name"));
             scope.spawn(|| fs::rename(second.join("b/name"), second.join("a/name")).unwrap());
             std::thread::sleep(std::time::Duration::from_secs(1));
-            cluster.send_signal("mount-2", Signal::CONT);
+            cluster.send_signal("mount-3", Signal::CONT);
+            assert!(blocked_process.wait().unwrap().success());
         });
         assert_eq!(read_kernel_path(&descriptors[0]), first.join("a/name"));
     });

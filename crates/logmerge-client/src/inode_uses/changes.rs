@@ -1,0 +1,183 @@
+//! Announces this client's moves and changes of ownership, and passes those of other clients to the listener.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use logmerge_format::InodeNumber;
+use logmerge_rpc::messages::{ChangeId, ClientChangeMessage, InodeChange, RequestId};
+use tokio::sync::{mpsc, oneshot};
+
+use crate::Client;
+use crate::client::Shared;
+use crate::state::State;
+
+/// What the listener must know about the inodes that have an [`InodeUse`](crate::InodeUse).
+#[derive(Clone, Debug, PartialEq)]
+pub enum InodeEvent {
+    /// The client has released the locks of these inodes. Their uses now occupy the server, and should end if possible.
+    Unlocked(Vec<InodeNumber>),
+    /// Another client is about to move this directory, and waits. If the use ends now, no `Moved` follows.
+    MoveRequested(InodeNumber),
+    /// Another client may have moved this directory, and waits.
+    Moved(InodeNumber),
+    /// Another client has changed the owner or group of this inode, which is in use or open, and waits.
+    OwnerChanged(InodeNumber),
+    /// Any inode may have changed without an event.
+    Reconnected,
+}
+
+/// An event, and the message that its end answers.
+type QueuedEvent = (InodeEvent, Option<ChangeId>);
+
+struct Announcement {
+    inode: InodeNumber,
+    change: InodeChange,
+    /// Dropping it resumes the caller.
+    _waiter: oneshot::Sender<()>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum NotificationKind {
+    Owner,
+    AcceptedMove,
+    /// A move whose lock was lost with a stream, or was released before this client's use was reported.
+    UnorderedMove,
+}
+
+struct Notification {
+    kind: NotificationKind,
+    received_time: Duration,
+}
+
+pub(super) struct Changes {
+    /// Unanswered. Each belongs to a call that has not returned or was cancelled.
+    announcements: BTreeMap<RequestId, Announcement>,
+    /// Unanswered. Each belongs to another client's announcement.
+    notifications: BTreeMap<ChangeId, Notification>,
+    events: mpsc::UnboundedSender<QueuedEvent>,
+    /// Taken by `run_inode_events`.
+    event_receiver: Option<mpsc::UnboundedReceiver<QueuedEvent>>,
+}
+
+impl Default for Changes {
+    fn default() -> Self {
+        let (events, receiver) = mpsc::unbounded_channel();
+        let (announcements, notifications) = Default::default();
+        Self { announcements, notifications, events, event_receiver: Some(receiver) }
+    }
+}
+
+impl Changes {
+    pub fn queue_event(&self, event: InodeEvent, answered_id: Option<ChangeId>) {
+        // It fails only after the client's tasks have been stopped.
+        let _ = self.events.send((event, answered_id));
+    }
+
+    pub fn iter_unanswered_times(&self) -> impl Iterator<Item = Duration> {
+        self.notifications.values().map(|notification| notification.received_time)
+    }
+
+    pub fn count_unhandled_moves(&self) -> usize {
+        self.notifications
+            .values()
+            .filter(|notification| notification.kind != NotificationKind::Owner)
+            .count()
+    }
+}
+
+impl Client {
+    /// Whether a move by this client may be waiting for a client that waits for an [`InodeEvent::Moved`] here.
+    pub fn has_unordered_move(&self) -> bool {
+        let Changes { announcements, notifications, .. } = &self.shared.state.lock().inode_uses.changes;
+        announcements.values().any(|announcement| announcement.change != InodeChange::Owner)
+            && notifications.values().any(|notification| notification.kind == NotificationKind::UnorderedMove)
+    }
+
+    /// Returns when each other client that uses `inode` or has it open has handled the change or has been fenced.
+    pub async fn announce_owner_change(&self, inode: InodeNumber) {
+        let answer = self.shared.state.lock().announce_change(inode, InodeChange::Owner);
+        self.shared.wait_for_announcement(answer).await
+    }
+}
+
+impl Shared {
+    pub(super) async fn wait_for_announcement(&self, answer: oneshot::Receiver<()>) {
+        let wait_for_close = self.wait_until(|_| None::<()>);
+        tokio::select! {
+            biased;
+            _ = answer => {}
+            _ = wait_for_close => {}
+        }
+    }
+
+    async fn handle_inode_event(&self, (event, answered_id): QueuedEvent) {
+        let is_move_request = matches!(event, InodeEvent::MoveRequested(_));
+        if let Some(listener) = self.get_listener() {
+            listener.handle_inode_event(event).await;
+        }
+        let Some(id) = answered_id else { return };
+        let mut state = self.state.lock();
+        if is_move_request {
+            state.finish_move_preparation(id);
+        } else if state.inode_uses.changes.notifications.remove(&id).is_some() {
+            state.send(ClientChangeMessage::ChangeHandled(id));
+            state.signals.state_changed.notify_waiters();
+        }
+    }
+}
+
+impl State {
+    /// The receiver closes when the announcement is answered.
+    pub(super) fn announce_change(
+        &mut self,
+        inode: InodeNumber,
+        change: InodeChange,
+    ) -> oneshot::Receiver<()> {
+        let (request_id, (sender, receiver)) = (self.advance_tick(), oneshot::channel());
+        self.send(ClientChangeMessage::AnnounceChange { request_id, inode, change: change.clone() });
+        let announcement = Announcement { inode, change, _waiter: sender };
+        self.inode_uses.changes.announcements.insert(request_id, announcement);
+        receiver
+    }
+
+    pub(super) fn finish_announcement(&mut self, request_id: RequestId) {
+        self.inode_uses.changes.announcements.remove(&request_id);
+    }
+
+    pub(super) fn repeat_announcements(&mut self, is_reported: impl Fn(InodeNumber) -> bool) {
+        for (&request_id, &Announcement { inode, ref change, .. }) in &self.inode_uses.changes.announcements {
+            if is_reported(inode) {
+                self.send(ClientChangeMessage::AnnounceChange { request_id, inode, change: change.clone() });
+            }
+        }
+        self.inode_uses.changes.queue_event(InodeEvent::Reconnected, None);
+    }
+
+    pub(super) fn receive_change(&mut self, id: ChangeId, change: InodeChange) {
+        self.metrics.inode_changes.inc();
+        let (kind, event) = match change {
+            InodeChange::Owner => (NotificationKind::Owner, InodeEvent::OwnerChanged(id.inode)),
+            InodeChange::Moved(entry_keys) => {
+                self.inode_uses.table.lock().record_move(id.inode, &entry_keys);
+                let kind = match self.inode_uses.move_locks.is_accepted_in_order(id) {
+                    true => NotificationKind::AcceptedMove,
+                    false => NotificationKind::UnorderedMove,
+                };
+                (kind, InodeEvent::Moved(id.inode))
+            }
+        };
+        let notification = Notification { kind, received_time: self.get_monotonic_time() };
+        self.inode_uses.changes.notifications.entry(id).or_insert(notification);
+        self.inode_uses.changes.queue_event(event, Some(id));
+    }
+}
+
+pub(crate) async fn run_inode_events(shared: Arc<Shared>) {
+    let receiver = shared.state.lock().inode_uses.changes.event_receiver.take();
+    let mut receiver = receiver.expect("a client has one task for inode events");
+    stream::poll_fn(|context| receiver.poll_recv(context))
+        .for_each_concurrent(None, |event| shared.handle_inode_event(event))
+        .await;
+}
