@@ -64,6 +64,8 @@ pub(crate) enum WorkloadKind {
     SharedDirectory,
     /// Task directories that four clients in turn create, fill, read and remove
     Pipeline,
+    /// Append 64-byte records to one file; each record counts as a file
+    Append,
     /// Build an aged tree of --items items, for scan and scattered-delete
     Populate,
     /// Cold lookups of present and absent names, long listings and reads in the aged tree
@@ -117,6 +119,12 @@ pub(crate) struct Parameters {
     /// Open loop: files (for pipeline, tasks) to start per second on all hosts together [default: unlimited]
     #[arg(long, value_parser = |text: &str| parse_number(text, 1e9))]
     pub rate: Option<f64>,
+    /// Give half of --rate to one client in ten
+    #[arg(long, requires = "rate")]
+    pub skewed: bool,
+    /// churn: publish finished task directories by rename, while one client in eight lists, polls, walks and follows
+    #[arg(long)]
+    pub observers: bool,
     /// Threads per client, each with one operation at a time
     #[arg(long, value_name = "COUNT", default_value_t = 1, value_parser = value_parser!(u32).range(1..=256))]
     pub threads: u32,

@@ -7,7 +7,7 @@ use std::time::Instant;
 use rand::prelude::*;
 use rand::rngs::Xoshiro256PlusPlus;
 
-use crate::backend::Backend;
+use crate::backend::{Backend, OpenMode};
 use crate::statistics::{Operation, Statistics};
 
 /// A failure that is already counted. The state of its unit is unknown, so the workload abandons the unit.
@@ -121,17 +121,36 @@ impl<B: Backend> Checker<B> {
     pub async fn check_contents_from(&mut self, file: &ExpectedFile, writer: UncommittedWriter) -> Checked {
         let read = self.backend.read_file(&file.path, file.size_bytes);
         let actual = self.statistics.run_first_access(Operation::Read, &file.path, writer, read).await?;
-        let expected = file.generate_contents();
+        self.check_bytes(&file.path, 0, &file.generate_contents(), &actual)
+    }
+
+    /// Compares the bytes of `path` that begin at `start_offset`.
+    pub fn check_bytes(&mut self, path: &str, start_offset: u64, expected: &[u8], actual: &[u8]) -> Checked {
         if actual == expected {
             return Ok(());
         }
-        let offset = expected.iter().zip(&actual).take_while(|(left, right)| left == right).count();
-        self.check_equal(
-            format!("byte at offset {offset}"),
-            &file.path,
-            expected.get(offset),
-            actual.get(offset),
-        )
+        let index = expected.iter().zip(actual).take_while(|(left, right)| left == right).count();
+        let subject = format!("byte at offset {}", start_offset + index as u64);
+        self.check_equal(subject, path, expected.get(index), actual.get(index))
+    }
+
+    pub async fn open_file(&mut self, path: &str, mode: OpenMode) -> Checked<B::File> {
+        self.statistics.run_operation(Operation::Open, path, self.backend.open_file(path, mode)).await
+    }
+
+    pub async fn append_file(&mut self, file: &mut B::File, path: &str, contents: &[u8]) -> Checked {
+        self.statistics.run_operation(Operation::Append, path, self.backend.append_file(file, contents)).await
+    }
+
+    pub async fn read_file_at(
+        &mut self,
+        file: &mut B::File,
+        path: &str,
+        offset: u64,
+        length: usize,
+    ) -> Checked<Vec<u8>> {
+        let read = self.backend.read_file_at(file, offset, length);
+        self.statistics.run_operation(Operation::ReadLog, path, read).await
     }
 
     /// Looks up and reads a file that another client has just written, for a handoff that arrived at `arrival`.
@@ -156,7 +175,7 @@ impl<B: Backend> Checker<B> {
     }
 
     /// `None` if the file is absent.
-    async fn find_size(&mut self, operation: Operation, path: &str) -> Checked<Option<usize>> {
+    pub async fn find_size(&mut self, operation: Operation, path: &str) -> Checked<Option<usize>> {
         let lookup = async {
             match self.backend.get_file_size(path).await {
                 Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
@@ -243,6 +262,17 @@ impl<B: Backend> Checker<B> {
             .await?;
         names.sort_unstable();
         Ok(names)
+    }
+
+    /// An absent directory has no names.
+    pub async fn list_directory_if_present(&mut self, path: &str) -> Checked<Vec<String>> {
+        let listing = async {
+            match self.backend.list_directory(path).await {
+                Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+                result => result,
+            }
+        };
+        self.statistics.run_operation(Operation::Readdir, path, listing).await
     }
 
     /// Success also shows that every deleted file of the directory is absent.

@@ -14,9 +14,11 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::args::Parameters;
 use crate::backend::Backend;
 use crate::checker::Checker;
-use crate::handoffs::{Handoff, PendingRequests};
+use crate::handoffs::{Handoff, PendingRequests, UnitState};
 use crate::network::{Route, Router};
 use crate::progress::HostProgress;
+
+const CLIENTS_PER_BUSY_CLIENT: u32 = 10;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct UnitId {
@@ -40,6 +42,7 @@ pub(crate) enum RandomStream {
     Arrivals,
     Peers,
     Substitutes,
+    Observer,
 }
 
 /// What all generators of a host share.
@@ -65,6 +68,17 @@ impl Run {
 
     pub fn count_generators(&self) -> u32 {
         self.client_count * self.parameters.threads
+    }
+
+    /// The share of `--rate` of one generator, relative to the mean of all.
+    pub fn compute_rate_factor(&self, generator_index: u32) -> f64 {
+        let busy_count = self.client_count.div_ceil(CLIENTS_PER_BUSY_CLIENT);
+        if !self.parameters.skewed || busy_count == self.client_count {
+            return 1.0;
+        }
+        let is_busy = (generator_index / self.parameters.threads).is_multiple_of(CLIENTS_PER_BUSY_CLIENT);
+        let class_count = if is_busy { busy_count } else { self.client_count - busy_count };
+        f64::from(self.client_count) / f64::from(2 * class_count)
     }
 
     pub fn create_random(&self, stream: RandomStream, unit: UnitId) -> Xoshiro256PlusPlus {
@@ -126,10 +140,9 @@ impl<B: Backend> Context<B> {
         UnitId { creator: self.index, number }
     }
 
-    /// `is_committed` is whether the unit is known to survive the death of this client.
-    pub fn send_handoff(&mut self, unit: UnitId, action: Action, is_committed: bool) {
+    pub fn send_handoff(&mut self, unit: UnitId, action: Action, state: UnitState) {
         let peer = self.run.choose_peer(unit, action);
-        let request = self.pending_requests.add_request(unit, action, is_committed, peer);
+        let request = self.pending_requests.add_request(unit, action, state, peer);
         self.run.router.send_handoff(peer, Handoff::Request(request), Route::Grid);
     }
 

@@ -34,7 +34,11 @@ pub(crate) enum Phase {
     SetUp,
     GenerateLoad,
     Commit,
-    VerifyFiles,
+    VerifyFiles {
+        /// Of all hosts that completed the load, the warm-up included. Only host 0 knows it.
+        #[serde(skip)]
+        unit_count: u64,
+    },
     RemoveFiles,
     RemoveSharedDirectories,
     /// Replaces `RemoveSharedDirectories` if lost hosts have left files.
@@ -183,11 +187,7 @@ impl<B: Backend, W: Workload<B>> Generator<B, W> {
         let is_lost = |peer| lost_generators.binary_search(&peer).is_ok();
         for PendingRequest { request, .. } in context.pending_requests.remove_requests_to(is_lost) {
             if request.action == Action::Read {
-                context.send_handoff(
-                    request.unit,
-                    request.action,
-                    request.get_uncommitted_writer().is_none(),
-                );
+                context.send_handoff(request.unit, request.action, request.state);
             } else {
                 _ = workload.recover_unit(context, request.unit).await;
             }
@@ -201,10 +201,14 @@ impl<B: Backend, W: Workload<B>> Generator<B, W> {
                 for path in list_shared_paths::<B, W>(&context.run) {
                     context.checker.create_directory(&path).await?;
                 }
+                workload.create_shared_files(context).await?;
             }
             Phase::SetUp => workload.set_up(context).await?,
             Phase::Commit => context.checker.sync_directory(".").await?,
-            Phase::VerifyFiles => {
+            Phase::VerifyFiles { unit_count } => {
+                if context.index == 0 {
+                    workload.verify_shared_files(context, unit_count).await?;
+                }
                 let mut numbers: Vec<_> = context.timers.iter().map(|&Reverse((_, number))| number).collect();
                 numbers.sort_unstable();
                 for number in numbers {
@@ -244,8 +248,9 @@ impl<B: Backend, W: Workload<B>> Generator<B, W> {
         self.context.generators_lost_before_load = run.router.list_lost_generators();
 
         // In a closed loop the interval is zero, so the next unit is always due.
+        let rate = run.parameters.rate.map(|rate| rate * run.compute_rate_factor(self.context.index));
         let compute_mean_interval_seconds =
-            |generator_count: u32| run.parameters.rate.map_or(0.0, |rate| f64::from(generator_count) / rate);
+            |generator_count: u32| rate.map_or(0.0, |rate| f64::from(generator_count) / rate);
         let mut random = run.create_random(RandomStream::Arrivals, self.context.get_unit_id(0));
         let mut sample_interval = |generator_count| {
             Duration::from_secs_f64(

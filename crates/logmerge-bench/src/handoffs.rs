@@ -1,6 +1,7 @@
 //! Handoffs, and the state that makes each take effect once although it may be sent twice.
 
 use std::collections::{BTreeMap, HashMap};
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
@@ -8,12 +9,19 @@ use serde::{Deserialize, Serialize};
 use crate::checker::UncommittedWriter;
 use crate::context::{Action, UnitId};
 
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct UnitState {
+    /// Whether the unit is known to survive the death of its creator, at its current path.
+    pub is_committed: bool,
+    /// Whether its task directory has been renamed into a shared directory.
+    pub is_published: bool,
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Request {
     pub unit: UnitId,
     pub action: Action,
-    /// Whether the unit is known to survive the death of its creator.
-    is_committed: bool,
+    pub state: UnitState,
     /// Counts the creator's requests.
     pub sequence: u64,
     /// The creator needs no more replies to requests below this.
@@ -22,7 +30,7 @@ pub(crate) struct Request {
 
 impl Request {
     pub fn get_uncommitted_writer(&self) -> UncommittedWriter {
-        (!self.is_committed).then_some(self.unit.creator)
+        (!self.state.is_committed).then_some(self.unit.creator)
     }
 }
 
@@ -59,11 +67,15 @@ impl PendingRequests {
         self.by_sequence.len()
     }
 
-    pub fn add_request(&mut self, unit: UnitId, action: Action, is_committed: bool, peer: u32) -> Request {
+    pub fn has_request_for(&self, unit_numbers: Range<u64>) -> bool {
+        self.by_sequence.values().any(|pending| unit_numbers.contains(&pending.request.unit.number))
+    }
+
+    pub fn add_request(&mut self, unit: UnitId, action: Action, state: UnitState, peer: u32) -> Request {
         let sequence = self.next_sequence;
         self.next_sequence += 1;
         let first_pending_sequence = self.by_sequence.keys().next().copied().unwrap_or(sequence);
-        let request = Request { unit, action, is_committed, sequence, first_pending_sequence };
+        let request = Request { unit, action, state, sequence, first_pending_sequence };
         self.by_sequence.insert(sequence, PendingRequest { request, peer, send_time: Instant::now() });
         request
     }
@@ -125,13 +137,14 @@ mod tests {
     fn repeated_request_is_served_once_also_after_its_result_is_discarded() {
         let (mut pending, mut served) = (PendingRequests::default(), ServedRequests::default());
         let unit = UnitId { creator: 3, number: 0 };
-        let [first, second] = [(); 2].map(|()| pending.add_request(unit, Action::Delete, false, 1));
+        let [first, second] =
+            [(); 2].map(|()| pending.add_request(unit, Action::Delete, UnitState::default(), 1));
         served.record_result(&second, true);
         assert_eq!([first, second].map(|request| served.find_result(&request)), [None, Some(true)]);
         served.record_result(&first, true);
 
         assert_eq!(pending.remove_requests_to(|peer| peer == 1).len(), 2);
-        served.record_result(&pending.add_request(unit, Action::Read, false, 1), true);
+        served.record_result(&pending.add_request(unit, Action::Read, UnitState::default(), 1), true);
         assert_eq!(served.by_creator[&3].results.len(), 1);
         assert!(served.find_result(&first).is_some());
     }

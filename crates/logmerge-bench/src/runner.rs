@@ -19,7 +19,7 @@ use crate::progress::print_progress;
 use crate::report::{PhaseTime, Report};
 use crate::statistics::{CheckResults, Statistics};
 use crate::time_series::convert_to_unix_seconds;
-use crate::workloads::{Churn, Pipeline, SharedDirectory, Workload};
+use crate::workloads::{Append, CLIENTS_PER_OBSERVER, Churn, Observer, Pipeline, SharedDirectory, Workload};
 
 /// `backends` has one entry per generator, with those of one client adjacent.
 pub(crate) async fn run_workload<B: Backend>(
@@ -30,10 +30,11 @@ pub(crate) async fn run_workload<B: Backend>(
     use WorkloadKind as Kind;
     let host = match args.parameters.workload {
         Kind::Churn | Kind::Private | Kind::Fsync | Kind::Drain => {
-            Host::start::<B, Churn>(args, backends).await
+            Host::start::<B, Churn<B>>(args, backends).await
         }
         Kind::SharedDirectory => Host::start::<B, SharedDirectory>(args, backends).await,
         Kind::Pipeline => Host::start::<B, Pipeline>(args, backends).await,
+        Kind::Append => Host::start::<B, Append<B>>(args, backends).await,
         kind => bail!("workload has no timed phase (workload={kind:?})"),
     };
     let mut host = host?;
@@ -46,6 +47,8 @@ struct Host {
     run: Arc<Run>,
     network: Network,
     generators: JoinSet<()>,
+    /// Starts each observer, which runs only during the load.
+    observer_starts: Vec<flume::Sender<()>>,
     results: flume::Receiver<Statistics>,
     /// Of all hosts and all phases so far.
     checks: CheckResults,
@@ -59,6 +62,11 @@ impl Host {
         let BenchArgs { parameters, hosts, .. } = args;
         let generator_count = backends.len() as u32;
         ensure!(!parameters.duration.is_zero(), "--duration must be above 0");
+        ensure!(
+            !parameters.observers || parameters.workload == WorkloadKind::Churn,
+            "--observers applies only to churn (workload={:?})",
+            parameters.workload
+        );
         let signature = serde_json::json!({
             "hosts": hosts.host_count,
             "host_timeout_seconds": hosts.host_timeout.as_secs_f64(),
@@ -83,12 +91,22 @@ impl Host {
             handoff_timeout: hosts.get_handoff_timeout(),
         });
         let (result_sender, results) = flume::unbounded();
-        let (generators, checks, measurements, phase_times) = Default::default();
-        let mut host = Self { run, network, generators, results, checks, measurements, phase_times };
+        let (generators, observer_starts, checks, measurements, phase_times) = Default::default();
+        let mut host =
+            Self { run, network, generators, observer_starts, results, checks, measurements, phase_times };
 
         for ((backend, events), index) in
             backends.into_iter().zip(receivers).zip(host.run.router.get_local_generators())
         {
+            if parameters.observers && index.is_multiple_of(CLIENTS_PER_OBSERVER * parameters.threads) {
+                let observer = Observer::new(host.run.clone(), index, backend.duplicate()?);
+                let (start_sender, starts) = flume::unbounded();
+                host.observer_starts.push(start_sender);
+                spawn_generator::<B, _>(
+                    &mut host.generators,
+                    observer.run_loads(starts, result_sender.clone()),
+                )?;
+            }
             let context = Context::new(host.run.clone(), index, backend);
             let generator = Generator::<B, W>::new(context, events, result_sender.clone());
             spawn_generator::<B, _>(&mut host.generators, generator.run_phases())?;
@@ -111,8 +129,10 @@ impl Host {
         tracing::debug!(?phase, "benchmark phase started");
         let (queues, start) = (&self.run.router.generators, Instant::now());
         queues.iter().for_each(|queue| _ = queue.send(Event::Start(phase)));
+        let observer_starts = if phase == Phase::GenerateLoad { &self.observer_starts[..] } else { &[] };
+        observer_starts.iter().for_each(|start_sender| _ = start_sender.send(()));
         let local = async {
-            for _ in queues {
+            for _ in 0..queues.len() + observer_starts.len() {
                 tokio::select! {
                     statistics = self.results.recv_async() => self.measurements.merge(statistics?),
                     result = self.generators.join_next() => bail!("a generator ended early (phase={phase:?}, result={result:?})"),
@@ -185,7 +205,8 @@ impl Host {
             report.cluster = sampler.map(|sampler| sampler.finish(&report.parameters));
 
             if !run.parameters.keep || run.parameters.verify {
-                self.run_phase(Phase::VerifyFiles).await?;
+                let unit_count = statistics.warmup_units + statistics.count_created_units();
+                self.run_phase(Phase::VerifyFiles { unit_count }).await?;
             }
             let removal_start = Instant::now();
             if !run.parameters.keep && self.run_until_failure(&[Phase::RemoveFiles, Phase::Commit]).await? {

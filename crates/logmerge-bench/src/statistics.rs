@@ -46,12 +46,22 @@ pub(crate) enum Operation {
     Commit,
     /// The time that a handoff and its reply spend between hosts.
     HandoffTransit,
+    Open,
+    Append,
+    /// A read through an open descriptor of a file to which other clients append.
+    ReadLog,
+    /// The rename of a finished task directory into a shared directory.
+    Publish,
+    /// An observer's `stat` of another client's task directory.
+    Poll,
+    /// An observer's walk of a generator's unfinished tasks, with a `stat` of each file.
+    Walk,
 }
 
 impl Operation {
-    /// False for the rows that include time outside the file system.
+    /// False for the rows that include time outside the file system, and for a walk.
     pub fn is_system_call(self) -> bool {
-        !matches!(self, Self::Submit | Self::FirstLookupQueued | Self::HandoffTransit)
+        !matches!(self, Self::Submit | Self::FirstLookupQueued | Self::HandoffTransit | Self::Walk)
     }
 }
 

@@ -2,11 +2,11 @@
 
 use std::io;
 
-use logmerge_fs::{AttributeChanges, File, FileSystem, FileType, TimeChange};
+use logmerge_fs::{AttributeChanges, Caller, File, FileSystem, FileType, TimeChange};
 use rand::prelude::*;
 use rand::rngs::Xoshiro256PlusPlus;
 
-use super::Backend;
+use super::{Backend, OpenMode};
 
 /// The longest time from an aged file's last write to its rename.
 const MAX_MTIME_AGE_NANOS: u64 = 10_000_000_000;
@@ -18,6 +18,26 @@ pub(crate) struct LibraryBackend(pub FileSystem);
 impl Backend for LibraryBackend {
     const IS_BLOCKING: bool = false;
     type File = File;
+
+    fn duplicate(&self) -> io::Result<Self> {
+        let caller = self.0.caller();
+        Ok(Self(self.0.with_caller(Caller { id: !caller.id, ..caller })))
+    }
+
+    async fn open_file(&mut self, path: &str, mode: OpenMode) -> io::Result<File> {
+        match mode {
+            OpenMode::CreateAndAppend => self.create_file(path).await,
+            OpenMode::Read | OpenMode::Append => Ok(self.0.open_path(path).await?),
+        }
+    }
+
+    async fn append_file(&mut self, file: &mut File, contents: &[u8]) -> io::Result<()> {
+        Ok(file.append(contents).await.map(drop)?)
+    }
+
+    async fn read_file_at(&mut self, file: &mut File, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        Ok(file.read_at(offset, length).await?.into())
+    }
 
     async fn create_file(&mut self, path: &str) -> io::Result<File> {
         let (parent, name) = self.0.resolve_parent(path.as_ref()).await?;

@@ -4,6 +4,7 @@ mod library;
 mod posix;
 
 use std::io;
+use std::time::Instant;
 
 use futures::FutureExt;
 pub(crate) use library::LibraryBackend;
@@ -13,12 +14,26 @@ use tokio::task::JoinSet;
 pub(crate) trait IoFuture<T = ()>: Future<Output = io::Result<T>> + Send {}
 impl<T, F: Future<Output = io::Result<T>> + Send> IoFuture<T> for F {}
 
+#[derive(Clone, Copy)]
+pub(crate) enum OpenMode {
+    Read,
+    Append,
+    /// Fails if the file exists.
+    CreateAndAppend,
+}
+
 /// One generator's access to its client.
-pub(crate) trait Backend: Send + 'static {
+pub(crate) trait Backend: Sized + Send + 'static {
     /// Whether operations block the thread. If so the generator gets its own thread, otherwise a task.
     const IS_BLOCKING: bool;
     type File: Send;
 
+    /// For a further thread of the same client.
+    fn duplicate(&self) -> io::Result<Self>;
+    fn open_file(&mut self, path: &str, mode: OpenMode) -> impl IoFuture<Self::File>;
+    fn append_file(&mut self, file: &mut Self::File, contents: &[u8]) -> impl IoFuture;
+    /// Returns fewer than `length` bytes only at the end of the file.
+    fn read_file_at(&mut self, file: &mut Self::File, offset: u64, length: usize) -> impl IoFuture<Vec<u8>>;
     /// Fails if `path` exists.
     fn create_file(&mut self, path: &str) -> impl IoFuture<Self::File>;
     /// Writes the whole contents of a new file.
@@ -62,6 +77,14 @@ pub(crate) fn spawn_generator<B: Backend, T: Send + 'static>(
         tasks.spawn(future);
     }
     Ok(())
+}
+
+pub(crate) async fn sleep_until<B: Backend>(deadline: Instant) {
+    if B::IS_BLOCKING {
+        std::thread::sleep(deadline.duration_since(Instant::now()));
+    } else {
+        tokio::time::sleep_until(deadline.into()).await;
+    }
 }
 
 /// A library operation that hits the cache never yields, and would starve the client's background tasks.

@@ -4,11 +4,12 @@
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::os::fd::{IntoRawFd, OwnedFd};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use rustix::fs::{self, AtFlags, Mode, OFlags};
 
-use super::Backend;
+use super::{Backend, OpenMode};
 
 pub(crate) struct PosixBackend {
     root: OwnedFd,
@@ -19,7 +20,7 @@ impl PosixBackend {
         Ok(Self { root: fs::open(root, OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())? })
     }
 
-    fn open_file(&self, path: &str, flags: OFlags) -> io::Result<File> {
+    fn open_with_flags(&self, path: &str, flags: OFlags) -> io::Result<File> {
         Ok(fs::openat(&self.root, path, flags | OFlags::CLOEXEC, Mode::from(0o644))?.into())
     }
 }
@@ -28,8 +29,32 @@ impl Backend for PosixBackend {
     const IS_BLOCKING: bool = true;
     type File = File;
 
+    fn duplicate(&self) -> io::Result<Self> {
+        Ok(Self { root: self.root.try_clone()? })
+    }
+
+    async fn open_file(&mut self, path: &str, mode: OpenMode) -> io::Result<File> {
+        let flags = match mode {
+            OpenMode::Read => OFlags::RDONLY,
+            OpenMode::Append => OFlags::WRONLY | OFlags::APPEND,
+            OpenMode::CreateAndAppend => OFlags::WRONLY | OFlags::APPEND | OFlags::CREATE | OFlags::EXCL,
+        };
+        self.open_with_flags(path, flags)
+    }
+
+    async fn append_file(&mut self, file: &mut File, contents: &[u8]) -> io::Result<()> {
+        file.write_all(contents)
+    }
+
+    async fn read_file_at(&mut self, file: &mut File, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        let mut contents = vec![0; length];
+        let read_bytes = file.read_at(&mut contents, offset)?;
+        contents.truncate(read_bytes);
+        Ok(contents)
+    }
+
     async fn create_file(&mut self, path: &str) -> io::Result<File> {
-        self.open_file(path, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)
+        self.open_with_flags(path, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)
     }
 
     async fn write_file(&mut self, file: &mut File, contents: &[u8]) -> io::Result<()> {
@@ -50,7 +75,7 @@ impl Backend for PosixBackend {
     }
 
     async fn read_file(&mut self, path: &str, expected_bytes: usize) -> io::Result<Vec<u8>> {
-        let mut file = self.open_file(path, OFlags::RDONLY)?;
+        let mut file = self.open_with_flags(path, OFlags::RDONLY)?;
         let (mut contents, mut length) = (vec![0; expected_bytes + 1], 0);
         loop {
             let read_bytes = file.read(&mut contents[length..])?;
@@ -87,7 +112,7 @@ impl Backend for PosixBackend {
     }
 
     async fn list_directory(&mut self, path: &str) -> io::Result<Vec<String>> {
-        fs::Dir::new(self.open_file(path, OFlags::DIRECTORY)?)?
+        fs::Dir::new(self.open_with_flags(path, OFlags::DIRECTORY)?)?
             .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
             .filter(|name| !matches!(name.as_deref(), Ok("." | "..")))
             .collect()
@@ -98,6 +123,6 @@ impl Backend for PosixBackend {
     }
 
     async fn sync_directory(&mut self, path: &str) -> io::Result<()> {
-        self.open_file(path, OFlags::DIRECTORY)?.sync_all()
+        self.open_with_flags(path, OFlags::DIRECTORY)?.sync_all()
     }
 }

@@ -5,7 +5,7 @@ use std::io;
 use std::time::Duration;
 
 use super::*;
-use crate::backend::{Backend, PosixBackend};
+use crate::backend::{Backend, OpenMode, PosixBackend};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Fault {
@@ -22,6 +22,10 @@ pub(super) enum Fault {
     CloseError,
     SlowCreate,
     BlockedCreate,
+    LostAppend,
+    RepeatedAppend,
+    ZeroedLogRead,
+    UnmovedDirectory,
 }
 
 pub(super) struct FaultyBackend(pub PosixBackend, pub Fault);
@@ -29,6 +33,31 @@ pub(super) struct FaultyBackend(pub PosixBackend, pub Fault);
 impl Backend for FaultyBackend {
     const IS_BLOCKING: bool = true;
     type File = File;
+
+    fn duplicate(&self) -> io::Result<Self> {
+        Ok(Self(self.0.duplicate()?, self.1))
+    }
+
+    async fn open_file(&mut self, path: &str, mode: OpenMode) -> io::Result<File> {
+        self.0.open_file(path, mode).await
+    }
+
+    async fn append_file(&mut self, file: &mut File, contents: &[u8]) -> io::Result<()> {
+        let copy_count = match self.1 {
+            Fault::LostAppend => 0,
+            Fault::RepeatedAppend => 2,
+            _ => 1,
+        };
+        self.0.append_file(file, &contents.repeat(copy_count)).await
+    }
+
+    async fn read_file_at(&mut self, file: &mut File, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        let mut contents = self.0.read_file_at(file, offset, length).await?;
+        if self.1 == Fault::ZeroedLogRead {
+            contents.fill(0);
+        }
+        Ok(contents)
+    }
 
     async fn create_file(&mut self, path: &str) -> io::Result<File> {
         if self.1 == Fault::SlowCreate {
@@ -68,6 +97,7 @@ impl Backend for FaultyBackend {
 
     async fn get_file_size(&mut self, path: &str) -> io::Result<u64> {
         match self.1 {
+            Fault::UnmovedDirectory if path.rsplit('/').nth(1) == Some("work") => Ok(0),
             Fault::StaleSize => self.0.get_file_size(path).await.map(|_| 0),
             Fault::StaleNegativeLookup if !path.ends_with(".command.run") => {
                 Err(io::ErrorKind::NotFound.into())
@@ -134,6 +164,11 @@ async fn each_kind_of_wrong_answer_is_reported() {
         ("private --time-scale 0.001", Fault::LostUnlink, "wrong existence after delete"),
         ("churn", Fault::StaleSize, "wrong size"),
         ("churn", Fault::StaleNegativeLookup, "FirstLookup failed"),
+        ("churn --observers", Fault::ZeroedLogRead, "wrong byte at offset 0"),
+        ("churn --observers", Fault::UnmovedDirectory, "wrong existence after rename"),
+        ("append", Fault::LostAppend, "wrong record count"),
+        ("append", Fault::RepeatedAppend, "wrong byte at offset 93"),
+        ("append", Fault::ZeroedLogRead, "wrong byte at offset 0"),
         ("shared-directory", Fault::LostUnlink, "wrong existence after delete"),
         ("shared-directory --time-scale 0.01", Fault::OmittedEntry, "wrong presence in listing"),
         ("shared-directory --time-scale 0.01", Fault::DuplicateEntry, "wrong duplicates"),

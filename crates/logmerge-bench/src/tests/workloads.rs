@@ -28,6 +28,37 @@ async fn churn_shares_reads_and_deletes_one_file_in_ten() {
 }
 
 #[tokio::test]
+async fn observers_follow_list_and_walk_while_every_finished_task_is_published() {
+    let report = run_cleanly("churn --observers --duration 3 --rate 2000 --time-scale 0.01").await;
+    let count = |operation| count_operations(&report, operation);
+    assert_eq!(count(Operation::Publish), count(Operation::Append));
+    // Each of the four generators may leave its last task unfinished.
+    assert!((0..=4).contains(&(count(Operation::Mkdir) - count(Operation::Publish))), "{report}");
+    for operation in [Operation::ReadLog, Operation::Poll, Operation::Readdir, Operation::Walk] {
+        assert!(count(operation) > 0, "operation={operation:?}\n{report}");
+    }
+}
+
+#[tokio::test]
+async fn skewed_rate_gives_half_of_the_files_to_a_tenth_of_the_clients() {
+    let directory = TempDir::new().unwrap();
+    let args = parse_args("private --skewed --duration 2 --rate 1000 --keep", &directory, 10);
+    let report = run_on_mounts(args).await.unwrap();
+    let tasks = directory.path().join(&report.directory).join("node-0000/work").read_dir().unwrap();
+    let file_count: usize = tasks.map(|task| task.unwrap().path().read_dir().unwrap().count()).sum();
+    let unstarted_files = report.throughput.unstarted_files;
+    for count in [file_count as u64, report.throughput.created_files - file_count as u64] {
+        assert!(count < 1_150 && count + unstarted_files > 850, "count={count}\n{report}");
+    }
+}
+
+#[tokio::test]
+async fn append_verifies_the_records_of_the_warmup_and_the_timed_phase() {
+    let report = run_cleanly("append --warmup 1 --duration 1 --rate 2000 --threads 2").await;
+    assert_eq!(count_operations(&report, Operation::Append), report.throughput.created_files);
+}
+
+#[tokio::test]
 async fn private_and_fsync_share_nothing() {
     for (workload, syncs_per_file) in [("private", 0), ("fsync", 1)] {
         let report = run_cleanly(&format!("{workload} --duration 1 --rate 2000")).await;
@@ -86,6 +117,7 @@ async fn invalid_arguments_are_rejected_before_any_file_is_created() {
         "--rate 0",
         "--rate nan",
         "--threads 0",
+        "--skewed",
         "--duration 9999years",
         "--time-scale 0",
         "--clients 2 --mounts a",
@@ -96,6 +128,7 @@ async fn invalid_arguments_are_rejected_before_any_file_is_created() {
     for (command_line, mount_count, expected) in [
         ("churn", 0, "no clients"),
         ("churn", 1, "at least 2 clients"),
+        ("private --observers", 2, "--observers"),
         ("churn --duration 0", 2, "--duration"),
         ("churn --host-index 1", 2, "--host-index"),
         ("churn --host-count 2", 2, "--coordinator"),

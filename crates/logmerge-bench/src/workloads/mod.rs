@@ -1,7 +1,10 @@
 //! The workloads. Their constants and the order of their random draws define the benchmark: a change makes results
 //! incomparable with earlier ones.
 
+mod append;
 mod churn;
+mod log_records;
+mod observer;
 mod pipeline;
 mod shared_directory;
 
@@ -9,7 +12,9 @@ use std::collections::HashSet;
 use std::future::ready;
 use std::time::Instant;
 
+pub(crate) use append::Append;
 pub(crate) use churn::{Churn, compute_survival_share};
+pub(crate) use observer::{CLIENTS_PER_OBSERVER, Observer};
 pub(crate) use pipeline::{FILES_PER_TASK, Pipeline};
 use rand::prelude::*;
 pub(crate) use shared_directory::SharedDirectory;
@@ -65,6 +70,16 @@ pub(crate) trait Workload<B: Backend>: Default + Send + 'static {
 
     fn can_start_unit(&self) -> bool {
         true
+    }
+
+    /// Runs on one generator, before `set_up`.
+    fn create_shared_files(&mut self, _context: &mut Context<B>) -> impl CheckedFuture {
+        ready(Ok(()))
+    }
+
+    /// Runs on one generator, after the last commit of `unit_count` units.
+    fn verify_shared_files(&mut self, _context: &mut Context<B>, _unit_count: u64) -> impl CheckedFuture {
+        ready(Ok(()))
     }
 
     fn set_up(&mut self, _context: &mut Context<B>) -> impl CheckedFuture {

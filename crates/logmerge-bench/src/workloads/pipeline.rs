@@ -14,7 +14,7 @@ use super::{Workload, format_output_name, generate_task_hash, is_remote_delete_a
 use crate::backend::Backend;
 use crate::checker::{Checked, Checker, ExpectedFile, Failed};
 use crate::context::{Action, Context, RandomStream, Run, UnitId};
-use crate::handoffs::Request;
+use crate::handoffs::{Request, UnitState};
 use crate::statistics::Operation;
 
 /// Names and sizes.
@@ -129,7 +129,7 @@ impl<B: Backend> Workload<B> for Pipeline {
             context.checker.write_file(&script.path, script, false).await?;
         }
         self.polled_tasks.insert(unit.number, None);
-        context.send_handoff(unit, Action::Compute, false);
+        context.send_handoff(unit, Action::Compute, UnitState::default());
         context.set_timer(unit, POLL_INTERVAL);
         Ok(())
     }
@@ -186,7 +186,11 @@ impl<B: Backend> Workload<B> for Pipeline {
             Action::Compute => {
                 _ = self.polled_tasks.entry(unit.number).and_modify(|writer| *writer = Some(peer))
             }
-            Action::Read => context.send_handoff(unit, Action::Delete, true),
+            Action::Read => context.send_handoff(
+                unit,
+                Action::Delete,
+                UnitState { is_committed: true, is_published: false },
+            ),
             Action::Delete => {
                 if is_remote_delete_audited(&context.run, unit, peer) {
                     context
@@ -206,7 +210,7 @@ impl<B: Backend> Workload<B> for Pipeline {
         if context.checker.is_present(&exit_code.path).await? {
             context.checker.check_contents(&exit_code).await?;
             context.record_committed_units(unit.number..unit.number + 1);
-            context.send_handoff(unit, Action::Read, true);
+            context.send_handoff(unit, Action::Read, UnitState { is_committed: true, is_published: false });
         } else if let Some(writer) = writer {
             context.checker.record_missing_change("existence after remote write", &exit_code.path, writer);
         } else {

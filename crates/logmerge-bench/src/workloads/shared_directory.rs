@@ -11,7 +11,7 @@ use super::{Workload, is_remote_delete_audited, search_units};
 use crate::backend::Backend;
 use crate::checker::{Checked, ExpectedFile, Failed};
 use crate::context::{Action, Context, RandomStream, Run, UnitId};
-use crate::handoffs::Request;
+use crate::handoffs::{Request, UnitState};
 use crate::statistics::Operation;
 
 /// The size that IO500's `mdtest-hard` uses.
@@ -65,7 +65,7 @@ impl<B: Backend> Workload<B> for SharedDirectory {
     async fn create_unit(&mut self, context: &mut Context<B>, unit: UnitId) -> Checked {
         let (_, file) = plan_file(&context.run, unit);
         context.checker.write_file(&file.path, &file, false).await?;
-        context.send_handoff(unit, Action::Delete, false);
+        context.send_handoff(unit, Action::Delete, UnitState::default());
         Ok(())
     }
 
