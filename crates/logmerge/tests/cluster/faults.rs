@@ -1,13 +1,14 @@
 //! `logmerge faults`.
 
 use crate::fixture::Cluster;
+use crate::isolation::run_as_root;
 
 fn run_harness(options: &str) {
-    if !rustix::process::geteuid().is_root() {
-        return Cluster::create_directory().assert_command_fails("faults run faults", "needs root");
-    }
-    let output = Cluster::create_directory().run_command(&format!("faults run faults --rate 100 {options}"));
-    assert!(output.contains("violations  0") && output.contains("no block is leaked"), "{output}");
+    run_as_root(|| {
+        let output =
+            Cluster::create_directory().run_command(&format!("faults run faults --rate 100 {options}"));
+        assert!(output.contains("violations  0") && output.contains("no block is leaked"), "{output}");
+    })
 }
 
 #[test]

@@ -10,13 +10,17 @@ use rand::{Rng, SeedableRng};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
-const BINARY_PATH: &str = env!("CARGO_BIN_EXE_logmerge");
 const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
 /// Ends a test that hangs in a system call, by stopping its cluster.
 const TEST_TIMEOUT: Duration = Duration::from_secs(600);
 const LOG_TAIL_LINES: usize = 15;
 /// Arguments: the binary, the cluster's directory, and how many seconds to wait for the end of standard input.
 const CLEANUP_SCRIPT: &str = r#"read -t "$2"; "$0" cluster down "$1"; cat; rm -rf --one-file-system "$1""#;
+
+/// `LOGMERGE_TEST_BINARY` selects another build, to show that a test fails there.
+fn get_binary_path() -> String {
+    std::env::var("LOGMERGE_TEST_BINARY").unwrap_or(env!("CARGO_BIN_EXE_logmerge").into())
+}
 
 pub struct Cluster {
     directory: PathBuf,
@@ -34,7 +38,7 @@ impl Cluster {
     pub fn create_directory_in(parent: &str, name_prefix: &str) -> Self {
         let directory = tempfile::TempDir::with_prefix_in(name_prefix, parent).unwrap().keep();
         let cleanup_process = Command::new("bash")
-            .args(["-c", CLEANUP_SCRIPT, BINARY_PATH])
+            .args(["-c", CLEANUP_SCRIPT, &get_binary_path()])
             .arg(&directory)
             .arg(TEST_TIMEOUT.as_secs().to_string())
             .stdin(Stdio::piped())
@@ -70,7 +74,7 @@ impl Cluster {
 
     /// Returns `logmerge ARGUMENTS` for this cluster, in its directory.
     pub fn create_command(&self, arguments: &str) -> Command {
-        let mut command = Command::new(BINARY_PATH);
+        let mut command = Command::new(get_binary_path());
         command
             .args(arguments.split_whitespace())
             .current_dir(&self.directory)

@@ -15,3 +15,4 @@ mod server_restarts;
 mod shutdown;
 mod stored_cluster;
 mod unmount;
+mod write_errors;
