@@ -86,10 +86,15 @@ impl Operation<'_> {
     }
 
     fn start_readahead(&mut self, inode: InodeNumber, chunk_index: u64) {
-        let data = &self.shared.data;
-        for index in self.state.sequential_reads.record_read(inode, chunk_index, data.get_readahead_budget())
-        {
-            let chunk = self.state.items.get(&self.writes, &Key::for_data(inode, index), self.state.tick);
+        // Most files have one chunk, and would displace the positions of large files.
+        if chunk_index == 0 {
+            return;
+        }
+        let (data, tick) = (&self.shared.data, self.state.tick);
+        let indexes =
+            self.state.sequential_reads.lock().record_read(inode, chunk_index, data.get_readahead_budget());
+        for key in indexes.map(|index| Key::for_data(inode, index)) {
+            let chunk = self.state.get_shard(&key).get(&self.writes, &key, tick);
             if let Some(DataValue::Extent(block)) = chunk.flatten().map(Value::into_chunk) {
                 data.start_readahead(block);
             }

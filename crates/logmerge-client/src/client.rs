@@ -12,7 +12,6 @@ use logmerge_rpc::messages::{ClientLockMessage, ClientMessage};
 use logmerge_rpc::{ServerClient, Transport};
 use logmerge_runtime::Settings;
 use logmerge_store::BlockClient;
-use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
@@ -22,6 +21,7 @@ use crate::loader::ReadRetries;
 use crate::metrics::ClientMetrics;
 use crate::runner::Runner;
 use crate::state::{Lifecycle, Signals, State};
+use crate::state_lock::StateLock;
 use crate::stream::PendingRequest;
 use crate::{ClientError, ClientListener, Operation, listener, session};
 
@@ -57,13 +57,13 @@ pub(crate) struct Shared {
     /// Used only by commits.
     pub active_tree_nodes: NodeReader,
     pub data: Arc<DataCache>,
-    pub state: Mutex<State>,
+    pub state: StateLock,
 }
 
 impl Drop for Shared {
     /// Fails the transaction handles that outlive the client.
     fn drop(&mut self) {
-        self.state.get_mut().reset_registration();
+        self.state.lock().reset_registration();
     }
 }
 
@@ -131,7 +131,7 @@ impl Client {
                 nodes,
                 active_tree_nodes: NodeReader::with_cache(Arc::new(blocks.clone()), cache_bytes / 8),
                 data,
-                state: Mutex::new(State::new(environment, metrics.clone(), signals.clone())),
+                state: StateLock::new(State::new(environment, metrics.clone(), signals.clone())),
                 transport,
                 options,
                 metrics,
@@ -161,12 +161,12 @@ impl Client {
 
     /// Returns `None` while the client rejoins after a fence.
     pub fn get_client_id(&self) -> Option<logmerge_format::ClientId> {
-        self.shared.state.lock().client_id
+        self.shared.state.read().client_id
     }
 
     /// Runs one atomic operation. If everything that it needs is cached, the first poll completes it.
     ///
-    /// `body` is called, under the state mutex, until no call in it is [`Blocked`](crate::Blocked). Its writes
+    /// `body` is called until no call in it is [`Blocked`](crate::Blocked). Its writes
     /// are applied only if it then returns `Ok`. That may still need credit and a restart, so `body` must have no
     /// side effects. It must not call `Client` methods.
     ///
@@ -237,6 +237,9 @@ impl Client {
 
     /// Reverses one [`Operation::open_inode`].
     pub fn close_inode(&self, inode: InodeNumber) {
+        if self.shared.state.read().open_inodes.try_close_locally(inode) {
+            return;
+        }
         let mut state = self.shared.state.lock();
         if state.open_inodes.close_inode(inode) {
             state.send(ClientLockMessage::CloseInodes(vec![inode]));
@@ -245,7 +248,7 @@ impl Client {
 
     /// Makes each lease expire `margin` early. `observer` gets each expiry, on the environment's monotonic clock, before
     /// an operation relies on it. It is called under the client's mutex.
-    pub fn set_lease_observer(&self, margin: Duration, observer: impl Fn(Duration) + Send + 'static) {
+    pub fn set_lease_observer(&self, margin: Duration, observer: impl Fn(Duration) + Send + Sync + 'static) {
         let mut state = self.shared.state.lock();
         (state.lease_margin, state.lease_observer) = (margin, Box::new(observer));
         let expiry = state.lease_expiry.saturating_sub(margin);

@@ -25,7 +25,7 @@ use tokio::sync::oneshot;
 
 use crate::TransactionHandle;
 use crate::client::Shared;
-use crate::items::{Change, FrozenTransaction, OpenTransaction};
+use crate::items::{Change, FrozenTransaction, Items, OpenTransaction};
 use crate::state::State;
 use crate::stream::PendingRequest;
 
@@ -33,8 +33,6 @@ use crate::stream::PendingRequest;
 const PREFETCH_SEGMENT_COUNT: usize = 2;
 /// More than a client can use without a stream to the leader.
 const MAX_UNSEALED_SEGMENTS: usize = 256;
-/// Items moved to the cache in one hold of the state mutex.
-const CACHE_BATCH_ITEMS: usize = 256;
 /// The limit on both transactions of a pipelined commit. A refusal writes their data blocks again.
 const MAX_PIPELINED_BYTES: u64 = 1 << 20;
 
@@ -129,20 +127,14 @@ impl State {
     fn freeze_transaction(&mut self) -> Option<Arc<FrozenTransaction>> {
         let contents = std::mem::take(&mut self.items.open);
         self.signals.state_changed.notify_waiters();
-        if contents.changes.is_empty() {
+        if contents.change_count == 0 {
             assert!(contents.released_blocks.is_empty(), "blocks released without a change");
             contents.handle.set_outcome(Some(self.last_commit_sequence));
             self.answer_revocations();
             return None;
         }
         self.max_sequence += 1;
-        let frozen = Arc::new(FrozenTransaction {
-            contents,
-            sequence: self.max_sequence,
-            time: self.hybrid_clock.latest_time,
-        });
-        self.items.frozen.push_back(frozen.clone());
-        Some(frozen)
+        Some(self.items.freeze_changes(contents, self.max_sequence, self.hybrid_clock.get_latest_time()))
     }
 }
 
@@ -193,23 +185,23 @@ impl Commit {
     /// The last change of each key, in key order.
     fn list_changes(&self) -> Vec<(&Key, &Change)> {
         let mut changes =
-            Vec::from_iter(self.transactions.iter().rev().flat_map(|frozen| &frozen.contents.changes));
+            Vec::from_iter(self.transactions.iter().rev().flat_map(|frozen| frozen.changes.iter()));
+        changes.sort_by_key(|(key, _)| *key);
         if self.transactions.len() > 1 {
-            changes.sort_by_key(|(key, _)| *key);
             changes.dedup_by_key(|(key, _)| *key);
         }
         changes
     }
 
-    /// Whether `open` may be frozen before this commit has finished.
-    fn permits_pipelining(&self, open: &OpenTransaction) -> bool {
+    /// Whether the open transaction may be frozen before this commit has finished.
+    fn permits_pipelining(&self, items: &Items) -> bool {
         let is_small =
             |transaction: &OpenTransaction| transaction.compute_size_bytes() <= MAX_PIPELINED_BYTES;
         // An empty transaction is reported as committed when it is frozen, and only a published block can be released.
-        !open.changes.is_empty()
-            && is_small(open)
+        items.open.change_count > 0
+            && is_small(&items.open)
             && is_small(&self.get_last_transaction().contents)
-            && !self.data.extents.iter().any(|(key, _)| open.changes.contains_key(key))
+            && !self.data.extents.iter().any(|(key, _)| items.has_open_change(key))
     }
 }
 
@@ -291,7 +283,7 @@ async fn wait_for_pipelined_transaction(shared: &Shared, previous: &Commit) -> A
     loop {
         {
             let mut state = shared.state.lock();
-            if state.items.open.is_commit_requested && previous.permits_pipelining(&state.items.open) {
+            if state.items.open.is_commit_requested && previous.permits_pipelining(&state.items) {
                 shared.metrics.pipelined_commits.inc();
                 return state.freeze_transaction().expect("a pipelined transaction has changes");
             }
@@ -504,30 +496,23 @@ impl Committer {
     }
 }
 
-async fn finish_commit(shared: &Shared, commit: &Commit, items: &[Item]) {
+async fn finish_commit(shared: &Arc<Shared>, commit: &Commit, items: &Arc<[Item]>) {
     let Commit { transactions, data, .. } = commit;
     for (key, block) in &data.extents {
-        let change = transactions.iter().rev().find_map(|frozen| frozen.contents.changes.get(key));
+        let change = transactions.iter().rev().find_map(|frozen| frozen.changes.get(key));
         shared.data.insert(
             block.id,
             change.and_then(|change| change.value.clone()).expect("an extent has contents"),
         );
     }
-    for (batch_index, batch) in items.chunks(CACHE_BATCH_ITEMS).enumerate() {
-        if batch_index > 0 {
-            tokio::task::yield_now().await;
-        }
-        let state = &mut *shared.state.lock();
-        batch.iter().for_each(|item| state.items.insert_committed_item(item, state.tick));
-        state.evict_cache_entries();
-    }
+    shared.cache_committed_items(items).await;
     let mut state = shared.state.lock();
     state.items.finish_commit(transactions.len(), &data.extents);
     state.last_commit_tick = state.advance_tick();
     state.finish_early_releases(commit.get_last_transaction().sequence);
     state.answer_revocations();
     for transaction in transactions {
-        state.expire_deleted_names(&transaction.contents.changes);
+        state.expire_deleted_names(&transaction.changes);
         state.return_credit(transaction.contents.credit);
     }
 }

@@ -14,10 +14,6 @@ pub(crate) fn add_credit(total: &mut Credit, amount: Credit) {
     total.iter_mut().zip(amount).for_each(|(total, amount)| *total += amount);
 }
 
-pub(crate) fn subtract_credit(total: &mut Credit, amount: Credit) {
-    total.iter_mut().zip(amount).for_each(|(total, amount)| *total -= amount);
-}
-
 #[derive(Default)]
 struct KindState {
     /// The required bytes of the outstanding request.
@@ -42,6 +38,19 @@ pub(crate) struct CreditAccount {
 }
 
 impl CreditAccount {
+    fn needs_prefetch(&self, kind: CreditKind, available_bytes: u64) -> bool {
+        let state = &self.kinds[kind as usize];
+        available_bytes < state.desired_bytes / 2 && !state.is_refused && state.requested_bytes.is_none()
+    }
+
+    /// Whether `spent`, which includes `cost`, is available and leaves no reason to request a kind of `cost`.
+    pub fn is_ample(&self, cost: Credit, spent: [i64; 3]) -> bool {
+        KINDS.into_iter().filter(|kind| cost[*kind as usize] > 0).all(|kind| {
+            let remaining_bytes = self.available[kind as usize].checked_add_signed(-spent[kind as usize]);
+            remaining_bytes.is_some_and(|bytes| !self.needs_prefetch(kind, bytes))
+        })
+    }
+
     pub fn find_shortage(&self, cost: Credit) -> Option<CreditKind> {
         KINDS.into_iter().find(|kind| self.available[*kind as usize] < cost[*kind as usize])
     }
@@ -93,9 +102,9 @@ impl State {
     /// Requests more of each kind that an operation has just spent and that runs low.
     pub fn prefetch_credit(&mut self, spent: Credit) {
         for kind in KINDS {
-            let (state, available_bytes) =
-                (&self.credit.kinds[kind as usize], self.credit.available[kind as usize]);
-            if spent[kind as usize] > 0 && available_bytes < state.desired_bytes / 2 && !state.is_refused {
+            if spent[kind as usize] > 0
+                && self.credit.needs_prefetch(kind, self.credit.available[kind as usize])
+            {
                 self.request_credit(kind, PREFETCH_REQUIRED_BYTES);
             }
         }

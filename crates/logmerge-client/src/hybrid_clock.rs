@@ -3,18 +3,25 @@
 //! A hybrid time spreads to every client and never goes back. So the local wall clock counts only up to [`MAX_CLOCK_LEAD`]
 //! past the leader's, and a time that is ahead of the wall clock advances with the monotonic clock.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use crossbeam_utils::CachePadded;
 use logmerge_format::HybridTime;
 use logmerge_rpc::messages::MAX_CLOCK_LEAD;
 use logmerge_runtime::Clock;
 
-#[derive(Clone, Copy, Default)]
-pub(crate) struct HybridClock {
+#[derive(Default)]
+struct LowerBounds {
     /// The latest time that the client has issued or seen.
-    pub latest_time: HybridTime,
+    latest_time: AtomicU64,
     /// The lower bound of the current time, less [`read_slowed_clock`].
-    offset_nanos: u64,
+    offset_nanos: AtomicU64,
+}
+
+#[derive(Default)]
+pub(crate) struct HybridClock {
+    bounds: CachePadded<LowerBounds>,
     max_wall_time: HybridTime,
     is_limited: bool,
 }
@@ -35,19 +42,27 @@ impl HybridClock {
         }
     }
 
-    pub fn observe_time(&mut self, clock: &dyn Clock, time: HybridTime) {
-        if time > self.latest_time {
-            self.latest_time = time;
-            self.offset_nanos = self.offset_nanos.max(time.saturating_sub(read_slowed_clock(clock)));
+    /// The latest time that the client has issued or seen.
+    pub fn get_latest_time(&self) -> HybridTime {
+        self.bounds.latest_time.load(Relaxed)
+    }
+
+    pub fn observe_time(&self, clock: &dyn Clock, time: HybridTime) {
+        if time > self.get_latest_time() {
+            self.bounds.latest_time.fetch_max(time, Relaxed);
+            self.bounds.offset_nanos.fetch_max(time.saturating_sub(read_slowed_clock(clock)), Relaxed);
         }
     }
 
     /// Returns a time above every one that was issued or observed.
-    pub fn issue_time(&mut self, clock: &dyn Clock) -> HybridTime {
+    pub fn issue_time(&self, clock: &dyn Clock) -> HybridTime {
         let wall_time = clock.get_wall_time_nanos().min(self.max_wall_time);
-        let slowed_nanos = read_slowed_clock(clock);
-        self.latest_time = wall_time.max(self.latest_time + 1).max(self.offset_nanos + slowed_nanos);
-        self.offset_nanos = self.latest_time - slowed_nanos;
-        self.latest_time
+        let LowerBounds { latest_time, offset_nanos } = &*self.bounds;
+        let min_time = wall_time.max(offset_nanos.load(Relaxed) + read_slowed_clock(clock));
+        let get_next_time = |latest_time: u64| min_time.max(latest_time + 1);
+        let time = get_next_time(latest_time.update(Relaxed, Relaxed, get_next_time));
+        // An earlier reading would turn a pause of this thread into a lead over the wall clock.
+        offset_nanos.fetch_max(time.saturating_sub(read_slowed_clock(clock)), Relaxed);
+        time
     }
 }

@@ -1,7 +1,7 @@
 //! Lock cache, item cache, operations and commit.
 //!
-//! An **operation** is a synchronous closure that reads and writes items ([`Client::run`]). It runs under the
-//! client's one state mutex, against the caches. When it needs something that is not cached, the runner obtains
+//! An **operation** is a synchronous closure that reads and writes items ([`Client::run`]). It runs against the
+//! caches, in parallel with operations on other inodes. When it needs something that is not cached, the runner obtains
 //! it and calls the closure again. The writes of successful operations accumulate in a **transaction**, which a
 //! background task commits to the client's log tree.
 
@@ -9,10 +9,12 @@ mod advisory;
 mod chunks;
 mod client;
 mod commit;
+mod committed_items;
 mod credit;
 mod data_cache;
 mod error;
 mod hybrid_clock;
+mod inode_shards;
 mod inode_uses;
 mod inodes;
 mod items;
@@ -29,6 +31,7 @@ mod session;
 mod sizes;
 mod snapshot;
 mod state;
+mod state_lock;
 mod stream;
 mod view_reader;
 

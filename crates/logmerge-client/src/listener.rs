@@ -42,7 +42,7 @@ pub(crate) enum Invalidation {
 
 impl Shared {
     pub fn get_listener(&self) -> Option<Arc<dyn ClientListener>> {
-        self.state.lock().listener.as_ref()?.upgrade()
+        self.state.read().listener.as_ref()?.upgrade()
     }
 
     async fn run_invalidation(&self, invalidation: Invalidation) {

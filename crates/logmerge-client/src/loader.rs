@@ -106,16 +106,14 @@ impl Shared {
         Ok(value)
     }
 
-    /// Loads `key`, which is locked, under the state mutex if its view and its decoded nodes are cached. That saves
+    /// Reads `key`, which is locked, without waiting if its view and its decoded nodes are cached. That saves
     /// a restart of the operation.
-    pub fn load_from_cached_nodes(&self, state: &mut State, key: &Key) -> Option<Option<Bytes>> {
+    pub fn load_from_cached_nodes(&self, state: &State, key: &Key) -> Option<Option<Bytes>> {
         let view = state.items.views.get(&get_required_range(key))?.view.get()?;
         if ViewReader::new(&self.nodes, view).needs_name_view(key) {
             return None;
         }
-        let value = self.read_value(&self.cached_nodes, view, key).now_or_never()?.ok()?;
-        state.items.insert_loaded_item(key.clone(), value.clone(), state.tick);
-        Some(value)
+        self.read_value(&self.cached_nodes, view, key).now_or_never()?.ok()
     }
 
     /// Runs every load to its end, so that one restart replaces all stale views. Returns the first error.

@@ -13,7 +13,7 @@ use crate::locks::get_required_range;
 use crate::state::State;
 use crate::{Client, Operation};
 
-/// In practice the kernel's dentries and inode attributes. Every method is called under the client's mutex.
+/// In practice the kernel's dentries and inode attributes. Calls about one item do not overlap, except for offers of a name.
 pub trait MetadataCache: Send + Sync {
     /// The reply to the current request of `caller_id` may cache the items `keys`, until `lease_expiry` (on the
     /// environment's monotonic clock) at the latest.
@@ -75,11 +75,12 @@ impl Operation<'_> {
     }
 
     /// Whether [`Self::get_directory_time`] needs no request to the leader.
-    pub fn is_directory_time_readable(&self, directory: InodeNumber) -> bool {
-        let (key, items) = (Key::for_directory_time(directory), &self.state.items);
+    pub fn is_directory_time_readable(&mut self, directory: InodeNumber) -> bool {
+        let (key, tick) = (Key::for_directory_time(directory), self.state.tick);
         self.state.remains_readable(&key)
-            && (items.get_committed(&key, self.state.tick).is_some()
-                || items.views.get(&get_required_range(&key)).is_some())
+            && self.lock_shard(directory, crate::items::ShardMode::Read).is_ok()
+            && (self.state.get_shard(&key).get_committed(&key, tick).is_some()
+                || self.state.items.views.get(&get_required_range(&key)).is_some())
     }
 }
 

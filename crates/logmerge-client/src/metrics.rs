@@ -4,6 +4,7 @@ use logmerge_runtime::{Counter, Metrics};
 
 #[derive(Clone)]
 pub(crate) struct ClientMetrics {
+    pub exclusive_calls: Counter,
     pub lock_requests: Counter,
     pub revocations: Counter,
     pub early_releases: Counter,
@@ -29,6 +30,10 @@ impl ClientMetrics {
     pub fn register(metrics: &Metrics) -> Self {
         let register = |name, help| metrics.register_metric::<Counter>(name, help);
         Self {
+            exclusive_calls: register(
+                "client_exclusive_calls",
+                "Attempts of operations during which no other operation could run",
+            ),
             lock_requests: register("client_lock_requests", "Lock requests sent"),
             revocations: register("client_revocations", "Lock revocations received"),
             early_releases: register(

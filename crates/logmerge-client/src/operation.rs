@@ -1,11 +1,12 @@
 //! One call of an operation's closure. It changes no item until [`Operation::apply_effects`].
 
+use std::ops::Deref;
 use std::time::Duration;
 
 use bytes::Bytes;
 use logmerge_format::{
-    DirectoryTimeValue, FixedValue, HybridTime, InodeNumber, Key, KeyKind, KeyRange, MAX_KEY_BYTES,
-    MAX_VALUE_BYTES, Timestamp,
+    DirectoryTimeValue, FixedValue, HybridTime, InodeNumber, Key, KeyFields, KeyKind, KeyRange,
+    MAX_KEY_BYTES, MAX_VALUE_BYTES, Timestamp,
 };
 use logmerge_rpc::messages::{Credit, LockMode};
 use smallvec::SmallVec;
@@ -13,7 +14,10 @@ use smallvec::SmallVec;
 use crate::client::Shared;
 use crate::credit::add_credit;
 use crate::inodes::get_group_tail;
-use crate::items::{Change, Changes, Value, choose_newer_time, decode_directory_time};
+use crate::items::{
+    CacheGrowth, Change, Changes, Shard, ShardLocks, ShardMode, TransactionGrowth, Value, choose_newer_time,
+    decode_directory_time,
+};
 use crate::loader::Load;
 use crate::locks::{get_required_range, get_required_scan_range, iter_protected_ranges, parse_item_key};
 use crate::runner::{MAX_REQUEST_LOCKS, OperationContext, UnlockedTime};
@@ -34,6 +38,10 @@ const MIN_SCAN_LOAD_COUNT: usize = 256;
 pub(crate) struct Misses {
     /// Whether anything was missing. The other fields are complete only if the operation has a context.
     pub is_blocked: bool,
+    /// The call needs to change the state, which was shared.
+    pub needs_exclusive_state: bool,
+    /// Another operation was using a shard, or has written a later time there.
+    pub has_conflict: bool,
     pub needs_locks: bool,
     /// When the client received the oldest revocation that blocks the operation.
     pub revocation_time: Option<Duration>,
@@ -42,10 +50,49 @@ pub(crate) struct Misses {
     pub loads: Vec<Load>,
 }
 
+#[expect(clippy::large_enum_variant, reason = "the large variant is the usual one, and is on the stack")]
+pub(crate) enum StateAccess<'a> {
+    Shared(&'a State, ShardLocks<'a>),
+    Exclusive(&'a mut State),
+}
+
+impl Deref for StateAccess<'_> {
+    type Target = State;
+
+    fn deref(&self) -> &State {
+        match self {
+            Self::Shared(state, _) => state,
+            Self::Exclusive(state) => state,
+        }
+    }
+}
+
+impl StateAccess<'_> {
+    /// Returns `None` after a conflict.
+    fn lock_shard(&mut self, inode: InodeNumber, mode: ShardMode) -> Option<&Shard> {
+        match self {
+            Self::Shared(_, locks) => locks.lock_shard(inode, mode),
+            Self::Exclusive(state) => Some(state.items.get_shard_mut(inode)),
+        }
+    }
+
+    /// The shard of `key`, which the operation has locked.
+    pub fn get_shard(&mut self, key: &Key) -> &Shard {
+        self.lock_shard(parse_item_key(key).inode, ShardMode::Read).expect("the shard is locked")
+    }
+
+    fn get_shard_mut(&mut self, inode: InodeNumber) -> &mut Shard {
+        match self {
+            Self::Shared(_, locks) => locks.lock_shard_mut(inode).expect("the shard is locked for writing"),
+            Self::Exclusive(state) => state.items.get_shard_mut(inode),
+        }
+    }
+}
+
 /// Reads see the operation's own writes. Each call takes the lock that it needs.
 pub struct Operation<'a> {
     pub(crate) shared: &'a Shared,
-    pub(crate) state: &'a mut State,
+    pub(crate) state: StateAccess<'a>,
     /// Absent in the first call, which records no locks and no loads because it usually misses nothing.
     pub(crate) context: Option<&'a mut OperationContext>,
     pub(crate) misses: Misses,
@@ -56,7 +103,9 @@ pub struct Operation<'a> {
     pub(crate) is_writeback: bool,
     opened_inodes: SmallVec<[InodeNumber; 1]>,
     cached_inodes: SmallVec<[InodeNumber; 1]>,
-    allocated_inode_count: usize,
+    /// From `FreeInodes::take_index`.
+    inode_indexes: SmallVec<[usize; 1]>,
+    pub(crate) has_grown_cache: bool,
     time: Option<HybridTime>,
     uses_delete_credit: bool,
 }
@@ -158,20 +207,27 @@ impl Operation<'_> {
 
     /// The new inode is locked exclusively and has no items.
     pub fn allocate_inode(&mut self) -> Result<InodeNumber, Blocked> {
-        let Some(inode) = self.state.free_inodes.get(self.allocated_inode_count) else {
-            self.misses.exhausted_inode_count = Some(self.allocated_inode_count);
+        let index = self.state.free_inodes.take_index();
+        self.inode_indexes.push(index);
+        let Some(inode) = self.state.free_inodes.get(index) else {
+            self.misses.exhausted_inode_count = Some(index);
             return Err(self.mark_blocked());
         };
+        if self.state.free_inodes.is_prefetch_due(index) {
+            self.get_exclusive_state()?.prefetch_inode_group(index + 1);
+        }
         self.lock_range(KeyRange::for_inodes(inode, inode), LockMode::Exclusive)?;
-        self.allocated_inode_count += 1;
-        let State { items, tick, .. } = &mut *self.state;
-        // Nobody writes an unallocated inode, so the whole tail is empty, whether or not it is locked.
+        let tick = self.state.tick;
+        // The later inodes have no committed item either, locked or not: no transaction is frozen while an operation runs.
+        let shard = self.state.get_shard_mut(inode);
         if [Key::for_inode(inode), Key::for_data(inode, 0)]
             .iter()
-            .any(|key| items.get_committed(key, *tick).is_none())
+            .any(|key| shard.get_committed(key, tick).is_none())
         {
-            iter_protected_ranges(&get_group_tail(inode))
-                .for_each(|keys| items.insert_loaded_range(&keys, Vec::new(), *tick));
+            for keys in iter_protected_ranges(&get_group_tail(inode)) {
+                let growth = self.state.get_shard_mut(inode).insert_empty_range(&keys, tick);
+                self.record_cache_growth(growth);
+            }
         }
         Ok(inode)
     }
@@ -226,7 +282,7 @@ impl Operation<'_> {
 impl<'a> Operation<'a> {
     pub(crate) fn new(
         shared: &'a Shared,
-        state: &'a mut State,
+        state: StateAccess<'a>,
         context: Option<&'a mut OperationContext>,
     ) -> Self {
         Self {
@@ -240,7 +296,8 @@ impl<'a> Operation<'a> {
             is_writeback: false,
             opened_inodes: SmallVec::new(),
             cached_inodes: SmallVec::new(),
-            allocated_inode_count: 0,
+            inode_indexes: SmallVec::new(),
+            has_grown_cache: false,
             time: None,
             uses_delete_credit: false,
         }
@@ -259,10 +316,50 @@ impl<'a> Operation<'a> {
     }
 
     pub(crate) fn request_load(&mut self, create_load: impl FnOnce(&mut State) -> Load) -> Blocked {
-        if self.context.is_some() && !self.misses.needs_locks {
-            self.misses.loads.push(create_load(self.state));
+        if let StateAccess::Exclusive(state) = &mut self.state
+            && self.context.is_some()
+            && !self.misses.needs_locks
+        {
+            self.misses.loads.push(create_load(state));
         }
         self.mark_blocked()
+    }
+
+    /// Restarts an operation that shares the state. All others then wait for it.
+    pub(crate) fn get_exclusive_state(&mut self) -> Result<&mut State, Blocked> {
+        match &mut self.state {
+            StateAccess::Exclusive(state) => Ok(state),
+            StateAccess::Shared(..) => {
+                (self.misses.is_blocked, self.misses.needs_exclusive_state) = (true, true);
+                Err(Blocked)
+            }
+        }
+    }
+
+    /// Excludes the other operations on `inode` until this one has finished.
+    pub(crate) fn lock_shard(&mut self, inode: InodeNumber, mode: ShardMode) -> Result<(), Blocked> {
+        match self.state.lock_shard(inode, mode) {
+            Some(shard) if self.time.is_none_or(|time| time > shard.get_write_time()) => Ok(()),
+            _ => {
+                self.misses.has_conflict = true;
+                Err(self.mark_blocked())
+            }
+        }
+    }
+
+    /// Only the steps of path walks share a shard.
+    fn lock_key_shard(
+        &mut self,
+        KeyFields { inode, kind, .. }: KeyFields<'_>,
+        mode: LockMode,
+    ) -> Result<(), Blocked> {
+        let is_walk = kind == KeyKind::DirectoryEntry && mode == LockMode::Shared;
+        self.lock_shard(inode, if is_walk { ShardMode::Read } else { ShardMode::Write })
+    }
+
+    fn record_cache_growth(&mut self, growth: CacheGrowth) {
+        self.state.items.record_cache_growth(growth);
+        self.has_grown_cache = true;
     }
 
     fn lock_key(&mut self, key: &Key, mode: LockMode) -> Result<(), Blocked> {
@@ -276,13 +373,15 @@ impl<'a> Operation<'a> {
         self.state.lock_usage.record_use(fields.inode, mode);
         let lock_key = if fields.kind == KeyKind::Data { &Key::for_inode(fields.inode) } else { key };
         match self.state.locks.get_mode(lock_key) {
-            Some(held) if held.includes(mode) => Ok(()),
+            Some(held) if held.includes(mode) => self.lock_key_shard(fields, mode),
             _ => Err(self.mark_blocked()),
         }
     }
 
     pub(crate) fn lock_range(&mut self, range: KeyRange, mode: LockMode) -> Result<(), Blocked> {
-        self.state.lock_usage.record_use(parse_item_key(&range.start).inode, mode);
+        let fields = parse_item_key(&range.start);
+        self.state.lock_usage.record_use(fields.inode, mode);
+        self.lock_key_shard(fields, mode)?;
         let is_held = self.state.locks.is_held(&range, mode);
         let mut revocation_time =
             self.state.find_blocking_revocation(&range, mode).map(|pending| pending.received_time);
@@ -306,7 +405,8 @@ impl<'a> Operation<'a> {
 
     pub(crate) fn get_value(&mut self, key: &Key, mode: LockMode) -> Result<Option<Value>, Blocked> {
         self.lock_key(key, mode.union(LockMode::Shared))?;
-        if let Some(value) = self.state.items.get(&self.writes, key, self.state.tick) {
+        let tick = self.state.tick;
+        if let Some(value) = self.state.get_shard(key).get(&self.writes, key, tick) {
             return Ok(value);
         }
         let fields = parse_item_key(key);
@@ -322,15 +422,22 @@ impl<'a> Operation<'a> {
 
     /// Returns the committed value of `key`, which the item cache lacks.
     fn load_item(&mut self, key: &Key) -> Result<Option<Bytes>, Blocked> {
-        self.shared.load_from_cached_nodes(self.state, key).ok_or_else(|| {
+        let (inode, tick) = (parse_item_key(key).inode, self.state.tick);
+        self.lock_shard(inode, ShardMode::Write)?;
+        let value = self.shared.load_from_cached_nodes(&self.state, key).ok_or_else(|| {
             self.request_load(|state| Load::Item(key.clone(), state.get_view_slot(&get_required_range(key))))
-        })
+        })?;
+        let growth = self.state.get_shard_mut(inode).insert_loaded_item(key.clone(), value.clone(), tick);
+        self.record_cache_growth(growth);
+        Ok(value)
     }
 
     /// The names from `key` to the end of a prefix in use, if each of them would otherwise need a request for its view.
     fn find_names_to_load(&mut self, key: &Key) -> Option<KeyRange> {
         self.context.as_ref().filter(|_| key.kind() == Some(KeyKind::DirectoryEntry))?;
-        let State { items, locks, lock_usage, .. } = &mut *self.state;
+        let StateAccess::Exclusive(State { items, locks, lock_usage, .. }) = &mut self.state else {
+            return None;
+        };
         let reader =
             ViewReader::new(&self.shared.nodes, items.views.get(&get_required_range(key))?.view.get()?);
         if !reader.needs_name_view(key)
@@ -352,7 +459,8 @@ impl<'a> Operation<'a> {
             return Ok(Vec::new());
         }
         self.lock_range(get_required_scan_range(range), mode.union(LockMode::Shared))?;
-        self.state.items.scan(&self.writes, range, limit, self.state.tick).map_err(|start| {
+        let tick = self.state.tick;
+        self.state.get_shard(&range.start).scan(&self.writes, range, limit, tick).map_err(|start| {
             self.request_range_load(KeyRange::new(start, range.end.clone()), limit.max(MIN_SCAN_LOAD_COUNT))
         })
     }
@@ -387,13 +495,12 @@ impl<'a> Operation<'a> {
             }
             None => {
                 self.lock_key(key, mode.union(LockMode::Shared))?;
-                self.state
-                    .items
-                    .get_committed(key, self.state.tick)
-                    .map_or_else(|| self.load_item(key), Ok)?
+                let tick = self.state.tick;
+                self.state.get_shard(key).get_committed(key, tick).map_or_else(|| self.load_item(key), Ok)?
             }
         };
-        if let Some(written) = self.writes.get(key).or_else(|| self.state.items.get_uncommitted(key)) {
+        let shard = self.state.get_shard(key);
+        if let Some(written) = self.writes.get(key).or_else(|| shard.get_uncommitted(key)) {
             value = choose_newer_time(value, written.value.clone());
         }
         Ok(value.as_ref().map(decode_directory_time).inspect(|time| self.state.observe_time(time.ctime)))
@@ -409,9 +516,6 @@ impl<'a> Operation<'a> {
 
     pub(crate) fn buffer_write(&mut self, key: Key, value: Option<Bytes>, ctime: Option<HybridTime>) {
         assert!(key.as_bytes().len() < MAX_KEY_BYTES, "key is too long (key={key})");
-        if self.writes.is_empty() {
-            self.writes = std::mem::take(&mut self.state.items.spare_writes);
-        }
         self.writes.insert(key, Change { value, ctime, uses_delete_credit: self.uses_delete_credit });
     }
 
@@ -424,42 +528,72 @@ impl<'a> Operation<'a> {
         cost
     }
 
-    /// Makes the operation take effect. `cost` must be available.
-    pub(crate) fn apply_effects(self, cost: Credit) {
-        let Self { shared, state, mut writes, opened_inodes, cached_inodes, allocated_inode_count, .. } =
-            self;
-        opened_inodes.into_iter().for_each(|inode| state.open_inodes.open_inode(inode));
-        cached_inodes.into_iter().for_each(|inode| state.open_inodes.mark_pages_cached(inode));
-        if allocated_inode_count > 0 {
-            (0..allocated_inode_count).for_each(|_| state.free_inodes.remove_first());
-            state.prefetch_inode_group(0);
+    /// Reserves `cost`. Returns `false` if the state is shared and the writes would need more credit or fill the transaction.
+    pub(crate) fn reserve_cost(&self, cost: Credit) -> bool {
+        if self.writes.is_empty() {
+            return true;
         }
-        if let Some(change) = self.size_change {
+        let State { items, credit, .. } = &*self.state;
+        let total = items.open_growth.add_growth(self.compute_reservation(1, cost));
+        let size_bytes = items.open.compute_size_bytes().saturating_add_signed(total.compute_size_bytes());
+        let is_reserved = matches!(self.state, StateAccess::Exclusive(_))
+            || size_bytes <= self.shared.settings().dirty_limit.as_u64()
+                && credit.is_ample(cost, total.credit);
+        if !is_reserved {
+            items.open_growth.add_growth(self.compute_reservation(-1, cost));
+        }
+        is_reserved
+    }
+
+    fn compute_reservation(&self, sign: i64, cost: Credit) -> TransactionGrowth {
+        let mut growth = TransactionGrowth::default();
+        growth.add_changes(sign * self.writes.len() as i64, cost);
+        growth
+    }
+
+    /// Makes the operation take effect at the monotonic `time`. `cost` must be reserved.
+    pub(crate) fn apply_effects(&mut self, cost: Credit, time: Duration) {
+        self.inode_indexes.clear();
+        self.opened_inodes.iter().for_each(|inode| self.state.open_inodes.open_inode(*inode));
+        self.cached_inodes.iter().for_each(|inode| self.state.open_inodes.mark_pages_cached(*inode));
+        if let (Some(change), StateAccess::Exclusive(state)) = (self.size_change.take(), &mut self.state) {
             state.apply_size_change(change);
         }
-        if writes.is_empty() {
+        if self.writes.is_empty() {
             return;
         }
+        let state = &*self.state;
         if let Some(cache) = &state.metadata_cache {
-            cache.record_writes(&mut writes.keys());
+            cache.record_writes(&mut self.writes.keys());
         }
-        if let Some((caller_id, inode, entry_key)) = self.offered_file {
+        if let Some((caller_id, inode, entry_key)) = self.offered_file.take() {
             state.offer_items(caller_id, &[Key::for_inode(inode)]);
             if state.metadata_cache.as_ref().is_some_and(|cache| cache.accepts_created_names()) {
                 state.offer_name(caller_id, &entry_key, inode);
             }
         }
-        while let Some((key, change)) = writes.pop_first() {
-            state.items.apply_change(key, change, &mut state.credit.available, shared.settings(), state.tick);
+        let (settings, tick, mut growth) =
+            (self.shared.settings(), state.tick, self.compute_reservation(-1, cost));
+        for change in std::mem::take(&mut self.writes) {
+            let shard = self.state.get_shard_mut(parse_item_key(&change.0).inode);
+            shard.apply_change(change, self.time, &mut growth, settings, tick);
         }
-        state.items.spare_writes = writes;
-        if state.items.open.first_write_time.is_none() {
-            state.items.open.first_write_time = Some(state.get_monotonic_time());
-            state.signals.commit_needed.notify_one();
+        let items = &self.state.items;
+        items.open_growth.add_growth(growth);
+        if items.open_growth.record_write_time(time) && items.open.first_write_time.is_none() {
+            self.state.signals.commit_needed.notify_one();
         }
-        if state.items.open.is_full(shared.settings()) {
-            state.request_commit();
+        if let StateAccess::Exclusive(state) = &mut self.state {
+            state.collect_operation_totals();
+            if state.items.open.is_full(settings) {
+                state.request_commit();
+            }
+            state.prefetch_credit(cost);
         }
-        state.prefetch_credit(cost);
+    }
+
+    /// Returns the inodes of a call that has not taken effect.
+    pub(crate) fn return_inodes(&mut self) {
+        self.inode_indexes.drain(..).rev().for_each(|index| self.state.free_inodes.return_index(index));
     }
 }

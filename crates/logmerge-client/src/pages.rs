@@ -10,6 +10,11 @@ use crate::state::State;
 use crate::{Client, Operation};
 
 impl Operation<'_> {
+    /// Excludes this client's other operations on `inode`, without taking its lock.
+    pub fn exclude_local_operations(&mut self, inode: InodeNumber) -> Result<(), crate::Blocked> {
+        self.lock_shard(inode, crate::items::ShardMode::Write)
+    }
+
     pub fn has_cached_pages(&self, inode: InodeNumber) -> bool {
         self.state.has_cached_pages(inode)
     }
@@ -27,7 +32,8 @@ impl Operation<'_> {
     /// Until [`Client::end_retention`], revocations of `inode` wait as they do for an invalidation, and operations on it
     /// still run. Takes effect at once, so call it last, in an operation that locks `inode` and writes nothing.
     pub fn retain_lock(&mut self, inode: InodeNumber) {
-        *self.state.retention_counts.entry(inode).or_default() += 1;
+        let Ok(state) = self.get_exclusive_state() else { return };
+        *state.retention_counts.entry(inode).or_default() += 1;
         if !self.state.revocations.is_empty() {
             self.state.signals.state_changed.notify_waiters();
         }
@@ -37,8 +43,10 @@ impl Operation<'_> {
     /// admitted on a full file system.
     pub fn declare_writeback(&mut self, inode: InodeNumber) {
         self.is_writeback = true;
-        if self.state.invalidation_counts.contains_key(&inode) {
-            self.state.is_writing_back = true;
+        if self.state.invalidation_counts.contains_key(&inode)
+            && let Ok(state) = self.get_exclusive_state()
+        {
+            state.is_writing_back = true;
             self.use_delete_credit();
         }
     }
@@ -46,12 +54,12 @@ impl Operation<'_> {
 
 impl Client {
     pub fn has_cached_pages(&self, inode: InodeNumber) -> bool {
-        self.shared.state.lock().has_cached_pages(inode)
+        self.shared.state.read().has_cached_pages(inode)
     }
 
     pub fn has_pending_revocation(&self, inode: InodeNumber) -> bool {
         let key = Key::for_inode(inode);
-        self.shared.state.lock().revocations.iter().any(|pending| pending.revocation.required.contains(&key))
+        self.shared.state.read().revocations.iter().any(|pending| pending.revocation.required.contains(&key))
     }
 
     pub fn end_retention(&self, inode: InodeNumber) {
@@ -63,7 +71,7 @@ impl Client {
     }
 
     pub fn remove_page_writer(&self, inode: InodeNumber) {
-        self.shared.state.lock().open_inodes.add_page_writers(inode, -1);
+        self.shared.state.read().open_inodes.add_page_writers(inode, -1);
     }
 }
 

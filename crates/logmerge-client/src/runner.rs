@@ -17,9 +17,9 @@ use tokio::sync::futures::Notified;
 use tokio::sync::oneshot;
 
 use crate::client::Shared;
-use crate::items::Change;
+use crate::items::{Change, ShardLocks};
 use crate::loader::{Load, ReadRetries};
-use crate::operation::Misses;
+use crate::operation::{Misses, StateAccess};
 use crate::state::{Lifecycle, State};
 use crate::{BacklogPolicy, ClientError, Operation};
 
@@ -28,6 +28,9 @@ pub(crate) const MAX_REQUEST_LOCKS: usize = 4096;
 
 /// A load is slow after `lease / SLOW_LOAD_DIVISOR`: 100 ms by default.
 const SLOW_LOAD_DIVISOR: u32 = 100;
+
+/// After this many conflicts an operation takes the state exclusively.
+const MAX_CONFLICT_COUNT: usize = 6;
 
 pub(crate) type OperationId = u64;
 
@@ -71,10 +74,18 @@ pub(crate) struct OperationContext {
 /// Why a call of the closure did not finish the operation.
 enum Blocker {
     Lease,
+    SharedState,
     Misses(Misses),
     FullTransaction,
     /// The kind that is short, and the whole cost.
     Credit(CreditKind, Credit),
+}
+
+enum SharedOutcome {
+    Finished,
+    /// Nothing is known to be missing.
+    NeedsExclusiveState,
+    Blocked,
 }
 
 pub(crate) enum Wait<'a> {
@@ -98,19 +109,28 @@ impl<'a> Runner<'a> {
 
     /// Returns `None` if the operation has finished, with the result of the last call of `body`.
     pub fn attempt_operation(&mut self, body: &mut Body<'_>) -> Result<Option<Wait<'a>>, ClientError> {
+        let mut needs_context = true;
+        if self.operation_id.is_none() {
+            match self.attempt_shared(body) {
+                SharedOutcome::Finished => return Ok(None),
+                SharedOutcome::NeedsExclusiveState => needs_context = false,
+                SharedOutcome::Blocked => {}
+            }
+        }
+        self.shared.metrics.exclusive_calls.inc();
         let state = &mut *self.shared.state.lock();
         if state.lifecycle != Lifecycle::Running {
             return Err(ClientError::Closed);
         }
         let start_tick = state.advance_tick();
-        if self.operation_id.is_none() && self.call_body(state, None, body).is_ok() {
+        if !needs_context && self.call_exclusively(state, None, body).is_ok() {
             state.evict_cache_entries();
             return Ok(None);
         }
 
         let operation_id = *self.operation_id.get_or_insert(start_tick);
         let mut context = state.operations.remove(&operation_id).unwrap_or_default();
-        let wait = match self.call_body(state, Some(&mut context), body) {
+        let wait = match self.call_exclusively(state, Some(&mut context), body) {
             Ok(()) => {
                 self.operation_id = None;
                 state.end_credit_reservation(context.reserved_credit);
@@ -129,28 +149,82 @@ impl<'a> Runner<'a> {
         Ok(wait)
     }
 
-    fn call_body(
+    /// Runs the operation in parallel with others.
+    fn attempt_shared(&self, body: &mut Body<'_>) -> SharedOutcome {
+        let state = &*self.shared.state.read();
+        if state.lifecycle != Lifecycle::Running {
+            return SharedOutcome::Blocked;
+        }
+        let access = StateAccess::Shared(state, ShardLocks::new(&state.items));
+        let mut operation = Operation::new(self.shared, access, None);
+        let (mut conflict_count, mut has_grown_cache) = (0, false);
+        let outcome = loop {
+            let result = self.call_body(&mut operation, body);
+            operation.return_inodes();
+            has_grown_cache |= operation.has_grown_cache;
+            match result {
+                Ok(()) => break SharedOutcome::Finished,
+                Err(Blocker::Misses(Misses { has_conflict: true, .. }))
+                    if conflict_count < MAX_CONFLICT_COUNT => {}
+                Err(
+                    Blocker::SharedState
+                    | Blocker::Misses(
+                        Misses { has_conflict: true, .. } | Misses { needs_exclusive_state: true, .. },
+                    ),
+                ) => {
+                    break SharedOutcome::NeedsExclusiveState;
+                }
+                Err(_) => break SharedOutcome::Blocked,
+            }
+            conflict_count += 1;
+            if let StateAccess::Shared(_, locks) = &mut operation.state {
+                locks.resolve_conflict();
+            }
+            operation = Operation::new(self.shared, operation.state, None);
+        };
+        drop(operation);
+        if has_grown_cache {
+            state.evict_committed_items();
+        }
+        outcome
+    }
+
+    fn call_exclusively(
         &self,
         state: &mut State,
         context: Option<&mut OperationContext>,
         body: &mut Body<'_>,
     ) -> Result<(), Blocker> {
-        // The mutex keeps the caches as they are now, so the operation takes effect within the lease (I10).
-        state.get_remaining_lease().ok_or(Blocker::Lease)?;
-        let mut operation = Operation::new(self.shared, state, context);
-        let is_successful = body(&mut operation);
+        let mut operation = Operation::new(self.shared, StateAccess::Exclusive(state), context);
+        let result = self.call_body(&mut operation, body);
+        operation.return_inodes();
+        result
+    }
+
+    fn call_body(&self, operation: &mut Operation<'_>, body: &mut Body<'_>) -> Result<(), Blocker> {
+        // No lock is released while the state is locked, so the operation takes effect within the lease (I10).
+        let time = operation.state.get_monotonic_time();
+        if time >= operation.state.lease_expiry {
+            return Err(Blocker::Lease);
+        }
+        let is_successful = body(operation);
         if operation.misses.is_blocked {
-            return Err(Blocker::Misses(operation.misses));
+            return Err(Blocker::Misses(std::mem::take(&mut operation.misses)));
         }
         if is_successful {
             let cost = operation.compute_cost();
-            if !operation.writes.is_empty() && operation.state.items.open.is_full(self.shared.settings()) {
-                return Err(Blocker::FullTransaction);
+            if let StateAccess::Exclusive(state) = &operation.state {
+                if !operation.writes.is_empty() && state.items.open.is_full(self.shared.settings()) {
+                    return Err(Blocker::FullTransaction);
+                }
+                if let Some(kind) = state.credit.find_shortage(cost) {
+                    return Err(Blocker::Credit(kind, cost));
+                }
             }
-            if let Some(kind) = operation.state.credit.find_shortage(cost) {
-                return Err(Blocker::Credit(kind, cost));
+            if !operation.reserve_cost(cost) {
+                return Err(Blocker::SharedState);
             }
-            operation.apply_effects(cost);
+            operation.apply_effects(cost, time);
         }
         Ok(())
     }
@@ -170,7 +244,7 @@ impl<'a> Runner<'a> {
         }
         context.locks.extend(context.new_locks.drain());
         let misses = match blocker {
-            Blocker::Lease | Blocker::FullTransaction => return None,
+            Blocker::Lease | Blocker::SharedState | Blocker::FullTransaction => return None,
             Blocker::Credit(kind, cost) => {
                 context.reserved_credit = cost;
                 // Outstanding item credit would delay a refusal. A grant of data credit leaves space for it.

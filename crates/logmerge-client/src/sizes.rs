@@ -16,7 +16,7 @@ use crate::stream::PendingRequest;
 use crate::{Client, Operation};
 
 /// The kernel's copies of the sizes of [watched](Operation::add_size_watcher) inodes. Called under the client's mutex.
-pub trait SizeCache: Send {
+pub trait SizeCache: Send + Sync {
     /// Receives the sizes of `inode` in the order in which it had them, and `None` when its watch ends.
     fn record_size(&self, inode: InodeNumber, size_bytes: Option<u64>);
 
@@ -82,9 +82,10 @@ pub(crate) struct PendingSizeUpdate {
 
 impl Operation<'_> {
     /// `inode` must be open and locked. Takes effect at once, so call it last, in an operation that writes nothing.
-    pub fn add_size_watcher(&mut self, inode: InodeNumber, size_bytes: u64) {
-        self.state.size_watches.entry(inode).or_default().handle_count += 1;
+    pub fn add_size_watcher(&mut self, inode: InodeNumber, size_bytes: u64) -> Result<(), crate::Blocked> {
+        self.get_exclusive_state()?.size_watches.entry(inode).or_default().handle_count += 1;
         self.record_size(inode, size_bytes);
+        Ok(())
     }
 
     /// Called with each size that is read.
@@ -100,7 +101,11 @@ impl Operation<'_> {
         old_bytes: Option<u64>,
         size_bytes: u64,
     ) -> Option<oneshot::Receiver<()>> {
-        let watch = self.state.watched_elsewhere.get(&inode);
+        if !self.state.watched_elsewhere.contains_key(&inode) && !self.state.size_watches.contains_key(&inode)
+        {
+            return None;
+        }
+        let watch = self.get_exclusive_state().ok()?.watched_elsewhere.get(&inode);
         // A writeback changes no size, and must not wait for another client.
         let is_announced = watch.is_some_and(|watch| watch.is_pending || old_bytes != Some(size_bytes))
             && !self.is_writeback;

@@ -45,10 +45,11 @@ enum Scan {
 impl Operation<'_> {
     fn scan_or_take_snapshot(&mut self, range: &KeyRange, limit: usize) -> Result<Scan, Blocked> {
         self.lock_range(range.clone(), LockMode::Shared)?;
-        if let Ok(items) = self.state.items.scan(&self.writes, range, limit, self.state.tick) {
+        let tick = self.state.tick;
+        if let Ok(items) = self.state.get_shard(&range.start).scan(&self.writes, range, limit, tick) {
             return Ok(Scan::Items(items.into_iter().map(|(key, value)| (key, value.bytes)).collect()));
         }
-        let slot = self.state.get_view_slot(range);
+        let slot = self.get_exclusive_state()?.get_view_slot(range);
         if let Some(view) = slot.view.get().cloned() {
             let directory = parse_item_key(&range.start).inode;
             if !ViewReader::new(&self.shared.nodes, &view).has_name_trees(directory, MIN_SNAPSHOT_TREES) {
@@ -57,10 +58,13 @@ impl Operation<'_> {
             // An older view lacks commits of this client that only the item cache has (I4).
             if slot.created_tick > self.state.last_commit_tick {
                 let mut range = range.clone();
-                let changes = self.state.items.copy_uncommitted_prefix(&mut range, MAX_SNAPSHOT_ITEMS);
+                let changes = self
+                    .state
+                    .get_shard(&range.start)
+                    .copy_uncommitted_prefix(&mut range, MAX_SNAPSHOT_ITEMS);
                 return Ok(Scan::Snapshot(Snapshot { range, slot, view, changes }));
             }
-            self.state.items.views.remove_range(range);
+            self.get_exclusive_state()?.items.views.remove_range(range);
         }
         Err(self.request_load(|state| Load::View(state.get_view_slot(range))))
     }

@@ -1,4 +1,4 @@
-//! Everything that the client's one mutex protects. Methods on it never wait.
+//! Everything that the client's [lock](crate::state_lock) protects. Methods on it never wait.
 
 use std::collections::BTreeMap;
 use std::collections::{BTreeSet, VecDeque};
@@ -8,6 +8,7 @@ use std::time::Duration;
 use logmerge_format::{ClientId, HybridTime, InodeNumber, SegmentId, Sequence, TreeId};
 use logmerge_rpc::messages::AdvisoryLock;
 use logmerge_runtime::{Environment, HashMap};
+use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 
 use crate::commit::PendingRecord;
@@ -92,7 +93,7 @@ pub(crate) struct State {
     pub lease_expiry: Duration,
     /// See [`Client::set_lease_observer`](crate::Client::set_lease_observer).
     pub lease_margin: Duration,
-    pub lease_observer: Box<dyn Fn(Duration) + Send>,
+    pub lease_observer: Box<dyn Fn(Duration) + Send + Sync>,
     pub locks: LockCache,
     pub lock_usage: LockUsage,
     pub loans: Loans,
@@ -109,7 +110,7 @@ pub(crate) struct State {
     pub advisory_locks: Vec<AdvisoryLock>,
     /// The operations that have been blocked and have not finished.
     pub operations: HashMap<OperationId, OperationContext>,
-    pub sequential_reads: SequentialReads,
+    pub sequential_reads: Mutex<SequentialReads>,
     /// At most two, oldest first.
     pub pending_records: Vec<PendingRecord>,
     /// The tick at which the last committed transaction had moved to the item cache.
@@ -165,7 +166,7 @@ impl State {
             watched_elsewhere: BTreeMap::new(),
             advisory_locks: Vec::new(),
             operations: HashMap::default(),
-            sequential_reads: SequentialReads::default(),
+            sequential_reads: Mutex::default(),
             pending_records: Vec::new(),
             last_commit_tick: 0,
             last_finalized_tree: None,
@@ -187,7 +188,7 @@ impl State {
             lease_observer: std::mem::replace(&mut self.lease_observer, Box::new(drop)),
             lifecycle: self.lifecycle,
             tick: self.tick,
-            hybrid_clock: self.hybrid_clock,
+            hybrid_clock: std::mem::take(&mut self.hybrid_clock),
             max_sequence: self.max_sequence,
             last_commit_sequence: self.last_commit_sequence,
             open_inodes: std::mem::take(&mut self.open_inodes),
@@ -238,19 +239,36 @@ impl State {
         (self.lease_observer)(expiry);
     }
 
-    pub fn observe_time(&mut self, time: HybridTime) {
+    pub fn observe_time(&self, time: HybridTime) {
         self.hybrid_clock.observe_time(&*self.environment.clock, time);
     }
 
     /// Returns a hybrid time above every earlier one.
-    pub fn read_clock(&mut self) -> HybridTime {
+    pub fn read_clock(&self) -> HybridTime {
         self.hybrid_clock.issue_time(&*self.environment.clock)
     }
 
-    /// Keeps what an operation has used since it pinned its locks, so that it finishes with any cache size.
+    /// Brings the fields up to date that operations change only through atomic counters.
+    pub fn collect_operation_totals(&mut self) {
+        self.items.open.collect_growth(&mut self.items.open_growth, &mut self.credit.available);
+        self.free_inodes.remove_taken_inodes();
+    }
+
+    /// Eviction keeps what an operation has used since it pinned its locks, so that it finishes with any cache size.
+    pub fn get_protected_tick(&self) -> u64 {
+        self.operations.values().filter_map(|context| context.pinned_tick).min().unwrap_or(self.tick + 1)
+    }
+
+    /// The part of `evict_cache_entries` that needs no exclusive access.
+    pub fn evict_committed_items(&self) {
+        self.items.evict_committed_items(|| self.get_protected_tick());
+    }
+
     pub fn evict_cache_entries(&mut self) {
-        let pinned_ticks = || self.operations.values().filter_map(|context| context.pinned_tick);
-        self.items.evict_entries(|| pinned_ticks().min().unwrap_or(self.tick + 1));
+        self.evict_committed_items();
+        if self.items.views.is_generation_full() {
+            self.items.views.start_generation(self.get_protected_tick());
+        }
     }
 
     /// Queues a call of the listener. Returns `false` if there is nothing to invalidate.

@@ -61,7 +61,7 @@ impl State {
             used_inodes: self.list_used_inodes(),
             advisory_locks: self.advisory_locks.clone(),
             credit: self.compute_held_credit(),
-            time: self.hybrid_clock.latest_time,
+            time: self.hybrid_clock.get_latest_time(),
         };
         self.open_inodes.mark_reported(&report.open_inodes);
         let stream_number = self.advance_tick();

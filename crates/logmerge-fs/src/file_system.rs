@@ -185,7 +185,7 @@ impl FileSystem {
 
     /// Makes each lease expire `margin` early, which leaves time to invalidate the caches of the [`Kernel`]. `observer` gets
     /// each expiry, on the environment's monotonic clock, and must not call this client.
-    pub fn set_lease_observer(&self, margin: Duration, observer: impl Fn(Duration) + Send + 'static) {
+    pub fn set_lease_observer(&self, margin: Duration, observer: impl Fn(Duration) + Send + Sync + 'static) {
         self.shared.client.set_lease_observer(margin, observer);
     }
 

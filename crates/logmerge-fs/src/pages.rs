@@ -169,6 +169,7 @@ impl File {
     /// the exclusive lock, because their writeback during a revocation could not wait for that lock.
     pub async fn allow_page_writes(&self) -> Result<()> {
         let add_writer = |operation: &mut Operation<'_>| {
+            operation.exclude_local_operations(self.inode())?;
             if operation.has_cached_pages(self.inode()) {
                 Inode::load_open(operation, self.inode(), LockMode::Exclusive, &self.description.status)?;
             }

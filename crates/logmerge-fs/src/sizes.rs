@@ -22,8 +22,9 @@ impl File {
     /// [`SizeCache::update_size`] on this one.
     pub async fn watch_size(&self) -> Result<u64> {
         self.inspect_inode(|operation, inode| {
-            if !self.description.is_size_watcher.swap(true, Ordering::Relaxed) {
-                operation.add_size_watcher(inode.number, inode.value.size_bytes);
+            if !self.description.is_size_watcher.load(Ordering::Relaxed) {
+                operation.add_size_watcher(inode.number, inode.value.size_bytes)?;
+                self.description.is_size_watcher.store(true, Ordering::Relaxed);
             }
             Ok(inode.value.size_bytes)
         })

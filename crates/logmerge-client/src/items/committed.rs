@@ -1,4 +1,4 @@
-//! The byte-bounded cache of committed items, of absent keys and of empty key ranges.
+//! One shard's cache of committed items, of absent keys and of empty key ranges.
 //!
 //! Each entry describes its own key and the **gap** up to the next entry. Entries at range bounds need not be
 //! item keys. Invariants:
@@ -7,17 +7,44 @@
 //! 2. Loaded items never replace what is known, so a view may be older than the client's own commits.
 //! 3. Eviction reports every range in which it discards the result of such a commit (I4).
 
-use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use logmerge_format::{Key, KeyRange};
 
 /// Memory of an entry beyond its key and value bytes, in a map whose nodes are half full.
 const ENTRY_OVERHEAD_BYTES: usize = 2 * size_of::<(Key, Entry)>();
-/// Entries that eviction may visit for each insertion. It bounds the time for which the state mutex is held.
-const EVICTION_STEPS_PER_INSERTION: usize = 32;
+
+/// Set by concurrent readers.
+#[derive(Default)]
+struct UseTick(AtomicU64);
+
+impl UseTick {
+    fn get(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+
+    fn set(&self, tick: u64) {
+        // A store would take the cache line of a path's first names from the other cores.
+        if self.get() != tick {
+            self.0.store(tick, Relaxed);
+        }
+    }
+}
+
+impl From<u64> for UseTick {
+    fn from(tick: u64) -> Self {
+        Self(tick.into())
+    }
+}
+
+impl Clone for UseTick {
+    fn clone(&self) -> Self {
+        self.get().into()
+    }
+}
 
 #[derive(Clone, Default)]
 struct Entry {
@@ -26,7 +53,7 @@ struct Entry {
     is_gap_empty: bool,
     /// A commit of this client changed the key or the gap.
     is_locally_written: bool,
-    last_used_tick: Cell<u64>,
+    last_used_tick: UseTick,
 }
 
 impl Entry {
@@ -35,21 +62,25 @@ impl Entry {
     }
 }
 
+/// To be passed to [`Items::record_cache_growth`](super::Items::record_cache_growth).
+#[derive(Default, PartialEq)]
+#[must_use]
+pub(crate) struct CacheGrowth {
+    pub size_bytes: isize,
+    pub insertion_count: usize,
+}
+
 #[derive(Default)]
 pub(super) struct CommittedCache {
     entries: BTreeMap<Key, Entry>,
-    size_bytes: usize,
-    capacity_bytes: usize,
+    growth: CacheGrowth,
     /// The last key that eviction visited. It passes over the entries in key order.
     eviction_position: Option<Key>,
-    /// The current pass evicts entries last used before this tick.
-    eviction_tick: u64,
-    eviction_step_budget: usize,
 }
 
 impl CommittedCache {
-    pub fn new(capacity_bytes: usize) -> Self {
-        Self { capacity_bytes, ..Self::default() }
+    pub fn take_growth(&mut self) -> CacheGrowth {
+        std::mem::take(&mut self.growth)
     }
 
     /// Returns `None` if the key is unknown, and `Some(None)` if it is absent.
@@ -134,45 +165,48 @@ impl CommittedCache {
             self.insert_entry(range.end.clone(), remainder);
         }
         for (key, entry) in self.entries.extract_if(&range.start..&range.end, |_, _| true) {
-            self.size_bytes -= compute_entry_size(&key, &entry);
+            self.growth.size_bytes -= compute_entry_size(&key, &entry);
         }
         self.end_gap_at(&range.start);
     }
 
-    /// Evicts entries last used before `protected_tick`, approximately least recently used first. Returns the
-    /// ranges in which older views are no longer usable.
-    pub fn evict_entries(&mut self, get_protected_tick: impl FnOnce() -> u64) -> Vec<KeyRange> {
-        let step_budget = std::mem::take(&mut self.eviction_step_budget);
-        let mut written_ranges = Vec::new();
-        if self.size_bytes <= self.capacity_bytes {
-            return written_ranges;
-        }
-        let protected_tick = get_protected_tick();
-        for _ in 0..step_budget {
-            if self.size_bytes <= self.capacity_bytes {
-                break;
-            }
+    /// Continues the pass that evicts entries last used before `eviction_tick`, until `excess_bytes` are free. Reports the
+    /// ranges in which older views are no longer usable. Returns the number of visited entries.
+    pub fn evict_entries(
+        &mut self,
+        eviction_tick: u64,
+        max_step_count: usize,
+        excess_bytes: isize,
+        mut report_written_range: impl FnMut(KeyRange),
+    ) -> usize {
+        let (target_bytes, mut step_count) = (self.growth.size_bytes - excess_bytes, 0);
+        while step_count < max_step_count && self.growth.size_bytes > target_bytes {
             let start = self.eviction_position.take().map_or(Unbounded, Excluded);
-            if start == Unbounded {
-                // Each pass halves the age at which entries are evicted.
-                self.eviction_tick = (self.eviction_tick + protected_tick).div_ceil(2);
-            }
             let mut following = self.entries.range((start, Unbounded));
-            let Some((key, entry)) = following.next() else { continue };
+            let is_old = |entry: &Entry| entry.last_used_tick.get() < eviction_tick;
+            let next = following.find(|(_, entry)| {
+                step_count += 1;
+                step_count == max_step_count || is_old(entry)
+            });
+            let Some((key, entry)) = next else { break };
             let key = key.clone();
-            if entry.last_used_tick.get() < self.eviction_tick.min(protected_tick) {
+            if is_old(entry) {
                 if entry.is_locally_written {
                     let gap_end = following.next().filter(|_| entry.is_gap_empty);
                     let end = gap_end.map_or_else(|| key.to_successor(), |(end, _)| end.clone());
-                    written_ranges.push(KeyRange::new(key.clone(), end));
+                    report_written_range(KeyRange::new(key.clone(), end));
                 }
                 self.remove_entry(&key);
                 self.end_gap_at(&key);
             }
             self.eviction_position = Some(key);
         }
-        self.eviction_step_budget = 0;
-        written_ranges
+        self.growth.insertion_count = 0;
+        step_count
+    }
+
+    pub fn is_pass_unfinished(&self) -> bool {
+        self.eviction_position.is_some()
     }
 
     fn find_empty_gap_before(&mut self, key: &Key) -> Option<&mut Entry> {
@@ -197,23 +231,23 @@ impl CommittedCache {
     }
 
     fn insert_entry(&mut self, key: Key, entry: Entry) {
-        self.eviction_step_budget += EVICTION_STEPS_PER_INSERTION;
+        self.growth.insertion_count += 1;
         let (size_bytes, value_length) = (compute_entry_size(&key, &entry), entry.get_value_length());
-        match self.entries.insert(key, entry) {
-            Some(replaced) => self.size_bytes = self.size_bytes + value_length - replaced.get_value_length(),
-            None => self.size_bytes += size_bytes,
-        }
+        self.growth.size_bytes += match self.entries.insert(key, entry) {
+            Some(replaced) => value_length as isize - replaced.get_value_length() as isize,
+            None => size_bytes,
+        };
     }
 
     fn remove_entry(&mut self, key: &Key) {
         if let Some(entry) = self.entries.remove(key) {
-            self.size_bytes -= compute_entry_size(key, &entry);
+            self.growth.size_bytes -= compute_entry_size(key, &entry);
         }
     }
 }
 
-fn compute_entry_size(key: &Key, entry: &Entry) -> usize {
-    ENTRY_OVERHEAD_BYTES + key.as_bytes().len() + entry.get_value_length()
+fn compute_entry_size(key: &Key, entry: &Entry) -> isize {
+    (ENTRY_OVERHEAD_BYTES + key.as_bytes().len() + entry.get_value_length()) as isize
 }
 
 #[cfg(test)]

@@ -1,110 +1,121 @@
 //! The items that the client knows, in layers. From the newest: the running operation's writes, the open
 //! transaction, the frozen transactions, the cache of committed items, and the views. Nothing here does I/O.
+//!
+//! The transactions and the cache are divided into **shards** by inode. While the state is shared, a shard is reached through
+//! [`ShardLocks`]; the methods of [`Items`] need exclusive access unless they say otherwise.
 
 mod committed;
+mod eviction;
+mod shard;
+mod shard_locks;
+#[cfg(test)]
+mod tests;
 mod transaction;
+mod value;
 mod views;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use committed::CommittedCache;
-use logmerge_format::{
-    BlockRef, DataValue, DirectoryTimeValue, FixedValue, Item, Key, KeyKind, KeyRange, MAX_KEY_BYTES,
-    Sequence,
-};
-use logmerge_rpc::messages::{Credit, ItemRange};
+pub(crate) use committed::CacheGrowth;
+use crossbeam_utils::CachePadded;
+use eviction::Eviction;
+use logmerge_format::{BlockRef, HybridTime, InodeNumber, Item, Key, KeyKind, KeyRange, Sequence};
+use logmerge_rpc::messages::ItemRange;
 use logmerge_runtime::Settings;
-use smallvec::SmallVec;
-pub(crate) use transaction::{Change, Changes, FrozenTransaction, OpenTransaction};
+use parking_lot::{RwLock, RwLockReadGuard};
+pub(crate) use shard::Shard;
+pub(crate) use shard_locks::{ShardLocks, ShardMode};
+pub(crate) use transaction::{
+    Change, Changes, FrozenChanges, FrozenTransaction, OpenTransaction, SharedGrowth, TransactionGrowth,
+};
 pub use transaction::{TransactionHandle, TransactionStatus};
+pub(crate) use value::{Value, choose_newer_time, decode_directory_time};
 use views::ViewCache;
 pub(crate) use views::ViewSlot;
 
-use crate::credit::{add_credit, subtract_credit};
-use crate::locks::{get_required_range, iter_protected_ranges, to_lock_range};
+use crate::inode_shards::{MAX_SHARD_COUNT, Sharding};
+use crate::locks::{get_required_range, get_spanned_inodes, iter_protected_ranges, parse_item_key};
 
 /// Views get one part in this many of `item_cache_size`.
 const VIEW_CACHE_DIVISOR: usize = 8;
-
-#[derive(Clone)]
-pub(crate) struct Value {
-    pub bytes: Bytes,
-    pub is_committed: bool,
-}
-
-impl Value {
-    pub fn into_chunk(self) -> DataValue {
-        if self.is_committed { decode_chunk(&self.bytes) } else { DataValue::Inline(self.bytes) }
-    }
-}
-
-fn decode_chunk(bytes: &Bytes) -> DataValue {
-    DataValue::decode(bytes).expect("data values are validated when they are loaded")
-}
-
-pub(crate) fn decode_directory_time(bytes: &Bytes) -> DirectoryTimeValue {
-    DirectoryTimeValue::decode(bytes).expect("directory times are validated when they are loaded")
-}
-
-/// Combines a committed directory time with one that this client wrote. A deletion is written under the
-/// exclusive lock, above every other version.
-pub(crate) fn choose_newer_time(committed: Option<Bytes>, written: Option<Bytes>) -> Option<Bytes> {
-    committed
-        .into_iter()
-        .chain([written?])
-        .max_by_key(|bytes| (decode_directory_time(bytes).ctime, bytes.clone()))
-}
+/// Each shard has a few entries and map nodes of its own, so a small cache has fewer shards.
+const MIN_SHARD_BYTES: usize = 64 << 10;
+const MIN_SHARD_COUNT: usize = 4;
+/// The most inodes of one copied prefix.
+const MAX_COPIED_INODES: usize = 1024;
 
 pub(crate) struct Items {
+    /// Lacks `open_growth`.
     pub open: OpenTransaction,
+    pub open_growth: CachePadded<SharedGrowth>,
     /// At most two, oldest first.
     pub frozen: VecDeque<Arc<FrozenTransaction>>,
-    committed: CommittedCache,
     pub views: ViewCache,
-    /// Empty. Keeps the allocation of an operation's writes for the next one.
-    pub spare_writes: Changes,
+    sharding: Sharding,
+    shards: Box<[CachePadded<RwLock<Shard>>]>,
+    eviction: CachePadded<Eviction>,
+    /// Whether operations may be holding shards.
+    is_shared: bool,
 }
 
 impl Items {
     pub fn new(settings: &Settings) -> Self {
         let capacity_bytes = settings.item_cache_size.as_u64() as usize;
         let view_bytes = capacity_bytes / VIEW_CACHE_DIVISOR;
+        let shard_count = (capacity_bytes / MIN_SHARD_BYTES).next_power_of_two();
+        let sharding = Sharding::new(shard_count.clamp(MIN_SHARD_COUNT, MAX_SHARD_COUNT));
         Self {
             open: OpenTransaction::default(),
+            open_growth: CachePadded::default(),
             frozen: VecDeque::new(),
-            committed: CommittedCache::new(capacity_bytes - view_bytes),
-            views: ViewCache::new(view_bytes),
-            spare_writes: Changes::new(),
+            views: ViewCache::new(view_bytes, sharding),
+            sharding,
+            shards: sharding.create_shards(),
+            eviction: Eviction::new(capacity_bytes - view_bytes).into(),
+            is_shared: false,
         }
     }
 
-    fn iter_transactions(&self) -> impl Iterator<Item = &Changes> {
-        [&self.open.changes]
-            .into_iter()
-            .chain(self.frozen.iter().rev().map(|frozen| &frozen.contents.changes))
+    pub fn set_shared(&mut self, is_shared: bool) {
+        self.is_shared = is_shared;
     }
 
-    pub fn get_uncommitted(&self, key: &Key) -> Option<&Change> {
-        self.iter_transactions().find_map(|changes| changes.get(key))
+    fn read_shard(&self, shard_index: usize) -> RwLockReadGuard<'_, Shard> {
+        assert!(
+            !self.is_shared,
+            "a shard of the shared state was read without ShardLocks (shard_index={shard_index})"
+        );
+        self.shards[shard_index].read()
+    }
+
+    /// The shard of the item `key`.
+    pub fn get_shard(&self, key: &Key) -> RwLockReadGuard<'_, Shard> {
+        self.read_shard(key.parse_fields().map_or(0, |fields| self.sharding.get_index(fields.inode)))
+    }
+
+    pub fn get_shard_mut(&mut self, inode: InodeNumber) -> &mut Shard {
+        self.shards[self.sharding.get_index(inode)].get_mut()
+    }
+
+    fn update_cache<T>(&self, shard_index: usize, update: impl FnOnce(&mut Shard) -> T) -> T {
+        let mut shard = self.shards[shard_index].write();
+        let output = update(&mut shard);
+        self.record_cache_growth(shard.committed.take_growth());
+        output
+    }
+
+    pub fn get_uncommitted(&self, key: &Key) -> Option<Change> {
+        self.get_shard(key).get_uncommitted(key).cloned()
     }
 
     /// Returns `None` if the key must be loaded, and `Some(None)` if it is absent.
-    pub fn get_committed(&self, key: &Key, tick: u64) -> Option<Option<Bytes>> {
-        self.committed.get(key, tick).map(Option::<&Bytes>::cloned)
-    }
-
-    /// Like `get_committed`, through all layers.
     pub fn get(&self, writes: &Changes, key: &Key, tick: u64) -> Option<Option<Value>> {
-        let (value, is_committed) = match writes.get(key).or_else(|| self.get_uncommitted(key)) {
-            Some(change) => (change.value.clone(), false),
-            None => (self.get_committed(key, tick)?, true),
-        };
-        Some(value.map(|bytes| Value { bytes, is_committed }))
+        self.get_shard(key).get(writes, key, tick)
     }
 
-    /// Returns the first `limit` items of `range`, or the key from which the range must be loaded.
+    /// Returns the first `limit` items of `range`, which is of one inode, or the key from which the range must be loaded.
     pub fn scan(
         &self,
         writes: &Changes,
@@ -112,168 +123,175 @@ impl Items {
         limit: usize,
         tick: u64,
     ) -> Result<Vec<(Key, Value)>, Key> {
-        let layers = [writes].into_iter().chain(self.iter_transactions());
-        let mut layers: SmallVec<[_; 4]> =
-            layers.map(|changes| changes.range::<Key, _>(&range.start..&range.end).peekable()).collect();
-        let mut committed = self.committed.iter_range(range, tick).peekable();
-        let mut items = Vec::new();
-        while items.len() < limit {
-            let committed_item = committed.peek().copied().transpose().map_err(Key::clone)?;
-            let changed_keys = layers.iter_mut().filter_map(|layer| layer.peek().map(|(key, _)| *key));
-            let Some(key) = changed_keys.chain(committed_item.map(|(key, _)| key)).min() else { break };
-            let mut value = None;
-            if let Some((_, bytes)) = committed_item.filter(|item| item.0 == key) {
-                committed.next();
-                value = Some(Value { bytes: bytes.clone(), is_committed: true });
-            }
-            for (_, change) in
-                layers.iter_mut().rev().filter_map(|layer| layer.next_if(|change| change.0 == key))
-            {
-                value = change.value.clone().map(|bytes| Value { bytes, is_committed: false });
-            }
-            items.extend(value.map(|value| (key.clone(), value)));
-        }
-        Ok(items)
+        // A revoked range of names may extend over later inodes.
+        let inode = *get_spanned_inodes(range).start();
+        let Some(range) = range.intersect(&get_inode_keys(inode, range)) else { return Ok(Vec::new()) };
+        self.read_shard(self.sharding.get_index(inode)).scan(writes, &range, limit, tick)
     }
 
     /// The committed items of the longest cached prefix of `keys` that fits in `limit_bytes`.
     pub fn copy_committed_prefix(&self, keys: &KeyRange, limit_bytes: usize, tick: u64) -> Option<ItemRange> {
         let mut remaining_bytes = limit_bytes.checked_sub(size_of::<ItemRange>())?;
-        self.committed.get(&keys.start, tick)?;
         let mut prefix = ItemRange { keys: keys.clone(), items: Vec::new() };
-        for item in self.committed.iter_range(keys, tick) {
-            prefix.keys.end = match item {
-                Ok((key, value)) if key.as_bytes().len() + value.len() <= remaining_bytes => {
-                    remaining_bytes -= key.as_bytes().len() + value.len();
-                    prefix.items.push((key.clone(), value.clone()));
-                    continue;
-                }
-                Err(key)
-                    if self.committed.get(key, tick).is_some() && key.as_bytes().len() < MAX_KEY_BYTES =>
-                {
-                    key.to_successor()
-                }
-                Ok((key, _)) | Err(key) => key.clone(),
-            };
-            break;
-        }
+        let (first, last) = get_spanned_inodes(keys).into_inner();
+        let early_end = (first.0..=last.0).map(InodeNumber).enumerate().find_map(|(inode_count, inode)| {
+            let part = get_inode_keys(inode, keys).intersect(keys)?;
+            if inode_count >= MAX_COPIED_INODES {
+                return Some(part.start);
+            }
+            let shard = self.read_shard(self.sharding.get_index(inode));
+            shard.copy_committed_items(&part, &mut prefix.items, &mut remaining_bytes, tick)
+        });
+        prefix.keys.end = early_end.unwrap_or(prefix.keys.end);
         (!prefix.keys.is_empty()).then_some(prefix)
     }
 
-    /// The uncommitted values of `keys`, which is shortened so that it has at most `limit` in each transaction.
-    pub fn copy_uncommitted_prefix(&self, keys: &mut KeyRange, limit: usize) -> BTreeMap<Key, Option<Bytes>> {
-        let mut values = BTreeMap::new();
-        for changes in self.iter_transactions() {
-            if let Some((last_key, _)) = changes.range(keys.to_std_range()).nth(limit - 1) {
-                keys.end = last_key.to_successor();
-            }
-            for (key, change) in changes.range(keys.to_std_range()) {
-                values.entry(key.clone()).or_insert_with(|| change.value.clone());
-            }
-        }
-        values.split_off(&keys.end);
-        values
+    /// Whether `has_match` is true for a part of the keys that `lock_range` protects, and a shard of that part.
+    fn search_shards(&self, lock_range: &KeyRange, has_match: impl Fn(&Shard, &KeyRange) -> bool) -> bool {
+        iter_protected_ranges(lock_range).any(|keys| {
+            self.sharding.iter_key_indexes(&keys).any(|index| has_match(&self.read_shard(index), &keys))
+        })
+    }
+
+    pub fn has_open_change(&self, key: &Key) -> bool {
+        self.get_shard(key).open.contains_key(key)
+    }
+
+    /// Whether the open transaction gives a value to one of `keys`, which are of one inode.
+    pub fn has_open_values(&self, keys: &KeyRange) -> bool {
+        self.get_shard(&keys.start).open.range(keys.to_std_range()).any(|(_, change)| change.value.is_some())
     }
 
     /// Whether the open transaction changes an item that the lock range `range` protects.
     pub fn has_open_changes(&self, range: &KeyRange) -> bool {
-        has_changes(&self.open.changes, range)
+        self.open.change_count > 0 && self.search_shards(range, |shard, keys| has_changes(&shard.open, keys))
     }
 
     /// The sequences of the frozen transactions that change an item which `range` protects.
     pub fn iter_frozen_sequences(&self, range: &KeyRange) -> impl Iterator<Item = Sequence> {
-        self.frozen
-            .iter()
-            .filter(|frozen| has_changes(&frozen.contents.changes, range))
-            .map(|frozen| frozen.sequence)
+        self.frozen.iter().map(|frozen| frozen.sequence).filter(|sequence| {
+            self.search_shards(range, |shard, keys| {
+                shard.frozen.iter().any(|frozen| frozen.0 == *sequence && has_changes(&frozen.1, keys))
+            })
+        })
     }
 
     pub fn has_uncommitted_changes(&self, range: &KeyRange) -> bool {
-        self.iter_transactions().any(|changes| has_changes(changes, range))
+        self.has_open_changes(range) || self.iter_frozen_sequences(range).next().is_some()
     }
 
-    /// Adds a change to the open transaction, and moves the credit that it needs from `available_credit`. The
-    /// previous value of a data key must be known.
-    pub fn apply_change(
+    /// Makes the open changes the newest frozen transaction. `contents` has been taken from `open`.
+    pub fn freeze_changes(
         &mut self,
-        key: Key,
-        change: Change,
-        available_credit: &mut Credit,
-        settings: &Settings,
-        tick: u64,
-    ) {
-        let get_frozen = || self.frozen.iter().rev().find_map(|frozen| frozen.contents.changes.get(&key));
-        // `finish_commit` releases the blocks of the frozen transaction, which have no ids yet.
-        if key.kind() == Some(KeyKind::Data) && self.get_uncommitted(&key).is_none() {
-            let previous = self.committed.get(&key, tick).expect("a chunk is looked up before it is written");
-            if let Some(DataValue::Extent(block)) = previous.map(decode_chunk) {
-                self.open.released_blocks.push(block);
+        contents: OpenTransaction,
+        sequence: Sequence,
+        time: HybridTime,
+    ) -> Arc<FrozenTransaction> {
+        assert!(
+            self.frozen.back().is_none_or(|previous| previous.sequence < sequence),
+            "sequences of frozen transactions must rise (sequence={sequence})"
+        );
+        let mut shard_changes = Vec::new();
+        for (shard_index, shard) in self.shards.iter_mut().map(|shard| shard.get_mut()).enumerate() {
+            if !shard.open.is_empty() {
+                let changes = Arc::new(std::mem::take(&mut shard.open));
+                shard.frozen.push((sequence, changes.clone()));
+                shard_changes.push((shard_index, changes));
             }
         }
-        let deletes_nothing = change.value.is_none()
-            && get_frozen().map_or_else(
-                || self.committed.get(&key, tick) == Some(None),
-                |frozen| frozen.value.is_none(),
-            );
-        let replaced = if deletes_nothing {
-            self.open.changes.remove(&key)
-        } else {
-            let credit = change.compute_credit(&key, settings);
-            subtract_credit(available_credit, credit);
-            add_credit(&mut self.open.credit, credit);
-            self.open.changes.insert(key.clone(), change)
-        };
-        if let Some(replaced) = replaced {
-            let credit = replaced.compute_credit(&key, settings);
-            subtract_credit(&mut self.open.credit, credit);
-            add_credit(available_credit, credit);
-        }
+        let change_count: usize = shard_changes.iter().map(|(_, changes)| changes.len()).sum();
+        assert_eq!(change_count, contents.change_count, "change_count differs from the shards");
+        let changes = FrozenChanges::new(self.sharding, shard_changes);
+        let frozen = Arc::new(FrozenTransaction { contents, changes, sequence, time });
+        self.frozen.push_back(frozen.clone());
+        frozen
     }
 
     /// Caches an item of a frozen transaction, whose commit has applied.
-    pub fn insert_committed_item(&mut self, Item { key, value, .. }: &Item, tick: u64) {
-        let mut value = value.clone();
-        if key.kind() == Some(KeyKind::DirectoryTime) {
-            // Another writer may have committed a later time, so this one alone says nothing.
-            let Some(committed) = self.get_committed(key, tick) else {
-                return self.views.remove_range(&get_required_range(key));
-            };
-            value = choose_newer_time(committed, value);
+    pub fn insert_committed_item(&mut self, item: &Item, tick: u64) {
+        let shard_index = self.sharding.get_index(parse_item_key(&item.key).inode);
+        if !self.update_cache(shard_index, |shard| shard.insert_committed_item(item, tick)) {
+            self.views.remove_range(&get_required_range(&item.key));
         }
-        self.committed.insert_written_item(key, value, tick);
+    }
+
+    /// Like `insert_committed_item` for `items` of one shard, also while the state is shared. Returns those that need exclusive
+    /// access.
+    pub fn insert_committed_items<'a>(
+        &self,
+        shard_index: usize,
+        items: impl Iterator<Item = &'a Item>,
+        tick: u64,
+    ) -> Vec<&'a Item> {
+        self.update_cache(shard_index, |shard| {
+            let uncached = items.filter(|item| !shard.insert_committed_item(item, tick));
+            uncached.filter(|item| self.views.has_slot(&item.key)).collect()
+        })
+    }
+
+    pub fn get_sharding(&self) -> Sharding {
+        self.sharding
     }
 
     /// Removes the oldest `transaction_count` frozen transactions, whose items are cached and which wrote the data blocks
     /// `extents`. No other frozen transaction replaces those.
     pub fn finish_commit(&mut self, transaction_count: usize, extents: &[(Key, BlockRef)]) {
-        let replaced = extents.iter().filter(|(key, _)| self.open.changes.contains_key(key));
-        self.open.released_blocks.extend(replaced.map(|(_, block)| *block));
-        self.frozen.drain(..transaction_count);
+        for (key, block) in extents {
+            if self.has_open_change(key) {
+                self.open.released_blocks.push(*block);
+            }
+        }
+        for transaction in self.frozen.drain(..transaction_count) {
+            for shard_index in transaction.changes.iter_shard_indexes() {
+                let (sequence, _) = self.shards[shard_index].get_mut().frozen.remove(0);
+                assert_eq!(sequence, transaction.sequence, "commits must finish in order");
+            }
+        }
     }
 
     pub fn insert_loaded_item(&mut self, key: Key, value: Option<Bytes>, tick: u64) {
-        self.committed.insert_loaded_item(key, value, tick);
+        let growth = self.get_shard_mut(parse_item_key(&key).inode).insert_loaded_item(key, value, tick);
+        self.record_cache_growth(growth);
     }
 
+    /// Records that a view holds exactly `items` in `range`, which is in one zone of one inode group.
     pub fn insert_loaded_range(&mut self, range: &KeyRange, items: Vec<(Key, Bytes)>, tick: u64) {
-        self.committed.insert_loaded_range(range, items, tick);
+        for (key, value) in items.into_iter().filter(|(key, _)| key.parse_fields().is_some()) {
+            self.insert_loaded_item(key, Some(value), tick);
+        }
+        for shard_index in self.sharding.iter_key_indexes(range) {
+            let keys = self.sharding.align_range(range, shard_index);
+            if !keys.is_empty() {
+                self.update_cache(shard_index, |shard| {
+                    shard.committed.insert_loaded_range(&keys, Vec::new(), tick)
+                });
+            }
+        }
     }
 
     /// Discards the committed items and the views that the lock range `range` protects.
     pub fn discard_range(&mut self, range: &KeyRange) {
-        iter_protected_ranges(range).for_each(|keys| self.committed.remove_range(&keys));
-        self.views.remove_range(range);
-    }
-
-    /// Shrinks the caches toward their capacity. What was used at or after the protected tick stays.
-    pub fn evict_entries(&mut self, get_protected_tick: impl Fn() -> u64) {
-        for range in self.committed.evict_entries(&get_protected_tick) {
-            self.views.remove_older_slots(&to_lock_range(range), u64::MAX);
+        for protected_keys in iter_protected_ranges(range) {
+            for shard_index in self.sharding.iter_key_indexes(&protected_keys) {
+                let keys = self.sharding.align_range(&protected_keys, shard_index);
+                if !keys.is_empty() {
+                    self.update_cache(shard_index, |shard| shard.committed.remove_range(&keys));
+                }
+            }
         }
-        self.views.evict_slots(get_protected_tick);
+        self.views.remove_range(range);
     }
 }
 
-fn has_changes(changes: &Changes, lock_range: &KeyRange) -> bool {
-    iter_protected_ranges(lock_range).any(|keys| changes.range(keys.start..keys.end).next().is_some())
+/// All keys of `inode` in the zone of `keys`.
+fn get_inode_keys(inode: InodeNumber, keys: &KeyRange) -> KeyRange {
+    if keys.is_lock_range() {
+        KeyRange::for_inodes(inode, inode)
+    } else {
+        KeyRange::for_kind(inode, KeyKind::Data)
+    }
+}
+
+fn has_changes(changes: &Changes, keys: &KeyRange) -> bool {
+    changes.range::<Key, _>(&keys.start..).next().is_some_and(|(key, _)| *key < keys.end)
 }

@@ -1,16 +1,19 @@
 //! Uncommitted changes, and the handles through which their outcome is observed.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use logmerge_format::{BlockRef, HybridTime, Key, KeyKind, Sequence};
 use logmerge_rpc::messages::{Credit, CreditKind};
 use logmerge_runtime::Settings;
+use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 
 use crate::ClientError;
+use crate::inode_shards::Sharding;
 
 /// An upper bound on the encoded size of a `DataValue`, without inline contents.
 const DATA_VALUE_BYTES: usize = 1 + size_of::<BlockRef>();
@@ -96,13 +99,13 @@ impl Change {
     }
 }
 
-/// The transaction that operations write into.
+/// The totals of the transaction that operations write into. Its changes are in the shards.
 #[derive(Default)]
 pub(crate) struct OpenTransaction {
-    pub changes: Changes,
-    /// Blocks of the committed extents that `changes` replace.
+    pub change_count: usize,
+    /// Blocks of the committed extents that the changes replace.
     pub released_blocks: Vec<BlockRef>,
-    /// The sum of [`Change::compute_credit`] over `changes`.
+    /// The sum of [`Change::compute_credit`] over the changes.
     pub credit: Credit,
     pub handle: TransactionHandle,
     /// Set by the first write, even if later writes cancel it.
@@ -112,17 +115,109 @@ pub(crate) struct OpenTransaction {
 
 impl OpenTransaction {
     pub fn compute_size_bytes(&self) -> u64 {
-        self.credit.iter().sum::<u64>() + self.changes.len() as u64 * CHANGE_OVERHEAD_BYTES
+        self.credit.iter().sum::<u64>() + self.change_count as u64 * CHANGE_OVERHEAD_BYTES
     }
 
     pub fn is_full(&self, settings: &Settings) -> bool {
         self.compute_size_bytes() > settings.dirty_limit.as_u64()
+    }
+
+    /// Takes over `growth`, and moves the credit that it needs from `available_credit`.
+    pub fn collect_growth(&mut self, growth: &mut SharedGrowth, available_credit: &mut Credit) {
+        let Some(&first_write_time) = growth.first_write_time.get() else { return };
+        let growth = std::mem::take(growth);
+        self.first_write_time.get_or_insert(first_write_time);
+        self.change_count = self.change_count.strict_add_signed(growth.change_count.into_inner() as isize);
+        self.released_blocks.extend(growth.released_blocks.into_inner());
+        for (kind_index, spent_bytes) in growth.credit.map(AtomicI64::into_inner).into_iter().enumerate() {
+            self.credit[kind_index] = self.credit[kind_index].strict_add_signed(spent_bytes);
+            available_credit[kind_index] = available_credit[kind_index].strict_add_signed(-spent_bytes);
+        }
+    }
+}
+
+/// A difference in the totals of the open transaction.
+#[derive(Default)]
+pub(crate) struct TransactionGrowth {
+    pub credit: [i64; 3],
+    change_count: i64,
+    pub released_blocks: Vec<BlockRef>,
+}
+
+impl TransactionGrowth {
+    /// Counts changes that need `credit` together. A negative `change_count` removes them.
+    pub fn add_changes(&mut self, change_count: i64, credit: Credit) {
+        self.change_count += change_count;
+        self.credit
+            .iter_mut()
+            .zip(credit)
+            .for_each(|(total, bytes)| *total += change_count.signum() * bytes as i64);
+    }
+
+    pub fn compute_size_bytes(&self) -> i64 {
+        self.credit.iter().sum::<i64>() + self.change_count * CHANGE_OVERHEAD_BYTES as i64
+    }
+}
+
+/// The growth since the last exclusive access, including what running operations have reserved.
+#[derive(Default)]
+pub(crate) struct SharedGrowth {
+    credit: [AtomicI64; 3],
+    change_count: AtomicI64,
+    released_blocks: Mutex<Vec<BlockRef>>,
+    first_write_time: OnceLock<Duration>,
+}
+
+impl SharedGrowth {
+    /// Returns the new totals, without the blocks.
+    pub fn add_growth(&self, mut growth: TransactionGrowth) -> TransactionGrowth {
+        if !growth.released_blocks.is_empty() {
+            self.released_blocks.lock().append(&mut growth.released_blocks);
+        }
+        let amounts = growth.credit.iter_mut().chain([&mut growth.change_count]);
+        for (amount, total) in amounts.zip(self.credit.iter().chain([&self.change_count])) {
+            *amount += if *amount == 0 { total.load(Relaxed) } else { total.fetch_add(*amount, Relaxed) };
+        }
+        growth
+    }
+
+    /// Returns whether this is the first write since the last exclusive access.
+    pub fn record_write_time(&self, time: Duration) -> bool {
+        self.first_write_time.set(time).is_ok()
+    }
+}
+
+/// The changes of a frozen transaction, which it shares with the shards.
+pub(crate) struct FrozenChanges {
+    sharding: Sharding,
+    /// Ascending by shard index.
+    shards: Vec<(usize, Arc<Changes>)>,
+}
+
+impl FrozenChanges {
+    pub(super) fn new(sharding: Sharding, shards: Vec<(usize, Arc<Changes>)>) -> Self {
+        Self { sharding, shards }
+    }
+
+    pub(super) fn iter_shard_indexes(&self) -> impl Iterator<Item = usize> {
+        self.shards.iter().map(|(shard_index, _)| *shard_index)
+    }
+
+    /// Only the changes of each inode are in key order.
+    pub fn iter(&self) -> impl Iterator<Item = (&Key, &Change)> {
+        self.shards.iter().flat_map(|(_, changes)| &**changes)
+    }
+
+    pub fn get(&self, key: &Key) -> Option<&Change> {
+        let shard_index = self.sharding.get_index(key.parse_fields()?.inode);
+        self.shards[self.shards.binary_search_by_key(&shard_index, |shard| shard.0).ok()?].1.get(key)
     }
 }
 
 /// A transaction whose commit is in flight.
 pub(crate) struct FrozenTransaction {
     pub contents: OpenTransaction,
+    pub changes: FrozenChanges,
     pub sequence: Sequence,
     pub time: HybridTime,
 }

@@ -161,7 +161,10 @@ mod tests {
             state.items.insert_committed_item(&Item { key, sequence: 1, value: Some("value".into()) }, 0);
         }
         state.finish_early_releases(1);
-        assert_eq!(keys.map(|key| state.items.get_committed(&key, 0)), [None, Some(Some("value".into()))]);
+        assert_eq!(
+            keys.map(|key| state.items.get_shard(&key).get_committed(&key, 0)),
+            [None, Some(Some("value".into()))]
+        );
         assert!(!state.early_releases.is_empty());
     }
 }

@@ -115,7 +115,7 @@ impl State {
                 context
                     .locks
                     .remove(&(KeyRange::for_kind(directory, KeyKind::DirectoryTime), LockMode::Shared));
-                let written = self.items.get_uncommitted(&Key::for_directory_time(directory)).cloned();
+                let written = self.items.get_uncommitted(&Key::for_directory_time(directory));
                 context
                     .unlocked_times
                     .insert(directory, UnlockedTime::Unread { view: view.clone(), written });

@@ -12,6 +12,7 @@ mod release;
 mod scan;
 mod shared_directories;
 mod transfer;
+mod used_inodes;
 mod walks;
 
 pub(crate) use cache::LockCache;

@@ -1,7 +1,7 @@
 //! How much the client requests beyond what it needs, and releases beyond what it must. No choice made here
 //! affects correctness: `State::is_releasable` guards every voluntary release.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
 use logmerge_format::{InodeGroup, InodeNumber, Key, KeyFields, KeyKind, KeyRange};
@@ -9,8 +9,9 @@ use logmerge_rpc::messages::{LockMode, Revocation};
 use logmerge_runtime::HashMap;
 
 use super::name_prefixes::MissedNames;
+use super::used_inodes::UsedInodes;
 use super::{get_spanned_inodes, is_single_name, parse_item_key};
-use crate::items::Changes;
+use crate::items::{Changes, FrozenChanges};
 use crate::state::State;
 
 /// Neighbouring inodes are locked, and their views requested, in aligned blocks of this many.
@@ -24,7 +25,6 @@ const ABSENT_NAME_THRESHOLD: u32 = 4;
 const ABSENT_NAME_PERIODS: u64 = 8;
 /// An idle writer shares its locks, and takes them back, in aligned regions of this many inodes.
 pub(super) const REGION_INODE_COUNT: u64 = 1024;
-const MAX_TRACKED_INODES: usize = 1 << 16;
 const IDLE_READ_THRESHOLD: u64 = 4;
 const MAX_SHARED_REGIONS: usize = 64;
 const MAX_CREATED_NAMES: usize = 2048;
@@ -34,10 +34,7 @@ const RELEASE_STEPS_PER_RANGE: usize = 32;
 /// Recent use of locks. A period is the interval between lease renewals.
 #[derive(Default)]
 pub(crate) struct LockUsage {
-    /// For this period and the previous one: the inodes that were used, and whether they were written.
-    used_inodes: [BTreeMap<InodeNumber, bool>; 2],
-    /// The entries of `used_inodes[0]` that were updated last, usually of a file and its directory.
-    last_uses: [Option<(InodeNumber, bool)>; 2],
+    used_inodes: UsedInodes,
     /// For this period and the previous one: the names that were granted alone and exclusively.
     single_names: [Vec<Key>; 2],
     /// The single names that are kept after their commit.
@@ -60,22 +57,8 @@ pub(crate) struct LockUsage {
 }
 
 impl LockUsage {
-    pub fn record_use(&mut self, inode: InodeNumber, mode: LockMode) {
-        let is_write = mode != LockMode::Shared;
-        if self
-            .last_uses
-            .iter()
-            .flatten()
-            .any(|&(used, is_written)| used == inode && (is_written || !is_write))
-        {
-            return;
-        }
-        if self.used_inodes[0].len() >= MAX_TRACKED_INODES {
-            self.start_period();
-        }
-        let is_written = self.used_inodes[0].entry(inode).or_default();
-        *is_written |= is_write;
-        self.last_uses = [Some((inode, *is_written)), self.last_uses[0]];
+    pub fn record_use(&self, inode: InodeNumber, mode: LockMode) {
+        self.used_inodes.record_use(inode, mode != LockMode::Shared);
     }
 
     pub fn record_grant(&mut self, range: &KeyRange, mode: LockMode) {
@@ -85,8 +68,7 @@ impl LockUsage {
     }
 
     fn start_period(&mut self) {
-        self.used_inodes[1] = std::mem::take(&mut self.used_inodes[0]);
-        self.last_uses = [None; 2];
+        self.used_inodes.start_period();
         self.missed_inodes = HashMap::default();
         self.group_miss_counts = HashMap::default();
         self.period_count += 1;
@@ -96,15 +78,15 @@ impl LockUsage {
     }
 
     pub(super) fn is_used_in_period(&self, inodes: RangeInclusive<InodeNumber>) -> bool {
-        self.used_inodes[0].range(inodes).next().is_some()
+        self.used_inodes.is_used_in_period(inodes)
     }
 
     pub(super) fn is_recently_used(&self, inodes: RangeInclusive<InodeNumber>) -> bool {
-        self.used_inodes.iter().any(|used| used.range(inodes.clone()).next().is_some())
+        self.used_inodes.is_recently_used(inodes)
     }
 
     pub(super) fn is_recently_written(&self, inode: InodeNumber) -> bool {
-        self.used_inodes.iter().any(|used| used.get(&inode) == Some(&true))
+        self.used_inodes.is_recently_written(inode..=inode)
     }
 }
 
@@ -214,9 +196,7 @@ impl State {
     pub(super) fn choose_idle_region(&mut self, required: &KeyRange) -> Option<KeyRange> {
         let inode = required.start.parse_fields()?.inode;
         let group = get_spanned_inodes(&KeyRange::for_group(inode.group()));
-        let mut used_inodes =
-            self.lock_usage.used_inodes.iter().flat_map(|used| used.range(group.clone()).rev());
-        if used_inodes.any(|(_, is_written)| *is_written) {
+        if self.lock_usage.used_inodes.is_recently_written(group) {
             self.lock_usage.idle_read_count = 0;
             return None;
         }
@@ -244,7 +224,7 @@ impl State {
     }
 
     /// Makes the created names that a commit deleted due for release at the end of this period.
-    pub fn expire_deleted_names(&mut self, changes: &Changes) {
+    pub fn expire_deleted_names(&mut self, changes: &FrozenChanges) {
         let LockUsage { single_names, created_names, .. } = &mut self.lock_usage;
         if !created_names.is_empty() {
             let deleted = changes.iter().filter(|(key, change)| {

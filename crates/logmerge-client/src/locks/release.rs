@@ -292,7 +292,7 @@ impl State {
             let release = Release {
                 grant_count: stream.grant_count,
                 open_inodes,
-                time: self.hybrid_clock.latest_time,
+                time: self.hybrid_clock.get_latest_time(),
                 ..release
             };
             self.queue_message(&ClientLockMessage::Release(release).into(), is_deferred);

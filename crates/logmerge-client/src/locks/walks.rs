@@ -58,12 +58,7 @@ impl State {
     }
 
     pub fn commit_for_walker(&mut self, directory: InodeNumber) {
-        let mut changes = self
-            .items
-            .open
-            .changes
-            .range(KeyRange::for_kind(directory, KeyKind::DirectoryEntry).to_std_range());
-        if changes.any(|(_, change)| change.value.is_some()) {
+        if self.items.has_open_values(&KeyRange::for_kind(directory, KeyKind::DirectoryEntry)) {
             self.request_commit();
         }
     }

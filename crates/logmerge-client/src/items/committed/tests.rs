@@ -34,6 +34,14 @@ fn collect_range(items: &BTreeMap<Key, Bytes>, range: &KeyRange) -> Vec<(Key, By
     items.clone().into_iter().filter(|(key, _)| range.contains(key)).collect()
 }
 
+/// Returns the ranges in which older views are no longer usable.
+fn evict_entries(cache: &mut CommittedCache, capacity_entries: usize, tick: u64) -> Vec<KeyRange> {
+    let excess_bytes = cache.growth.size_bytes - (capacity_entries * ENTRY_OVERHEAD_BYTES) as isize;
+    let mut stale_ranges = Vec::new();
+    cache.evict_entries(tick, 32, excess_bytes, |range| stale_ranges.push(range));
+    stale_ranges
+}
+
 proptest! {
     /// The view is refreshed only where the cache says that it must be.
     #[test]
@@ -41,7 +49,7 @@ proptest! {
         capacity_entries in 0..30usize,
         actions in prop::collection::vec(generate_action(), 1..200),
     ) {
-        let mut cache = CommittedCache::new(capacity_entries * ENTRY_OVERHEAD_BYTES);
+        let mut cache = CommittedCache::default();
         let mut model: BTreeMap<_, _> = (0..KEY_COUNT).step_by(2).map(|index| (create_key(index), Bytes::new())).collect();
         let mut view = model.clone();
         for (tick, action) in (1..).zip(actions) {
@@ -56,7 +64,7 @@ proptest! {
                 Action::LoadItem(key) => cache.insert_loaded_item(key.clone(), view.get(&key).cloned(), tick),
                 Action::LoadRange(range) => {
                     cache.insert_loaded_range(&range, collect_range(&view, &range), tick);
-                    stale_ranges = cache.evict_entries(|| tick);
+                    stale_ranges = evict_entries(&mut cache, capacity_entries, tick);
                     let items = cache.iter_range(&range, tick).map(|item| item.map(|(key, value)| (key.clone(), value.clone())));
                     prop_assert_eq!(items.collect::<Result<Vec<_>, _>>(), Ok(collect_range(&model, &range)));
                 }
@@ -68,7 +76,7 @@ proptest! {
                     stale_ranges.push(range);
                 }
             }
-            stale_ranges.extend(cache.evict_entries(|| tick));
+            stale_ranges.extend(evict_entries(&mut cache, capacity_entries, tick));
             for range in stale_ranges {
                 view.retain(|key, _| !range.contains(key));
                 view.extend(collect_range(&model, &range));
@@ -78,27 +86,15 @@ proptest! {
             for key in (0..KEY_COUNT).map(create_key) {
                 prop_assert!(copy.get(&key, tick).is_none_or(|value| value == model.get(&key)), "key={key}");
             }
-            let size_bytes: usize = cache.entries.iter().map(|(key, entry)| compute_entry_size(key, entry)).sum();
-            prop_assert_eq!(cache.size_bytes, size_bytes);
+            let size_bytes: isize = cache.entries.iter().map(|(key, entry)| compute_entry_size(key, entry)).sum();
+            prop_assert_eq!(cache.growth.size_bytes, size_bytes);
         }
     }
 }
 
 #[test]
-fn size_stays_near_capacity_under_continuous_insertion() {
-    let mut cache = CommittedCache::new(1 << 20);
-    cache.insert_loaded_range(&KeyRange::for_all_keys(), Vec::new(), 0);
-    for tick in 1..100_000u64 {
-        let key = Key::from_bytes(&(tick.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 1).to_be_bytes());
-        cache.insert_written_item(&key, Some(Bytes::from_static(&[0; 80])), tick);
-        cache.evict_entries(|| tick);
-        assert!(cache.size_bytes < (1 << 20) * 11 / 10, "tick={tick}, size_bytes={}", cache.size_bytes);
-    }
-}
-
-#[test]
 fn deleted_items_of_a_complete_range_leave_no_entries() {
-    let mut cache = CommittedCache::new(usize::MAX);
+    let mut cache = CommittedCache::default();
     cache.insert_loaded_range(&KeyRange::for_all_keys(), Vec::new(), 0);
     for value in [Some(Bytes::new()), None] {
         (0..200).for_each(|index| cache.insert_written_item(&create_key(index), value.clone(), 1));
