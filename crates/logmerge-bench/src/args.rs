@@ -31,6 +31,10 @@ pub struct BenchArgs {
     #[arg(long)]
     pub(crate) json: bool,
 
+    /// replay: a trace that scripts/record-trace has written
+    #[arg(long, value_name = "FILE")]
+    pub(crate) trace: Option<PathBuf>,
+
     /// The binary's global `--config`. Optional with `--mounts`, where it adds the backlog to the report.
     #[arg(skip)]
     pub(crate) config: Option<PathBuf>,
@@ -66,6 +70,8 @@ pub(crate) enum WorkloadKind {
     Pipeline,
     /// Append 64-byte records to one file; each record counts as a file
     Append,
+    /// Repeat the system calls of --trace, spread over the mounts
+    Replay,
     /// Build an aged tree of --items items, for scan and scattered-delete
     Populate,
     /// Cold lookups of present and absent names, long listings and reads in the aged tree

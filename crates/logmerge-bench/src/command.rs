@@ -18,6 +18,7 @@ use crate::backend::{Backend, LibraryBackend, PosixBackend};
 use crate::backlog::run_on_backlog;
 use crate::merge_control::MergeControl;
 use crate::monitor::Monitor;
+use crate::replay::run_replay;
 use crate::report::Report;
 use crate::runner::run_workload;
 use crate::statistics::CheckResults;
@@ -51,6 +52,7 @@ async fn run_and_print(args: BenchArgs) -> Result<()> {
         (WorkloadKind::Backlog | WorkloadKind::Overlap, _, Some(config)) => {
             Outcome::Summary(run_on_backlog(&args, config).await?.into())
         }
+        (WorkloadKind::Replay, ..) => Outcome::Summary(run_replay(&args, &list_mounts(&args)?)?.into()),
         (_, Some(client_count), Some(config)) => run_on_library(&args, config, client_count).await?,
         (_, _, config) => run_on_backends(&args, config.as_ref(), open_mounts(&args)?).await?,
     };
@@ -113,14 +115,17 @@ fn create_monitor(config: &ClusterConfig, merge_control: Option<MergeControl>) -
     Ok(Monitor { server_client, commit_interval: config.settings.commit_interval, merge_control })
 }
 
+fn list_mounts(args: &BenchArgs) -> Result<Vec<PathBuf>> {
+    match &args.config {
+        _ if !args.mounts.is_empty() => Ok(args.mounts.clone()),
+        Some(config_path) => find_local_mounts(config_path),
+        None => bail!("no clients: pass --mounts PATH..., or --config FILE (or set LOGMERGE_CONFIG)"),
+    }
+}
+
 /// Returns one backend per generator.
 pub(crate) fn open_mounts(args: &BenchArgs) -> Result<Vec<PosixBackend>> {
-    let paths = match &args.config {
-        _ if !args.mounts.is_empty() => args.mounts.clone(),
-        Some(config_path) => find_local_mounts(config_path)?,
-        None => bail!("no clients: pass --mounts PATH..., or --config FILE (or set LOGMERGE_CONFIG)"),
-    };
-    (paths.iter().flat_map(|path| std::iter::repeat_n(path, args.parameters.threads as usize)))
+    (list_mounts(args)?.iter().flat_map(|path| std::iter::repeat_n(path, args.parameters.threads as usize)))
         .map(|path| {
             PosixBackend::open(path).with_context(|| format!("open mount failed (path={})", path.display()))
         })

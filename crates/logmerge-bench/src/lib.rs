@@ -22,6 +22,7 @@ mod merge_control;
 mod monitor;
 mod network;
 mod progress;
+mod replay;
 mod report;
 mod runner;
 mod statistics;

@@ -47,6 +47,8 @@ pub(crate) enum Operation {
     /// The time that a handoff and its reply spend between hosts.
     HandoffTransit,
     Open,
+    Link,
+    SetAttributes,
     Append,
     /// A read through an open descriptor of a file to which other clients append.
     ReadLog,

@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use futures::FutureExt;
 pub(crate) use library::LibraryBackend;
-pub(crate) use posix::PosixBackend;
+pub(crate) use posix::{PosixBackend, close_descriptor};
 use tokio::task::JoinSet;
 
 pub(crate) trait IoFuture<T = ()>: Future<Output = io::Result<T>> + Send {}

@@ -11,6 +11,15 @@ use rustix::fs::{self, AtFlags, Mode, OFlags};
 
 use super::{Backend, OpenMode};
 
+/// Network file systems report write errors here, and dropping the file would ignore them.
+pub(crate) fn close_descriptor(file: OwnedFd) -> io::Result<()> {
+    // SAFETY: `into_raw_fd` transfers ownership of the descriptor, which is not used again.
+    match unsafe { libc::close(file.into_raw_fd()) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
 pub(crate) struct PosixBackend {
     root: OwnedFd,
 }
@@ -65,13 +74,8 @@ impl Backend for PosixBackend {
         file.sync_all()
     }
 
-    /// Network file systems report write errors here, and dropping the file would ignore them.
     async fn close_file(&mut self, file: File) -> io::Result<()> {
-        // SAFETY: `into_raw_fd` transfers ownership of the descriptor, which is not used again.
-        match unsafe { libc::close(file.into_raw_fd()) } {
-            0 => Ok(()),
-            _ => Err(io::Error::last_os_error()),
-        }
+        close_descriptor(file.into())
     }
 
     async fn read_file(&mut self, path: &str, expected_bytes: usize) -> io::Result<Vec<u8>> {

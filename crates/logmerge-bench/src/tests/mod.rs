@@ -4,6 +4,7 @@ mod aged_tree;
 mod backlog;
 mod faults;
 mod hosts;
+mod replay;
 mod workloads;
 
 use clap::Parser;
