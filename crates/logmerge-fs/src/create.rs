@@ -191,7 +191,7 @@ impl FileSystem {
     }
 
     /// Writes the entry `key` for a new inode, which the caller stores.
-    fn link_new_inode(
+    pub(crate) fn link_new_inode(
         &self,
         operation: &mut Operation<'_>,
         parent: InodeNumber,

@@ -57,6 +57,15 @@ pub struct Caller {
     pub uid: u32,
 }
 
+/// The result of [`FileSystem::get_usage`].
+#[derive(Clone, Debug)]
+pub struct Usage {
+    /// Bytes count one replica.
+    pub space: SpaceStatus,
+    /// An estimate: half of the merged items. An empty file has two, and each chunk or xattr adds one.
+    pub inode_count: u64,
+}
+
 /// The state that a mount's kernel keeps outside the library.
 #[async_trait]
 pub trait Kernel: Send + Sync {
@@ -249,12 +258,14 @@ impl FileSystem {
         self.shared.losses.check_losses_reported()
     }
 
-    /// `statfs`. Bytes count one replica.
-    pub async fn get_space(&self) -> Result<SpaceStatus> {
+    /// `statfs`.
+    pub async fn get_usage(&self) -> Result<Usage> {
         let transport = self.shared.client.transport();
         let server_client = self.shared.server_client.get_or_init(|| ServerClient::new(transport.clone()));
         match server_client.call(ServerRequest::GetStatus).await {
-            Ok(ServerResponse::Status(status)) => Ok(status.space),
+            Ok(ServerResponse::Status(status)) => {
+                Ok(Usage { space: status.space, inode_count: status.main_tree.items.div_ceil(2).max(1) })
+            }
             response => Err(Error::new(libc::EIO, format!("get status failed (response={response:?})"))),
         }
     }

@@ -49,7 +49,7 @@ pub use cursors::TEMPORARY_DIRECTORY;
 pub use directory::Directory;
 pub use error::{Error, Result};
 pub use file::{File, MAX_ATOMIC_BYTES, ReadMode, WriteMode, WritePosition};
-pub use file_system::{Caller, FileSystem, Kernel, Options};
+pub use file_system::{Caller, FileSystem, Kernel, Options, Usage};
 pub use logmerge_client::{
     InodeEvent, InodeUse, LockMode, MAX_REPORTED_USES, MetadataCache, MoveLock, SizeCache, SizeUpdate,
     SizeUpdateMode,

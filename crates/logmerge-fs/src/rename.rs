@@ -16,7 +16,7 @@ use crate::inode::{Entry, Inode};
 use crate::losses::Removal;
 use crate::orphans::Cleanup;
 use crate::remove::check_expected_directory;
-use crate::{FileSystem, RenameMode, Result, UnlinkedInode};
+use crate::{CreateOptions, FileSystem, FileType, Owner, RenameMode, Result, UnlinkedInode};
 
 /// The arguments of [`FileSystem::try_rename`].
 pub struct RenameRequest<'a> {
@@ -26,6 +26,8 @@ pub struct RenameRequest<'a> {
     pub target: (InodeNumber, &'a OsStr),
     /// What happens to an existing `target`.
     pub mode: RenameMode,
+    /// `RENAME_WHITEOUT`: leaves the character device 0:0, with this owner, at `source`. Ignored by an exchange.
+    pub whiteout_owner: Option<Owner>,
     /// The directory that was at `target`. The rename fails with `EBUSY` if it has another name by now.
     pub expected_directory: Option<InodeNumber>,
     /// The parent and name of the new parent and of its ancestors, as far as they are known. They save the other users of
@@ -85,6 +87,7 @@ impl FileSystem {
             source: (parent, name.as_ref()),
             target: (new_parent, new_name.as_ref()),
             mode,
+            whiteout_owner: None,
             expected_directory: None,
             target_ancestors: Vec::new(),
         };
@@ -165,6 +168,13 @@ impl FileSystem {
                 None => operation.delete(source_key.clone())?,
             }
             self.move_inode(operation, source, &source_directory, new_parent, &target_key)?;
+            if let owner @ Some(_) = request.whiteout_owner
+                && mode != RenameMode::Exchange
+            {
+                let options = CreateOptions { permissions: 0, owner };
+                self.link_new_inode(operation, parent, &source_key, FileType::CharacterDevice, options)?
+                    .store(operation)?;
+            }
             operation.touch_directory(parent)?;
             if new_parent != parent {
                 operation.touch_directory(new_parent)?;

@@ -52,6 +52,8 @@ pub struct MountOptions {
     /// Makes root mount as other users do, without a loop device. Off by default because `umount` and `syncfs` then return
     /// before the commit; turn it on in a container that has no loop devices. See `journal/unmount.md`.
     pub no_loop_device: bool,
+    /// Makes every change fail with `EROFS`.
+    pub read_only: bool,
 }
 
 /// A mounted file system. Dropping it unmounts, which blocks the thread.
@@ -90,6 +92,7 @@ pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountO
         MountOption::Subtype(FILE_SYSTEM_NAME.into()),
         MountOption::DefaultPermissions,
         MountOption::NoAtime,
+        if options.read_only { MountOption::RO } else { MountOption::RW },
     ];
 
     let state = Arc::new(MountState::new(
@@ -99,9 +102,10 @@ pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountO
     )?);
     let (adapter, path) = (Adapter(state.clone()), std::path::absolute(mount_point)?);
     let uses_loop_device = !options.no_loop_device && may_mount_block_devices()?;
+    let flags = if options.read_only { MountFlags::RDONLY } else { MountFlags::empty() };
     let start_session = move || {
         let result = if uses_loop_device {
-            mount_on_loop_device(&path, MountFlags::empty())
+            mount_on_loop_device(&path, flags)
                 .and_then(|device| Session::from_fd(adapter, device, config.acl, config))
         } else {
             Session::new(adapter, &path, &config)

@@ -1,6 +1,9 @@
 //! The kernel's logmerge mounts. Nothing here sends a request to a mount, whose daemon may be dead or paused.
 
+use std::os::linux::net::SocketAddrExt;
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -46,6 +49,15 @@ pub fn is_mounted(mount_point: &Path) -> anyhow::Result<bool> {
     let line_prefix = [b"logmerge ", escaped_path.as_slice(), b" fuse"].concat();
     let table = std::fs::read("/proc/self/mounts").context("read /proc/self/mounts failed")?;
     Ok(table.split(|byte| *byte == b'\n').any(|line| line.starts_with(&line_prefix)))
+}
+
+/// Fails while another process in this mount namespace has the result, so that processes which wait for a leader do not all mount.
+pub fn reserve_mount_point(mount_point: &Path) -> anyhow::Result<UnixDatagram> {
+    let (directory, namespace) = (mount_point.metadata()?, std::fs::metadata("/proc/self/ns/mnt")?);
+    let name = format!("logmerge-mount-{}-{}-{}", namespace.ino(), directory.dev(), directory.ino());
+    UnixDatagram::bind_addr(&SocketAddr::from_abstract_name(name)?).with_context(|| {
+        format!("another process is already waiting to mount (mount_point={})", mount_point.display())
+    })
 }
 
 /// Without `UnmountFlags::DETACH`, fails if the file system is in use.

@@ -7,7 +7,7 @@ use fuser::{
     Errno, Generation, INodeNo, LockType, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory,
     ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyLock, ReplyOpen, ReplyStatfs, ReplyXattr,
 };
-use logmerge_fs::{Attributes, Bytes, DirectoryEntry, FileLock, MAX_NAME_BYTES, SpaceStatus};
+use logmerge_fs::{Attributes, Bytes, DirectoryEntry, FileLock, MAX_NAME_BYTES, Usage};
 
 use crate::dispatch::ErrorReply;
 use crate::files::open::OpenReply;
@@ -17,6 +17,9 @@ use crate::linux::convert::{PAGE_BYTES, to_fuse_attributes, to_fuse_file_type};
 const TTL: Duration = Duration::ZERO;
 /// Inode numbers are never reused (I6).
 pub const GENERATION: Generation = Generation(0);
+
+/// About the space of an empty file in a log tree.
+const NEW_INODE_BYTES: u64 = 128;
 
 /// The encoded sizes of an entry with a name of at most 8 bytes.
 pub const MIN_ENTRY_BYTES: usize = 32;
@@ -77,12 +80,22 @@ pub fn send_plus_listing(mut reply: ReplyDirectoryPlus, entries: Vec<(DirectoryE
     reply.ok();
 }
 
-/// Reports 0 inodes, as other file systems without a fixed inode table do.
-pub fn send_space(reply: ReplyStatfs, space: SpaceStatus) {
+/// There is no inode table, so the free inodes are the empty files that fit in the available space.
+pub fn send_usage(reply: ReplyStatfs, Usage { space, inode_count }: Usage) {
     let free_bytes = space.capacity_bytes.saturating_sub(space.used_bytes);
     let [total, free, available] =
         [space.capacity_bytes, free_bytes, space.available_bytes].map(|bytes| bytes / u64::from(PAGE_BYTES));
-    reply.statfs(total, free, available, 0, 0, PAGE_BYTES, MAX_NAME_BYTES as u32, PAGE_BYTES);
+    let free_inode_count = space.available_bytes / NEW_INODE_BYTES;
+    reply.statfs(
+        total,
+        free,
+        available,
+        inode_count + free_inode_count,
+        free_inode_count,
+        PAGE_BYTES,
+        MAX_NAME_BYTES as u32,
+        PAGE_BYTES,
+    );
 }
 
 /// A `buffer_bytes` of 0 asks for the length.

@@ -218,6 +218,11 @@ impl Filesystem for Adapter {
         self.respond(request, reply, send_entry, |context| async move {
             let attributes =
                 context.file_system.mkdir(to_inode(parent), &name, to_create_options(mode, owner)).await?;
+            // overlayfs renames a new directory without a lookup.
+            context
+                .state
+                .resolved_names
+                .record_cached_name((to_inode(parent), &name), ResolvedName::Directory(attributes.inode));
             context.state.directory_locations.record_lookup(
                 context.thread_id(),
                 attributes.inode,
@@ -261,9 +266,10 @@ impl Filesystem for Adapter {
         new_parent: INodeNo,
         new_name: &OsStr,
         flags: RenameFlags,
-        _: Option<Owner>,
+        whiteout_owner: Option<Owner>,
         reply: ReplyEmpty,
     ) {
+        let (flags, whiteout_owner) = (flags - RenameFlags::RENAME_WHITEOUT, whiteout_owner.map(to_owner));
         let mode = match flags {
             RenameFlags::RENAME_NOREPLACE => RenameMode::NoReplace,
             RenameFlags::RENAME_EXCHANGE => RenameMode::Exchange,
@@ -272,7 +278,7 @@ impl Filesystem for Adapter {
         };
         let (from, to) = ((to_inode(parent), name.to_owned()), (to_inode(new_parent), new_name.to_owned()));
         self.respond(request, reply, send_empty, |context| async move {
-            context.rename_entry(from, to, mode).await
+            context.rename_entry(from, to, mode, whiteout_owner).await
         });
     }
 
@@ -553,8 +559,8 @@ impl Filesystem for Adapter {
         self.respond(
             request,
             reply,
-            send_space,
-            |context| async move { context.file_system.get_space().await },
+            send_usage,
+            |context| async move { context.file_system.get_usage().await },
         );
     }
 

@@ -52,6 +52,7 @@ impl Context {
         from: (InodeNumber, OsString),
         to: (InodeNumber, OsString),
         mode: RenameMode,
+        whiteout_owner: Option<logmerge_fs::Owner>,
     ) -> Result<Option<RemovalGuard>> {
         let ((parent, name), (new_parent, new_name)) = (&from, &to);
         let names = &self.state.resolved_names;
@@ -69,6 +70,7 @@ impl Context {
             source: (*parent, name),
             target: (*new_parent, new_name),
             mode,
+            whiteout_owner,
             expected_directory: removed.get_directory(),
             target_ancestors: match source.get_directory() {
                 Some(_) => self.state.directory_locations.list_ancestor_locations(*new_parent),

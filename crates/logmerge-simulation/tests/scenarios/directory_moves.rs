@@ -50,6 +50,7 @@ impl Mount {
                 source: (self.parent, name),
                 target: (self.parent, new_name),
                 mode: RenameMode::Replace,
+                whiteout_owner: None,
                 expected_directory: None,
                 target_ancestors: Vec::new(),
             };

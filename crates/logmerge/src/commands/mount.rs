@@ -12,7 +12,7 @@ use logmerge_fuse::MountOptions;
 use logmerge_merge::Worker;
 use logmerge_rpc::{Role, Transport};
 
-use crate::mount_table::{check_fuse_access, is_mounted, resolve_mount_point};
+use crate::mount_table::{check_fuse_access, is_mounted, reserve_mount_point, resolve_mount_point};
 use crate::options::{DaemonOptions, GlobalOptions};
 use crate::process::{format_node_name, watch_termination};
 
@@ -30,6 +30,9 @@ Examples:
 pub struct Arguments {
     /// An existing directory
     mount_point: PathBuf,
+    /// Refuse every change through this mount
+    #[arg(long)]
+    read_only: bool,
     /// Threads that read kernel requests [default: one per core, up to 4]
     #[arg(long = "fuse-threads", value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=1024))]
     fuse_thread_count: Option<u16>,
@@ -63,6 +66,7 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Resul
         legacy_kernel,
         no_thread_placement,
         no_loop_device,
+        read_only,
         timeout,
         shutdown_timeout,
         daemon,
@@ -73,6 +77,7 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Resul
     ensure!(!is_mounted(&mount_point)?, "a logmerge file system is already mounted (mount_point={path})");
     ensure!(mount_point.is_dir(), "the mount point is not a directory (mount_point={path})");
     check_fuse_access()?;
+    let reservation = reserve_mount_point(&mount_point)?;
     // `logmerge umount` waits for this lock on the covered directory, and thus for the last commit and the exit of this process.
     File::open(&mount_point)
         .and_then(|directory| directory.lock_shared().map(|()| std::mem::forget(directory)))
@@ -90,6 +95,7 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Resul
         local_posix_locks,
         no_thread_placement,
         no_loop_device,
+        read_only,
     };
     let mount = match logmerge_fuse::mount(file_system.clone(), &mount_point, &mount_options).await {
         Ok(mount) => mount,
@@ -99,6 +105,7 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Resul
             return Err(error.into());
         }
     };
+    drop(reservation);
     tracing::info!(mount_point = %path, "mounted");
     if transport.environment().settings.mount_worker {
         start_low_priority_worker(transport, name).context("start merge worker failed")?;

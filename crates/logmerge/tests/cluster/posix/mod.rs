@@ -15,6 +15,7 @@ mod lease_expiry;
 mod limits;
 mod locks;
 mod mappings;
+mod mount_options;
 mod mount_points;
 mod names;
 mod owners;
