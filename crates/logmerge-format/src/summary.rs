@@ -1,9 +1,11 @@
 //! The summary of a commit's keys, from which the server builds the log index and plans merge tasks.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
+use zerocopy::IntoBytes;
 
-use crate::{InodeNumber, Item, Key, KeyFields, KeyKind};
+use crate::{DirectoryTimeValue, FixedValue, InodeNumber, Item, Key, KeyFields, KeyKind, Sequence};
 
 /// The expected number of item bytes that one entry of [`CommitSummary::sampled_keys`] represents.
 pub const SAMPLE_INTERVAL_BYTES: u64 = 64 << 10;
@@ -43,13 +45,49 @@ pub struct InodeRun {
     pub inode_count: u32,
 }
 
+/// The value of a directory time item.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TimeValue {
+    Deleted,
+    /// The ctime and the mtime equal the item's sequence, as after any change of the directory's names.
+    Modified,
+    // Boxed, so that this rare variant does not enlarge every entry.
+    Explicit(Box<Bytes>),
+}
+
+impl TimeValue {
+    pub fn from_item(item: &Item) -> Self {
+        match &item.value {
+            None => Self::Deleted,
+            Some(value) if value == DirectoryTimeValue::for_modification(item.sequence).as_bytes() => {
+                Self::Modified
+            }
+            Some(value) => Self::Explicit(Box::new(value.clone())),
+        }
+    }
+
+    pub fn to_item(&self, directory: InodeNumber, sequence: Sequence) -> Item {
+        let value = match self {
+            Self::Deleted => None,
+            Self::Modified => Some(DirectoryTimeValue::for_modification(sequence).encode()),
+            Self::Explicit(value) => Some(Bytes::clone(value)),
+        };
+        Item { key: Key::for_directory_time(directory), sequence, value }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum SummaryEntry {
+    Inodes(InodeRun),
+    Name { directory: InodeNumber, fingerprint: NameFingerprint },
+    Time { directory: InodeNumber, sequence: Sequence, value: TimeValue },
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CommitSummary {
-    /// Ascending and disjoint.
-    pub inode_runs: Vec<InodeRun>,
-    /// Ascending by directory.
-    pub names: Vec<(InodeNumber, Vec<NameFingerprint>)>,
-    pub directory_times: Vec<Item>,
+    /// Any order is valid. The encoding is shortest if the entries of a directory are adjacent.
+    #[serde(with = "delta_encoding")]
+    pub entries: Vec<SummaryEntry>,
     /// Keys chosen with probability `size_bytes / SAMPLE_INTERVAL_BYTES`. The planner splits tasks at them.
     pub sampled_keys: Vec<Key>,
 }
@@ -62,11 +100,13 @@ impl CommitSummary {
         for item in items {
             match item.key.parse_fields().expect("item keys are well formed").into() {
                 IndexUnit::Inode(inode) => inodes.push(inode),
-                IndexUnit::DirectoryTime(_) => summary.directory_times.push(item.clone()),
-                IndexUnit::Name(directory, fingerprint) => match summary.names.last_mut() {
-                    Some((last, fingerprints)) if *last == directory => fingerprints.push(fingerprint),
-                    _ => summary.names.push((directory, vec![fingerprint])),
-                },
+                IndexUnit::DirectoryTime(directory) => {
+                    let (sequence, value) = (item.sequence, TimeValue::from_item(item));
+                    summary.entries.push(SummaryEntry::Time { directory, sequence, value });
+                }
+                IndexUnit::Name(directory, fingerprint) => {
+                    summary.entries.push(SummaryEntry::Name { directory, fingerprint });
+                }
             }
             let hash = xxhash_rust::xxh3::xxh3_64_with_seed(item.key.as_bytes(), item.sequence);
             if hash % SAMPLE_INTERVAL_BYTES < item.size_bytes() as u64 {
@@ -75,10 +115,105 @@ impl CommitSummary {
         }
         inodes.sort();
         inodes.dedup();
-        summary.inode_runs = inodes
-            .chunk_by(|previous, next| previous.0 + 1 == next.0 && next.index() != 0)
-            .map(|run| InodeRun { first: run[0], inode_count: run.len() as u32 })
-            .collect();
+        let runs = inodes.chunk_by(|previous, next| previous.0 + 1 == next.0 && next.index() != 0);
+        summary.entries.extend(
+            runs.map(|run| SummaryEntry::Inodes(InodeRun { first: run[0], inode_count: run.len() as u32 })),
+        );
         summary
+    }
+
+    /// Yields the directories whose time the commit changes.
+    pub fn iter_timed_directories(&self) -> impl Iterator<Item = InodeNumber> {
+        self.entries.iter().filter_map(|entry| match entry {
+            SummaryEntry::Time { directory, .. } => Some(*directory),
+            _ => None,
+        })
+    }
+}
+
+/// Encodes each inode number and each time as its difference from the one before. Every server receives every summary, so
+/// their size limits the commit rate.
+mod delta_encoding {
+    use serde::{Deserializer, Serializer};
+
+    use super::*;
+
+    #[derive(Serialize, Deserialize)]
+    enum EncodedEntry {
+        Inodes {
+            inode_delta: i64,
+            inode_count: u32,
+        },
+        Name {
+            inode_delta: i64,
+            fingerprint: [u8; 4],
+        },
+        /// A `Name` whose `inode_delta` is 0.
+        NextName {
+            fingerprint: [u8; 4],
+        },
+        Time {
+            inode_delta: i64,
+            sequence_delta: i64,
+            value: TimeValue,
+        },
+    }
+
+    #[derive(Default)]
+    struct PreviousValue(u64);
+
+    impl PreviousValue {
+        fn encode_delta(&mut self, value: u64) -> i64 {
+            value.wrapping_sub(std::mem::replace(&mut self.0, value)) as i64
+        }
+
+        fn decode_delta(&mut self, delta: i64) -> u64 {
+            self.0 = self.0.wrapping_add_signed(delta);
+            self.0
+        }
+    }
+
+    pub fn serialize<S: Serializer>(entries: &[SummaryEntry], serializer: S) -> Result<S::Ok, S::Error> {
+        let [mut inodes, mut times] = <[PreviousValue; 2]>::default();
+        serializer.collect_seq(entries.iter().cloned().map(|entry| match entry {
+            SummaryEntry::Inodes(InodeRun { first, inode_count }) => {
+                EncodedEntry::Inodes { inode_delta: inodes.encode_delta(first.0), inode_count }
+            }
+            SummaryEntry::Name { directory, fingerprint } => {
+                match (inodes.encode_delta(directory.0), fingerprint.to_le_bytes()) {
+                    (0, fingerprint) => EncodedEntry::NextName { fingerprint },
+                    (inode_delta, fingerprint) => EncodedEntry::Name { inode_delta, fingerprint },
+                }
+            }
+            SummaryEntry::Time { directory, sequence, value } => EncodedEntry::Time {
+                inode_delta: inodes.encode_delta(directory.0),
+                sequence_delta: times.encode_delta(sequence),
+                value,
+            },
+        }))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<SummaryEntry>, D::Error> {
+        let [mut inodes, mut times] = <[PreviousValue; 2]>::default();
+        let mut decode_inode = |delta| InodeNumber(inodes.decode_delta(delta));
+        let decode_name = |directory, bytes| SummaryEntry::Name {
+            directory,
+            fingerprint: NameFingerprint::from_le_bytes(bytes),
+        };
+        let entries = Vec::deserialize(deserializer)?.into_iter().map(|entry| match entry {
+            EncodedEntry::Inodes { inode_delta, inode_count } => {
+                SummaryEntry::Inodes(InodeRun { first: decode_inode(inode_delta), inode_count })
+            }
+            EncodedEntry::Name { inode_delta, fingerprint } => {
+                decode_name(decode_inode(inode_delta), fingerprint)
+            }
+            EncodedEntry::NextName { fingerprint } => decode_name(decode_inode(0), fingerprint),
+            EncodedEntry::Time { inode_delta, sequence_delta, value } => SummaryEntry::Time {
+                directory: decode_inode(inode_delta),
+                sequence: times.decode_delta(sequence_delta),
+                value,
+            },
+        });
+        Ok(entries.collect())
     }
 }

@@ -115,6 +115,13 @@ pub struct DirectoryTimeValue {
     pub mtime: Timestamp,
 }
 
+impl DirectoryTimeValue {
+    /// The value after a change of the directory's names at `time`.
+    pub fn for_modification(time: HybridTime) -> Self {
+        Self { ctime: time, mtime: time.into() }
+    }
+}
+
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
 #[repr(C, packed)]
 struct ExtentValue {

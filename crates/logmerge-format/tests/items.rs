@@ -163,9 +163,14 @@ fn summary_joins_metadata_and_data_into_runs_that_end_at_a_group_boundary() {
     let items = keys.map(|key| Item { key, sequence: 1, value: None });
     let summary = CommitSummary::from_items(&items);
     let expected_runs = [(create_inode(2), 3), (last, 1), (next_group, 1)];
-    assert_eq!(summary.inode_runs, expected_runs.map(|(first, inode_count)| InodeRun { first, inode_count }));
-    assert_eq!(summary.names, [(directory, vec![compute_fingerprint(b"a"), compute_fingerprint(b"b")])]);
-    assert_eq!(summary.directory_times, items[..1]);
+    let mut expected = vec![SummaryEntry::Time { directory, sequence: 1, value: TimeValue::Deleted }];
+    expected.extend(
+        [b"a", b"b"].map(|name| SummaryEntry::Name { directory, fingerprint: compute_fingerprint(name) }),
+    );
+    expected.extend(
+        expected_runs.map(|(first, inode_count)| SummaryEntry::Inodes(InodeRun { first, inode_count })),
+    );
+    assert_eq!(summary.entries, expected);
 }
 
 #[test]

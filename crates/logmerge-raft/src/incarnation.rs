@@ -285,7 +285,7 @@ impl<S: StateMachine> Incarnation<S> {
     /// Takes a snapshot when the log after the last one reaches its limit, and purges the log before a snapshot
     /// when a quarter of the limit follows it, so that a follower that lags by less needs no snapshot.
     async fn compact_log(&self, node: &RaftNode<S>) -> std::convert::Infallible {
-        let min_limit_bytes = self.shared.peers.transport.environment().settings.raft_log_size.as_u64();
+        let log_size_bytes = self.shared.peers.transport.environment().settings.raft_log_size.as_u64();
         loop {
             sleep(self.shared.peers.timeouts.heartbeat_interval).await;
             node.log.write_marker_if_idle();
@@ -293,7 +293,9 @@ impl<S: StateMachine> Incarnation<S> {
             let snapshot_end = snapshot.as_ref().and_then(|current| current.meta.last_log_id);
             let snapshot_bytes = snapshot.as_ref().map_or(0, |current| current.snapshot.length_bytes());
             let is_unreadable = snapshot.is_some_and(|current| current.snapshot.is_unreadable());
-            let limit_bytes = min_limit_bytes.max(snapshot_bytes / 2);
+            // A snapshot delays the syncs of the log. With different limits, a majority seldom writes one at the same time.
+            let limit_bytes =
+                log_size_bytes.max(snapshot_bytes / 2) * 32 / (32 + u64::from(self.id.server_index));
             let new_bytes = node.log.count_bytes_from(snapshot_end.next_index());
             let log_bytes = node.log.count_bytes_from(0);
             self.shared.metrics.log_bytes.set(log_bytes as i64);

@@ -184,7 +184,7 @@ impl Workload {
         for entry_index in entry_indexes {
             self.time += ENTRY_NANOS;
             // A ledger read holds a clone, which makes the commits meanwhile copy what they change.
-            let clone = entry_index.is_multiple_of(4).then(|| self.state.clone());
+            let clone = entry_index.is_multiple_of(4).then(|| self.state.clone_without_log_index());
             self.apply_entry(entry_index);
             if let Some(clone) = clone {
                 let store_index = entry_index / 4 % STORE_COUNT;

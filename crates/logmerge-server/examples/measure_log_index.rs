@@ -65,7 +65,7 @@ impl Workload {
         let items = Vec::from_iter(keys.into_iter().map(|key| Item {
             key,
             sequence,
-            value: Some([0; 12].as_slice().into()),
+            value: Some(DirectoryTimeValue::for_modification(sequence).encode()),
         }));
         let block_index = commit_index.into();
         let block = BlockRef::new(BlockId { segment_id, block_index }, &[0]);

@@ -26,16 +26,12 @@ pub enum LeafEdit {
     SetTime(HybridTime),
 }
 
-fn create_time_value(time: HybridTime) -> DirectoryTimeValue {
-    DirectoryTimeValue { ctime: time, mtime: time.into() }
-}
-
 impl LeafEdit {
     /// The edit that replaces an older version by `item`, if there is one.
     pub fn from_item(item: ItemRef<'_>) -> Option<Self> {
         let Some(value) = item.value else { return Some(Self::Remove) };
         let is_time = KeyFields::parse(item.key)?.kind == KeyKind::DirectoryTime;
-        (is_time && value == create_time_value(item.sequence).as_bytes())
+        (is_time && value == DirectoryTimeValue::for_modification(item.sequence).as_bytes())
             .then_some(Self::SetTime(item.sequence))
     }
 }
@@ -87,7 +83,7 @@ impl LeafDelta {
             Ok(LeafEdit::Remove) => None,
             Ok(LeafEdit::SetTime(time)) => Some(visit(ItemRef {
                 sequence: time,
-                value: Some(create_time_value(time).as_bytes()),
+                value: Some(DirectoryTimeValue::for_modification(time).as_bytes()),
                 ..item
             })),
         }

@@ -104,7 +104,7 @@ impl Leader {
                 ServerResponse::ClusterMap(map)
             }
             ServerRequest::ReportStore(report) => {
-                let state = self.leadership.read(ClusterState::clone);
+                let state = self.leadership.read_async(ClusterState::clone_without_log_index).await;
                 check_store(&state, report.store_id)?;
                 self.record_store_report(report, &state);
                 if let Some(request_time) =
@@ -132,7 +132,7 @@ impl Leader {
             ServerRequest::Snapshot { snapshot_id, request } => {
                 self.leadership.confirm_leadership().await.map_err(convert_not_leader)?;
                 let mut snapshots = self.held_snapshots.lock();
-                let state = self.leadership.read(ClusterState::clone);
+                let state = self.leadership.read(ClusterState::clone_without_log_index);
                 ServerResponse::Snapshot(snapshots.handle_request(
                     snapshot_id,
                     request,
@@ -144,7 +144,10 @@ impl Leader {
                 ServerResponse::Worker(self.merge_scheduler.handle_request(request).await?)
             }
             ServerRequest::GetStatus => {
-                ServerResponse::Status(Box::new(self.build_status(&self.read_confirmed_state().await?)))
+                self.leadership.confirm_leadership().await.map_err(convert_not_leader)?;
+                ServerResponse::Status(Box::new(
+                    self.build_status(&self.leadership.read(ClusterState::clone)),
+                ))
             }
             ServerRequest::SetMergePaused(is_paused) => {
                 self.propose_command(Command::SetMergePaused(is_paused)).await?;
@@ -218,9 +221,9 @@ impl Leader {
         }
     }
 
-    /// Returns a clone of the state that includes every command committed before the call.
+    /// Returns a clone of the state, without the log index, that includes every command committed before the call.
     async fn read_confirmed_state(&self) -> Result<ClusterState, ServerError> {
         self.leadership.confirm_leadership().await.map_err(convert_not_leader)?;
-        Ok(self.leadership.read(ClusterState::clone))
+        Ok(self.leadership.read_async(ClusterState::clone_without_log_index).await)
     }
 }

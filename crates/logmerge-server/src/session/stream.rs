@@ -307,10 +307,8 @@ impl<'a> Stream<'a> {
             }
             ClientMessage::Commit(record) => {
                 if !context.is_recovering() {
-                    for fields in
-                        record.summary.directory_times.iter().filter_map(|item| item.key.parse_fields())
-                    {
-                        context.locks.record_directory_commit(client_id, fields.inode);
+                    for directory in record.summary.iter_timed_directories() {
+                        context.locks.record_directory_commit(client_id, directory);
                     }
                 }
                 // A newer stream may have sent this record and the next, after which this one would be invalid.

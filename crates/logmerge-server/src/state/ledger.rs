@@ -80,9 +80,10 @@ fn locate_segment(segment_id: SegmentId) -> (u64, SegmentMask) {
 }
 
 fn list_segments(batch_index: u64, mask: SegmentMask) -> impl Iterator<Item = SegmentId> {
-    (0..BATCH_SEGMENTS)
-        .filter(move |bit| mask >> bit & 1 == 1)
-        .map(move |bit| SegmentId(batch_index * BATCH_SEGMENTS + bit))
+    let remaining_masks = std::iter::successors(Some(mask), |mask| Some(mask & mask.wrapping_sub(1)));
+    remaining_masks
+        .take_while(|mask| *mask != 0)
+        .map(move |mask| SegmentId(batch_index * BATCH_SEGMENTS + u64::from(mask.trailing_zeros())))
 }
 
 impl Ledger {

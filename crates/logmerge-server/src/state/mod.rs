@@ -52,8 +52,8 @@ pub enum Command {
     RegisterClient { name: String, lease: Duration },
     /// Unregisters the client, freezes its tree and seals its segments. Output: `Fenced`.
     FenceClient { client_id: ClientId },
-    /// Output: `Committed`.
-    Commit { client_id: ClientId, record: Box<CommitRecord> },
+    /// `Commit`, in a log of format version 1.
+    CommitVersion1 { client_id: ClientId, record: Box<version_1::CommitRecord> },
     /// Output: `Segments`.
     AllocateSegments { client_id: ClientId },
     /// Seals the client's segments below `end_id`. Output: `Done`.
@@ -72,6 +72,8 @@ pub enum Command {
     RegisterShardServer { address: String, process_nonce: u64 },
     /// Output: `Done`.
     RemoveShardServer(ServerId),
+    /// Output: `Committed`.
+    Commit { client_id: ClientId, record: Box<CommitRecord> },
 }
 
 #[derive(Debug, PartialEq)]
@@ -134,6 +136,10 @@ impl StateMachine for ClusterState {
 impl ClusterState {
     fn execute_command(&mut self, command: Command) -> Result<Output, String> {
         match command {
+            Command::CommitVersion1 { client_id, record } => {
+                return self
+                    .execute_command(Command::Commit { client_id, record: Box::new((*record).into()) });
+            }
             Command::FenceClient { client_id }
             | Command::Commit { client_id, .. }
             | Command::AllocateSegments { client_id }
@@ -179,6 +185,11 @@ impl ClusterState {
             Command::SweepLogIndex => self.log_index.sweep_dead_rows(),
         }
         Ok(Output::Done)
+    }
+
+    /// A clone makes every commit copy the index partitions that it changes, for as long as it lives. This one does not.
+    pub fn clone_without_log_index(&self) -> Self {
+        Self { log_index: log_index::LogIndex::default(), ..self.clone() }
     }
 
     pub fn applied_index(&self) -> u64 {

@@ -28,7 +28,6 @@ pub struct LogTree {
     pub segment_ids: Vec<SegmentId>,
     first_commit_time: HybridTime,
     sampled_keys: Vec<Key>,
-    index_row_count: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,6 +91,37 @@ pub(super) struct LogTrees {
     unmerged_totals: TreeTotals,
     /// Of the unmerged trees that are not active.
     frozen_totals: TreeTotals,
+}
+
+/// [`LogTrees`] as format version 1 stored it.
+#[derive(Deserialize)]
+pub(super) struct LogTreesVersion1 {
+    /// With the number of the tree's rows in the log index.
+    trees: Vec<(TreeId, LogTree, u64)>,
+    last_tree_id: TreeId,
+    last_finalized_tree_id: TreeId,
+    cuts: OrdMap<u64, Cut>,
+    last_cut_number: u64,
+    last_due_cut_number: u64,
+    uncut_stored_bytes: u64,
+    unmerged_totals: TreeTotals,
+    frozen_totals: TreeTotals,
+}
+
+impl From<LogTreesVersion1> for LogTrees {
+    fn from(old: LogTreesVersion1) -> Self {
+        Self {
+            by_id: old.trees.into_iter().map(|(tree_id, tree, _)| (tree_id, Arc::new(tree))).collect(),
+            last_tree_id: old.last_tree_id,
+            last_finalized_tree_id: old.last_finalized_tree_id,
+            cuts: old.cuts,
+            last_cut_number: old.last_cut_number,
+            last_due_cut_number: old.last_due_cut_number,
+            uncut_stored_bytes: old.uncut_stored_bytes,
+            unmerged_totals: old.unmerged_totals,
+            frozen_totals: old.frozen_totals,
+        }
+    }
 }
 
 impl ClusterState {
@@ -163,7 +193,6 @@ impl ClusterState {
                 segment_ids: Vec::new(),
                 first_commit_time: record.time,
                 sampled_keys: Vec::new(),
-                index_row_count: 0,
             };
             trees.unmerged_totals.add_tree(&tree);
             trees.by_id.insert(tree_id, Arc::new(tree));
@@ -178,9 +207,7 @@ impl ClusterState {
             }
         }
         tree.sampled_keys.extend_from_slice(&record.summary.sampled_keys);
-        let added_row_count = self.log_index.insert_summary(tree_id, record.sequence, &record.summary);
-        tree.index_row_count += added_row_count;
-        self.log_index.sweep_after_commit(added_row_count);
+        self.log_index.insert_summary(tree_id, record.sequence, &record.summary);
         trees.unmerged_totals.add_tree(tree);
         let added_bytes = trees.unmerged_totals.stored_bytes.wrapping_sub(old_stored_bytes);
         trees.uncut_stored_bytes = trees.uncut_stored_bytes.wrapping_add(added_bytes);
@@ -268,14 +295,12 @@ impl ClusterState {
         else {
             return;
         };
-        let mut index_row_count = 0;
         for tree in (first_tree_id.0..=last_tree_id.0).filter_map(|id| self.trees.by_id.remove(&TreeId(id))) {
             self.trees.unmerged_totals.subtract_tree(&tree);
             self.trees.frozen_totals.subtract_tree(&tree);
-            index_row_count += tree.index_row_count;
             tree.segment_ids.iter().for_each(|segment_id| self.ledger.free_segment(*segment_id));
         }
-        self.log_index.retire_trees(last_tree_id, index_row_count);
+        self.log_index.retire_trees(last_tree_id);
         for retired_number in self.retired_cut_number() + 1..=cut_number.min(self.trees.last_cut_number) {
             self.trees.cuts.remove(&retired_number);
         }

@@ -4,14 +4,18 @@
 //! old definition is copied here. A command whose fields or effect change gets a new variant at the end of its enum.
 //! The old variant stays, with its old effect, because a restarted server replays its log.
 
-use logmerge_format::NodeRef;
-use serde::Deserialize;
+use logmerge_format::{
+    BlockRef, HybridTime, InodeNumber, InodeRun, Item, Key, NameFingerprint, NodeRef, SegmentId, Sequence,
+    SummaryEntry, TimeValue, TreeId,
+};
+use logmerge_rpc::messages::{self, SegmentWrite};
+use serde::{Deserialize, Serialize};
 
 use super::Ledger;
 use super::clients::Clients;
-use super::log_index::LogIndex;
+use super::log_index::version_1::LogIndex;
 use super::placement::Placement;
-use super::trees::LogTrees;
+use super::trees::LogTreesVersion1;
 use crate::merge::RoundState;
 
 #[derive(Deserialize)]
@@ -20,7 +24,7 @@ pub struct ClusterState {
     id_floor: u64,
     placement: Placement,
     clients: Clients,
-    trees: LogTrees,
+    trees: LogTreesVersion1,
     log_index: LogIndex,
     is_merge_paused: bool,
     ledger: Ledger,
@@ -35,13 +39,71 @@ impl From<ClusterState> for super::ClusterState {
             id_floor: state.id_floor,
             placement: state.placement.into(),
             clients: state.clients,
-            trees: state.trees,
-            log_index: state.log_index,
+            trees: state.trees.into(),
+            log_index: state.log_index.into(),
             is_merge_paused: state.is_merge_paused,
             ledger: state.ledger,
             main_root: state.main_root,
             round: state.round,
             shard_servers: Default::default(),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct CommitSummary {
+    inode_runs: Vec<InodeRun>,
+    names: Vec<(InodeNumber, Vec<NameFingerprint>)>,
+    directory_times: Vec<Item>,
+    sampled_keys: Vec<Key>,
+}
+
+impl From<CommitSummary> for logmerge_format::CommitSummary {
+    fn from(summary: CommitSummary) -> Self {
+        let names = summary.names.into_iter().flat_map(|(directory, fingerprints)| {
+            fingerprints.into_iter().map(move |fingerprint| SummaryEntry::Name { directory, fingerprint })
+        });
+        let times = summary.directory_times.iter().map(|item| match item.key.parse_fields() {
+            Some(fields) if item.key == Key::for_directory_time(fields.inode) => SummaryEntry::Time {
+                directory: fields.inode,
+                sequence: item.sequence,
+                value: TimeValue::from_item(item),
+            },
+            // A key of another kind made the record invalid, and so does an empty run.
+            _ => SummaryEntry::Inodes(InodeRun { first: InodeNumber(0), inode_count: 0 }),
+        });
+        let entries = summary.inode_runs.into_iter().map(SummaryEntry::Inodes).chain(names).chain(times);
+        Self { entries: entries.collect(), sampled_keys: summary.sampled_keys }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CommitRecord {
+    transaction_number: u64,
+    base_tree: Option<TreeId>,
+    root: NodeRef,
+    sequence: Sequence,
+    time: HybridTime,
+    summary: CommitSummary,
+    log_writes: Vec<SegmentWrite>,
+    data_writes: Vec<SegmentWrite>,
+    released_blocks: Vec<BlockRef>,
+    sealed_segments: Vec<SegmentId>,
+}
+
+impl From<CommitRecord> for messages::CommitRecord {
+    fn from(record: CommitRecord) -> Self {
+        Self {
+            transaction_number: record.transaction_number,
+            base_tree: record.base_tree,
+            root: record.root,
+            sequence: record.sequence,
+            time: record.time,
+            summary: record.summary.into(),
+            log_writes: record.log_writes,
+            data_writes: record.data_writes,
+            released_blocks: record.released_blocks,
+            sealed_segments: record.sealed_segments,
         }
     }
 }

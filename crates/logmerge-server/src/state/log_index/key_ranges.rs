@@ -2,7 +2,7 @@
 
 use logmerge_format::{InodeNumber, KeyRange, TreeId};
 
-use super::{DIRECTORIES, INODES, LogIndex, TIMES};
+use super::{DIRECTORIES, INODES, LogIndex, TIMED_DIRECTORIES};
 
 /// Inodes of one group that are at most this far apart share a key range. The gap is a few main tree leaves,
 /// far less than a last-level parent, which is the unit of planning.
@@ -25,13 +25,13 @@ fn append_span(spans: &mut Vec<InodeSpan>, span: InodeSpan) {
 
 impl LogIndex {
     /// For each unretired tree up to `last_tree_id`, in id order, returns sorted and disjoint ranges that
-    /// contain all its keys. Scans every row except the names.
+    /// contain all its keys. Scans every row except the names and times.
     pub fn compute_key_ranges(&self, last_tree_id: TreeId) -> impl Iterator<Item = Vec<KeyRange>> {
         let first_tree_id = self.last_retired_tree_id.0 + 1;
         let tree_count = last_tree_id.0.saturating_sub(self.last_retired_tree_id.0) as usize;
         let mut spans_by_tree: Vec<[Vec<InodeSpan>; 4]> = vec![Default::default(); tree_count];
-        for table_index in [INODES, DIRECTORIES, TIMES] {
-            self.tables[table_index].scan_rows([0; 3]).for_each(|row| {
+        for table_index in [INODES, DIRECTORIES, TIMED_DIRECTORIES] {
+            self.scan_inodes(table_index, 0..=u64::MAX).for_each(|row| {
                 if (first_tree_id..=last_tree_id.0).contains(&row.tree_id) {
                     let inode = InodeNumber(row.inode);
                     append_span(

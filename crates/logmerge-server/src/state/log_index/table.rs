@@ -1,275 +1,233 @@
-//! A persistent sorted table of integer rows, packed into chunks.
+//! A persistent sorted table of integer rows, for many small insertions at scattered keys.
 //!
-//! A chunk stores each column as offsets from that column's minimum, in the fewest whole bytes. Neighboring
-//! rows have close inode numbers, tree ids and sequences, so a 32-byte row takes 2 to 10 bytes. Chunks are
-//! immutable: a change replaces one, and a clone of the table shares all of them.
+//! The table is divided by key into **partitions**. An insertion appends to its partition's unsorted **tail**, so it searches
+//! no run and touches few cache lines. A full tail becomes a run, and about four runs of a size are merged into one. A full
+//! partition is split, which bounds the runs that a lookup searches and the rows that one insertion rewrites.
 
-use std::array;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
 
-use bytes::Bytes;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-/// An insertion rewrites one chunk, and each chunk has about 130 bytes of overhead.
-const MAX_CHUNK_ROWS: usize = 128;
-/// A chunk's 56-byte entry in a map node that is 60% full.
-const MAP_ENTRY_BYTES: u64 = 96;
-const COLUMN_COUNT: usize = 4;
-/// The minimum and the width of each column.
-const TRAILER_BYTES: usize = COLUMN_COUNT * 9;
+use super::run::{Row, RowKey, Run, seek_runs};
 
-/// Inode number, name fingerprint and tree id.
-pub type RowKey = [u64; 3];
+const MAX_TAIL_ROWS: usize = if cfg!(test) { 4 } else { 128 };
+const MAX_PARTITION_ROWS: usize = if cfg!(test) { 512 } else { 16_384 };
+/// The rows of a partition that a split or a sweep has made.
+const NEW_PARTITION_ROWS: usize = MAX_PARTITION_ROWS / 4;
+/// A run is merged with all newer ones when they have this many times its rows. Duplicates make runs of one level differ.
+const MERGE_RATIO: f64 = 2.5;
+/// A partition's entry in the map, and its allocations.
+const PARTITION_OVERHEAD_BYTES: usize = 128;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Row {
-    pub inode: u64,
-    /// Zero outside the table of names.
-    pub fingerprint: u64,
-    pub tree_id: u64,
-    pub sequence: u64,
+/// Which rows a table keeps.
+#[derive(Clone, Copy)]
+pub struct Retention {
+    /// The rows of the trees up to this one may be dropped.
+    pub last_retired_tree_id: u64,
+    /// Whether a row replaces those of other trees with a lower sequence, and not only those of its own tree.
+    pub is_newest_only: bool,
 }
 
-impl Row {
-    fn key(&self) -> RowKey {
-        [self.inode, self.fingerprint, self.tree_id]
+impl Retention {
+    fn is_live(self, row: &Row) -> bool {
+        row.tree_id > self.last_retired_tree_id
     }
 
-    fn to_columns(self) -> [u64; COLUMN_COUNT] {
-        [self.inode, self.fingerprint, self.tree_id, self.sequence]
-    }
-}
-
-/// Returns the packed rows followed by the trailer, which also pads the 8-byte load of the last column.
-fn encode_chunk(rows: &[Row]) -> Bytes {
-    let (mut minimums, mut maximums) = ([u64::MAX; COLUMN_COUNT], [0; COLUMN_COUNT]);
-    for row in rows {
-        for (column, value) in row.to_columns().into_iter().enumerate() {
-            minimums[column] = minimums[column].min(value);
-            maximums[column] = maximums[column].max(value);
-        }
-    }
-    let mut widths: [usize; COLUMN_COUNT] =
-        array::from_fn(|column| 8 - (maximums[column] - minimums[column]).leading_zeros() as usize / 8);
-    if rows.len() == 1 {
-        // The row count is derived from the length, so a row takes at least one byte.
-        widths[0] = 1;
-    }
-    let mut bytes = vec![0; rows.len() * widths.iter().sum::<usize>() + TRAILER_BYTES];
-    let mut offset = 0;
-    for row in rows {
-        for (column, value) in row.to_columns().into_iter().enumerate() {
-            bytes[offset..offset + 8].copy_from_slice(&(value - minimums[column]).to_le_bytes());
-            offset += widths[column];
-        }
-    }
-    for (column, field) in bytes[offset..].chunks_exact_mut(9).enumerate() {
-        field[..8].copy_from_slice(&minimums[column].to_le_bytes());
-        field[8] = widths[column] as u8;
-    }
-    bytes.into()
-}
-
-fn load_u64(bytes: &[u8], offset: usize) -> u64 {
-    u64::from_le_bytes(bytes[offset..offset + 8].try_into().expect("the slice has 8 bytes"))
-}
-
-struct ChunkReader<'a> {
-    bytes: &'a [u8],
-    minimums: [u64; COLUMN_COUNT],
-    masks: [u64; COLUMN_COUNT],
-    offsets: [usize; COLUMN_COUNT],
-    row_bytes: usize,
-    row_count: usize,
-}
-
-impl<'a> ChunkReader<'a> {
-    fn new(bytes: &'a [u8]) -> Self {
-        let (packed_rows, trailer) = bytes.split_at(bytes.len() - TRAILER_BYTES);
-        let widths: [usize; COLUMN_COUNT] = array::from_fn(|column| trailer[column * 9 + 8].into());
-        let row_bytes = widths.iter().sum();
-        Self {
-            bytes,
-            minimums: array::from_fn(|column| load_u64(trailer, column * 9)),
-            masks: widths.map(|width| !u64::MAX.unbounded_shl(8 * width as u32)),
-            offsets: array::from_fn(|column| widths[..column].iter().sum()),
-            row_bytes,
-            row_count: packed_rows.len() / row_bytes,
-        }
-    }
-
-    #[inline]
-    fn read_row(&self, row_index: usize) -> Row {
-        let read_column = |column: usize| {
-            let offset = row_index * self.row_bytes + self.offsets[column];
-            self.minimums[column] + (load_u64(self.bytes, offset) & self.masks[column])
-        };
-        Row {
-            inode: read_column(0),
-            fingerprint: read_column(1),
-            tree_id: read_column(2),
-            sequence: read_column(3),
-        }
-    }
-
-    fn count_rows_below(&self, key: RowKey) -> usize {
-        let (mut low, mut high) = (0, self.row_count);
-        while low < high {
-            let middle = low.midpoint(high);
-            if self.read_row(middle).key() < key { low = middle + 1 } else { high = middle }
-        }
-        low
-    }
-
-    fn into_rows(self, first_key: RowKey) -> impl Iterator<Item = Row> {
-        (self.count_rows_below(first_key)..self.row_count).map(move |row_index| self.read_row(row_index))
-    }
-
-    /// Writes to `output` the chunk with the sorted `rows` added, without repacking it. Their keys are distinct. Returns
-    /// the number of new keys, or `None` if they do not fit or a value is outside its column's range.
-    fn splice_rows(&self, rows: &[Row], output: &mut Vec<u8>) -> Option<usize> {
-        output.clear();
-        let (mut copied_count, mut added_count) = (0, 0);
-        for row in rows {
-            let row_index = self.count_rows_below(row.key());
-            let next_row = (row_index < self.row_count).then(|| self.read_row(row_index));
-            let replaced_row = next_row.filter(|next_row| next_row.key() == row.key());
-            if replaced_row.is_some_and(|replaced_row| replaced_row.sequence >= row.sequence) {
-                continue;
+    /// Sorts `rows` and removes the replaced ones.
+    fn merge_rows(self, rows: &mut Vec<Row>) {
+        // The stable sort merges the runs that it finds.
+        rows.sort_by_key(|row| (row.unit(), row.tree_id));
+        rows.dedup_by(|row, previous| {
+            let is_duplicate =
+                row.unit() == previous.unit() && (self.is_newest_only || row.tree_id == previous.tree_id);
+            if is_duplicate && row.sequence >= previous.sequence {
+                *previous = *row;
             }
-            added_count += usize::from(replaced_row.is_none());
-            if self.row_count + added_count > MAX_CHUNK_ROWS {
-                return None;
-            }
-            let mut packed_row = [0; 8 * COLUMN_COUNT];
-            for (column, value) in row.to_columns().into_iter().enumerate() {
-                let delta =
-                    value.checked_sub(self.minimums[column]).filter(|delta| *delta <= self.masks[column])?;
-                packed_row[self.offsets[column]..][..8].copy_from_slice(&delta.to_le_bytes());
-            }
-            output.extend_from_slice(&self.bytes[copied_count * self.row_bytes..row_index * self.row_bytes]);
-            output.extend_from_slice(&packed_row[..self.row_bytes]);
-            copied_count = row_index + usize::from(replaced_row.is_some());
+            is_duplicate
+        });
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Partition {
+    /// Oldest first.
+    runs: Vec<Run>,
+    run_row_count: usize,
+    run_bytes: usize,
+    tail: Vec<Row>,
+}
+
+impl Partition {
+    fn from_rows(rows: &[Row]) -> Self {
+        let mut partition = Self::default();
+        partition.push_run(rows);
+        partition
+    }
+
+    fn row_count(&self) -> usize {
+        self.run_row_count + self.tail.len()
+    }
+
+    fn size_bytes(&self) -> u64 {
+        (PARTITION_OVERHEAD_BYTES + self.run_bytes + size_of_val(&*self.tail)) as u64
+    }
+
+    fn push_run(&mut self, rows: &[Row]) {
+        if !rows.is_empty() {
+            let run = Run::from_rows(rows);
+            self.run_row_count += rows.len();
+            self.run_bytes += run.size_bytes();
+            self.runs.push(run);
         }
-        output.extend_from_slice(&self.bytes[copied_count * self.row_bytes..]);
-        Some(added_count)
+    }
+
+    /// Returns the live rows of the tail and of the runs from `first_run_index` on, sorted.
+    fn merge_runs(&self, first_run_index: usize, retention: Retention) -> Vec<Row> {
+        let runs = &self.runs[first_run_index..];
+        let mut rows = Vec::with_capacity(self.tail.len() + runs.iter().map(Run::row_count).sum::<usize>());
+        runs.iter().for_each(|run| rows.extend(run.iter_rows(0)));
+        rows.extend_from_slice(&self.tail);
+        rows.retain(|row| retention.is_live(row));
+        retention.merge_rows(&mut rows);
+        rows
+    }
+
+    /// Replaces the tail, and the runs that are due for a merge, by one run.
+    fn flush_tail(&mut self, retention: Retention) {
+        let (mut first_run_index, mut newer_row_count) = (self.runs.len(), self.tail.len());
+        for (run_index, run) in self.runs.iter().enumerate().rev() {
+            let row_count = run.row_count();
+            if row_count as f64 * MERGE_RATIO <= newer_row_count as f64 {
+                first_run_index = run_index;
+            }
+            newer_row_count += row_count;
+        }
+        let rows = self.merge_runs(first_run_index, retention);
+        for run in self.runs.drain(first_run_index..) {
+            self.run_row_count -= run.row_count();
+            self.run_bytes -= run.size_bytes();
+        }
+        self.tail.clear();
+        self.tail.shrink_to(MAX_TAIL_ROWS);
+        self.push_run(&rows);
+    }
+
+    fn find_rows(&self, keys: &RangeInclusive<RowKey>, retention: Retention) -> Vec<Row> {
+        let mut rows = Vec::new();
+        for (run, first_index) in self.runs.iter().zip(seek_runs(&self.runs, *keys.start())) {
+            let following_rows = run.iter_rows(first_index).skip_while(|row| row.key() < *keys.start());
+            rows.extend(following_rows.take_while(|row| row.key() <= *keys.end()));
+        }
+        let inodes = keys.start()[0]..=keys.end()[0];
+        rows.extend(self.tail.iter().filter(|row| inodes.contains(&row.inode) && keys.contains(&row.key())));
+        retention.merge_rows(&mut rows);
+        rows
     }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Table {
-    /// By an inclusive upper bound of the chunk's keys. No chunk is empty.
-    chunks: OrdMap<RowKey, Bytes>,
-    row_count: u64,
+    /// By an inclusive upper bound of the partition's keys.
+    partitions: OrdMap<RowKey, Arc<Partition>>,
     size_bytes: u64,
 }
 
+/// The argument is the bound of a partition other than the last, and so has the id of a tree.
+fn get_successor([inode, fingerprint, tree_id]: RowKey) -> RowKey {
+    [inode, fingerprint, tree_id + 1]
+}
+
 impl Table {
-    pub fn row_count(&self) -> u64 {
-        self.row_count
+    /// Dead and replaced rows included.
+    #[cfg(test)]
+    pub fn count_rows(&self) -> usize {
+        self.partitions.values().map(|partition| partition.row_count()).sum()
     }
 
     pub fn size_bytes(&self) -> u64 {
         self.size_bytes
     }
 
-    /// Returns the rows from `first_key` on, in key order.
-    pub fn scan_rows(&self, first_key: RowKey) -> impl Iterator<Item = Row> {
-        self.chunks
-            .range(first_key..)
-            .flat_map(move |(_, chunk)| ChunkReader::new(chunk).into_rows(first_key))
+    /// Yields the rows in `keys`, dead ones included, in key order.
+    pub fn scan_rows(&self, keys: RangeInclusive<RowKey>, retention: Retention) -> impl Iterator<Item = Row> {
+        let (last_key, mut next_key) = (*keys.end(), Some(*keys.start()));
+        let partitions = std::iter::from_fn(move || {
+            let (&bound, partition) = self.partitions.get_next(&next_key?)?;
+            next_key = (bound < last_key).then(|| get_successor(bound));
+            Some(partition)
+        });
+        partitions.flat_map(move |partition| partition.find_rows(&keys, retention))
     }
 
-    /// Of rows with equal keys, the one with the highest sequence remains.
-    pub fn insert_rows(&mut self, mut new_rows: Vec<Row>) {
-        new_rows.sort_unstable();
-        deduplicate_rows(&mut new_rows);
-        let mut new_chunk = Vec::new();
-        let mut remaining_rows = &new_rows[..];
-        let mut rows = Vec::new();
+    pub fn insert_rows(&mut self, rows: &mut [Row], retention: Retention) {
+        rows.sort_unstable_by_key(|row| (row.unit(), row.tree_id));
+        let mut remaining_rows = &*rows;
         while let Some(first_row) = remaining_rows.first() {
-            let entry = self.chunks.get_next_mut(&first_row.key());
-            let upper_bound = entry.as_ref().map_or([u64::MAX; 3], |(bound, _)| **bound);
+            let Some((&bound, partition)) = self.partitions.get_next_mut(&first_row.key()) else {
+                self.insert_partition([u64::MAX; 3], Partition::default());
+                continue;
+            };
             let added_rows;
             (added_rows, remaining_rows) =
-                remaining_rows.split_at(remaining_rows.partition_point(|row| row.key() <= upper_bound));
-            rows.clear();
-            if let Some((_, chunk)) = entry {
-                if let Some(added_count) = ChunkReader::new(chunk).splice_rows(added_rows, &mut new_chunk) {
-                    self.row_count += added_count as u64;
-                    self.size_bytes += (new_chunk.len() - chunk.len()) as u64;
-                    if *chunk != new_chunk {
-                        *chunk = Bytes::copy_from_slice(&new_chunk);
-                    }
-                    continue;
-                }
-                rows.extend(ChunkReader::new(chunk).into_rows([0; 3]));
-                self.row_count -= rows.len() as u64;
-                self.size_bytes -= chunk.len() as u64 + MAP_ENTRY_BYTES;
+                remaining_rows.split_at(remaining_rows.iter().take_while(|row| row.key() <= bound).count());
+            let partition = Arc::make_mut(partition);
+            self.size_bytes -= partition.size_bytes();
+            // First, so that a small insertion never makes the tail outgrow its allocation.
+            if added_rows.len() < MAX_TAIL_ROWS && partition.tail.len() + added_rows.len() > MAX_TAIL_ROWS {
+                partition.flush_tail(retention);
             }
-            merge_rows(&mut rows, added_rows);
-            self.store_rows(&rows, upper_bound);
+            partition.tail.extend_from_slice(added_rows);
+            if partition.row_count() > MAX_PARTITION_ROWS {
+                let rows = partition.merge_runs(0, retention);
+                self.partitions.remove(&bound);
+                self.store_rows(&rows, bound);
+                continue;
+            }
+            if partition.tail.len() >= MAX_TAIL_ROWS {
+                partition.flush_tail(retention);
+            }
+            self.size_bytes += partition.size_bytes();
         }
     }
 
-    /// Filters and repacks up to `max_chunks` chunks from `first_key` on. Returns the key at which to resume,
-    /// or `None` at the end of the table.
-    pub fn retain_rows(
+    /// Removes the dead rows of the partitions from `first_key` on, until it has read `min_row_count` rows. Returns the key
+    /// at which to resume, or `None` at the end of the table.
+    pub fn sweep_rows(
         &mut self,
         first_key: RowKey,
-        max_chunks: usize,
-        predicate: impl FnMut(&Row) -> bool,
+        min_row_count: usize,
+        retention: Retention,
     ) -> Option<RowKey> {
-        let mut following_bounds = self.chunks.range(first_key..).map(|(bound, _)| *bound);
-        let bounds: Vec<RowKey> = following_bounds.by_ref().take(max_chunks).collect();
-        let resume_key = following_bounds.next();
-        let mut rows = Vec::new();
-        for chunk in bounds.iter().filter_map(|bound| self.chunks.remove(bound)) {
-            rows.extend(ChunkReader::new(&chunk).into_rows([0; 3]));
-            self.size_bytes -= chunk.len() as u64 + MAP_ENTRY_BYTES;
-        }
-        self.row_count -= rows.len() as u64;
-        rows.retain(predicate);
-        self.store_rows(&rows, *bounds.last()?);
-        resume_key
+        let (mut rows, mut read_count, mut last_bound) = (Vec::new(), 0, first_key);
+        let resume_key = loop {
+            let Some((&bound, partition)) = self.partitions.get_next(&last_bound) else { break None };
+            if read_count >= min_row_count {
+                break Some(bound);
+            }
+            read_count += partition.row_count().max(MAX_TAIL_ROWS);
+            rows.append(&mut partition.merge_runs(0, retention));
+            self.size_bytes -= partition.size_bytes();
+            self.partitions.remove(&bound);
+            last_bound = bound;
+        };
+        self.store_rows(&rows, last_bound);
+        // The next partition may be split before the sweep resumes, so its bound would skip rows.
+        resume_key.map(|_| get_successor(last_bound))
     }
 
-    /// Stores `rows` in chunks of equal size. The last one replaces the chunk at `upper_bound`.
+    /// Stores the sorted `rows` in new partitions of equal size, the last of which has `upper_bound`.
     fn store_rows(&mut self, rows: &[Row], upper_bound: RowKey) {
-        if rows.is_empty() {
-            return;
-        }
-        self.row_count += rows.len() as u64;
-        let rows_per_chunk = rows.len().div_ceil(rows.len().div_ceil(MAX_CHUNK_ROWS));
-        for (index, chunk_rows) in rows.rchunks(rows_per_chunk).enumerate() {
-            let chunk = encode_chunk(chunk_rows);
-            self.size_bytes += chunk.len() as u64 + MAP_ENTRY_BYTES;
-            self.chunks
-                .insert(if index == 0 { upper_bound } else { chunk_rows[chunk_rows.len() - 1].key() }, chunk);
+        let partition_count = rows.len().div_ceil(NEW_PARTITION_ROWS).max(1);
+        for (index, rows) in rows.rchunks(rows.len().div_ceil(partition_count).max(1)).enumerate() {
+            let bound = if index == 0 { upper_bound } else { rows[rows.len() - 1].key() };
+            self.insert_partition(bound, Partition::from_rows(rows));
         }
     }
-}
 
-/// Merges the sorted `added_rows` into the sorted `rows`, back to front.
-fn merge_rows(rows: &mut Vec<Row>, added_rows: &[Row]) {
-    let mut unmoved_count = rows.len();
-    rows.extend_from_slice(added_rows);
-    for (index, added_row) in added_rows.iter().enumerate().rev() {
-        let position = rows[..unmoved_count].partition_point(|row| row < added_row);
-        rows.copy_within(position..unmoved_count, position + index + 1);
-        rows[position + index] = *added_row;
-        unmoved_count = position;
+    fn insert_partition(&mut self, bound: RowKey, partition: Partition) {
+        self.size_bytes += partition.size_bytes();
+        self.partitions.insert(bound, Arc::new(partition));
     }
-    deduplicate_rows(rows);
-}
-
-/// Keeps the highest sequence of each key of the sorted `rows`.
-fn deduplicate_rows(rows: &mut Vec<Row>) {
-    rows.dedup_by(|row, previous_row| {
-        let is_duplicate = row.key() == previous_row.key();
-        if is_duplicate {
-            previous_row.sequence = row.sequence;
-        }
-        is_duplicate
-    });
 }

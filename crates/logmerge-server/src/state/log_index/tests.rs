@@ -22,27 +22,27 @@ struct Fixture {
     /// The tree id and item of every unretired change.
     items: Vec<(u64, Item)>,
     merged_items: Vec<Item>,
-    row_counts: BTreeMap<u64, u64>,
 }
 
 impl Fixture {
     fn commit_keys(&mut self, tree_id: u64, sequence: Sequence, keys: impl IntoIterator<Item = Key>) {
-        let value = Some(Bytes::from(tree_id.to_string())).filter(|_| !sequence.is_multiple_of(5));
+        let value = match sequence.wrapping_add(tree_id) % 5 {
+            0 => None,
+            1 | 2 => Some(Bytes::from(tree_id.to_string())),
+            _ => TimeValue::Modified.to_item(InodeNumber::ROOT, sequence).value,
+        };
         let items: Vec<Item> = BTreeSet::from_iter(keys)
             .into_iter()
             .map(|key| Item { key, sequence, value: value.clone() })
             .collect();
-        let summary = CommitSummary::from_items(&items);
+        let summary = copy_through_snapshot(&CommitSummary::from_items(&items));
         check_summary(&summary).unwrap();
-        *self.row_counts.entry(tree_id).or_default() +=
-            self.index.insert_summary(TreeId(tree_id), sequence, &summary);
+        self.index.insert_summary(TreeId(tree_id), sequence, &summary);
         self.items.extend(items.into_iter().map(|item| (tree_id, item)));
     }
 
     fn retire_trees(&mut self, last_tree_id: u64) {
-        let row_count =
-            self.row_counts.extract_if(..=last_tree_id, |_, _| true).map(|(_, count)| count).sum();
-        self.index.retire_trees(TreeId(last_tree_id), row_count);
+        self.index.retire_trees(TreeId(last_tree_id));
         let retired_items = self.items.extract_if(.., |(tree_id, _)| *tree_id <= last_tree_id);
         self.merged_items.extend(retired_items.map(|(_, item)| item));
     }
@@ -107,6 +107,10 @@ impl Fixture {
             );
         }
     }
+}
+
+fn count_rows(index: &LogIndex) -> u64 {
+    index.tables.iter().map(Table::count_rows).sum::<usize>() as u64
 }
 
 fn is_time(item: &Item) -> bool {
@@ -245,7 +249,7 @@ proptest! {
 
         fixture.retire_trees(1 << 20);
         fixture.finish_sweep();
-        prop_assert_eq!((fixture.index.row_count(), fixture.index.size_bytes()), (0, 0));
+        prop_assert_eq!((count_rows(&fixture.index), fixture.index.size_bytes()), (0, 0));
     }
 }
 
@@ -254,7 +258,7 @@ proptest! {
 fn model_check_detects_a_missing_tree() {
     let mut fixture = Fixture::default();
     fixture.commit_keys(1, 1, [build_entry_key(1, 0)]);
-    fixture.index.retire_trees(TreeId(1), 0);
+    fixture.index.retire_trees(TreeId(1));
     fixture.check_view(&[KeyRange::for_group(InodeGroup(0))]);
 }
 
@@ -311,10 +315,26 @@ fn large_commits_keep_the_index_bounded_without_sweep_commands() {
     let mut index = LogIndex::default();
     for tree_id in 1..=100 {
         let run = InodeRun { first: InodeNumber(tree_id << 16), inode_count: COMMIT_ROWS as u32 };
-        let summary = CommitSummary { inode_runs: vec![run], ..CommitSummary::default() };
-        let row_count = index.insert_summary(TreeId(tree_id), tree_id, &summary);
-        index.sweep_after_commit(row_count);
-        index.retire_trees(TreeId(tree_id), row_count);
-        assert!(index.row_count() <= 3 * COMMIT_ROWS, "tree_id={tree_id}, row_count={}", index.row_count());
+        let summary = CommitSummary { entries: vec![SummaryEntry::Inodes(run)], ..CommitSummary::default() };
+        index.insert_summary(TreeId(tree_id), tree_id, &summary);
+        index.retire_trees(TreeId(tree_id));
+        assert!(count_rows(&index) <= 3 * COMMIT_ROWS, "tree_id={tree_id}, row_count={}", count_rows(&index));
     }
+}
+
+#[test]
+fn summary_of_seven_creates_and_seven_scattered_deletes_takes_under_200_bytes() {
+    let mut items = Vec::new();
+    for index in 0..14 {
+        let directory = (1000 << 16) + index.min(7) * 1000;
+        let time = 1_800_000_000_000_000_000 + index.min(7) * 7_000_000;
+        items.push(TimeValue::Modified.to_item(InodeNumber(directory), time));
+        let keys =
+            [build_entry_key(directory, index as usize), Key::for_inode(InodeNumber(directory + 1 + index))];
+        items.extend(keys.map(|key| Item { key, sequence: 1, value: None }));
+    }
+    items.sort_by(|item, other| item.key.cmp(&other.key));
+    items.dedup();
+    let length_bytes = postcard::to_vec(&CommitSummary::from_items(&items)).unwrap().len();
+    assert!(length_bytes < 200, "length_bytes={length_bytes}");
 }

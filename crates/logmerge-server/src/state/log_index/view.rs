@@ -1,13 +1,14 @@
 //! Builds the view of a set of lock ranges.
 
 use logmerge_format::{
-    InodeNumber, InodeRun, Key, KeyKind, KeyRange, NameFingerprint, NodeRef, TreeId, compute_fingerprint,
+    InodeNumber, InodeRun, Item, Key, KeyKind, KeyRange, NameFingerprint, NodeRef, TimeValue, TreeId,
+    compute_fingerprint,
 };
 use logmerge_rpc::messages::{DirectorySources, LogSource, View};
 use logmerge_runtime::HashMap;
 
-use super::table::Row;
-use super::{DIRECTORIES, INODES, LogIndex, NAMES};
+use super::run::Row;
+use super::{DIRECTORIES, INODES, LogIndex, NAMES, TIMES};
 
 /// The number of name rows, dead ones included, that one view scans for whole directories, as a multiple of
 /// `max_name_count`. The remaining directories are listed by their trees.
@@ -105,14 +106,11 @@ impl<F: Fn(TreeId) -> NodeRef> ViewBuilder<'_, F> {
             let directory = tree_rows[0].inode;
             name_rows.clear();
             let is_complete = remaining_name_count > 0
-                && index.tables[NAMES]
-                    .scan_rows([directory, 0, 0])
-                    .take_while(|row| row.inode == directory)
-                    .all(|row| {
-                        name_rows.extend(index.is_live(&row).then_some(row));
-                        remaining_name_count -= 1;
-                        remaining_name_count > 0 && name_rows.len() <= max_name_count
-                    });
+                && index.scan_inodes(NAMES, directory..=directory).all(|row| {
+                    name_rows.extend(index.is_live(&row).then_some(row));
+                    remaining_name_count -= 1;
+                    remaining_name_count > 0 && name_rows.len() <= max_name_count
+                });
             let sources = if is_complete {
                 self.add_name_sources(name_rows.iter().copied())
             } else {
@@ -135,15 +133,9 @@ impl<F: Fn(TreeId) -> NodeRef> ViewBuilder<'_, F> {
         for directory_names in names.chunk_by(|name, next_name| name.0 == next_name.0) {
             let mut rows = Vec::new();
             for &(InodeNumber(directory), fingerprint) in directory_names {
-                let following_rows = index.tables[NAMES].scan_rows([
-                    directory,
-                    fingerprint.into(),
-                    index.last_retired_tree_id.0 + 1,
-                ]);
-                rows.extend(
-                    following_rows
-                        .take_while(|row| (row.inode, row.fingerprint) == (directory, fingerprint.into())),
-                );
+                let build_key = |tree_id| [directory, fingerprint.into(), tree_id];
+                let keys = build_key(index.last_retired_tree_id.0 + 1)..=build_key(u64::MAX);
+                rows.extend(index.tables[NAMES].scan_rows(keys, index.get_retention(NAMES)));
             }
             if !rows.is_empty() {
                 let sources = self.add_name_sources(rows.into_iter());
@@ -153,23 +145,32 @@ impl<F: Fn(TreeId) -> NodeRef> ViewBuilder<'_, F> {
     }
 
     fn add_directory_times(&mut self, spans: &[InodeSpan]) {
+        let index = self.index;
+        let items = &mut self.view.directory_times;
+        items.extend(index.scan_live_rows(TIMES, spans).map(|row| {
+            let value = if row.fingerprint == 0 { TimeValue::Deleted } else { TimeValue::Modified };
+            value.to_item(InodeNumber(row.inode), row.sequence)
+        }));
         for &(first, last) in spans {
-            for (directory, entry) in self.index.newest_times.range(InodeNumber(first)..=InodeNumber(last)) {
-                if entry.tree_id > self.index.last_retired_tree_id {
-                    self.view.directory_times.push(entry.to_item(*directory));
-                }
-            }
+            let entries = index.explicit_times.range(InodeNumber(first)..=InodeNumber(last));
+            let live_entries = entries.filter(|(_, entry)| entry.tree_id > index.last_retired_tree_id);
+            items.extend(live_entries.map(|(directory, entry)| entry.to_item(*directory)));
         }
+        items.sort_by(|item, other| item.key.cmp(&other.key));
+        items.dedup_by(|item, previous: &mut Item| {
+            let is_duplicate = item.key == previous.key;
+            if is_duplicate && item.supersedes(previous) {
+                std::mem::swap(item, previous);
+            }
+            is_duplicate
+        });
     }
 }
 
 impl LogIndex {
     fn scan_live_rows(&self, table_index: usize, spans: &[InodeSpan]) -> impl Iterator<Item = Row> {
-        let scan_span = move |&(first, last): &InodeSpan| {
-            let first_key = [first, 0, self.last_retired_tree_id.0 + 1];
-            self.tables[table_index].scan_rows(first_key).take_while(move |row| row.inode <= last)
-        };
-        spans.iter().flat_map(scan_span).filter(|row| self.is_live(row))
+        let rows = spans.iter().flat_map(move |&(first, last)| self.scan_inodes(table_index, first..=last));
+        rows.filter(|row| self.is_live(row))
     }
 
     /// Returns the log trees' part of the view of the lock ranges `ranges`, which may overlap.

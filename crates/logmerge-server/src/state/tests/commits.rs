@@ -208,6 +208,11 @@ fn client_cannot_seal_the_segment_of_another() {
 
 #[test]
 fn invalid_record_changes_nothing() {
+    fn set_inode_runs(record: &mut CommitRecord, first_inode: u64, inode_count: u32, run_count: usize) {
+        let run = InodeRun { first: InodeNumber(first_inode), inode_count };
+        record.summary.entries = vec![logmerge_format::SummaryEntry::Inodes(run); run_count];
+    }
+
     fn add_data_write(record: &mut CommitRecord, segment_id: u64, block_indexes: Range<u32>) {
         record.data_writes.push(SegmentWrite {
             segment_id: SegmentId(segment_id),
@@ -238,13 +243,9 @@ fn invalid_record_changes_nothing() {
         ("lengths differ", |record| {
             record.released_blocks.push(BlockRef { length_bytes: 201, ..build_block(SegmentId(1), 0) })
         }),
-        ("leaves its group", |record| record.summary.inode_runs[0].inode_count = 1 << 16),
-        ("too many inodes", |record| {
-            record.summary.inode_runs = vec![InodeRun { first: InodeNumber(0), inode_count: 1 << 16 }; 257]
-        }),
-        ("another kind (key", |record| {
-            record.summary.directory_times.push(Item { key: Key::minimum(), sequence: 1, value: None })
-        }),
+        ("leaves its group", |record| set_inode_runs(record, 1, 1 << 16, 1)),
+        ("too many inodes", |record| set_inode_runs(record, 0, 1 << 16, 257)),
+        ("is empty", |record| set_inode_runs(record, 0, 0, 1)),
     ];
     for (expected_reason, mutate_record) in cases {
         let (mut state, mut record) = create_state();
