@@ -7,6 +7,8 @@ use logmerge_rpc::messages::{
 use logmerge_rpc::{RpcError, Service, Transport};
 use logmerge_runtime::{ByteSize, Settings};
 
+use crate::Recovery;
+
 const LOW_SPACE_PERCENT: u64 = 10;
 /// Merging counts as stalled when a commit stays unmerged for this long after its cut was due.
 const MERGE_STALL_SECONDS: f64 = 300.0;
@@ -172,7 +174,17 @@ pub(crate) async fn describe_missing_leader(transport: &Transport) -> String {
     let results = join_all(addresses.iter().map(String::as_str).map(connect)).await;
     let errors: Vec<(usize, RpcError)> =
         results.into_iter().enumerate().filter_map(|(index, result)| Some((index, result.err()?))).collect();
-    let advice = if errors.is_empty() {
+    let recovery = Recovery { transport: transport.clone(), lost_server_indexes: Vec::new() };
+    let advice = if errors.is_empty()
+        && let Ok(Some(assessment)) = recovery.assess_loss().await
+        && assessment.confirmation_code.is_some()
+    {
+        format!(
+            "The servers are waiting, because commits may be lost. {} Start each server on its own, current data \
+             directory. Only if that is impossible, run `logmerge recover`.",
+            recovery.describe_loss(&assessment)
+        )
+    } else if errors.is_empty() {
         "Every server is up. They may be loading their state or electing a leader. If this lasts, check that they \
          reach each other, and in a new cluster that `logmerge format server` was run for each."
             .to_owned()

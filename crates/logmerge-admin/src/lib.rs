@@ -1,6 +1,7 @@
 //! Administrative requests to the leader.
 
 mod diagnosis;
+mod recovery;
 
 use std::time::Duration;
 
@@ -12,6 +13,7 @@ use logmerge_rpc::messages::{
 use logmerge_rpc::{RpcError, ServerClient, Transport};
 
 pub use self::diagnosis::list_problems;
+pub use self::recovery::Recovery;
 
 pub const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// The time without a leader after which a waiting command reports it. It exceeds an election.

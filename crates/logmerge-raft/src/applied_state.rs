@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use logmerge_rpc::messages::RaftPosition;
 use logmerge_runtime::{Counter, Environment};
 use openraft::EntryPayload;
 use openraft::alias::StoredMembershipOf;
@@ -12,11 +13,12 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use crate::StateMachine;
 use crate::feed::RecentEntries;
+use crate::recovery::record_gap;
 use crate::state_lock::StateLock;
 use crate::storage::decode_value;
 use crate::types::{CommandBatch, Entry, EntryData, LogId, SnapshotMeta, Types};
+use crate::{LogGaps, StateMachine};
 
 /// The contents of a snapshot.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -26,6 +28,7 @@ pub(crate) struct AppliedState<S> {
     pub term: u64,
     pub command_count: u64,
     pub state: S,
+    pub gaps: LogGaps<RaftPosition>,
 }
 
 /// The outputs of the commands of one entry.
@@ -75,7 +78,7 @@ impl<S: StateMachine> ReplicaState<S> {
             return self.apply_batch(entry.log_id, batch);
         }
         self.applied.write(|applied| {
-            applied.meta.last_log_id = Some(entry.log_id);
+            record_gap(&mut applied.gaps, applied.meta.last_log_id.replace(entry.log_id), &entry);
             if let EntryPayload::Membership(membership) = entry.payload {
                 applied.meta.last_membership =
                     StoredMembershipOf::<Types>::new(Some(entry.log_id), membership);

@@ -3,23 +3,24 @@
 use std::io;
 use std::sync::Arc;
 
-use futures::future::{join_all, try_join_all};
-use logmerge_rpc::MAX_LEASE_RATIO;
+use futures::future::join_all;
+use logmerge_rpc::messages::WitnessRecord;
+use openraft::LogIdOptionExt;
 use openraft::async_runtime::WatchReceiver;
-use openraft::{EntryPayload, LogIdOptionExt};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, oneshot};
-use tokio::time::{Instant, sleep, timeout};
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Notify, SetOnce, oneshot};
+use tokio::time::{sleep, timeout};
 
 use crate::applier::Applier;
-use crate::network::{Connection, RaftClientFactory, Request};
+use crate::formation::{ApprovedFormation, FormationPlanner};
+use crate::network::{Connection, RaftClientFactory};
+use crate::recovery::LogSummary;
 use crate::replica::Shared;
-use crate::restart_rule::{Activation, Formation, Phase};
+use crate::restart_rule::{Activation, Phase};
 use crate::storage::{LogStore, SnapshotStore, Storage};
 use crate::task_scope::TaskScope;
-use crate::types::{
-    Entry, EntryData, LogId, Raft, RaftId, Report, create_formation_log_id, create_generation_entry,
-};
+use crate::types::{LogId, Raft, RaftId, Report};
 use crate::{StateMachine, leader};
 
 pub(crate) type ProbeRound = crate::restart_rule::ProbeRound<RaftId, LogId>;
@@ -34,6 +35,15 @@ pub(crate) struct RaftNode<S: StateMachine> {
     generation: u32,
 }
 
+/// Why another server ends an incarnation.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum StopReason {
+    /// The leader's log lacks this entry. The next incarnation waits for a rollback or a more recent disk.
+    MissingEntry(WitnessRecord),
+    /// The incarnation's log has entries that were rolled back. The server exits.
+    RolledBack,
+}
+
 enum Lifecycle<S: StateMachine> {
     Waiting(oneshot::Sender<ActivationRequest>),
     Activating,
@@ -46,6 +56,8 @@ pub(crate) struct Incarnation<S: StateMachine> {
     shared: Arc<Shared<S>>,
     /// The answer to probes while the incarnation is waiting.
     initial_report: Report,
+    initial_log: LogSummary,
+    stop_reason: SetOnce<StopReason>,
     lifecycle: Mutex<Lifecycle<S>>,
     /// Signaled when another server's incarnation is heard from for the first time.
     new_peer: Notify,
@@ -64,30 +76,74 @@ impl<S: StateMachine> Incarnation<S> {
             tasks: TaskScope::new(random.clone()),
             shared: shared.clone(),
             initial_report: Report { id, generation, last_entry, phase: Phase::Waiting },
+            initial_log: LogSummary::new(&storage.applied, &storage.log),
+            stop_reason: SetOnce::new(),
             lifecycle: Mutex::new(Lifecycle::Waiting(activation_sender)),
             new_peer: Notify::new(),
         });
         shared.set_incarnation(incarnation.clone());
+        let reason = tokio::select! {
+            biased;
+            reason = incarnation.stop_reason.wait() => *reason,
+            result = incarnation.run_phases(storage, activation_receiver) => return result,
+        };
+        match reason {
+            StopReason::MissingEntry(record) => {
+                tracing::error!(
+                    ?record,
+                    "the log lacks a committed entry that a store remembers; no longer serving"
+                );
+                *shared.recovery.missing_entry.lock() = Some(record);
+                Ok(())
+            }
+            StopReason::RolledBack => Err(io::Error::other(format!(
+                "the data directory has commits that `logmerge recover` rolled back. To join the cluster, move its files \
+                 elsewhere and start this server on the empty directory (last_index={})",
+                last_entry.index().unwrap_or_default()
+            ))),
+        }
+    }
 
+    async fn run_phases(
+        &self,
+        storage: Storage<S>,
+        activation_receiver: oneshot::Receiver<ActivationRequest>,
+    ) -> io::Result<()> {
         let node = tokio::select! {
             biased;
             Ok((activation, confirmation)) = activation_receiver => {
-                let node = incarnation.start_raft(enter_generation(storage, activation).await?).await?;
+                let node = self.start_raft(enter_generation(storage, activation).await?).await?;
                 let _ = confirmation.send(());
                 node
             }
-            (formation, is_recovery) = incarnation.wait_for_formation() => {
-                let node = incarnation.coordinate_formation(storage, formation, is_recovery).await?;
-                let Some(node) = node else { return Ok(()) };
+            approved = self.wait_for_formation() => {
+                let storage = enter_generation(storage, approved.formation.activation).await?;
+                if !approved.activate_voters(&self.shared).await {
+                    return Ok(());
+                }
+                approved.append_entries(&self.shared, &storage.log).await?;
+                let node = self.start_raft(storage).await?;
+                node.raft.trigger().elect(false).await.map_err(io::Error::other)?;
                 node
             }
         };
         tokio::select! {
             biased;
             error = wait_for_fatal_error(&node.raft) => Err(error),
-            never = leader::run_terms(shared, &node.raft) => match never {},
-            never = incarnation.compact_log(&node) => match never {},
-            () = incarnation.monitor_servers(&node) => Ok(()),
+            never = leader::run_terms(&self.shared, &node.raft) => match never {},
+            never = self.compact_log(&node) => match never {},
+            () = self.monitor_servers(&node) => Ok(()),
+        }
+    }
+
+    pub fn request_stop(&self, reason: StopReason) {
+        let _ = self.stop_reason.set(reason);
+    }
+
+    pub fn summarize_log(&self) -> LogSummary {
+        match self.get_node() {
+            Some(node) => LogSummary::new(&self.shared.applied.read(), &node.log),
+            None => self.initial_log.clone(),
         }
     }
 
@@ -152,94 +208,26 @@ impl<S: StateMachine> Incarnation<S> {
         for report in &reports {
             live_ids[report.id.server_index as usize] = Some(report.id);
         }
+        let request = self.shared.recovery.get_request();
+        let lost_indexes = request.as_ref().map_or(&[][..], |request| &request.lost_server_indexes);
         let is_complete =
-            live_ids.iter().zip(0..).all(|(id, index)| id.is_some() || self.shared.is_lost(index));
-        ProbeRound { reports, is_complete }
+            live_ids.iter().zip(0..).all(|(id, index)| id.is_some() || lost_indexes.contains(&index));
+        ProbeRound { reports, is_complete, server_count: live_ids.len() }
     }
 
-    /// Returns a formation for this incarnation to coordinate, after ending its waiting phase, and whether it is a recovery.
-    async fn wait_for_formation(&self) -> (Formation<RaftId>, bool) {
-        let timeouts = self.shared.peers.timeouts;
+    /// Returns a formation for this incarnation to coordinate, after ending its waiting phase.
+    async fn wait_for_formation(&self) -> ApprovedFormation {
         let mut connections = self.shared.create_connections();
-        let mut warning_time = Instant::now() + timeouts.election * 2;
-        // The longest lease that a client can have, and a margin for clock drift.
-        let recovery_delay =
-            self.shared.peers.transport.environment().settings.lease * MAX_LEASE_RATIO * 11 / 10;
-        let mut recovery_time = None;
+        let mut planner = FormationPlanner::new(&self.shared, self.id, &self.initial_log);
         loop {
             let round = self.probe_servers(&mut connections).await;
-            if round.reports.iter().any(|report| report.phase != Phase::Waiting) {
-                recovery_time = None;
+            if let Some(formation) = planner.approve_formation(&round).await
+                && self.stop_waiting().is_some()
+            {
+                return formation;
             }
-            if let Some(formation) = round.plan_formation(self.id) {
-                let disk_count = round.reports.iter().filter(|report| report.last_entry.is_some()).count();
-                let server_count = self.shared.identity.server_count as usize;
-                let is_recovery = disk_count <= server_count / 2;
-                if is_recovery && recovery_time.is_none() {
-                    recovery_time = Some(Instant::now() + recovery_delay);
-                    tracing::error!(
-                        disk_count,
-                        server_count,
-                        ?recovery_delay,
-                        "no majority of disks remains; commits may be lost. Waiting for the clients' leases to expire"
-                    );
-                }
-                let is_due = !is_recovery || recovery_time <= Some(Instant::now());
-                if is_due && self.stop_waiting().is_some() {
-                    return (formation, is_recovery);
-                }
-            } else if Instant::now() >= warning_time {
-                warning_time = Instant::now() + timeouts.election * 16;
-                self.log_waiting_reason(&round);
-            }
-            let _ = timeout(timeouts.retry_interval, self.new_peer.notified()).await;
+            let _ = timeout(self.shared.peers.timeouts.retry_interval, self.new_peer.notified()).await;
         }
-    }
-
-    fn log_waiting_reason(&self, round: &ProbeRound) {
-        if round.is_complete && round.reports.iter().all(|report| report.last_entry.is_none()) {
-            tracing::error!("no server has a formatted data directory; restore one, or format a new cluster");
-        } else {
-            tracing::warn!(
-                unreachable_servers = ?self.shared.list_unreachable_servers(round),
-                "no leader: start the unreachable servers, or run `logmerge recover` if they are lost for good"
-            );
-        }
-    }
-
-    /// Returns `None` if another server could not be activated.
-    async fn coordinate_formation(
-        &self,
-        storage: Storage<S>,
-        Formation { activation, voters }: Formation<RaftId>,
-        is_recovery: bool,
-    ) -> io::Result<Option<Arc<RaftNode<S>>>> {
-        tracing::info!(activation.generation, voter_count = voters.len(), "forming a generation");
-        let storage = enter_generation(storage, activation).await?;
-        let others = voters.iter().copied().filter(|id| *id != self.id);
-        let activations = others.map(|target| async move {
-            let request = Request::Activate { target, activation };
-            Connection::new(&self.shared.peers, target.server_index).execute(&request).await
-        });
-        if let Err(error) = try_join_all(activations).await {
-            tracing::warn!(%error, activation.generation, "activate server failed; abandoning the formation");
-            return Ok(None);
-        }
-        if is_recovery {
-            let index = storage.log.get_last_log_id().next_index();
-            let log_id = create_formation_log_id(activation.generation, self.id, index);
-            let wall_time_nanos = self.shared.peers.transport.environment().clock.get_wall_time_nanos();
-            let payload = EntryPayload::Normal(EntryData::Recovery { wall_time_nanos });
-            storage.log.append_entry(Entry { log_id, payload }).await?;
-        }
-        let index = storage.log.get_last_log_id().next_index();
-        storage
-            .log
-            .append_entry(create_generation_entry(activation.generation, self.id, index, voters))
-            .await?;
-        let node = self.start_raft(storage).await?;
-        node.raft.trigger().elect(false).await.map_err(io::Error::other)?;
-        Ok(Some(node))
     }
 
     async fn start_raft(&self, storage: Storage<S>) -> io::Result<Arc<RaftNode<S>>> {
@@ -254,7 +242,6 @@ impl<S: StateMachine> Incarnation<S> {
         raft.with_raft_state(|_| ()).await.map_err(io::Error::other)?;
         let node = Arc::new(RaftNode { raft, log, snapshots, generation });
         *self.lifecycle.lock() = Lifecycle::Active(node.clone());
-        self.shared.declare_lost(Vec::new());
         Ok(node)
     }
 

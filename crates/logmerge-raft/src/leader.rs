@@ -94,6 +94,10 @@ pub(crate) async fn admit_servers<S: StateMachine>(
     for report in &round.reports {
         let is_active = match report.phase {
             Phase::Waiting => {
+                let gaps = shared.applied.read().gaps.clone();
+                if shared.exclude_if_rolled_back(report, &gaps).await {
+                    continue;
+                }
                 let activation = Activation { generation, log_generation: generation };
                 let request = Request::Activate { target: report.id, activation };
                 Connection::new(&shared.peers, report.id.server_index).execute(&request).await.is_ok()

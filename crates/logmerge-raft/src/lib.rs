@@ -7,11 +7,14 @@
 mod applied_state;
 mod applier;
 mod feed;
+mod formation;
 mod incarnation;
 mod leader;
 mod leadership;
+mod log_gaps;
 mod network;
 mod peer_service;
+mod recovery;
 mod replica;
 pub mod restart_rule;
 mod state_lock;
@@ -23,6 +26,7 @@ mod types;
 pub use applied_state::StateReader;
 pub use feed::{FeedSource, NonVotingReplica};
 pub use leadership::{Leadership, ServerHealth};
+pub use log_gaps::LogGaps;
 pub use replica::Replica;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -39,7 +43,7 @@ pub trait StateMachine: Clone + Default + Serialize + DeserializeOwned + Send + 
     /// each command.
     fn apply(&mut self, log_index: u64, command: Self::Command) -> Self::Output;
 
-    /// Applied like a command, in place of any committed ones that were lost with a majority of the disks. Other nodes
+    /// Applied like a command, in place of any committed ones that a rollback lost. Other nodes
     /// may have seen their outputs. `wall_time_nanos` is a time after the last of them.
     fn apply_recovery(&mut self, _wall_time_nanos: u64) {}
 }

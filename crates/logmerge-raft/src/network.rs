@@ -26,6 +26,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout, timeout_at};
 
+use crate::incarnation::StopReason;
 use crate::restart_rule::Activation;
 use crate::storage::{Snapshot, SnapshotFile};
 use crate::timeouts::Timeouts;
@@ -41,8 +42,9 @@ pub(crate) enum Request {
     Probe {
         sender: RaftId,
     },
-    DeclareLost {
-        server_indexes: Vec<u32>,
+    Stop {
+        target: RaftId,
+        reason: StopReason,
     },
     Activate {
         target: RaftId,

@@ -50,12 +50,16 @@ impl<S: StateMachine> RequestHandler<'_, S> {
         let incarnation = self.shared.get_incarnation().ok_or("the server has not loaded its disk")?;
         match request {
             Request::Probe { sender } => Ok(Response::Report(incarnation.answer_probe(sender))),
-            Request::DeclareLost { server_indexes } => {
-                self.shared.declare_lost(server_indexes);
-                Ok(Response::Done)
-            }
-            Request::Activate { target, .. } | Request::Raft { target, .. } if target != incarnation.id => {
+            Request::Stop { target, .. }
+            | Request::Activate { target, .. }
+            | Request::Raft { target, .. }
+                if target != incarnation.id =>
+            {
                 Err(format!("the server has restarted (target={target}, id={})", incarnation.id).into())
+            }
+            Request::Stop { reason, .. } => {
+                incarnation.request_stop(reason);
+                Ok(Response::Done)
             }
             Request::Activate { activation, .. } => {
                 incarnation.request_activation(activation).await.ok_or("the server is not waiting")?;

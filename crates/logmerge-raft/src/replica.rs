@@ -14,7 +14,8 @@ use tokio_util::sync::CancellationToken;
 
 use crate::applied_state::ReplicaState;
 use crate::incarnation::{Incarnation, ProbeRound};
-use crate::network::{Connection, Peers, Request};
+use crate::network::{Connection, Peers};
+use crate::recovery::RecoveryState;
 use crate::storage::{DataDirectory, Identity, Storage, check_disk, format_disk};
 use crate::{FeedSource, Leadership, ReplicaError, StateMachine, StateReader, peer_service};
 
@@ -54,8 +55,7 @@ pub(crate) struct Shared<S: StateMachine> {
     leadership_started: Notify,
     /// When an entry or a heartbeat last arrived.
     pub last_append_time: Mutex<Instant>,
-    /// The server indexes that the operator has declared lost, and when that declaration expires.
-    lost_servers: Mutex<(Vec<u32>, Instant)>,
+    pub recovery: RecoveryState,
     failure: SetOnce<ReplicaError>,
     stop_requested: CancellationToken,
     stopped: CancellationToken,
@@ -83,19 +83,6 @@ impl<S: StateMachine> Shared<S> {
         if let Some(leadership) = self.get_leadership() {
             leadership.end();
         }
-    }
-
-    /// Returns the time at which the declaration expires.
-    pub fn declare_lost(&self, server_indexes: Vec<u32>) -> Instant {
-        // Long enough for the remaining servers to load a large snapshot again.
-        let expiry = Instant::now() + self.peers.timeouts.election * 64;
-        *self.lost_servers.lock() = (server_indexes, expiry);
-        expiry
-    }
-
-    pub fn is_lost(&self, server_index: u32) -> bool {
-        let (server_indexes, expiry) = &*self.lost_servers.lock();
-        server_indexes.contains(&server_index) && Instant::now() < *expiry
     }
 
     /// Returns a connection to each other server.
@@ -238,7 +225,7 @@ impl<S: StateMachine> Replica<S> {
             leadership: Mutex::new(None),
             leadership_started: Notify::new(),
             last_append_time: Mutex::new(Instant::now()),
-            lost_servers: Mutex::new((Vec::new(), Instant::now())),
+            recovery: RecoveryState::default(),
             failure: SetOnce::new(),
             stop_requested: CancellationToken::new(),
             stopped: CancellationToken::new(),
@@ -299,46 +286,8 @@ impl<S: StateMachine> Replica<S> {
         self.0.shared.failure.wait().await.clone()
     }
 
-    /// Lets the remaining servers elect a leader without `lost_server_indexes`, which must be exactly the servers
-    /// that do not answer. Commands that only the lost servers stored are lost.
-    pub async fn recover(&self, lost_server_indexes: &[u32]) -> Result<(), ReplicaError> {
-        let create_error = |cause: &dyn std::fmt::Display| ReplicaError::new("recover", cause);
-        let shared = &self.0.shared;
-        let mut connections = shared.create_connections();
-        let incarnation =
-            shared.get_incarnation().ok_or_else(|| create_error(&"the server has not loaded its disk"))?;
-        let round = incarnation.probe_servers(&mut connections).await;
-        drop(incarnation);
-        let mut server_indexes = lost_server_indexes.to_vec();
-        server_indexes.sort_unstable();
-        server_indexes.dedup();
-        let unreachable = shared.list_unreachable_servers(&round);
-        if round.can_elect_leader() {
-            return Err(create_error(&"the servers that answer have a quorum, so no recovery is needed"));
-        } else if server_indexes != unreachable {
-            return Err(create_error(&format_args!(
-                "the lost servers must be those that do not answer (lost={server_indexes:?}, unreachable={unreachable:?})"
-            )));
-        } else if round.reports.iter().all(|report| report.last_entry.is_none()) {
-            return Err(create_error(&"every server that answers has an empty data directory"));
-        }
-
-        tracing::warn!(?server_indexes, "recovering without the lost servers");
-        let expiry = shared.declare_lost(server_indexes.clone());
-        connections.retain(|connection| !server_indexes.contains(&connection.server_index));
-        let request = Request::DeclareLost { server_indexes };
-        for connection in &mut connections {
-            connection.execute(&request).await.map_err(|error| create_error(&error))?;
-        }
-        while Instant::now() < expiry {
-            sleep(shared.peers.timeouts.retry_interval).await;
-            if let Some(incarnation) = shared.get_incarnation()
-                && incarnation.probe_servers(&mut connections).await.can_elect_leader()
-            {
-                return Ok(());
-            }
-        }
-        Err(create_error(&"the remaining servers have formed no quorum; check their logs and retry"))
+    pub(crate) fn get_shared(&self) -> &Shared<S> {
+        &self.0.shared
     }
 
     /// Stops the replica and waits for its tasks. A leader first passes its leadership to another server.

@@ -23,12 +23,17 @@
 //!   older than the entries of every later generation.
 //! - Only a log with the new membership entry, and so with all of the coordinator's log, can campaign.
 //!
-//! A formation without a majority of the disks is a *recovery*, and may lose committed entries. Its coordinator first waits
-//! until every client's lease has expired, since its log may not list every client. It appends a recovery entry before
-//! the membership entry, so every leader of the generation has applied it.
+//! An administrator can have the servers that do not answer left out of a formation. They stay in its membership under
+//! ids that nobody has, so that a commit still needs a majority of all servers, unless only a minority remains.
 //!
-//! A disk that missed a whole generation is discarded at activation: after a recovery, it may hold committed
-//! entries that the cluster no longer has.
+//! A formation without a majority of the disks, or whose log lacks an entry that a store remembers, is a *rollback*. It
+//! may lose committed entries, and so needs the administrator's confirmation. Its coordinator first waits until every
+//! client's lease has expired, since its log may not list every client. It skips generations, so that no server that
+//! was left out has a more recent log. It appends a recovery entry before the membership entry, so every leader of the
+//! generation has applied it.
+//!
+//! A disk with entries that were [rolled back](crate::LogGaps) is never activated. Any other disk that missed a whole
+//! generation has nothing that the cluster lacks, and is discarded at activation.
 //!
 //! This module does no I/O. It is public and generic for the model check in `tests/restart_model.rs`.
 
@@ -90,15 +95,46 @@ pub struct ProbeRound<Id: Ord, Position> {
     pub reports: Vec<Report<Id, Position>>,
     /// Every server has answered, or the operator has declared it lost.
     pub is_complete: bool,
+    pub server_count: usize,
 }
 
 impl<Id: Ord + Copy, Position: LogPosition> ProbeRound<Id, Position> {
+    /// Returns `None` if every disk is empty.
+    pub fn find_most_recent(&self) -> Option<&Report<Id, Position>> {
+        let reports = self.reports.iter().filter(|report| report.last_entry.is_some());
+        reports.max_by_key(|report| (report.last_entry, report.id))
+    }
+
+    /// Returns the servers that have a log, and have entered the generation of the most recent one.
+    pub fn list_disks(&self) -> Vec<Id> {
+        let reports = self.reports.iter().filter(|report| report.last_entry.is_some());
+        reports
+            .filter(|report| Some(report.generation) >= self.get_log_generation())
+            .map(|report| report.id)
+            .collect()
+    }
+
+    fn get_log_generation(&self) -> Option<u32> {
+        Some(self.find_most_recent()?.last_entry?.generation())
+    }
+
+    /// Whether those disks are a majority, and the other servers no quorum. `voter_sets` are the last of the most recent
+    /// log, and may be small after a rollback. Those of generation 0 are a placeholder.
+    pub fn has_disk_majority(&self, voter_sets: &[BTreeSet<Id>], get_server_index: fn(&Id) -> u32) -> bool {
+        let disks = Vec::from_iter(self.list_disks().iter().map(get_server_index));
+        let has_lost_quorum = |voters: &BTreeSet<Id>| {
+            voters.iter().filter(|id| !disks.contains(&get_server_index(id))).count() > voters.len() / 2
+        };
+        disks.len() > self.server_count / 2
+            && (self.get_log_generation() == Some(0) || !voter_sets.iter().any(has_lost_quorum))
+    }
+
     /// Returns the formation that the waiting incarnation `own_id` is to coordinate, if any.
     pub fn plan_formation(&self, own_id: Id) -> Option<Formation<Id>> {
         if !self.is_complete || self.reports.iter().any(|report| report.phase != Phase::Waiting) {
             return None;
         }
-        let most_recent = self.reports.iter().max_by_key(|report| (report.last_entry, report.id))?;
+        let most_recent = self.find_most_recent()?;
         let activation = Activation {
             generation: self.reports.iter().map(|report| report.generation).max()? + 1,
             log_generation: most_recent.last_entry?.generation(),

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 
 use bytes::Bytes;
+use logmerge_rpc::messages::RaftPosition;
 use openraft::alias;
 use serde::{Deserialize, Serialize};
 
@@ -85,8 +86,19 @@ const GENERATION_SHIFT: u32 = 32;
 
 impl crate::restart_rule::LogPosition for LogId {
     fn generation(&self) -> u32 {
-        (self.leader_id.term >> GENERATION_SHIFT) as u32
+        to_position(Some(*self)).generation()
     }
+}
+
+impl crate::restart_rule::LogPosition for RaftPosition {
+    fn generation(&self) -> u32 {
+        (self.term >> GENERATION_SHIFT) as u32
+    }
+}
+
+/// An empty log has the position of a formatted one.
+pub(crate) fn to_position(log_id: Option<LogId>) -> RaftPosition {
+    log_id.map_or_else(RaftPosition::default, |id| RaftPosition { term: id.leader_id.term, index: id.index })
 }
 
 pub(crate) fn create_formation_log_id(generation: u32, coordinator: RaftId, index: u64) -> LogId {

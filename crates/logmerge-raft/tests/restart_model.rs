@@ -3,19 +3,27 @@
 //! Raft is abstract: an election, and the copy of a leader's log to one follower, are single steps. Each probe
 //! answer and activation of a formation, and each half of a joint membership change, is a step of its own.
 //!
-//! - Safety: a leader that commits has every entry that was committed before.
+//! - Safety: a leader that commits has every entry that was committed before, unless an administrator has confirmed a
+//!   rollback. No server discards an entry that was rolled back.
 //! - Liveness: if only faults can happen next, a leader has committed a membership of all running incarnations and
 //!   copied its log to them. No step returns to an earlier state and the states are finite, so every run gets there.
+//!
+//! With `has_recovery`, any number of disks may be emptied, and an administrator may leave any servers out of a formation.
+//! Those may be running, if they are a minority. The stores know the last commit only after an old disk or a rollback, so the
+//! other cases are safe without them. They learn of a rollback at once: a second administrator who recovers the other
+//! servers in the same instant is not modeled. Waiting for an administrator counts as live.
 //!
 //! `LOGMERGE_MODEL_FAULTS` sets the number of faults in a run.
 
 use std::collections::BTreeSet;
 
+use logmerge_raft::LogGaps;
 use logmerge_raft::restart_rule::{self, Activation, Formation, LogPosition, Phase};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 const SERVER_COUNT: usize = 3;
 const SAFETY: &str = "no committed entry is lost";
+const RETENTION: &str = "no server discards an entry that was rolled back";
 const LIVENESS: &str = "the servers converge";
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -55,9 +63,14 @@ struct Entry {
     position: Position,
     old_voters: IdSet,
     new_voters: IdSet,
+    is_rollback: bool,
 }
 
 impl Entry {
+    fn list_voter_sets(&self) -> Vec<BTreeSet<Id>> {
+        [self.old_voters, self.new_voters].map(|ids| ids.into_iter().flatten().collect()).into()
+    }
+
     fn is_quorum(&self, ids: IdSet) -> bool {
         [self.old_voters, self.new_voters].iter().all(|voters| {
             let vote_count =
@@ -101,18 +114,28 @@ impl Server {
         self.disk.log.last().copied().unwrap_or_default()
     }
 
+    fn list_gaps(&self) -> LogGaps<Position> {
+        let mut gaps = LogGaps::default();
+        self.disk
+            .log
+            .windows(2)
+            .for_each(|pair| gaps.record_entry(pair[0].position, pair[1].position, pair[1].is_rollback));
+        gaps
+    }
+
+    fn has_entry(&self, position: Position) -> bool {
+        self.disk.log.iter().any(|entry| entry.position == position)
+    }
+
     fn is_active(&self) -> bool {
         matches!(self.role, Role::Follower | Role::Leader(_))
     }
 
     fn create_report(&self) -> Report {
-        let Entry { old_voters, new_voters, .. } = self.get_last_entry();
         let phase = match self.role {
             Role::Waiting(_) => Phase::Waiting,
             Role::Coordinator(..) => Phase::Activating,
-            _ => Phase::Active {
-                voter_sets: [old_voters, new_voters].map(|ids| ids.into_iter().flatten().collect()).into(),
-            },
+            _ => Phase::Active { voter_sets: self.get_last_entry().list_voter_sets() },
         };
         Report { id: self.id, generation: self.disk.generation, last_entry: self.get_last_position(), phase }
     }
@@ -135,7 +158,7 @@ impl Server {
 
     fn append_entry(&mut self, old_voters: IdSet, new_voters: IdSet) {
         let position = Position { term: self.vote, index: self.disk.log.len() as u8 };
-        self.disk.log.push(Entry { position, old_voters, new_voters });
+        self.disk.log.push(Entry { position, old_voters, new_voters, is_rollback: false });
     }
 
     fn append_as_leader(&mut self, old_voters: IdSet, new_voters: IdSet) {
@@ -182,6 +205,11 @@ enum Action {
     RestartWithOldDisk,
     /// Chooses the old disk.
     CopyDisk(usize),
+    /// The servers whose bits are set restart, and start a formation without the others.
+    Recover {
+        server_mask: u8,
+        is_confirmed: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -193,6 +221,13 @@ struct State {
     damaged_server: Option<usize>,
     last_committed: Position,
     has_lost_entry: bool,
+    /// The latest committed entry that the stores know.
+    witnessed_position: Position,
+    /// The generation of the last confirmed rollback.
+    rollback_generation: Option<u32>,
+    /// The last committed entry that a rollback lost.
+    rolled_back_position: Option<Position>,
+    has_discarded_entry: bool,
 }
 
 impl State {
@@ -202,9 +237,32 @@ impl State {
             && leader.get_last_entry().is_quorum(collect_ids(followers.map(|server| server.id)))
     }
 
+    fn commit_log(&mut self, leader_index: usize) {
+        let leader = &self.servers[leader_index];
+        let previous = std::mem::replace(&mut self.last_committed, leader.get_last_entry().position);
+        if leader.list_gaps().is_rolled_back(previous) {
+            self.rolled_back_position = Some(previous);
+        } else {
+            self.has_lost_entry |= !leader.has_entry(previous);
+        }
+        if self.rollback_generation.is_some() {
+            self.witnessed_position = self.last_committed;
+        }
+    }
+
+    fn probe_servers(&self, server_mask: u8) -> ProbeRound {
+        let servers = self.servers.iter().filter(|server| server_mask >> server.id.server_index & 1 == 1);
+        ProbeRound {
+            reports: servers.map(Server::create_report).collect(),
+            is_complete: true,
+            server_count: SERVER_COUNT,
+        }
+    }
+
     fn has_converged(&self) -> bool {
         let ids = collect_ids(self.servers.iter().map(|server| server.id));
-        let expected = Entry { position: self.last_committed, old_voters: ids, new_voters: ids };
+        let expected =
+            Entry { position: self.last_committed, old_voters: ids, new_voters: ids, is_rollback: false };
         self.servers.iter().any(|server| self.has_quorum(server))
             && self.servers.iter().all(|server| server.get_last_entry() == expected)
     }
@@ -219,9 +277,13 @@ enum Mutation {
     },
     FormWithMajority,
     NeverRestartActiveServer,
+    IgnoreDiskCount,
+    IgnoreStores,
+    AdmitRolledBackDisk,
 }
 
 struct RestartModel {
+    has_recovery: bool,
     fault_count: u8,
     mutation: Option<Mutation>,
 }
@@ -261,16 +323,16 @@ impl RestartModel {
                 next.servers[index].role = Role::Waiting(reports);
             }
             Step::StartFormation(index) => {
-                let Server { id, role: Role::Waiting(reports), .. } = &servers[index] else { return None };
+                let Role::Waiting(reports) = &servers[index].role else { return None };
                 let reports = [reports.as_slice(), &[servers[index].create_report()]].concat();
                 let required_count =
                     if self.mutation == Some(Mutation::FormWithMajority) { 2 } else { SERVER_COUNT };
-                let formation = ProbeRound { is_complete: reports.len() >= required_count, reports }
-                    .plan_formation(*id)?;
-                let others = formation.voters.iter().copied().filter(|voter| voter != id).collect();
-                next = state.clone();
-                next.servers[index].activate(formation.activation);
-                next.servers[index].role = Role::Coordinator(formation, others);
+                let round = ProbeRound {
+                    is_complete: reports.len() >= required_count,
+                    reports,
+                    server_count: SERVER_COUNT,
+                };
+                next = self.start_formation(state, index, &round, false)?;
             }
             Step::ActivateVoter(index, other) => {
                 let Role::Coordinator(formation, remaining) = &servers[index].role else { return None };
@@ -287,22 +349,29 @@ impl RestartModel {
             Step::FinishFormation(index) => {
                 let Role::Coordinator(formation, remaining) = &servers[index].role else { return None };
                 require(remaining.is_empty())?;
-                let voters = collect_ids(formation.voters.iter().copied());
+                let unused_ids =
+                    (0..SERVER_COUNT as u8).map(|server_index| Id { server_index, restart_count: u8::MAX });
+                let unused_ids = unused_ids.filter(|_| formation.voters.len() > SERVER_COUNT / 2);
+                let voters = collect_ids(unused_ids.chain(formation.voters.iter().copied()));
                 next = state.clone();
                 let server = &mut next.servers[index];
                 server.role = Role::Follower;
                 server.vote =
                     Term { generation: formation.activation.generation, number: 0, candidate: server.id };
                 server.append_entry(voters, voters);
+                server.disk.log.last_mut()?.is_rollback =
+                    state.rollback_generation == Some(server.vote.generation);
+                if formation.voters.len() == 1 {
+                    server.vote.number = 1;
+                    server.append_as_leader(voters, voters);
+                    next.commit_log(index);
+                }
             }
             Step::RestartByRule(index) => {
                 require(
                     servers[index].is_active() && self.mutation != Some(Mutation::NeverRestartActiveServer),
                 )?;
-                let round = ProbeRound {
-                    reports: servers.iter().map(Server::create_report).collect(),
-                    is_complete: true,
-                };
+                let round = state.probe_servers(u8::MAX);
                 require(round.requires_restart(servers[index].disk.generation))?;
                 next = state.clone();
                 next.servers[index].restart();
@@ -311,6 +380,7 @@ impl RestartModel {
                 let (candidate, voter, entry) =
                     (&servers[index], &servers[other], servers[index].get_last_entry());
                 require(candidate.role == Role::Follower && voter.is_active())?;
+                require([entry.old_voters[index], entry.new_voters[index]].contains(&Some(candidate.id)))?;
                 require(entry.is_quorum(collect_ids([candidate.id, voter.id])))?;
                 require(voter.get_last_position() <= candidate.get_last_position())?;
                 require(is_spurious == servers.iter().any(|server| state.has_quorum(server)))?;
@@ -343,9 +413,7 @@ impl RestartModel {
                     next.damaged_server
                         .take_if(|damaged| *damaged == other && entry.old_voters[other] == Some(follower.id));
                     if !was_committed {
-                        next.has_lost_entry |=
-                            leader.disk.log.iter().all(|entry| entry.position != state.last_committed);
-                        next.last_committed = entry.position;
+                        next.commit_log(index);
                     }
                 }
             }
@@ -355,6 +423,7 @@ impl RestartModel {
                     (Role::Leader(_), Role::Waiting(_))
                 ))?;
                 require(is_spurious != state.has_quorum(&servers[index]))?;
+                require(!self.excludes_server(&servers[index], &servers[other].create_report()))?;
                 let generation = servers[index].vote.generation;
                 next = state.clone();
                 next.servers[other].activate(Activation { generation, log_generation: generation });
@@ -380,11 +449,63 @@ impl RestartModel {
                 next.servers[index].append_as_leader(entry.new_voters, entry.new_voters);
             }
         }
+        next.has_discarded_entry |= next.rolled_back_position.is_some_and(|position| {
+            servers
+                .iter()
+                .zip(&next.servers)
+                .any(|(old, new)| old.has_entry(position) && !new.has_entry(position))
+        });
         Some(next)
     }
 
+    fn excludes_server(&self, server: &Server, report: &Report) -> bool {
+        self.mutation != Some(Mutation::AdmitRolledBackDisk)
+            && server.list_gaps().is_rolled_back(report.last_entry.unwrap_or_default())
+    }
+
+    fn start_formation(
+        &self,
+        state: &State,
+        index: usize,
+        round: &ProbeRound,
+        is_confirmed: bool,
+    ) -> Option<State> {
+        let server = &state.servers[index];
+        let mut formation = round.plan_formation(server.id)?;
+        require(!round.reports.iter().any(|report| self.excludes_server(server, report)))?;
+        let lacks_disks = !round
+            .has_disk_majority(&server.get_last_entry().list_voter_sets(), |id| id.server_index.into())
+            && self.mutation != Some(Mutation::IgnoreDiskCount);
+        let lacks_entry =
+            server.list_gaps().lacks_entry(server.get_last_entry().position, state.witnessed_position)
+                && self.mutation != Some(Mutation::IgnoreStores);
+        require(is_confirmed == (lacks_disks || lacks_entry))?;
+        let mut next = state.clone();
+        if is_confirmed {
+            // The real rule takes this from the clock.
+            formation.activation.generation = state.rollback_generation.unwrap_or(0) + 1000;
+            next.rollback_generation = Some(formation.activation.generation);
+            let term = Term { generation: formation.activation.generation, ..Term::default() };
+            next.witnessed_position = Position { term, index: 0 };
+        }
+        let others = formation.voters.iter().copied().filter(|voter| *voter != server.id).collect();
+        next.servers[index].activate(formation.activation);
+        next.servers[index].role = Role::Coordinator(formation, others);
+        Some(next)
+    }
+
+    fn needs_administrator(&self, state: &State) -> bool {
+        let round = state.probe_servers(u8::MAX);
+        let Some(index) = round.find_most_recent().map(|report| report.id.server_index.into()) else {
+            return true;
+        };
+        round.reports.iter().any(|report| self.excludes_server(&state.servers[index], report))
+            || self.start_formation(state, index, &round, true).is_some()
+    }
+
     fn replace_disk(&self, state: &mut State, index: usize, disk: Disk) -> Option<()> {
-        require(*state.damaged_server.get_or_insert(index) == index && disk != state.servers[index].disk)?;
+        require(self.has_recovery || *state.damaged_server.get_or_insert(index) == index)?;
+        require(disk != state.servers[index].disk)?;
         let server = &mut state.servers[index];
         if self.mutation == Some(Mutation::VoteFromDisk { is_empty: disk.log.is_empty() })
             && server.is_active()
@@ -416,6 +537,10 @@ impl Model for RestartModel {
             damaged_server: None,
             last_committed: Position::default(),
             has_lost_entry: false,
+            witnessed_position: Position::default(),
+            rollback_generation: None,
+            rolled_back_position: None,
+            has_discarded_entry: false,
         }]
     }
 
@@ -433,6 +558,10 @@ impl Model for RestartModel {
                 ]);
             }
             actions.extend([Action::RestartAll, Action::RestartWithOldDisk]);
+            for server_mask in (1..1 << SERVER_COUNT).filter(|_| self.has_recovery) {
+                actions
+                    .extend([false, true].map(|is_confirmed| Action::Recover { server_mask, is_confirmed }));
+            }
         }
     }
 
@@ -450,6 +579,18 @@ impl Model for RestartModel {
             Action::RestartWithOldDisk => {
                 let (index, disk) = next.old_disk.take()?;
                 self.replace_disk(&mut next, index, disk)?;
+                if self.has_recovery {
+                    next.witnessed_position = next.last_committed;
+                }
+            }
+            Action::Recover { server_mask, is_confirmed } => {
+                // A rollback is refused until the other servers have stopped serving.
+                let is_stopped =
+                    |server: &&mut Server| is_confirmed || server_mask >> server.id.server_index & 1 == 1;
+                next.servers.iter_mut().filter(is_stopped).for_each(Server::restart);
+                let round = next.probe_servers(server_mask);
+                let index = round.find_most_recent()?.id.server_index.into();
+                next = self.start_formation(&next, index, &round, is_confirmed)?;
             }
             Action::CopyDisk(index) => {
                 return next
@@ -467,9 +608,11 @@ impl Model for RestartModel {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(SAFETY, |_, state: &State| !state.has_lost_entry),
+            Property::always(RETENTION, |_, state: &State| !state.has_discarded_entry),
             Property::always(LIVENESS, |model: &Self, state: &State| {
                 state.has_converged()
                     || list_steps().any(|step| model.take_step(state, step, false).is_some())
+                    || (model.has_recovery && model.needs_administrator(state))
             }),
         ]
     }
@@ -477,21 +620,41 @@ impl Model for RestartModel {
 
 /// Returns the actions of a shortest run that violates `property`.
 fn find_counterexample(mutation: Mutation, fault_count: u8, property: &'static str) -> Vec<Action> {
-    let checker = RestartModel { fault_count, mutation: Some(mutation) }.checker();
+    let has_recovery = matches!(
+        mutation,
+        Mutation::IgnoreDiskCount | Mutation::IgnoreStores | Mutation::AdmitRolledBackDisk
+    );
+    let checker = RestartModel { has_recovery, fault_count, mutation: Some(mutation) }.checker();
     let checker = checker.finish_when(HasDiscoveries::AllOf([property].into())).spawn_bfs().join();
     let actions = checker.assert_any_discovery(property).into_actions();
     println!("{actions:?}");
     actions
 }
 
-#[test]
-fn rule_is_safe_and_live() {
+fn check_rule(has_recovery: bool) {
     let fault_count = std::env::var("LOGMERGE_MODEL_FAULTS").map_or(2, |count| count.parse().unwrap());
     let thread_count = std::thread::available_parallelism().unwrap().get().min(8);
-    let checker = RestartModel { fault_count, mutation: None }.checker().threads(thread_count);
+    let checker = RestartModel { has_recovery, fault_count, mutation: None }.checker().threads(thread_count);
     let checker = checker.finish_when(HasDiscoveries::Any).spawn_bfs().join();
     println!("state_count={}, max_depth={}", checker.unique_state_count(), checker.max_depth());
     checker.assert_properties();
+}
+
+#[test]
+fn rule_is_safe_and_live() {
+    check_rule(false);
+}
+
+#[test]
+fn only_a_confirmed_rollback_loses_an_entry() {
+    check_rule(true);
+}
+
+#[test]
+fn each_check_of_a_recovery_is_needed() {
+    find_counterexample(Mutation::IgnoreDiskCount, 1, SAFETY);
+    find_counterexample(Mutation::IgnoreStores, 2, SAFETY);
+    find_counterexample(Mutation::AdmitRolledBackDisk, 1, RETENTION);
 }
 
 #[test]

@@ -36,6 +36,8 @@ pub enum Service {
     Raft,
     /// Admits every role. Only that store accepts it, so a process with two addresses does not count as two replicas.
     Store(StoreId),
+    /// A store's memory of the Raft log. Admits servers.
+    Witness,
     /// A session that a follower passes on to the leader. Admits clients and administrators.
     RelayedSession,
     /// The sessions that one follower passes on. Admits servers.
@@ -50,14 +52,14 @@ impl Service {
             Self::Session | Self::RelayedSession | Self::Relay | Self::Server | Self::Raft | Self::Feed => {
                 Role::Server
             }
-            Self::Store(_) => Role::Store,
+            Self::Store(_) | Self::Witness => Role::Store,
         }
     }
 
     fn admits_role(self, role: Role) -> bool {
         match self {
             Self::Session | Self::RelayedSession => matches!(role, Role::Client | Role::Admin),
-            Self::Raft | Self::Relay | Self::Feed => role == Role::Server,
+            Self::Raft | Self::Relay | Self::Feed | Self::Witness => role == Role::Server,
             Self::Server | Self::Store(_) => true,
         }
     }

@@ -52,6 +52,7 @@ async fn run_mock_leader(mut listener: Listener, map: ClusterMap) {
         std::future::ready(Ok::<_, ServerError>(match request {
             ServerRequest::ReadLedger { .. } => ServerResponse::LedgerPage(page.clone()),
             ServerRequest::ReadLedgerChanges { .. } => ServerResponse::LedgerChanges(None),
+            ServerRequest::ExchangePosition(_) => ServerResponse::CommittedPosition(Default::default()),
             _ => ServerResponse::ClusterMap(map.clone()),
         }))
     };

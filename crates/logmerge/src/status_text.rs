@@ -1,6 +1,7 @@
 //! The rows that `status` and `top` print.
 
 use std::fmt::Display;
+use std::time::{Duration, UNIX_EPOCH};
 
 use logmerge_rpc::messages::{ClusterStatus, ServerCondition, ServerId, ShardLoad, StoreMembership};
 use logmerge_runtime::{ByteSize, Settings};
@@ -49,6 +50,12 @@ pub fn format_summary(status: &ClusterStatus, settings: &Settings) -> Vec<String
         ),
         format_row("space", format!("{used} of {capacity} used, {available} available")),
     ]
+}
+
+pub fn format_rollback(status: &ClusterStatus) -> Option<String> {
+    let time =
+        humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(status.last_rollback_time?));
+    Some(format_row("rollback", format!("at {time}, by `logmerge recover`; earlier commits may be lost")))
 }
 
 fn describe_node(is_up: bool, is_caught_up: bool) -> &'static str {

@@ -73,6 +73,10 @@ impl LogStore {
         self.0.state.lock().contents.get_last_log_id()
     }
 
+    pub fn list_entries_from(&self, index: u64) -> Vec<Entry> {
+        self.0.state.lock().contents.get_entries(index.., u64::MAX)
+    }
+
     pub fn count_bytes_from(&self, index: u64) -> u64 {
         self.0.state.lock().contents.count_bytes_from(index)
     }

@@ -132,7 +132,7 @@ impl<S: StateMachine> DiskContents<S> {
                 contents.has_version_1_snapshot = file.is_version_1()?;
                 contents.applied = if contents.has_version_1_snapshot {
                     let (meta, term, command_count, state): (_, _, _, S::Version1) = file.decode()?;
-                    AppliedState { meta, term, command_count, state: state.into() }
+                    AppliedState { meta, term, command_count, state: state.into(), gaps: Default::default() }
                 } else {
                     file.decode()?
                 };

@@ -6,9 +6,9 @@ use std::time::Duration;
 use logmerge_raft::Replica;
 use logmerge_runtime::simulated::SimulatedDisk;
 use logmerge_runtime::{ClusterId, Disk};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
-use crate::harness::{CLUSTER_ID, Cluster, RECOVERY_TIMEOUT};
+use crate::harness::{CLUSTER_ID, Cluster};
 use crate::history::{Command, HashChain};
 
 fn read_files(disk: &SimulatedDisk) -> Vec<(String, Vec<u8>)> {
@@ -21,12 +21,11 @@ fn read_files(disk: &SimulatedDisk) -> Vec<(String, Vec<u8>)> {
     disk.list_files().unwrap().into_iter().map(read_file).collect()
 }
 
-/// Returns the error with which the server fails, and ends its process.
+/// Returns the error with which the server fails, and cuts its power.
 async fn wait_for_failure(cluster: &mut Cluster, index: usize) -> String {
-    let error = timeout(RECOVERY_TIMEOUT, cluster.get_replica(index).wait_for_failure()).await.unwrap();
-    cluster.servers[index] = None;
+    let message = cluster.wait_for_exit(index).await;
     cluster.crash_server(index).await;
-    error.to_string()
+    message
 }
 
 async fn assert_refused_unchanged(cluster: &mut Cluster, expected_message: &str) {
@@ -209,9 +208,7 @@ async fn restart_after_a_failed_sync_appends_after_no_hole() {
             let (_, leadership) = cluster.wait_for_leader().await;
             cluster.disks[index].fail_next_writeback();
             let _ = cluster.history.propose(&leadership, Command::new(seed, 7000)).await;
-            timeout(RECOVERY_TIMEOUT, cluster.get_replica(index).wait_for_failure()).await.unwrap();
-            cluster.servers[index] = None;
-            cluster.kill_server(index).await;
+            cluster.wait_for_exit(index).await;
             cluster.start_server(index).await;
             cluster.verify().await;
             cluster.commit_batches(1).await;

@@ -184,6 +184,27 @@ impl Cluster {
         std::array::from_fn(|offset| (leader + offset) % self.servers.len())
     }
 
+    /// Continues without the stopped servers, and confirms a rollback. Returns whether one was needed.
+    pub async fn recover(&self) -> bool {
+        let lost_indexes = Vec::from_iter(
+            (0..).zip(&self.servers).filter(|(_, server)| server.is_none()).map(|(index, _)| index),
+        );
+        let replicas = self.servers.iter().flatten().map(|server| &server.replica);
+        let assessments =
+            try_join_all(replicas.clone().map(|replica| replica.assess_recovery(&lost_indexes))).await;
+        let code = assessments.unwrap().into_iter().flatten().next().unwrap().confirmation_code;
+        try_join_all(replicas.map(|replica| replica.recover(lost_indexes.clone(), code))).await.unwrap();
+        code.is_some()
+    }
+
+    /// Returns the error with which the server fails, and ends its process.
+    pub async fn wait_for_exit(&mut self, index: usize) -> String {
+        let error = timeout(RECOVERY_TIMEOUT, self.get_replica(index).wait_for_failure()).await.unwrap();
+        self.servers[index] = None;
+        self.kill_server(index).await;
+        error.to_string()
+    }
+
     pub async fn assert_no_leader(&self) {
         sleep(Duration::from_secs(3)).await;
         assert_eq!(poll_until(|| self.find_leader()).await.map(|(index, _)| index), None);

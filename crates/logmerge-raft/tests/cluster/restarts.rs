@@ -85,6 +85,8 @@ async fn history_check_detects_the_loss_of_every_acknowledging_disk() {
     cluster.erase_disk(leader);
     cluster.erase_disk(follower);
     cluster.start_stopped_servers().await;
+    cluster.assert_no_leader().await;
+    assert!(cluster.recover().await);
     assert!(cluster.wait_for_convergence().await[0].contains("lacks acknowledged commands"));
 }
 
@@ -133,10 +135,10 @@ async fn any_server_may_lose_its_disk_at_any_step_of_a_formation() {
 #[tokio::test(start_paused = true)]
 async fn recovery_without_one_server_loses_nothing() {
     let mut cluster = Cluster::start(3).await;
-    let [leader, follower, stale] = crash_acknowledging_servers(&mut cluster).await;
+    let [leader, follower, _] = crash_acknowledging_servers(&mut cluster).await;
     cluster.start_server(follower).await;
     cluster.assert_no_leader().await;
-    cluster.get_replica(stale).recover(&[leader as u32]).await.unwrap();
+    assert!(!cluster.recover().await);
     cluster.commit_batches(1).await;
     cluster.verify().await;
 
@@ -150,20 +152,30 @@ async fn recovery_without_one_server_loses_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn servers_declared_lost_do_not_bring_their_commands_back() {
+async fn rolled_back_servers_keep_their_commands_and_do_not_bring_them_back() {
     for restarts_all in [false, true] {
         let mut cluster = Cluster::start(3).await;
         let [leader, follower, survivor] = crash_acknowledging_servers(&mut cluster).await;
         let lost_prefix: Prefix = std::mem::take(&mut cluster.history.acknowledged.lock());
-        cluster.get_replica(survivor).recover(&[leader as u32, follower as u32]).await.unwrap();
+        assert!(cluster.recover().await);
         cluster.commit_batches(2).await;
         if restarts_all {
             cluster.crash_server(survivor).await;
         }
+        let expected_names = [leader, follower].map(|index| cluster.list_files(index, "raft-log-"));
         cluster.start_stopped_servers().await;
+        for (index, expected_names) in [leader, follower].into_iter().zip(expected_names) {
+            assert!(cluster.wait_for_exit(index).await.contains("rolled back"));
+            assert_eq!(cluster.list_files(index, "raft-log-"), expected_names);
+            cluster.erase_disk(index);
+        }
+        cluster.start_stopped_servers().await;
+        if restarts_all {
+            cluster.assert_no_leader().await;
+            assert!(cluster.recover().await);
+        }
         cluster.verify().await;
         assert!(!cluster.get_replica(leader).read(|chain: &HashChain| chain.contains(lost_prefix)));
-        assert_eq!(cluster.list_files(leader, "raft-snapshot."), ["raft-snapshot.discarded"]);
     }
 }
 
@@ -171,13 +183,56 @@ async fn servers_declared_lost_do_not_bring_their_commands_back() {
 async fn recovery_is_refused_unless_it_names_the_unreachable_servers_of_a_cluster_without_quorum() {
     let mut cluster = Cluster::start(3).await;
     cluster.crash_server(2).await;
-    let error = cluster.get_replica(0).recover(&[2]).await.unwrap_err();
+    let error = cluster.get_replica(0).assess_recovery(&[2]).await.unwrap_err();
     assert!(error.to_string().contains("no recovery is needed"), "{error}");
 
     cluster.crash_server(1).await;
     for lost_server_indexes in [&[][..], &[2], &[0, 1, 2], &[1, 2, 7]] {
-        let error = cluster.get_replica(0).recover(lost_server_indexes).await.unwrap_err();
+        let error = cluster.get_replica(0).assess_recovery(lost_server_indexes).await.unwrap_err();
         assert!(error.to_string().contains("unreachable=[1, 2]"), "{error}");
     }
     cluster.assert_no_leader().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn rollback_prevails_over_generations_that_its_server_missed() {
+    let mut cluster = Cluster::start(3).await;
+    for _ in 0..3 {
+        cluster.crash_all_servers().await;
+        for index in [0, 1] {
+            cluster.start_server(index).await;
+        }
+        cluster.assert_no_leader().await;
+        assert!(!cluster.recover().await);
+        cluster.commit_batches(1).await;
+    }
+    cluster.crash_all_servers().await;
+    cluster.start_server(2).await;
+    cluster.assert_no_leader().await;
+    assert!(cluster.get_replica(2).recover(vec![0, 1], Some(7)).await.is_err());
+    assert!(cluster.recover().await);
+    *cluster.history.acknowledged.lock() = Prefix::default();
+    cluster.commit_batches(1).await;
+    cluster.start_stopped_servers().await;
+    for index in [0, 1] {
+        assert!(cluster.wait_for_exit(index).await.contains("rolled back"));
+    }
+    cluster.verify().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn commit_after_a_recovery_needs_a_majority_of_all_servers_and_the_lost_ones_may_return() {
+    let mut cluster = Cluster::start(5).await;
+    cluster.crash_all_servers().await;
+    for index in 0..3 {
+        cluster.start_server(index).await;
+    }
+    cluster.assert_no_leader().await;
+    assert!(!cluster.recover().await);
+    cluster.commit_batches(1).await;
+    cluster.crash_server(0).await;
+    cluster.assert_no_leader().await;
+    cluster.start_stopped_servers().await;
+    cluster.verify().await;
+    assert_eq!(cluster.list_files(4, "raft-identity."), ["raft-identity.discarded"]);
 }

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     ClientStatus, ClusterMap, ClusterStatus, ContendedDirectory, LedgerChanges, LedgerPage, LostNode,
-    ServerId, ServerProbe, ServerProbeAnswer, SnapshotRequest, SnapshotResponse, StoreMembership,
-    WorkerRequest, WorkerResponse,
+    RaftPosition, RecoveryAssessment, ServerId, ServerProbe, ServerProbeAnswer, SnapshotRequest,
+    SnapshotResponse, StoreMembership, WitnessRecord, WorkerRequest, WorkerResponse,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -23,6 +23,8 @@ pub enum ServerRequest {
     RegisterStore { store_id: StoreId, address: String, capacity_bytes: u64, has_blocks: bool },
     /// Answered by `MapEpoch`.
     ReportStore(StoreReport),
+    /// Answered by `CommittedPosition`. If the leader's log lacks the record's entry, every server stops serving.
+    ExchangePosition(Option<WitnessRecord>),
     /// Answered by `LedgerPage`.
     ReadLedger { store_id: StoreId, first_segment_id: u64 },
     /// Answered by `LedgerChanges`.
@@ -48,8 +50,11 @@ pub enum ServerRequest {
     EvictClient(ClientId),
     /// Administrators. The caller chooses `snapshot_id` at random. Answered by `Snapshot`.
     Snapshot { snapshot_id: u64, request: SnapshotRequest },
-    /// Administrators. Any server answers it, by `Done` once the remaining servers have a quorum.
-    Recover { lost_server_indexes: Vec<u32> },
+    /// Administrators. Any server answers it, by `RecoveryAssessment`. It changes nothing.
+    AssessRecovery { lost_server_indexes: Vec<u32> },
+    /// Administrators. Sent to every remaining server, and answered by `Done` once they have a quorum. Closing the
+    /// connection withdraws it.
+    Recover { lost_server_indexes: Vec<u32>, confirmation_code: Option<u32> },
     /// Administrators. Answered by `Done` before any group has moved.
     SetStoreMembership { store_id: StoreId, membership: StoreMembership },
     /// Administrators. Answered by `Clients`.
@@ -67,6 +72,9 @@ pub enum ServerResponse {
     Done,
     ClusterMap(ClusterMap),
     MapEpoch(u64),
+    CommittedPosition(RaftPosition),
+    /// `None` if another server has a more recent log.
+    RecoveryAssessment(Option<RecoveryAssessment>),
     LedgerPage(LedgerPage),
     /// `None` if the leader no longer has the changes after that version: read the whole ledger.
     LedgerChanges(Option<LedgerChanges>),

@@ -274,7 +274,7 @@ impl Node {
                 let thread = self.session_threads.acquire_thread();
                 incoming.serve_on_thread(&thread, |incoming| self.serve_relayed_sessions(incoming)).await;
             }
-            Service::Store(_) => {
+            Service::Store(_) | Service::Witness => {
                 tracing::warn!(
                     peer_address = incoming.peer_address,
                     "peer expects a store at this server's address"

@@ -4,7 +4,7 @@
 //! ledger of a time at which a group was not placed on it, and the store would drop that group's blocks (I7).
 
 use logmerge_format::StoreId;
-use logmerge_raft::NotLeader;
+use logmerge_raft::{NotLeader, ReplicaError};
 use logmerge_rpc::Role;
 use logmerge_rpc::messages::{ServerError, ServerRequest, ServerResponse};
 
@@ -20,7 +20,7 @@ pub(super) fn authorize_request(role: Role, request: &ServerRequest) -> Result<(
     use ServerRequest::*;
     let allowed_roles: &[Role] = match request {
         GetClusterMap | GetStatus => return Ok(()),
-        RegisterStore { .. } | ReportStore(_) => &[Role::Store],
+        RegisterStore { .. } | ReportStore(_) | ExchangePosition(_) => &[Role::Store],
         ReadLedger { .. } | ReadLedgerChanges { .. } => &[Role::Store, Role::Admin],
         Worker(_) => &[Role::Worker, Role::Client, Role::Admin],
         ProbeStores | ProbeServer(_) | RegisterShardServer { .. } => &[Role::Server],
@@ -28,6 +28,7 @@ pub(super) fn authorize_request(role: Role, request: &ServerRequest) -> Result<(
         | Finalize
         | EvictClient(_)
         | Snapshot { .. }
+        | AssessRecovery { .. }
         | Recover { .. }
         | SetStoreMembership { .. }
         | ListClients
@@ -44,6 +45,10 @@ pub(super) fn authorize_request(role: Role, request: &ServerRequest) -> Result<(
 /// `Node::handle_request` fills in the leader hint.
 fn convert_not_leader(_: NotLeader) -> ServerError {
     ServerError::NotLeader { leader: None }
+}
+
+fn convert_replica_error(error: ReplicaError) -> ServerError {
+    ServerError::Rejected(error.to_string())
 }
 
 fn check_store(state: &ClusterState, store_id: StoreId) -> Result<(), ServerError> {
@@ -67,11 +72,17 @@ impl Node {
                 self.context.check_probe(&probe)?;
                 Ok(ServerResponse::ProbeAnswer(self.context.answer_probe(&probe).await))
             }
-            (ServerRequest::Recover { lost_server_indexes }, _) => {
-                let result = self.replica.recover(&lost_server_indexes).await;
-                result
-                    .map(|()| ServerResponse::Done)
-                    .map_err(|error| ServerError::Rejected(error.to_string()))
+            (ServerRequest::ExchangePosition(record), _) => {
+                let result = self.replica.exchange_position(record).await;
+                result.map(ServerResponse::CommittedPosition).map_err(convert_not_leader)
+            }
+            (ServerRequest::AssessRecovery { lost_server_indexes }, _) => {
+                let result = self.replica.assess_recovery(&lost_server_indexes).await;
+                result.map(ServerResponse::RecoveryAssessment).map_err(convert_replica_error)
+            }
+            (ServerRequest::Recover { lost_server_indexes, confirmation_code }, _) => {
+                let result = self.replica.recover(lost_server_indexes, confirmation_code).await;
+                result.map(|()| ServerResponse::Done).map_err(convert_replica_error)
             }
             (request, Some(leader)) => tokio::select! {
                 biased;
@@ -194,7 +205,11 @@ impl Leader {
                 self.roster.add_registered_servers();
                 ServerResponse::ServerId(server_id)
             }
-            ServerRequest::ProbeStores | ServerRequest::ProbeServer(_) | ServerRequest::Recover { .. } => {
+            ServerRequest::ProbeStores
+            | ServerRequest::ProbeServer(_)
+            | ServerRequest::ExchangePosition(_)
+            | ServerRequest::AssessRecovery { .. }
+            | ServerRequest::Recover { .. } => {
                 unreachable!("Node::handle_request answers this request")
             }
         })

@@ -53,6 +53,7 @@ fn build_replicated_status(state: &ClusterState, environment: &Environment) -> C
             .filter(|group| !group.leaving_stores.is_empty())
             .count() as u64,
         ledger_version: state.ledger.version(),
+        last_rollback_time: state.get_last_rollback_time(),
         ..ClusterStatus::default()
     }
 }

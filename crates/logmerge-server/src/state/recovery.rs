@@ -1,4 +1,4 @@
-//! Continues from a state whose successors were lost with a majority of the servers' disks.
+//! Continues from a state whose successors a rollback has lost.
 //!
 //! Stores, clients and workers may have seen the lost states. So every registration and merge attempt ends, and each
 //! counter whose values outlive those moves to the **id floor**, above any value that it can have reached (I6). Tree
@@ -16,6 +16,11 @@ use crate::merge::{self, MergeCommand};
 const FALLBACK_FLOOR_INCREMENT: u64 = 1 << 40;
 
 impl ClusterState {
+    /// In seconds since 1970.
+    pub fn get_last_rollback_time(&self) -> Option<u64> {
+        (self.id_floor > 0).then_some(self.id_floor / 1_000_000)
+    }
+
     pub(super) fn invalidate_lost_states(&mut self, wall_time_nanos: u64) {
         let wall_time_micros = wall_time_nanos / 1000;
         let id_floor = if wall_time_micros > self.id_floor.max(FALLBACK_FLOOR_INCREMENT) {

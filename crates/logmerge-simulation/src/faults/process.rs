@@ -12,10 +12,14 @@ use super::{Fault, FaultInjector, FaultKind, Target};
 use crate::options::choose_value;
 use crate::{LEASE, Random};
 
-/// Inverts a few nonzero bytes of one file. A store refuses to start with a corrupt `identity`, so that is left out.
+/// Inverts a few nonzero bytes of one file. Of a store it takes `blocks`: with a corrupt `identity` it refuses to start.
 fn corrupt_disk(disk: &SimulatedDisk, random: &mut Random) -> std::io::Result<()> {
     let names = disk.list_files()?;
-    let Some(name) = names.iter().filter(|name| *name != "identity").choose(random) else { return Ok(()) };
+    let Some(name) =
+        names.iter().filter(|name| *name == "blocks" || name.starts_with("raft-")).choose(random)
+    else {
+        return Ok(());
+    };
     let file = disk.open_file(name)?;
     let (length_bytes, mut remaining_count) = (file.get_length()?, choose_value(random, &[1, 30]));
     for _ in 0..length_bytes.min(1000) {

@@ -5,6 +5,7 @@ mod maintenance;
 mod missing;
 mod reconcile;
 mod service;
+mod witness;
 mod write_monitor;
 
 use std::sync::Arc;
@@ -21,6 +22,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use self::missing::MissingBlocks;
+use self::witness::Witness;
 use crate::storage::{BlockStorage, StorageOptions};
 use crate::{BlockClient, StoreError};
 
@@ -36,6 +38,7 @@ struct NodeState {
     store_id: StoreId,
     environment: Environment,
     storage: Arc<BlockStorage>,
+    witness: Witness,
     server_client: ServerClient,
     /// Holds the newest known map, which is at least as new as the registration, and the connections to peers.
     block_client: BlockClient,
@@ -65,6 +68,7 @@ impl NodeState {
             ServerRequest::RegisterStore { store_id: self.store_id, address, capacity_bytes, has_blocks };
         self.is_registered.store(false, Ordering::SeqCst);
         let map = loop {
+            self.exchange_position().await;
             match self.server_client.call(request.clone()).await {
                 Ok(ServerResponse::ClusterMap(map)) => break map,
                 result => tracing::error!(store_id = self.store_id.0, ?result, "register store failed"),
@@ -104,9 +108,11 @@ impl StoreNode {
                 max_file_bytes: capacity_bytes,
             };
             let metrics = environment.metrics.clone();
-            let storage =
-                run_blocking(&*disk.clone(), move || BlockStorage::open(disk, storage_options, &metrics))
-                    .await?;
+            let (storage, witness) = run_blocking(&*disk.clone(), move || {
+                let storage = BlockStorage::open(disk.clone(), storage_options, &metrics)?;
+                Ok::<_, StoreError>((storage, Witness::open(&*disk)?))
+            })
+            .await?;
 
             let server_client = ServerClient::new(transport.clone());
             let state = Arc::new(NodeState {
@@ -116,6 +122,7 @@ impl StoreNode {
                     .register_metric("store_fetched_blocks", "Blocks copied from peers"),
                 environment,
                 storage,
+                witness,
                 block_client: BlockClient::new(transport, server_client.clone()),
                 server_client,
                 is_registered: AtomicBool::new(false),
@@ -126,6 +133,7 @@ impl StoreNode {
             let mut tasks = JoinSet::new();
             tasks.spawn(service::serve_connections(state.clone(), listener));
             tasks.spawn(reconcile::run_reconciliation(state.clone(), address));
+            tasks.spawn(witness::record_positions(state.clone()));
             tasks.spawn(fetch::run_fetcher(state.clone()));
             tasks.spawn(maintenance::run_compaction(state.clone()));
             tasks.spawn(maintenance::run_scrubber(state.clone()));

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use logmerge_format::BlockId;
-use logmerge_rpc::Listener;
+use logmerge_rpc::{Listener, Service};
 use tokio::task::JoinSet;
 
 use super::NodeState;
@@ -22,6 +22,9 @@ pub(super) async fn serve_connections(state: Arc<NodeState>, mut listener: Liste
         while connections.try_join_next().is_some() {}
         let state = state.clone();
         connections.spawn(async move {
+            if incoming.service == Service::Witness {
+                return incoming.serve_requests(1, |()| async { state.create_witness_report() }).await;
+            }
             incoming.serve_requests(MAX_CONCURRENT_REQUESTS, |request| handle_request(&state, request)).await;
         });
     }

@@ -34,7 +34,7 @@ use self::appender::Appender;
 use self::group_commit::WriteQueue;
 pub use self::identity::StorageOptions;
 use self::index::BlockIndex;
-pub use self::layout::BLOCK_OVERHEAD_BYTES;
+pub use self::layout::{BLOCK_OVERHEAD_BYTES, decode_with_checksum, encode_with_checksum};
 use self::layout::{Location, ZoneFile};
 use crate::StoreError;
 use crate::protocol::{ReadResult, RequestError};

@@ -75,6 +75,7 @@ impl LeaderState {
                 self.map.groups[0].epoch = self.map.epoch;
                 ServerResponse::ClusterMap(self.map.clone())
             }
+            ServerRequest::ExchangePosition(_) => ServerResponse::CommittedPosition(Default::default()),
             ServerRequest::ReportStore(report) => {
                 self.reports.insert(report.store_id, report);
                 ServerResponse::MapEpoch(map_epoch)

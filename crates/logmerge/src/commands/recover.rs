@@ -1,45 +1,38 @@
 //! `logmerge recover`
 
-use std::time::Duration;
-
-use anyhow::Context;
-use logmerge_rpc::messages::{ServerError, ServerRequest, ServerResponse};
-use logmerge_rpc::{RpcClient, Service};
+use logmerge_admin::Recovery;
 
 use crate::options::GlobalOptions;
 use crate::process::print_line;
 
-/// An upper bound only: the server reports a failed recovery after about twelve leases.
-const REQUEST_TIMEOUT: Duration = Duration::from_hours(1);
-
 const HELP: &str =
     "A cluster that has lost its quorum waits until every server is up. This command continues without
-some of them. If they are a majority, it takes 4.4 leases, every client is fenced and recent commits
-may be lost: run `logmerge fsck` afterwards.
-Make sure that they are stopped, and empty their data directories before you start them again.
+some of them. Start the stores first: they remember how far the servers' log had got.
+If commits may be lost, it changes nothing, and prints the loss and a code. With that code it rolls the
+file system back, which takes 4.4 leases and fences every client. Run `logmerge fsck` afterwards.
 
-Example:
-  logmerge recover --lost-servers 2";
+Examples:
+  logmerge recover --lost-servers 2
+  logmerge recover --lost-servers 1,2 --confirm 5d41402a";
 
 #[derive(clap::Args)]
 #[command(after_help = HELP)]
 pub struct Arguments {
     /// The indexes of all servers that do not answer, separated by commas
-    #[arg(long, value_name = "INDEXES", required = true, value_delimiter = ',')]
+    #[arg(long, value_name = "INDEXES", value_delimiter = ',')]
     lost_servers: Vec<u32>,
+    /// Accept the loss that was described with this code
+    #[arg(long, value_name = "CODE")]
+    confirm: Option<String>,
 }
 
 pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> {
-    let transport = options.create_admin_transport()?;
-    let lost_server_indexes = arguments.lost_servers;
-    let (server_index, address) = (0..)
-        .zip(transport.server_addresses())
-        .find(|(index, _)| !lost_server_indexes.contains(index))
-        .context("--lost-servers must leave at least one server")?;
-    let client: RpcClient<ServerRequest, Result<ServerResponse, ServerError>> =
-        RpcClient::new(transport.clone(), address, Service::Server);
-    client.call(&ServerRequest::Recover { lost_server_indexes }, REQUEST_TIMEOUT).await.with_context(|| {
-        format!("a server does not answer; start it, or add it to --lost-servers (server_index={server_index})")
-    })??;
+    let recovery = Recovery {
+        transport: options.create_admin_transport()?,
+        lost_server_indexes: arguments.lost_servers,
+    };
+    let report_rollback =
+        || eprintln!("rolling back when the clients' leases have expired; until then, Ctrl-C cancels it");
+    recovery.run(arguments.confirm.as_deref(), report_rollback).await?;
     print_line("the remaining servers have a quorum")
 }

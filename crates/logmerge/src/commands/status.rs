@@ -9,7 +9,7 @@ use logmerge_runtime::Settings;
 use crate::options::GlobalOptions;
 use crate::process::{print_json, print_line};
 use crate::progress::wait_with_progress;
-use crate::status_text::{format_nodes, format_summary};
+use crate::status_text::{format_nodes, format_rollback, format_summary};
 
 const EXAMPLES: &str =
     "Exits 0 if a leader answered, whether or not the cluster is healthy. Bytes count one replica.
@@ -59,6 +59,7 @@ pub async fn run(
         return print_json(&StatusReport { status, problems });
     }
     let mut lines = format_summary(&status, settings);
+    lines.extend(format_rollback(&status));
     lines.extend(format_nodes(&status).chain(problems.iter().map(|problem| format!("\n{problem}"))));
     print_line(lines.join("\n"))
 }

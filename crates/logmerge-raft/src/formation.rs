@@ -1,0 +1,161 @@
+//! The coordinator's side of a formation, as [`crate::restart_rule`] describes it.
+
+use std::io;
+
+use futures::future::try_join_all;
+use logmerge_rpc::MAX_LEASE_RATIO;
+use openraft::{EntryPayload, LogIdOptionExt};
+use tokio::time::{Instant, sleep};
+
+use crate::StateMachine;
+use crate::incarnation::ProbeRound;
+use crate::network::{Connection, Request};
+use crate::recovery::LogSummary;
+use crate::replica::Shared;
+use crate::restart_rule::{Formation, LogPosition};
+use crate::storage::LogStore;
+use crate::types::{Entry, EntryData, RaftId, create_formation_log_id, create_generation_entry};
+
+/// A rollback takes its generation from the time, so that it also exceeds that of an earlier rollback from the same disk.
+const NANOS_PER_GENERATION: u64 = 4_000_000_000;
+/// A rollback skips at least this many generations, whatever the clock shows.
+const MIN_SKIPPED_GENERATIONS: u32 = 1 << 16;
+
+/// Decides when a waiting incarnation starts a formation.
+pub(crate) struct FormationPlanner<'a, S: StateMachine> {
+    shared: &'a Shared<S>,
+    id: RaftId,
+    log: &'a LogSummary,
+    /// Set while a confirmed rollback waits for the clients' leases to expire.
+    rollback_time: Option<Instant>,
+    next_warning_time: Instant,
+}
+
+impl<'a, S: StateMachine> FormationPlanner<'a, S> {
+    pub fn new(shared: &'a Shared<S>, id: RaftId, log: &'a LogSummary) -> Self {
+        let next_warning_time = Instant::now() + shared.peers.timeouts.election * 2;
+        Self { shared, id, log, rollback_time: None, next_warning_time }
+    }
+
+    /// Returns the formation that this incarnation is to coordinate now, if any.
+    pub async fn approve_formation(&mut self, round: &ProbeRound) -> Option<ApprovedFormation> {
+        let (shared, rollback_time) = (self.shared, self.rollback_time.take());
+        for report in &round.reports {
+            if shared.exclude_if_rolled_back(report, &self.log.gaps).await {
+                return None;
+            }
+        }
+        let Some(mut formation) = round.plan_formation(self.id) else {
+            self.log_missing_servers(round);
+            return None;
+        };
+        let assessment = shared.assess_formation(round, self.log).await;
+        let confirmed_code = shared.recovery.get_request().and_then(|request| request.confirmation_code);
+        if assessment.refusal.is_some()
+            || assessment.confirmation_code.is_some_and(|code| Some(code) != confirmed_code)
+        {
+            if self.is_warning_due() {
+                tracing::error!(
+                    assessment.disk_count,
+                    ?assessment.missing_entry,
+                    ?assessment.refusal,
+                    "no leader: commits may be lost. Restore the servers' data directories, or run `logmerge recover`"
+                );
+            }
+            sleep(shared.peers.timeouts.heartbeat_interval).await;
+            return None;
+        } else if assessment.confirmation_code.is_none() {
+            return Some(ApprovedFormation { formation, coordinator: self.id, rollback_time_nanos: None });
+        }
+
+        let environment = shared.peers.transport.environment();
+        let rollback_time = *self.rollback_time.insert(rollback_time.unwrap_or_else(|| {
+            // The longest lease that a client can have, and a margin for clock drift.
+            let delay = environment.settings.lease * MAX_LEASE_RATIO * 11 / 10;
+            tracing::warn!(
+                ?assessment,
+                ?delay,
+                "rollback confirmed; waiting for the clients' leases to expire"
+            );
+            Instant::now() + delay
+        }));
+        let wall_time_nanos = environment.clock.get_wall_time_nanos();
+        let time_generation = (wall_time_nanos / NANOS_PER_GENERATION).min(u64::from(u32::MAX / 2)) as u32;
+        let lost_generation = assessment.missing_entry.map_or(0, |record| record.position.generation());
+        let generation = &mut formation.activation.generation;
+        *generation =
+            time_generation.max(lost_generation.max(*generation).saturating_add(MIN_SKIPPED_GENERATIONS));
+        let approved =
+            ApprovedFormation { formation, coordinator: self.id, rollback_time_nanos: Some(wall_time_nanos) };
+        (Instant::now() >= rollback_time).then_some(approved)
+    }
+
+    fn is_warning_due(&mut self) -> bool {
+        let is_due = Instant::now() >= self.next_warning_time;
+        if is_due {
+            self.next_warning_time = Instant::now() + self.shared.peers.timeouts.election * 16;
+        }
+        is_due
+    }
+
+    fn log_missing_servers(&mut self, round: &ProbeRound) {
+        if !self.is_warning_due() {
+            return;
+        }
+        if round.is_complete && round.find_most_recent().is_none() {
+            tracing::error!("no server has a formatted data directory; restore one, or format a new cluster");
+        } else {
+            tracing::warn!(
+                unreachable_servers = ?self.shared.list_unreachable_servers(round),
+                "no leader: start the unreachable servers, or see what `logmerge status` advises"
+            );
+        }
+    }
+}
+
+pub(crate) struct ApprovedFormation {
+    pub formation: Formation<RaftId>,
+    coordinator: RaftId,
+    /// The wall time, if the formation is a rollback.
+    rollback_time_nanos: Option<u64>,
+}
+
+impl ApprovedFormation {
+    /// Returns whether every other voter is active. The coordinator must have stored the generation.
+    pub async fn activate_voters<S: StateMachine>(&self, shared: &Shared<S>) -> bool {
+        let Formation { activation, ref voters } = self.formation;
+        tracing::info!(activation.generation, voter_count = voters.len(), "forming a generation");
+        let others = voters.iter().copied().filter(|id| *id != self.coordinator);
+        let activations = others.map(|target| async move {
+            let request = Request::Activate { target, activation };
+            Connection::new(&shared.peers, target.server_index).execute(&request).await
+        });
+        let result = try_join_all(activations).await;
+        if let Err(error) = &result {
+            tracing::warn!(%error, activation.generation, "activate server failed; abandoning the formation");
+        }
+        result.is_ok()
+    }
+
+    /// Appends the first entries of the generation to the coordinator's `log`.
+    pub async fn append_entries<S: StateMachine>(self, shared: &Shared<S>, log: &LogStore) -> io::Result<()> {
+        let Formation { activation, mut voters } = self.formation;
+        if let Some(wall_time_nanos) = self.rollback_time_nanos {
+            let index = log.get_last_log_id().next_index();
+            let log_id = create_formation_log_id(activation.generation, self.coordinator, index);
+            let payload = EntryPayload::Normal(EntryData::Recovery { wall_time_nanos });
+            log.append_entry(Entry { log_id, payload }).await?;
+        }
+        let server_count = shared.identity.server_count;
+        if voters.len() > server_count as usize / 2 {
+            for server_index in 0..server_count {
+                if voters.iter().all(|id| id.server_index != server_index) {
+                    voters.insert(RaftId { server_index, nonce: 0 });
+                }
+            }
+        }
+        let index = log.get_last_log_id().next_index();
+        log.append_entry(create_generation_entry(activation.generation, self.coordinator, index, voters))
+            .await
+    }
+}

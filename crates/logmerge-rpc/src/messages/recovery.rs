@@ -1,0 +1,63 @@
+//! What the stores remember of the Raft log, and what a recovery would lose.
+
+use std::time::{Duration, SystemTime};
+
+use logmerge_format::StoreId;
+use serde::{Deserialize, Serialize};
+
+/// Identifies a Raft entry. A later entry of one log has a greater position.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RaftPosition {
+    pub term: u64,
+    pub index: u64,
+}
+
+/// The latest committed entry that a store has heard of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct WitnessRecord {
+    pub position: RaftPosition,
+    /// When the store heard of it, by its own clock.
+    pub time: SystemTime,
+    /// The number of stores in the cluster map at that time.
+    pub store_count: u32,
+}
+
+/// A store's answer to a request of [`Service::Witness`](crate::Service::Witness).
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct WitnessReport {
+    pub store_id: StoreId,
+    pub record: Option<WitnessRecord>,
+    /// The time since a leader with a quorum last answered this process.
+    pub leader_silence: Option<Duration>,
+}
+
+/// The consequences of continuing from the most recent log of the servers that answer.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RecoveryAssessment {
+    /// The server with that log.
+    pub server_index: u32,
+    pub last_position: RaftPosition,
+    /// The servers that answer, and whose data directory is neither empty nor of an earlier generation.
+    pub disk_count: u32,
+    /// A committed entry that the log lacks.
+    pub missing_entry: Option<WitnessRecord>,
+    /// `Some` if commits may be lost. The recovery is then a rollback, and needs this code.
+    pub confirmation_code: Option<u32>,
+    pub refusal: Option<RecoveryRefusal>,
+}
+
+/// No confirmation overrides these.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+pub enum RecoveryRefusal {
+    #[error(
+        "the other servers are still serving, since a store reaches their leader. Repair the network, or stop them \
+         (store_id={store_id})"
+    )]
+    ServingLeader { store_id: StoreId },
+    #[error(
+        "too few stores answer to check the remaining log. Start the stores, on an empty data directory if a disk is \
+         lost; restart the servers if their cluster.toml lacked a store's address (answer_count={answer_count}, \
+         required_count={required_count})"
+    )]
+    TooFewStores { answer_count: usize, required_count: usize },
+}

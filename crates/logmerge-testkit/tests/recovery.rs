@@ -1,0 +1,336 @@
+//! No rollback happens without a confirmation, and ids stay unique across one.
+
+use std::time::Duration;
+
+use logmerge_admin::{AdminClient, Recovery};
+use logmerge_check::fsck::{FsckOptions, check_cluster};
+use logmerge_format::StoreId;
+use logmerge_fs::{FileSystem, Options};
+use logmerge_rpc::Role;
+use logmerge_rpc::messages::{ClusterStatus, StoreMembership};
+use logmerge_runtime::Settings;
+use logmerge_runtime::simulated::{DiskSnapshot, SimulatedDisk};
+use logmerge_testkit::{ClusterOptions, NodeId, TestCluster};
+use tokio::time::{sleep, timeout};
+
+const LEASE: Duration = Duration::from_secs(10);
+const SURVIVOR: NodeId = NodeId::Server(0);
+const STORES: [NodeId; 3] = [NodeId::Store(0), NodeId::Store(1), NodeId::Store(2)];
+const FILE_BYTES: usize = 64 << 10;
+
+async fn connect_client(cluster: &TestCluster) -> FileSystem {
+    FileSystem::connect(cluster.create_client_transport(), Options::for_mount("client")).await.unwrap()
+}
+
+fn create_contents(name: &str) -> Vec<u8> {
+    name.bytes().cycle().take(FILE_BYTES).collect()
+}
+
+async fn commit_file(client: &FileSystem, name: &str) {
+    client.write(name, create_contents(name)).await.unwrap();
+    client.commit().await.unwrap();
+}
+
+async fn assert_files(client: &FileSystem, expected_names: &[&str]) {
+    let mut names = Vec::from_iter(client.read_dir("/").await.unwrap().into_iter().map(|entry| entry.name));
+    names.sort();
+    assert_eq!(names, expected_names);
+    for name in expected_names {
+        assert!(client.read(name).await.unwrap() == create_contents(name), "wrong contents (name={name})");
+    }
+}
+
+/// Also requires that the stores hold exactly three replicas of the live blocks.
+async fn assert_consistent(cluster: &TestCluster, expected_names: &[&str]) {
+    cluster.set_merge_paused(false).await;
+    cluster.merge_and_wait().await;
+    assert_files(&connect_client(cluster).await, expected_names).await;
+    let is_reconciled = |status: &ClusterStatus| {
+        let stored_bytes: u64 = status.stores.iter().map(|store| store.used_bytes).sum();
+        status.healthy && status.moving_groups == 0 && stored_bytes == 3 * status.space.used_bytes
+    };
+    cluster.wait_for_status(is_reconciled).await;
+    let options = FsckOptions { read_data: true, ..FsckOptions::default() };
+    let report =
+        check_cluster(cluster.create_transport("fsck", Role::Admin), &options, &|_| {}).await.unwrap();
+    assert!(report.is_clean(), "{report}");
+}
+
+/// Commits the file `kept`, and stops [`SURVIVOR`]. Merging is paused, so that its state refers to no freed block.
+async fn start_with_stopped_survivor(options: ClusterOptions) -> (TestCluster, FileSystem) {
+    let cluster = TestCluster::start_with_options(options).await;
+    cluster.set_merge_paused(true).await;
+    let client = connect_client(&cluster).await;
+    commit_file(&client, "kept").await;
+    sleep(LEASE).await;
+    cluster.stop_node(SURVIVOR).await;
+    (cluster, client)
+}
+
+async fn erase_other_servers(cluster: &TestCluster) {
+    for node in [1, 2].map(NodeId::Server) {
+        cluster.stop_node(node).await;
+        cluster.get_disk(node).restore_snapshot(&SimulatedDisk::new(0).take_snapshot());
+    }
+}
+
+async fn start_servers(cluster: &TestCluster, server_indexes: &[u32]) {
+    for &index in server_indexes {
+        cluster.start_node(NodeId::Server(index)).await;
+    }
+}
+
+async fn run_recovery(cluster: &TestCluster, lost_indexes: &[u32], code: Option<&str>) -> Result<(), String> {
+    sleep(LEASE / 10).await;
+    let transport = cluster.create_transport("recovery", Role::Admin);
+    let recovery = Recovery { transport, lost_server_indexes: lost_indexes.to_vec() };
+    recovery.run(code, || {}).await.map_err(|error| error.to_string())
+}
+
+/// Returns the last word of the refusal, which is the confirmation code if there is one.
+async fn assert_refused(cluster: &TestCluster, lost_indexes: &[u32], expected_text: &str) -> String {
+    let message = run_recovery(cluster, lost_indexes, None).await.unwrap_err();
+    assert!(message.contains(expected_text), "{message}");
+    message.rsplit(' ').next().unwrap().to_owned()
+}
+
+async fn roll_back(cluster: &TestCluster, lost_indexes: &[u32]) {
+    let code = assert_refused(cluster, lost_indexes, "commits may be lost").await;
+    run_recovery(cluster, lost_indexes, Some(&code)).await.unwrap();
+    assert!(cluster.get_status().await.last_rollback_time.is_some());
+}
+
+async fn assert_no_leader(cluster: &TestCluster) {
+    sleep(10 * LEASE).await;
+    assert!(timeout(LEASE, cluster.get_status()).await.is_err());
+}
+
+async fn recover_from_survivor(cluster: &TestCluster) {
+    erase_other_servers(cluster).await;
+    cluster.start_node(SURVIVOR).await;
+    roll_back(cluster, &[1, 2]).await;
+    start_servers(cluster, &[1, 2]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn running_clients_and_stores_discard_the_commits_that_a_recovery_lost() {
+    let (cluster, known_client) = start_with_stopped_survivor(ClusterOptions::default()).await;
+    let unknown_client = connect_client(&cluster).await;
+    cluster.restart_node(NodeId::Store(0)).await;
+    commit_file(&known_client, "lost-1").await;
+    commit_file(&unknown_client, "lost-2").await;
+    recover_from_survivor(&cluster).await;
+
+    commit_file(&connect_client(&cluster).await, "new-0").await;
+    commit_file(&known_client, "new-1").await;
+    commit_file(&unknown_client, "new-2").await;
+    let expected_names = ["kept", "new-0", "new-1", "new-2"];
+    assert_files(&known_client, &expected_names).await;
+    assert_files(&unknown_client, &expected_names).await;
+    assert_consistent(&cluster, &expected_names).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_recoveries_from_one_disk_copy_reuse_no_id() {
+    let (cluster, client) = start_with_stopped_survivor(ClusterOptions::default()).await;
+    client.close().await.unwrap();
+    let disk_copy = cluster.get_disk(SURVIVOR).take_snapshot();
+    let mut previous_ids = [0; 4];
+    for name in ["lost-1", "lost-2", "lost-3"] {
+        let client = connect_client(&cluster).await;
+        commit_file(&client, name).await;
+        let state = cluster.get_leader_state().await;
+        let (client_id, _) = state.get_clients().last().unwrap();
+        let ids =
+            [client_id.0, state.last_inode_group().0, state.ledger.version(), state.cluster_map().epoch];
+        assert!(
+            ids.iter().zip(previous_ids).all(|(id, previous_id)| *id > previous_id),
+            "{ids:?} follow {previous_ids:?}"
+        );
+        previous_ids = ids;
+        assert_files(&connect_client(&cluster).await, &["kept", name]).await;
+
+        if cluster.is_running(SURVIVOR) {
+            cluster.stop_node(SURVIVOR).await;
+        }
+        cluster.get_disk(SURVIVOR).restore_snapshot(&disk_copy);
+        erase_other_servers(&cluster).await;
+        start_servers(&cluster, &[0, 1, 2]).await;
+        roll_back(&cluster, &[]).await;
+        cluster.wait_until_healthy().await;
+    }
+    assert_consistent(&cluster, &["kept"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn recovery_outlasts_the_lease_of_an_unknown_client() {
+    let (cluster, _client) = start_with_stopped_survivor(ClusterOptions::default()).await;
+    cluster.override_settings(|| Settings { lease: 4 * LEASE, ..Settings::default() });
+    let transport = cluster.create_client_transport();
+    cluster.override_settings(Settings::default);
+    let unknown_client = FileSystem::connect(transport.clone(), Options::for_mount("unknown")).await.unwrap();
+    commit_file(&unknown_client, "lost").await;
+    unknown_client.metadata("lost").await.unwrap();
+    let mut config = cluster.config().clone();
+    config.servers = (1..=3).map(|port| format!("unreachable:{port}")).collect();
+    transport.update_server_addresses(&config).unwrap();
+
+    recover_from_survivor(&cluster).await;
+    assert!(timeout(LEASE, unknown_client.metadata("lost")).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn recovery_finds_the_blocks_that_lost_maps_moved_to_other_stores() {
+    for (store_count, spare_store_count) in [(6, 0), (3, 3)] {
+        let options = ClusterOptions { store_count, spare_store_count, ..ClusterOptions::default() };
+        let (cluster, _client) = start_with_stopped_survivor(options).await;
+        let mut old_stores =
+            cluster.wait_for_status(|status| status.stores.iter().all(|store| store.up)).await.stores;
+        old_stores.retain(|store| store.used_bytes >= FILE_BYTES as u64);
+        assert_eq!(old_stores.len(), 3);
+        for index in store_count..6 {
+            cluster.start_node(NodeId::Store(index)).await;
+        }
+        cluster.wait_for_status(|status| status.stores.len() == 6).await;
+        for StoreId(index) in old_stores.iter().map(|store| store.index) {
+            cluster.set_store_membership(index, StoreMembership::Draining).await.unwrap();
+            cluster.wait_for_status(|status| status.stores[index as usize].used_bytes == 0).await;
+        }
+        recover_from_survivor(&cluster).await;
+        cluster.wait_for_status(|status| status.healthy && status.stores.len() == 6).await;
+        assert_consistent(&cluster, &["kept"]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn recovery_behind_a_merge_reports_the_freed_blocks_until_a_store_restart_finds_them() {
+    let (cluster, _client) = start_with_stopped_survivor(ClusterOptions::default()).await;
+    cluster.set_merge_paused(false).await;
+    cluster.merge_and_wait().await;
+    sleep(LEASE).await;
+    recover_from_survivor(&cluster).await;
+    cluster
+        .wait_for_status(|status| !status.healthy && status.stores.iter().all(|store| store.lost_blocks > 0))
+        .await;
+    cluster.restart_node(NodeId::Store(0)).await;
+    cluster.wait_until_healthy().await;
+    assert_consistent(&cluster, &["kept"]).await;
+}
+
+/// Commits and merges the file `later` without [`SURVIVOR`], and stops every server and store. Returns the servers'
+/// disks from before and after that.
+async fn stop_with_outdated_survivor() -> (TestCluster, [[DiskSnapshot; 3]; 2]) {
+    let (cluster, client) = start_with_stopped_survivor(ClusterOptions::default()).await;
+    let copy_disks = || [0, 1, 2].map(|index| cluster.get_disk(NodeId::Server(index)).take_snapshot());
+    let old_disks = copy_disks();
+    commit_file(&client, "later").await;
+    client.close().await.unwrap();
+    cluster.set_merge_paused(false).await;
+    cluster.merge_and_wait().await;
+    sleep(LEASE / 10).await;
+    for node in STORES.into_iter().chain([1, 2].map(NodeId::Server)) {
+        cluster.stop_node(node).await;
+    }
+    let disks = [old_disks, copy_disks()];
+    (cluster, disks)
+}
+
+async fn start_stores(cluster: &TestCluster) {
+    for node in STORES {
+        cluster.start_node(node).await;
+    }
+}
+
+async fn assert_restored_disks_lose_nothing(
+    cluster: &TestCluster,
+    disks: &[DiskSnapshot],
+    server_indexes: &[u32],
+) {
+    assert_no_leader(cluster).await;
+    for &index in server_indexes {
+        let node = NodeId::Server(index);
+        if cluster.is_running(node) {
+            cluster.stop_node(node).await;
+        }
+        cluster.get_disk(node).restore_snapshot(&disks[index as usize]);
+    }
+    start_servers(cluster, server_indexes).await;
+    assert_consistent(cluster, &["kept", "later"]).await;
+    assert_eq!(cluster.get_status().await.last_rollback_time, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn refused_or_interrupted_recovery_from_an_outdated_server_loses_nothing() {
+    let (cluster, [_, disks]) = stop_with_outdated_survivor().await;
+    cluster.start_node(SURVIVOR).await;
+    assert_refused(&cluster, &[1, 2], "too few stores answer").await;
+    start_stores(&cluster).await;
+    let code = assert_refused(&cluster, &[1, 2], "It is BEHIND").await;
+    assert!(run_recovery(&cluster, &[1, 2], Some("00000000")).await.unwrap_err().contains("does not match"));
+    assert!(timeout(4 * LEASE, run_recovery(&cluster, &[1, 2], Some(&code))).await.is_err());
+    assert_restored_disks_lose_nothing(&cluster, &disks, &[1, 2]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn servers_on_empty_or_old_disks_roll_nothing_back() {
+    for (started_indexes, lost_indexes, is_empty) in
+        [(&[1, 2][..], &[][..], false), (&[1, 2], &[], true), (&[1], &[2], false), (&[1], &[2], true)]
+    {
+        let (cluster, [old_disks, disks]) = stop_with_outdated_survivor().await;
+        start_stores(&cluster).await;
+        cluster.start_node(SURVIVOR).await;
+        for &index in started_indexes {
+            let contents = if is_empty { &DiskSnapshot::default() } else { &old_disks[index as usize] };
+            cluster.get_disk(NodeId::Server(index)).restore_snapshot(contents);
+        }
+        start_servers(&cluster, started_indexes).await;
+        assert_refused(&cluster, lost_indexes, "It is BEHIND").await;
+        assert_restored_disks_lose_nothing(&cluster, &disks, &[1, 2]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn store_that_starts_late_stops_servers_that_run_on_old_disks() {
+    let (cluster, [old_disks, disks]) = stop_with_outdated_survivor().await;
+    (0..)
+        .zip(old_disks)
+        .for_each(|(index, disk)| cluster.get_disk(NodeId::Server(index)).restore_snapshot(&disk));
+    start_servers(&cluster, &[0, 1, 2]).await;
+    cluster.wait_for_leader().await;
+    start_stores(&cluster).await;
+    sleep(LEASE).await;
+    let admin = AdminClient::new(cluster.create_transport("admin", Role::Admin), LEASE);
+    let message = admin.get_status().await.unwrap_err().to_string();
+    assert!(message.contains("It is BEHIND"), "{message}");
+    assert_restored_disks_lose_nothing(&cluster, &disks, &[0, 1, 2]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn partitioned_minority_cannot_override_the_serving_majority() {
+    let (cluster, client) = start_with_stopped_survivor(ClusterOptions::default()).await;
+    let cut_off = |host, other_hosts: [&str; 2]| {
+        other_hosts.iter().for_each(|other_host| cluster.network().partition_hosts(host, other_host))
+    };
+    cut_off("server-0", ["server-1", "server-2"]);
+    cluster.start_node(SURVIVOR).await;
+    assert_refused(&cluster, &[1, 2], "a lost server is running").await;
+    cut_off("recovery", ["server-1", "server-2"]);
+    assert_refused(&cluster, &[1, 2], "still serving").await;
+    cut_off("server-0", ["store-1", "store-2"]);
+    cut_off("store-0", ["server-1", "server-2"]);
+    assert_refused(&cluster, &[1, 2], "too few stores answer").await;
+    commit_file(&client, "later").await;
+    cluster.network().heal_partitions();
+    assert_consistent(&cluster, &["kept", "later"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn recovery_without_a_minority_needs_no_confirmation_and_loses_nothing() {
+    let (cluster, _) = stop_with_outdated_survivor().await;
+    start_stores(&cluster).await;
+    start_servers(&cluster, &[0, 1]).await;
+    run_recovery(&cluster, &[2], None).await.unwrap();
+    start_servers(&cluster, &[2]).await;
+    assert_consistent(&cluster, &["kept", "later"]).await;
+    assert_eq!(cluster.get_status().await.last_rollback_time, None);
+}
