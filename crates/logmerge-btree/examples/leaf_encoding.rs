@@ -77,8 +77,8 @@ impl Generator {
         let entry = EntryValue { inode: inode.0, file_type: (mode >> 12) as u8 };
         self.push_item(Key::for_entry(directory, name.as_bytes()), entry.encode());
         if size_bytes > 0 {
-            let contents = (0..size_bytes).map(|_| self.random.random::<u8>()).collect();
-            self.push_item(Key::for_data(inode, 0), DataValue::Inline(contents).encode());
+            let contents: Bytes = (0..size_bytes).map(|_| self.random.random::<u8>()).collect();
+            self.push_item(Key::for_data(inode, 0), Chunk::from(contents).encode());
         }
         inode
     }

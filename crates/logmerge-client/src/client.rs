@@ -16,7 +16,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use crate::data_cache::DataCache;
+use crate::data::DataCache;
 use crate::loader::ReadRetries;
 use crate::metrics::ClientMetrics;
 use crate::runner::Runner;

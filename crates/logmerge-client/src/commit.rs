@@ -16,8 +16,8 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use logmerge_btree::{TreeOptions, insert_items};
 use logmerge_format::{
-    BlockError, BlockRef, BlockWriter, CommitSummary, DataValue, Item, Key, KeyKind, KeyRange, NodeRef,
-    SegmentId, Sequence, TreeId,
+    BlockError, BlockWriter, CommitSummary, DataBlock, Item, Key, KeyRange, NodeRef, SegmentId, Sequence,
+    TreeId,
 };
 use logmerge_rpc::messages::{ClientMessage, CommitOutcome, CommitRecord, SegmentWrite};
 use logmerge_store::{SegmentAllocator, SegmentWriter};
@@ -161,7 +161,9 @@ struct LogTree {
 #[derive(Default)]
 struct WrittenData {
     /// In key order.
-    extents: Vec<(Key, BlockRef)>,
+    extents: Vec<(Key, DataBlock)>,
+    /// Of each of `extents`.
+    contents: Vec<bytes::Bytes>,
     /// `None` until the blocks are durable.
     writes: Option<Vec<SegmentWrite>>,
 }
@@ -296,17 +298,12 @@ async fn wait_for_pipelined_transaction(shared: &Shared, previous: &Commit) -> A
 fn build_items(
     changes: Vec<(&Key, &Change)>,
     sequence: Sequence,
-    extents: &[(Key, BlockRef)],
+    extents: &[(Key, DataBlock)],
 ) -> Arc<[Item]> {
     let mut extents = extents.iter().peekable();
     let items = changes.into_iter().map(|(key, change)| {
-        let value = match extents.next_if(|extent| extent.0 == *key) {
-            Some((_, block)) => Some(DataValue::Extent(*block).encode()),
-            None if key.kind() == Some(KeyKind::Data) => {
-                change.value.clone().map(|chunk| DataValue::Inline(chunk).encode())
-            }
-            None => change.value.clone(),
-        };
+        let value =
+            change.encode_value(key, extents.next_if(|extent| extent.0 == *key).map(|(_, block)| block));
         Item { key: key.clone(), sequence: change.ctime.unwrap_or(sequence), value }
     });
     items.collect()
@@ -442,8 +439,10 @@ impl Committer {
         let changes = commit.list_changes();
         if data.writes.is_none() {
             for &(key, change) in &changes {
-                if let Some(contents) = change.get_block_contents(key, settings) {
-                    data.extents.push((key.clone(), self.data_writer.write_block(contents.clone()).await?));
+                if let Some(contents) = change.build_block_contents(key, settings) {
+                    let block = self.data_writer.write_block(contents.clone()).await?;
+                    data.extents.push((key.clone(), DataBlock::new(block, &contents)));
+                    data.contents.push(contents);
                 }
             }
         }
@@ -498,12 +497,8 @@ impl Committer {
 
 async fn finish_commit(shared: &Arc<Shared>, commit: &Commit, items: &Arc<[Item]>) {
     let Commit { transactions, data, .. } = commit;
-    for (key, block) in &data.extents {
-        let change = transactions.iter().rev().find_map(|frozen| frozen.changes.get(key));
-        shared.data.insert(
-            block.id,
-            change.and_then(|change| change.value.clone()).expect("an extent has contents"),
-        );
+    for ((_, block), contents) in data.extents.iter().zip(&data.contents) {
+        shared.data.insert(block.reference.id, contents.clone());
     }
     shared.cache_committed_items(items).await;
     let mut state = shared.state.lock();

@@ -6,12 +6,11 @@
 //! background task commits to the client's log tree.
 
 mod advisory;
-mod chunks;
 mod client;
 mod commit;
 mod committed_items;
 mod credit;
-mod data_cache;
+mod data;
 mod error;
 mod hybrid_clock;
 mod inode_shards;
@@ -36,6 +35,7 @@ mod stream;
 mod view_reader;
 
 pub use client::{BacklogPolicy, Client, ClientOptions};
+pub use data::{clip_to_chunk, split_into_chunks};
 pub use error::{Blocked, ClientError};
 pub use inode_uses::{InodeEvent, InodeUse, MAX_REPORTED_USES, MoveLock};
 pub use items::{TransactionHandle, TransactionStatus};

@@ -6,8 +6,7 @@ use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream};
 use logmerge_btree::NodeReader;
 use logmerge_format::{
-    BlockError, BlockId, BlockReader, BlockRef, DataValue, DirectoryTimeValue, FixedValue, InodeNumber, Key,
-    KeyKind, KeyRange,
+    BlockError, BlockId, Chunk, DirectoryTimeValue, FixedValue, InodeNumber, Key, KeyKind, KeyRange,
 };
 use logmerge_rpc::messages::{ClientLockMessage, View};
 use logmerge_runtime::HashSet;
@@ -15,6 +14,7 @@ use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
 use crate::client::Shared;
+use crate::data::BlockPart;
 use crate::items::{Change, ViewSlot, choose_newer_time};
 use crate::locks::{get_required_range, get_required_scan_range, get_view_bounds};
 use crate::runner::{OperationId, UnlockedTime};
@@ -36,7 +36,7 @@ pub(crate) enum Load {
     /// At most the given number of items, from the start of the range.
     Range(KeyRange, usize, Arc<ViewSlot>),
     View(Arc<ViewSlot>),
-    Block(BlockRef),
+    Block(BlockPart),
     UnlockedTime {
         directory: InodeNumber,
         view: Arc<View>,
@@ -61,7 +61,7 @@ impl State {
 /// Checks the values that the client itself decodes.
 pub(crate) fn validate_value(key: &Key, value: &Bytes) -> Result<(), ClientError> {
     let result = match key.kind() {
-        Some(KeyKind::Data) => DataValue::decode(value).map(drop),
+        Some(KeyKind::Data) => Chunk::decode(value).map(drop),
         Some(KeyKind::DirectoryTime) => DirectoryTimeValue::decode(value).map(drop),
         _ => Ok(()),
     };
@@ -127,7 +127,7 @@ impl Shared {
         loads.retain(|load| match load {
             Load::Item(key, _) => keys.insert(key.clone()),
             Load::UnlockedTime { directory, .. } => keys.insert(Key::for_directory_time(*directory)),
-            Load::Block(block) => block_ids.insert(block.id),
+            Load::Block(part) => block_ids.insert(part.to_key()),
             Load::Range(..) | Load::View(_) | Load::OpenElsewhere(_) => true,
         });
         let results = stream::iter(loads).map(|load| self.run_load(operation_id, load));
@@ -155,10 +155,10 @@ impl Shared {
                 })?;
             }
             Load::View(slot) => drop(self.get_slot_view(&slot).await?),
-            Load::Block(block) => {
-                let contents = self.data.read_block(block).await?;
+            Load::Block(part) => {
+                let parts = self.data.read_part(part).await?;
                 if let Some(context) = self.state.lock().operations.get_mut(&operation_id) {
-                    context.blocks.insert(block.id, contents);
+                    context.blocks.extend(parts);
                 }
             }
             Load::UnlockedTime { directory, view, written } => {

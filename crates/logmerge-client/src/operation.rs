@@ -24,8 +24,6 @@ use crate::runner::{MAX_REQUEST_LOCKS, OperationContext, UnlockedTime};
 use crate::state::State;
 use crate::{Blocked, TransactionHandle, ViewReader};
 
-/// A miss on any chunk but a file's first loads the extents of this many chunks.
-const CHUNK_LOAD_COUNT: usize = 1024;
 /// A miss on one of many names with a common prefix loads this many of them.
 const NAME_LOAD_COUNT: usize = 1024;
 /// That load reads every log tree of the directory, so it is not made from this many on.
@@ -165,7 +163,7 @@ impl Operation<'_> {
         let mut ctime = None;
         match key.kind() {
             Some(KeyKind::DirectoryTime) => ctime = Some(self.choose_superseding_ctime(&key)?),
-            Some(KeyKind::Data) => drop(self.get_value(&key, LockMode::Exclusive)?),
+            Some(KeyKind::Data) => drop(self.lock_chunk(&key)?),
             _ => self.lock_key(&key, LockMode::Exclusive)?,
         }
         self.buffer_write(key, None, ctime);
@@ -403,21 +401,25 @@ impl<'a> Operation<'a> {
         Err(self.mark_blocked())
     }
 
-    pub(crate) fn get_value(&mut self, key: &Key, mode: LockMode) -> Result<Option<Value>, Blocked> {
+    /// Returns `None` if the key must be loaded, and `Some(None)` if it is absent.
+    pub(crate) fn get_cached_value(
+        &mut self,
+        key: &Key,
+        mode: LockMode,
+    ) -> Result<Option<Option<Value>>, Blocked> {
         self.lock_key(key, mode.union(LockMode::Shared))?;
         let tick = self.state.tick;
-        if let Some(value) = self.state.get_shard(key).get(&self.writes, key, tick) {
+        Ok(self.state.get_shard(key).get(&self.writes, key, tick))
+    }
+
+    pub(crate) fn get_value(&mut self, key: &Key, mode: LockMode) -> Result<Option<Value>, Blocked> {
+        if let Some(value) = self.get_cached_value(key, mode)? {
             return Ok(value);
-        }
-        let fields = parse_item_key(key);
-        if fields.kind == KeyKind::Data && fields.parse_numeric_suffix() != Some(0) {
-            let keys = KeyRange::new(key.clone(), KeyRange::for_kind(fields.inode, fields.kind).end);
-            return Err(self.request_range_load(keys, CHUNK_LOAD_COUNT));
         }
         if let Some(names) = self.find_names_to_load(key) {
             return Err(self.request_range_load(names, NAME_LOAD_COUNT));
         }
-        Ok(self.load_item(key)?.map(|bytes| Value { bytes, is_committed: true }))
+        Ok(self.load_item(key)?.map(Value::from_committed))
     }
 
     /// Returns the committed value of `key`, which the item cache lacks.
@@ -465,7 +467,7 @@ impl<'a> Operation<'a> {
         })
     }
 
-    fn request_range_load(&mut self, keys: KeyRange, limit: usize) -> Blocked {
+    pub(crate) fn request_range_load(&mut self, keys: KeyRange, limit: usize) -> Blocked {
         // The load for one chunk of a read also finds the following chunks.
         if self
             .misses
@@ -514,9 +516,13 @@ impl<'a> Operation<'a> {
         Ok(ctime)
     }
 
-    pub(crate) fn buffer_write(&mut self, key: Key, value: Option<Bytes>, ctime: Option<HybridTime>) {
+    fn buffer_write(&mut self, key: Key, value: Option<Bytes>, ctime: Option<HybridTime>) {
+        self.buffer_change(key, Change { value, ctime, ..Change::default() });
+    }
+
+    pub(crate) fn buffer_change(&mut self, key: Key, change: Change) {
         assert!(key.as_bytes().len() < MAX_KEY_BYTES, "key is too long (key={key})");
-        self.writes.insert(key, Change { value, ctime, uses_delete_credit: self.uses_delete_credit });
+        self.writes.insert(key, Change { uses_delete_credit: self.uses_delete_credit, ..change });
     }
 
     /// The most credit that the writes can need.

@@ -10,13 +10,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use logmerge_format::{BlockError, BlockId, InodeNumber, KeyRange};
+use logmerge_format::{BlockError, InodeNumber, KeyRange};
 use logmerge_rpc::messages::{Credit, CreditKind, CreditRefusal, LockMode, Ticket, View};
 use logmerge_runtime::{HashMap, HashSet};
 use tokio::sync::futures::Notified;
 use tokio::sync::oneshot;
 
 use crate::client::Shared;
+use crate::data::PartId;
 use crate::items::{Change, ShardLocks};
 use crate::loader::{Load, ReadRetries};
 use crate::operation::{Misses, StateAccess};
@@ -68,7 +69,7 @@ pub(crate) struct OperationContext {
     pub unlocked_times: HashMap<InodeNumber, UnlockedTime>,
     pub confirmed_open_inodes: Vec<InodeNumber>,
     /// Loaded data blocks, which the data cache may evict at any time.
-    pub blocks: HashMap<BlockId, Bytes>,
+    pub blocks: HashMap<PartId, Bytes>,
 }
 
 /// Why a call of the closure did not finish the operation.

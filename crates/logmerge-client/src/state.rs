@@ -8,12 +8,10 @@ use std::time::Duration;
 use logmerge_format::{ClientId, HybridTime, InodeNumber, SegmentId, Sequence, TreeId};
 use logmerge_rpc::messages::AdvisoryLock;
 use logmerge_runtime::{Environment, HashMap};
-use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 
 use crate::commit::PendingRecord;
 use crate::credit::CreditAccount;
-use crate::data_cache::SequentialReads;
 use crate::hybrid_clock::HybridClock;
 use crate::inode_uses::InodeUses;
 use crate::inodes::{FreeInodes, OpenInodes};
@@ -110,7 +108,6 @@ pub(crate) struct State {
     pub advisory_locks: Vec<AdvisoryLock>,
     /// The operations that have been blocked and have not finished.
     pub operations: HashMap<OperationId, OperationContext>,
-    pub sequential_reads: Mutex<SequentialReads>,
     /// At most two, oldest first.
     pub pending_records: Vec<PendingRecord>,
     /// The tick at which the last committed transaction had moved to the item cache.
@@ -166,7 +163,6 @@ impl State {
             watched_elsewhere: BTreeMap::new(),
             advisory_locks: Vec::new(),
             operations: HashMap::default(),
-            sequential_reads: Mutex::default(),
             pending_records: Vec::new(),
             last_commit_tick: 0,
             last_finalized_tree: None,

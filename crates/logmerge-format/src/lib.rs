@@ -1,6 +1,7 @@
 //! Keys, items, block encoding and the format version. `docs/format.md` gives the byte layouts.
 
 mod block;
+mod chunk;
 mod ids;
 mod item;
 mod key;
@@ -9,6 +10,7 @@ mod summary;
 mod values;
 
 pub use block::*;
+pub use chunk::*;
 pub use ids::*;
 pub use item::*;
 pub use key::*;

@@ -1,14 +1,11 @@
 //! Item values. A symlink or xattr value is its raw bytes, and an orphan value is empty.
 
-use bytes::{BufMut, Bytes};
+use bytes::Bytes;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use crate::{BlockId, BlockRef, FormatError, HybridTime, SegmentId};
+use crate::{FormatError, HybridTime};
 
 const _: () = assert!(cfg!(target_endian = "little"), "values are stored in native, little-endian layout");
-
-/// File contents are stored in chunks of this size. A missing chunk, or the part past its end, reads as zeros.
-pub const CHUNK_BYTES: usize = 128 << 10;
 
 const NANOSECONDS_PER_SECOND: u64 = 1_000_000_000;
 
@@ -122,63 +119,6 @@ impl DirectoryTimeValue {
     }
 }
 
-#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
-#[repr(C, packed)]
-struct ExtentValue {
-    segment_id: u64,
-    block_index: u32,
-    length_bytes: u32,
-    checksum: u64,
-}
-
 impl FixedValue for InodeValue {}
 impl FixedValue for EntryValue {}
 impl FixedValue for DirectoryTimeValue {}
-impl FixedValue for ExtentValue {}
-
-/// One chunk of a file.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum DataValue {
-    Inline(Bytes),
-    /// The chunk is a data block, which only this item references.
-    Extent(BlockRef),
-}
-
-impl DataValue {
-    const INLINE_TAG: u8 = 0;
-    const EXTENT_TAG: u8 = 1;
-
-    pub fn encode(&self) -> Bytes {
-        let prepend_tag = |tag: u8, payload: &[u8]| {
-            let mut bytes = Vec::with_capacity(1 + payload.len());
-            bytes.put_u8(tag);
-            bytes.put_slice(payload);
-            Bytes::from(bytes)
-        };
-        match *self {
-            Self::Inline(ref contents) => prepend_tag(Self::INLINE_TAG, contents),
-            Self::Extent(BlockRef { id, length_bytes, checksum }) => {
-                let extent = ExtentValue {
-                    segment_id: id.segment_id.0,
-                    block_index: id.block_index,
-                    length_bytes,
-                    checksum,
-                };
-                prepend_tag(Self::EXTENT_TAG, extent.as_bytes())
-            }
-        }
-    }
-
-    pub fn decode(bytes: &Bytes) -> Result<Self, FormatError> {
-        match bytes.first() {
-            Some(&Self::INLINE_TAG) => Ok(Self::Inline(bytes.slice(1..))),
-            Some(&Self::EXTENT_TAG) => {
-                let ExtentValue { segment_id, block_index, length_bytes, checksum } =
-                    ExtentValue::decode(&bytes[1..])?;
-                let id = BlockId { segment_id: SegmentId(segment_id), block_index };
-                Ok(Self::Extent(BlockRef { id, length_bytes, checksum }))
-            }
-            tag => Err(FormatError(format!("unknown data value tag (tag={tag:?})"))),
-        }
-    }
-}

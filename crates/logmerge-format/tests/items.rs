@@ -124,15 +124,40 @@ fn fixed_values_have_the_documented_sizes_and_reject_others() {
 
 #[test]
 fn data_values_round_trip_and_reject_bad_tags_and_lengths() {
-    let block = BlockRef::new(BlockId { segment_id: SegmentId(3), block_index: 4 }, b"chunk");
-    for value in
-        [DataValue::Inline(Bytes::new()), DataValue::Inline("chunk".into()), DataValue::Extent(block)]
-    {
-        assert_eq!(DataValue::decode(&value.encode()), Ok(value));
+    let create_block = |block_index, contents: &[u8]| {
+        DataBlock::new(BlockRef::new(BlockId { segment_id: SegmentId(3), block_index }, contents), contents)
+    };
+    let (short_block, long_block) = (create_block(4, b"chunk"), create_block(5, &[7; 50_000]));
+    let extents = [
+        Extent::Block(long_block.clone(), 0..100),
+        Extent::Inline("chunk".into()),
+        Extent::Zeros(9),
+        Extent::Block(short_block.clone(), 1..5),
+        Extent::Block(long_block.clone(), 118..50_000),
+    ];
+    let list = Chunk { extents: extents.into_iter().collect() };
+    for value in [
+        Bytes::new().into(),
+        Bytes::from("chunk").into(),
+        short_block.clone().into(),
+        long_block.clone().into(),
+        list,
+    ] {
+        assert_eq!(Chunk::decode(&value.encode()), Ok(value));
     }
-    for bytes in [&[][..], &[1, 0], &[2]] {
-        assert!(DataValue::decode(&Bytes::from_static(bytes)).is_err());
+    for bytes in [&[][..], &[1, 0], &[2], &[2, 0], &[3]] {
+        assert!(Chunk::decode(&Bytes::from_static(bytes)).is_err());
     }
+    for extent in [Extent::Block(short_block, 2..6), Extent::Zeros(CHUNK_BYTES + 1)] {
+        assert!(Chunk::decode(&Chunk { extents: [extent].into() }.encode()).is_err());
+    }
+
+    assert!(long_block.verify_sections(&(5..7), &[7; 50_000 - 5 * SECTION_BYTES]));
+    assert!(!long_block.verify_sections(&(0..1), &[8; SECTION_BYTES]));
+    let version_1 = Chunk::decode(&Chunk::from(long_block.clone()).encode().slice(..25)).unwrap();
+    let blocks =
+        Vec::from_iter(version_1.list_blocks().iter().map(|block| (block.reference, block.has_sections())));
+    assert_eq!(blocks, [(long_block.reference, false)]);
 }
 
 #[test]

@@ -156,11 +156,11 @@ fn text_is_compressed_and_random_data_has_little_overhead() {
     let random = &mut StdRng::seed_from_u64(0);
     for (max_byte, max_block_bytes) in [(3, 5_000), (u8::MAX, 15 * 1_025 + 80)] {
         let create_item = |inode| {
-            let contents = (0..1_024).map(|_| random.random_range(0..=max_byte)).collect();
+            let contents: Bytes = (0..1_024).map(|_| random.random_range(0..=max_byte)).collect();
             Item {
                 key: Key::for_data(InodeNumber(inode), 0),
                 sequence: 1,
-                value: Some(DataValue::Inline(contents).encode()),
+                value: Some(Chunk::from(contents).encode()),
             }
         };
         let block_bytes = check_round_trip(&(0..15).map(create_item).collect::<Vec<_>>());

@@ -46,6 +46,8 @@ pub enum StoreRequest {
     Fetch(Vec<BlockId>),
     /// A `List` of one segment, whose answer acknowledges the listed blocks under `epoch`.
     Confirm { epoch: u64, segment_id: SegmentId },
+    /// Answered by `BlockRange`.
+    ReadRange { id: BlockId, bytes: std::ops::Range<u32> },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -56,6 +58,8 @@ pub enum StoreResponse {
     Blocks { map_epoch: u64, results: Vec<ReadResult> },
     /// The blocks that the store holds, less those known to be corrupt.
     BlockIndexes(Vec<RoaringBitmap>),
+    /// Not verified. `None` after any failure, whose cause a `Read` reports.
+    BlockRange(Option<Bytes>),
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]

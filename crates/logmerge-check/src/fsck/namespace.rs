@@ -5,7 +5,7 @@
 
 use libc::{DT_BLK, DT_CHR, DT_DIR, DT_FIFO, DT_LNK, DT_REG, DT_SOCK};
 use logmerge_format::{
-    BlockRef, CHUNK_BYTES, DataValue, DirectoryTimeValue, EntryValue, FixedValue, FormatError, InodeGroup,
+    CHUNK_BYTES, Chunk, DataBlock, DirectoryTimeValue, EntryValue, FixedValue, FormatError, InodeGroup,
     InodeNumber, InodeValue, Key, KeyFields, KeyKind,
 };
 
@@ -71,14 +71,14 @@ impl<'a> NamespaceChecker<'a> {
         }
     }
 
-    /// `is_unmerged` says that the item is from a log tree. Returns the data block that the item references.
-    pub fn check_item(&mut self, key: &[u8], value: &[u8], is_unmerged: bool) -> Option<BlockRef> {
+    /// `is_unmerged` says that the item is from a log tree. Returns the data blocks that the item references.
+    pub fn check_item(&mut self, key: &[u8], value: &[u8], is_unmerged: bool) -> Vec<DataBlock> {
         self.result.totals.item_count += 1;
-        let mut extent = None;
-        if let Err(Problem { kind, detail }) = self.dispatch_item(key, value, is_unmerged, &mut extent) {
+        let mut blocks = Vec::new();
+        if let Err(Problem { kind, detail }) = self.dispatch_item(key, value, is_unmerged, &mut blocks) {
             self.add_problem(kind, format!("{detail} (key={})", Key::from_bytes(key)));
         }
-        extent
+        blocks
     }
 
     pub fn finish_range(mut self) -> ScanResult {
@@ -110,7 +110,7 @@ impl<'a> NamespaceChecker<'a> {
         key: &[u8],
         value: &[u8],
         is_unmerged: bool,
-        extent: &mut Option<BlockRef>,
+        blocks: &mut Vec<DataBlock>,
     ) -> CheckResult {
         let fields = KeyFields::parse(key)
             .filter(|fields| key.starts_with(Key::new(fields.inode, fields.kind, &[]).as_bytes()))
@@ -162,11 +162,9 @@ impl<'a> NamespaceChecker<'a> {
                 Ok(())
             }
             KeyKind::Data => {
-                let length_bytes = match DataValue::decode(&bytes::Bytes::copy_from_slice(value))? {
-                    DataValue::Inline(contents) => contents.len() as u64,
-                    DataValue::Extent(block) => extent.insert(block).length_bytes.into(),
-                };
-                self.check_chunk(inode, parse_numeric_suffix(fields)?, length_bytes)
+                let chunk = Chunk::decode(&bytes::Bytes::copy_from_slice(value))?;
+                blocks.extend(chunk.list_blocks().into_iter().cloned());
+                self.check_chunk(inode, parse_numeric_suffix(fields)?, chunk.length_bytes() as u64)
             }
         }
     }
@@ -219,7 +217,6 @@ impl<'a> NamespaceChecker<'a> {
         self.result.totals.data_bytes += length_bytes;
         let file = self.find_contents(inode, DT_REG)?;
         file.actual_bytes += length_bytes;
-        ensure_valid(length_bytes <= CHUNK_BYTES as u64, "chunk is longer than CHUNK_BYTES")?;
         let start_offset = chunk_index.saturating_mul(CHUNK_BYTES as u64);
         let awaits_deletion = file.is_truncation_pending && start_offset >= file.size_bytes;
         if start_offset.saturating_add(length_bytes) > file.size_bytes && !awaits_deletion {

@@ -223,13 +223,16 @@ impl RangeScan {
             if item.key != previous_key || previous_key.is_empty() {
                 item.key.clone_into(&mut previous_key);
                 previous_sequence = None;
-                if let Some(value) = item.value
-                    && let Some(extent) = namespace.check_item(item.key, value, walker.is_log_tree())
-                    && self.is_first_pass
-                {
-                    self.checker.ownership.add_reference(extent, SegmentKind::Data, &self.checker.problems);
+                let blocks =
+                    item.value.map(|value| namespace.check_item(item.key, value, walker.is_log_tree()));
+                for block in blocks.into_iter().flatten().filter(|_| self.is_first_pass) {
+                    self.checker.ownership.add_reference(
+                        block.reference,
+                        SegmentKind::Data,
+                        &self.checker.problems,
+                    );
                     unread_extents
-                        .extend(self.checker.options.read_data.then(|| (Key::from_bytes(item.key), extent)));
+                        .extend(self.checker.options.read_data.then(|| (Key::from_bytes(item.key), block)));
                 }
             }
             if walker.is_log_tree() && previous_sequence.replace(item.sequence) == Some(item.sequence) {
@@ -249,7 +252,7 @@ impl RangeScan {
                     walkers.push(entry);
                 }
             }
-            if unread_extents.len() == MAX_CONCURRENT_READS {
+            if unread_extents.len() >= MAX_CONCURRENT_READS {
                 self.read_extents(&mut unread_extents).await;
             }
         }
@@ -257,10 +260,11 @@ impl RangeScan {
         namespace.finish_range()
     }
 
-    async fn read_extents(&self, extents: &mut Vec<(Key, BlockRef)>) {
+    async fn read_extents(&self, extents: &mut Vec<(Key, DataBlock)>) {
         let Checker { blocks, problems, .. } = &*self.checker;
         let reads = extents.drain(..).map(|(key, extent)| async move {
-            if let Err(error) = blocks.read_block(extent).await {
+            let contents = blocks.read_block(extent.reference).await;
+            if let Err(error) = contents.and_then(|contents| extent.check_section_checksums(&contents)) {
                 problems.add_problem(ProblemKind::UnreadableData, format_args!("{error} (key={key})"));
             }
         });

@@ -4,6 +4,7 @@
 //! The transactions and the cache are divided into **shards** by inode. While the state is shared, a shard is reached through
 //! [`ShardLocks`]; the methods of [`Items`] need exclusive access unless they say otherwise.
 
+mod change;
 mod committed;
 mod eviction;
 mod shard;
@@ -18,17 +19,18 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
+pub(crate) use change::{Change, Changes};
 pub(crate) use committed::CacheGrowth;
 use crossbeam_utils::CachePadded;
 use eviction::Eviction;
-use logmerge_format::{BlockRef, HybridTime, InodeNumber, Item, Key, KeyKind, KeyRange, Sequence};
+use logmerge_format::{DataBlock, HybridTime, InodeNumber, Item, Key, KeyKind, KeyRange, Sequence};
 use logmerge_rpc::messages::ItemRange;
 use logmerge_runtime::Settings;
 use parking_lot::{RwLock, RwLockReadGuard};
 pub(crate) use shard::Shard;
 pub(crate) use shard_locks::{ShardLocks, ShardMode};
 pub(crate) use transaction::{
-    Change, Changes, FrozenChanges, FrozenTransaction, OpenTransaction, SharedGrowth, TransactionGrowth,
+    FrozenChanges, FrozenTransaction, OpenTransaction, SharedGrowth, TransactionGrowth,
 };
 pub use transaction::{TransactionHandle, TransactionStatus};
 pub(crate) use value::{Value, choose_newer_time, decode_directory_time};
@@ -201,7 +203,7 @@ impl Items {
         }
         let change_count: usize = shard_changes.iter().map(|(_, changes)| changes.len()).sum();
         assert_eq!(change_count, contents.change_count, "change_count differs from the shards");
-        let changes = FrozenChanges::new(self.sharding, shard_changes);
+        let changes = FrozenChanges::new(shard_changes);
         let frozen = Arc::new(FrozenTransaction { contents, changes, sequence, time });
         self.frozen.push_back(frozen.clone());
         frozen
@@ -235,10 +237,10 @@ impl Items {
 
     /// Removes the oldest `transaction_count` frozen transactions, whose items are cached and which wrote the data blocks
     /// `extents`. No other frozen transaction replaces those.
-    pub fn finish_commit(&mut self, transaction_count: usize, extents: &[(Key, BlockRef)]) {
+    pub fn finish_commit(&mut self, transaction_count: usize, extents: &[(Key, DataBlock)]) {
         for (key, block) in extents {
             if self.has_open_change(key) {
-                self.open.released_blocks.push(*block);
+                self.open.released_blocks.push(block.reference);
             }
         }
         for transaction in self.frozen.drain(..transaction_count) {

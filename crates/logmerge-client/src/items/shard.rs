@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use logmerge_format::{DataValue, HybridTime, Item, Key, KeyKind, KeyRange, MAX_KEY_BYTES, Sequence};
+use logmerge_format::{HybridTime, Item, Key, KeyKind, KeyRange, MAX_KEY_BYTES, Sequence};
 use logmerge_runtime::Settings;
 use smallvec::SmallVec;
 
+use super::change::{Change, Changes};
 use super::committed::{CacheGrowth, CommittedCache};
-use super::transaction::{Change, Changes, TransactionGrowth};
-use super::value::{Value, choose_newer_time, decode_chunk};
+use super::transaction::TransactionGrowth;
+use super::value::{Value, choose_newer_time};
 
 #[derive(Default)]
 pub(crate) struct Shard {
@@ -43,11 +44,10 @@ impl Shard {
 
     /// Like `get_committed`, through all layers.
     pub fn get(&self, writes: &Changes, key: &Key, tick: u64) -> Option<Option<Value>> {
-        let (value, is_committed) = match writes.get(key).or_else(|| self.get_uncommitted(key)) {
-            Some(change) => (change.value.clone(), false),
-            None => (self.get_committed(key, tick)?, true),
-        };
-        Some(value.map(|bytes| Value { bytes, is_committed }))
+        match writes.get(key).or_else(|| self.get_uncommitted(key)) {
+            Some(change) => Some(Value::from_change(change)),
+            None => Some(self.get_committed(key, tick)?.map(Value::from_committed)),
+        }
     }
 
     /// Returns the first `limit` items of `range`, or the key from which the range must be loaded.
@@ -70,12 +70,12 @@ impl Shard {
             let mut value = None;
             if let Some((_, bytes)) = committed_item.filter(|item| item.0 == key) {
                 committed.next();
-                value = Some(Value { bytes: bytes.clone(), is_committed: true });
+                value = Some(Value::from_committed(bytes.clone()));
             }
             for (_, change) in
                 layers.iter_mut().rev().filter_map(|layer| layer.next_if(|change| change.0 == key))
             {
-                value = change.value.clone().map(|bytes| Value { bytes, is_committed: false });
+                value = Value::from_change(change);
             }
             items.extend(value.map(|value| (key.clone(), value)));
         }
@@ -129,11 +129,13 @@ impl Shard {
         tick: u64,
     ) {
         self.write_time = self.write_time.max(time.unwrap_or(0));
-        // `Items::finish_commit` releases the blocks of the frozen transaction, which have no ids yet.
-        if key.kind() == Some(KeyKind::Data) && self.get_uncommitted(&key).is_none() {
-            let previous = self.committed.get(&key, tick).expect("a chunk is looked up before it is written");
-            if let Some(DataValue::Extent(block)) = previous.map(decode_chunk) {
-                growth.released_blocks.push(block);
+        // `Items::finish_commit` releases the new blocks of a frozen transaction, which have no ids yet.
+        if key.kind() == Some(KeyKind::Data) {
+            let previous =
+                self.get(&Changes::new(), &key, tick).expect("a chunk is looked up before it is written");
+            let kept_blocks = change.chunk.as_ref().map(|chunk| chunk.list_blocks()).unwrap_or_default();
+            for block in previous.map(Value::into_chunk).unwrap_or_default().list_blocks() {
+                growth.released_blocks.extend((!kept_blocks.contains(&block)).then_some(block.reference));
             }
         }
         let deletes_nothing = change.value.is_none()

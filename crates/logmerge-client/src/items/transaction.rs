@@ -1,22 +1,18 @@
 //! Uncommitted changes, and the handles through which their outcome is observed.
 
-use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use bytes::Bytes;
-use logmerge_format::{BlockRef, HybridTime, Key, KeyKind, Sequence};
-use logmerge_rpc::messages::{Credit, CreditKind};
+use logmerge_format::{BlockRef, HybridTime, Key, Sequence};
+use logmerge_rpc::messages::Credit;
 use logmerge_runtime::Settings;
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 
+use super::change::{Change, Changes};
 use crate::ClientError;
-use crate::inode_shards::Sharding;
 
-/// An upper bound on the encoded size of a `DataValue`, without inline contents.
-const DATA_VALUE_BYTES: usize = 1 + size_of::<BlockRef>();
 /// Memory of a change beyond its key and value bytes, in a map whose nodes are half full.
 const CHANGE_OVERHEAD_BYTES: u64 = 2 * size_of::<(Key, Change)>() as u64;
 
@@ -62,40 +58,6 @@ impl TransactionHandle {
     /// `None` marks the transaction lost. Only the first call has an effect.
     pub(crate) fn set_outcome(&self, sequence: Option<Sequence>) {
         self.0.set(sequence).ok();
-    }
-}
-
-#[derive(Clone, Default)]
-pub(crate) struct Change {
-    /// `None` deletes the item. For a data key these are the chunk's contents, not an encoded `DataValue`.
-    pub value: Option<Bytes>,
-    /// The sequence of a directory time item.
-    pub ctime: Option<HybridTime>,
-    pub uses_delete_credit: bool,
-}
-
-pub(crate) type Changes = BTreeMap<Key, Change>;
-
-impl Change {
-    /// The contents of a chunk that the commit stores as a data block.
-    pub fn get_block_contents(&self, key: &Key, settings: &Settings) -> Option<&Bytes> {
-        let is_large = |contents: &&Bytes| contents.len() as u64 > settings.inline_data_limit.as_u64();
-        self.value.as_ref().filter(is_large).filter(|_| key.kind() == Some(KeyKind::Data))
-    }
-
-    pub fn compute_credit(&self, key: &Key, settings: &Settings) -> Credit {
-        let header_bytes = if key.kind() == Some(KeyKind::Data) { DATA_VALUE_BYTES } else { 0 };
-        let value_bytes = self.value.as_ref().map_or(0, |value| header_bytes + value.len());
-        let total_bytes = (key.as_bytes().len() + size_of::<Sequence>() + value_bytes) as u64;
-        let mut credit = Credit::default();
-        if self.uses_delete_credit {
-            credit[CreditKind::Deletes as usize] = total_bytes;
-        } else {
-            let block_bytes = self.get_block_contents(key, settings).map_or(0, Bytes::len) as u64;
-            credit[CreditKind::Data as usize] = block_bytes;
-            credit[CreditKind::Items as usize] = total_bytes - block_bytes;
-        }
-        credit
     }
 }
 
@@ -189,14 +151,13 @@ impl SharedGrowth {
 
 /// The changes of a frozen transaction, which it shares with the shards.
 pub(crate) struct FrozenChanges {
-    sharding: Sharding,
     /// Ascending by shard index.
     shards: Vec<(usize, Arc<Changes>)>,
 }
 
 impl FrozenChanges {
-    pub(super) fn new(sharding: Sharding, shards: Vec<(usize, Arc<Changes>)>) -> Self {
-        Self { sharding, shards }
+    pub(super) fn new(shards: Vec<(usize, Arc<Changes>)>) -> Self {
+        Self { shards }
     }
 
     pub(super) fn iter_shard_indexes(&self) -> impl Iterator<Item = usize> {
@@ -206,11 +167,6 @@ impl FrozenChanges {
     /// Only the changes of each inode are in key order.
     pub fn iter(&self) -> impl Iterator<Item = (&Key, &Change)> {
         self.shards.iter().flat_map(|(_, changes)| &**changes)
-    }
-
-    pub fn get(&self, key: &Key) -> Option<&Change> {
-        let shard_index = self.sharding.get_index(key.parse_fields()?.inode);
-        self.shards[self.shards.binary_search_by_key(&shard_index, |shard| shard.0).ok()?].1.get(key)
     }
 }
 

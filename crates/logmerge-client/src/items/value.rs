@@ -1,22 +1,43 @@
 //! The values that the client itself decodes. They are validated when they are loaded.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
-use logmerge_format::{DataValue, DirectoryTimeValue, FixedValue};
+use logmerge_format::{Chunk, DirectoryTimeValue, FixedValue};
+
+use super::change::Change;
 
 #[derive(Clone)]
 pub(crate) struct Value {
     pub bytes: Bytes,
-    pub is_committed: bool,
+    source: ValueSource,
+}
+
+#[derive(Clone)]
+enum ValueSource {
+    Committed,
+    /// With [`Change::chunk`].
+    Uncommitted(Option<Arc<Chunk>>),
 }
 
 impl Value {
-    pub fn into_chunk(self) -> DataValue {
-        if self.is_committed { decode_chunk(&self.bytes) } else { DataValue::Inline(self.bytes) }
+    pub fn from_committed(bytes: Bytes) -> Self {
+        Self { bytes, source: ValueSource::Committed }
     }
-}
 
-pub(super) fn decode_chunk(bytes: &Bytes) -> DataValue {
-    DataValue::decode(bytes).expect("data values are validated when they are loaded")
+    pub fn from_change(change: &Change) -> Option<Self> {
+        Some(Self { bytes: change.value.clone()?, source: ValueSource::Uncommitted(change.chunk.clone()) })
+    }
+
+    pub fn into_chunk(self) -> Chunk {
+        match self.source {
+            ValueSource::Committed => {
+                Chunk::decode(&self.bytes).expect("chunks are validated when they are loaded")
+            }
+            ValueSource::Uncommitted(Some(chunk)) => Arc::unwrap_or_clone(chunk),
+            ValueSource::Uncommitted(None) => self.bytes.into(),
+        }
+    }
 }
 
 pub(crate) fn decode_directory_time(bytes: &Bytes) -> DirectoryTimeValue {

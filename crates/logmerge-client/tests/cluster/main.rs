@@ -21,6 +21,19 @@ use logmerge_testkit::{ClusterOptions, NodeId, TestCluster};
 /// Simulated time after which an operation counts as deadlocked.
 const OPERATION_TIMEOUT: Duration = Duration::from_secs(120);
 
+trait ReadChunk {
+    /// Returns the stored bytes of a chunk.
+    fn read_chunk(&mut self, inode: InodeNumber, chunk_index: u64) -> Result<Option<Bytes>, Blocked>;
+}
+
+impl ReadChunk for Operation<'_> {
+    fn read_chunk(&mut self, inode: InodeNumber, chunk_index: u64) -> Result<Option<Bytes>, Blocked> {
+        let Some(length) = self.get_chunk_length(inode, chunk_index)? else { return Ok(None) };
+        let offset = chunk_index * logmerge_format::CHUNK_BYTES as u64;
+        Ok(Some(self.read_data(inode, offset..offset + length as u64)?.concat().into()))
+    }
+}
+
 async fn connect_client(cluster: &TestCluster, backlog_policy: BacklogPolicy) -> Client {
     let options = ClientOptions { name: "test".into(), backlog_policy };
     Client::connect(cluster.create_client_transport(), options).await.unwrap()

@@ -5,7 +5,9 @@ mod directory_times;
 mod fences;
 mod files;
 mod namespace;
+mod partial_chunks;
 mod read_costs;
+mod threads;
 
 use std::fmt::Debug;
 

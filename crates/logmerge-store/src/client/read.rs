@@ -1,6 +1,7 @@
 //! Reads a block from one replica, and from the next when that one fails or is slow.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -8,7 +9,7 @@ use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryFutureExt};
-use logmerge_format::{BlockError, BlockReader, BlockRef};
+use logmerge_format::{BlockError, BlockReader, BlockRef, DataBlock};
 use tokio::time::{Instant, timeout};
 
 use super::connection::StoreConnection;
@@ -191,6 +192,27 @@ impl BlockClient {
             }
         }
         result
+    }
+
+    /// Returns verified sections from one replica. After `None`, read the whole block, which tries the others and tells why.
+    pub async fn try_read_sections(
+        &self,
+        block: &DataBlock,
+        section_indexes: &Range<usize>,
+    ) -> Option<Bytes> {
+        let (placement, id) = (self.get_placement().await.ok()?, block.reference.id);
+        let replicas = placement.order_replicas(id.segment_id, self.get_replica_seed(block.reference));
+        let (replica, bytes) = (replicas.first()?, block.get_section_bytes(section_indexes));
+        let request = StoreRequest::ReadRange { id, bytes: bytes.start as u32..bytes.end as u32 };
+        let start_time = Instant::now();
+        let response = timeout(self.compute_retry_delay(HEDGE_DELAY_DIVISOR), replica.call(&request)).await;
+        let Ok(Ok(StoreResponse::BlockRange(contents))) = response else {
+            replica.mark_slow();
+            return None;
+        };
+        self.0.block_reads.inc();
+        *self.0.last_read.lock() = Some((start_time.elapsed(), Instant::now()));
+        contents.filter(|contents| block.verify_sections(section_indexes, contents))
     }
 
     /// Returns the contents of `blocks[0]`, and of as many of the following `blocks` as the same replica has.

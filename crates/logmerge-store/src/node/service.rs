@@ -62,6 +62,9 @@ async fn handle_request(state: &NodeState, request: StoreRequest) -> StoreResult
         }
         StoreRequest::Read(ids) => read_blocks(state, ids, Duration::MAX).await,
         StoreRequest::Fetch(ids) => read_blocks(state, ids, state.get_lease()).await,
+        StoreRequest::ReadRange { id, bytes } => {
+            Ok(StoreResponse::BlockRange(state.storage.read_range(id, bytes).await))
+        }
         StoreRequest::List(ids) => {
             check_id_count(ids.len(), MAX_LISTED_SEGMENTS)?;
             Ok(StoreResponse::BlockIndexes(

@@ -230,7 +230,7 @@ pub struct ZoneFile {
 }
 
 impl ZoneFile {
-    fn read_bytes(&self, zone_index: u32, offset: u32, length_bytes: u32) -> io::Result<Bytes> {
+    pub fn read_bytes(&self, zone_index: u32, offset: u32, length_bytes: u32) -> io::Result<Bytes> {
         let mut bytes = vec![0; length_bytes as usize];
         self.file.read_exact_at(&mut bytes, self.geometry.get_file_offset(zone_index, offset))?;
         Ok(bytes.into())
@@ -313,10 +313,18 @@ impl ZoneFile {
 
     /// Does not block, and also returns `None` if the record is not in the page cache.
     pub fn read_cached_record(&self, id: BlockId, location: Location, generation: u64) -> Option<Block> {
-        let mut bytes = vec![0; (RECORD_HEADER_BYTES + location.length_bytes) as usize];
-        let file_offset = self.geometry.get_file_offset(location.zone_index, location.offset);
+        let length_bytes = RECORD_HEADER_BYTES + location.length_bytes;
+        verify_record(
+            &self.read_cached_bytes(location.zone_index, location.offset, length_bytes)?,
+            id,
+            generation,
+        )
+    }
+
+    pub fn read_cached_bytes(&self, zone_index: u32, offset: u32, length_bytes: u32) -> Option<Bytes> {
+        let mut bytes = vec![0; length_bytes as usize];
         self.file
-            .try_read_cached_at(&mut bytes, file_offset)
-            .then(|| verify_record(&bytes.into(), id, generation))?
+            .try_read_cached_at(&mut bytes, self.geometry.get_file_offset(zone_index, offset))
+            .then(|| bytes.into())
     }
 }

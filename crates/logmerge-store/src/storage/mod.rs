@@ -15,6 +15,7 @@ mod group_commit;
 mod identity;
 mod index;
 mod layout;
+mod ranges;
 mod recovery;
 #[cfg(test)]
 mod tests;

@@ -100,7 +100,10 @@ impl Items {
         items.create_file(ROOT, "file", FILE, DT_REG);
         items.put_entry(INNER, "link", FILE, DT_REG);
         items.put_item(Key::for_xattr(FILE, b"user.sample"), "17");
-        items.put_item(Key::for_data(FILE, 0), DataValue::Extent(extent).encode());
+        items.put_item(
+            Key::for_data(FILE, 0),
+            Chunk::from(DataBlock::new(extent, &[1; CHUNK_BYTES])).encode(),
+        );
         items.put_inline_chunk(FILE, 1, 10);
         items.edit_inode(FILE, |value| {
             (value.link_count, value.flags) = (2, InodeValue::HAS_XATTRS);
@@ -144,7 +147,7 @@ impl Items {
     pub fn put_inline_chunk(&mut self, inode: InodeNumber, chunk_index: u64, length_bytes: usize) {
         self.put_item(
             Key::for_data(inode, chunk_index),
-            DataValue::Inline(vec![1; length_bytes].into()).encode(),
+            Chunk::from(Bytes::from(vec![1; length_bytes])).encode(),
         );
     }
 

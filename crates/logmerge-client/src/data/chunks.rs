@@ -1,0 +1,191 @@
+//! The part of an operation that reads and writes file data.
+//!
+//! Uncommitted bytes are in memory. Each write first looks up the chunk that it changes, so that the transaction can release
+//! the blocks which that chunk no longer uses.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use logmerge_format::{CHUNK_BYTES, Chunk, DataBlock, Extent, InodeNumber, Key, KeyKind, KeyRange};
+use logmerge_rpc::messages::LockMode;
+
+use super::BlockPart;
+use super::splice::{create_zeros, needs_rewrite, splice_extent};
+use crate::items::{Change, Value};
+use crate::loader::Load;
+use crate::locks::parse_item_key;
+use crate::{Blocked, Operation};
+
+const CHUNK_SIZE: u64 = CHUNK_BYTES as u64;
+/// A miss on any chunk but a file's first loads the items of this many chunks.
+const CHUNK_LOAD_COUNT: usize = 64;
+const SEQUENTIAL_CHUNK_LOAD_COUNT: usize = 1024;
+
+/// The index of each chunk that the file range `bytes` overlaps, with the part of that chunk.
+pub fn split_into_chunks(bytes: Range<u64>) -> impl Iterator<Item = (u64, Range<usize>)> {
+    let chunk_indexes =
+        if bytes.is_empty() { 0..0 } else { bytes.start / CHUNK_SIZE..bytes.end.div_ceil(CHUNK_SIZE) };
+    chunk_indexes.map(move |chunk_index| (chunk_index, clip_to_chunk(&bytes, chunk_index)))
+}
+
+/// The part of the file range `bytes` that lies in a chunk, relative to the start of that chunk.
+pub fn clip_to_chunk(bytes: &Range<u64>, chunk_index: u64) -> Range<usize> {
+    let clip_offset = |offset: u64| offset.saturating_sub(chunk_index * CHUNK_SIZE).min(CHUNK_SIZE) as usize;
+    clip_offset(bytes.start)..clip_offset(bytes.end)
+}
+
+impl Operation<'_> {
+    /// Returns slices whose concatenation is the range `bytes` of a file. Copies nothing. Sequential reads start readahead.
+    pub fn read_data(&mut self, inode: InodeNumber, bytes: Range<u64>) -> Result<Vec<Bytes>, Blocked> {
+        // Most files are read whole with one call, and would displace the positions of large files.
+        let is_tracked = !bytes.is_empty() && (bytes.start > 0 || bytes.end >= CHUNK_SIZE);
+        let readahead_indexes =
+            is_tracked.then(|| self.shared.data.record_read(inode, bytes.clone())).flatten();
+        let is_sequential = bytes.start == 0 || readahead_indexes.is_some();
+        let load_count = if is_sequential { SEQUENTIAL_CHUNK_LOAD_COUNT } else { CHUNK_LOAD_COUNT };
+        let (mut slices, mut result) = (Vec::new(), Ok(()));
+        for (chunk_index, range) in split_into_chunks(bytes) {
+            let chunk = self.get_chunk(&Key::for_data(inode, chunk_index), LockMode::Shared, load_count)?;
+            // The blocks of all chunks are loaded together.
+            result =
+                result.and(self.read_extents(&chunk.unwrap_or_default(), range, is_sequential, &mut slices));
+        }
+        self.start_readahead(inode, readahead_indexes.unwrap_or_default());
+        result.map(|()| slices)
+    }
+
+    /// Reads no data block.
+    pub fn get_chunk_length(
+        &mut self,
+        inode: InodeNumber,
+        chunk_index: u64,
+    ) -> Result<Option<usize>, Blocked> {
+        let chunk = self.get_chunk(&Key::for_data(inode, chunk_index), LockMode::Shared, CHUNK_LOAD_COUNT)?;
+        Ok(chunk.map(|chunk| chunk.length_bytes()))
+    }
+
+    /// The index and length of the first `limit` stored chunks.
+    pub fn scan_chunks(
+        &mut self,
+        inode: InodeNumber,
+        chunk_indexes: Range<u64>,
+        limit: usize,
+    ) -> Result<Vec<(u64, usize)>, Blocked> {
+        let range =
+            KeyRange::new(Key::for_data(inode, chunk_indexes.start), Key::for_data(inode, chunk_indexes.end));
+        let chunks = self.scan_values(&range, LockMode::Shared, limit)?.into_iter();
+        Ok(chunks
+            .filter_map(|(key, value)| {
+                Some((parse_item_key(&key).parse_numeric_suffix()?, value.into_chunk().length_bytes()))
+            })
+            .collect())
+    }
+
+    /// Replaces a chunk.
+    pub fn write_chunk(
+        &mut self,
+        inode: InodeNumber,
+        chunk_index: u64,
+        contents: Bytes,
+    ) -> Result<(), Blocked> {
+        let end_offset = contents.len();
+        self.splice_chunk(Key::for_data(inode, chunk_index), 0, Extent::Inline(contents), end_offset)
+            .map(drop)
+    }
+
+    /// Puts `extent` at `offset` in the chunk `key`, and removes the old bytes from `end_offset` on. Returns the chunk's length.
+    pub fn splice_chunk(
+        &mut self,
+        key: Key,
+        offset: usize,
+        extent: Extent,
+        end_offset: usize,
+    ) -> Result<usize, Blocked> {
+        assert!(!matches!(extent, Extent::Block(..)), "only a commit adds a block (key={key})");
+        let old_chunk = self.lock_chunk(&key)?.unwrap_or_default();
+        let mut chunk = splice_extent(&old_chunk, offset, extent, end_offset);
+        let length = chunk.length_bytes();
+        if needs_rewrite(&chunk) {
+            let mut slices = Vec::new();
+            let stored_bytes =
+                chunk.list_blocks().iter().map(|block| block.reference.length_bytes as usize).max();
+            self.read_extents(&chunk, 0..length, stored_bytes <= Some(length), &mut slices)?;
+            chunk = Bytes::from(slices.concat()).into();
+        }
+        self.buffer_change(key, Change::for_chunk(chunk));
+        Ok(length)
+    }
+
+    /// Call it before each change of the chunk `key`.
+    pub(crate) fn lock_chunk(&mut self, key: &Key) -> Result<Option<Chunk>, Blocked> {
+        self.get_chunk(key, LockMode::Exclusive, CHUNK_LOAD_COUNT)
+    }
+
+    fn get_chunk(&mut self, key: &Key, mode: LockMode, load_count: usize) -> Result<Option<Chunk>, Blocked> {
+        let fields = parse_item_key(key);
+        let value = if fields.parse_numeric_suffix() == Some(0) {
+            self.get_value(key, mode)?
+        } else {
+            self.get_cached_value(key, mode)?.ok_or_else(|| {
+                let keys = KeyRange::new(key.clone(), KeyRange::for_kind(fields.inode, KeyKind::Data).end);
+                self.request_range_load(keys, load_count)
+            })?
+        };
+        Ok(value.map(Value::into_chunk))
+    }
+
+    /// Appends the bytes `range` of `chunk` to `slices`. Requests every block that it lacks.
+    fn read_extents(
+        &mut self,
+        chunk: &Chunk,
+        range: Range<usize>,
+        reads_whole_blocks: bool,
+        slices: &mut Vec<Bytes>,
+    ) -> Result<(), Blocked> {
+        let (mut missing_bytes, mut result) = (range.len(), Ok(()));
+        for extent in chunk.iter_range(range) {
+            missing_bytes -= extent.length_bytes();
+            match extent {
+                Extent::Inline(contents) => slices.push(contents),
+                Extent::Zeros(length) => slices.push(create_zeros(length)),
+                Extent::Block(block, range) => {
+                    result = result.and(self.read_block(block, range, reads_whole_blocks, slices))
+                }
+            }
+        }
+        slices.extend((missing_bytes > 0).then(|| create_zeros(missing_bytes)));
+        result
+    }
+
+    fn read_block(
+        &mut self,
+        block: DataBlock,
+        range: Range<usize>,
+        reads_whole_block: bool,
+        slices: &mut Vec<Bytes>,
+    ) -> Result<(), Blocked> {
+        let get_part = |part_id| {
+            let loaded = self.context.as_ref().and_then(|context| context.blocks.get(&part_id).cloned());
+            loaded.or_else(|| self.shared.data.get_part(part_id))
+        };
+        match BlockPart::find_slices(block, range, reads_whole_block, get_part) {
+            Ok(block_slices) => slices.extend(block_slices),
+            Err(part) => return Err(self.request_load(|_| Load::Block(part))),
+        }
+        Ok(())
+    }
+
+    /// The operation has locked `inode`.
+    fn start_readahead(&mut self, inode: InodeNumber, chunk_indexes: Range<u64>) {
+        let tick = self.state.tick;
+        for key in chunk_indexes.map(|index| Key::for_data(inode, index)) {
+            if let Some(value) = self.state.get_shard(&key).get(&self.writes, &key, tick).flatten() {
+                value
+                    .into_chunk()
+                    .list_blocks()
+                    .iter()
+                    .for_each(|block| self.shared.data.start_readahead(block.reference));
+            }
+        }
+    }
+}

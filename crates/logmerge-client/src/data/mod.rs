@@ -1,0 +1,9 @@
+//! File data: the chunks that operations read and write, the cache of their blocks, and readahead.
+
+mod cache;
+mod chunks;
+mod readahead;
+mod splice;
+
+pub(crate) use cache::{BlockPart, DataCache, PartId};
+pub use chunks::{clip_to_chunk, split_into_chunks};
