@@ -74,6 +74,23 @@ pub struct NodeBuilder<Buffer> {
 }
 
 impl LeafBuilder {
+    /// Passes all of `items` to `add_node` in leaves, and writes nothing.
+    pub(crate) fn pack_items<'a>(
+        &mut self,
+        items: impl Iterator<Item = ItemRef<'a>>,
+        mut add_node: impl FnMut(Node),
+    ) {
+        for item in items {
+            self.buffer.push_item(item);
+            while self.has_full_node() {
+                add_node(self.take_node());
+            }
+        }
+        while self.count_entries() > 0 {
+            add_node(self.take_node());
+        }
+    }
+
     pub async fn push_item(
         &mut self,
         writer: &mut dyn BlockWriter,
@@ -163,8 +180,16 @@ impl<Buffer: EntryBuffer> NodeBuilder<Buffer> {
         self.count_entries() >= 2 * Buffer::MIN_ENTRY_COUNT
     }
 
+    fn has_full_node(&self) -> bool {
+        self.buffered_bytes() > 2 * self.size_limit_bytes && self.can_split()
+    }
+
+    fn take_node(&mut self) -> Node {
+        self.buffer.take_node(self.find_split_index())
+    }
+
     async fn write_full_nodes(&mut self, writer: &mut dyn BlockWriter) -> Result<(), BlockError> {
-        while self.buffered_bytes() > 2 * self.size_limit_bytes && self.can_split() {
+        while self.has_full_node() {
             self.write_node(writer).await?;
         }
         Ok(())
@@ -192,7 +217,7 @@ impl<Buffer: EntryBuffer> NodeBuilder<Buffer> {
     }
 
     async fn write_node(&mut self, writer: &mut dyn BlockWriter) -> Result<(), BlockError> {
-        let node = self.buffer.take_node(self.find_split_index());
+        let node = self.take_node();
         let reference = node.to_node_ref(writer.write_block(node.encode()).await?);
         self.output.push(Child::new(node.get_first_key(), reference));
         if let Some(reader) = &self.reader {

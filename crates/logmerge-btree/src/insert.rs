@@ -9,7 +9,8 @@
 use futures::future::try_join_all;
 use logmerge_format::{BlockError, BlockWriter, Child, Item, Leaf, NodeRef, Parent};
 
-use crate::{LeafBuilder, NodeReader, ParentBuilder};
+use crate::leaf_encoder::{LeafEncoder, Replacement};
+use crate::{NodeReader, ParentBuilder};
 
 const MAX_CONCURRENT_READS: usize = 64;
 
@@ -24,12 +25,6 @@ pub struct TreeOptions {
 struct Insertion<'a> {
     node: NodeRef,
     items: &'a [Item],
-}
-
-/// The nodes that replace `old_node` in its parent.
-struct Replacement {
-    old_node: NodeRef,
-    new_nodes: Vec<Child>,
 }
 
 /// Inserts `items` (not empty, strictly ascending) and returns the new root. An item replaces a stored version
@@ -51,12 +46,12 @@ pub async fn insert_items(
     let mut inserter = Inserter {
         reader,
         writer,
-        leaves: LeafBuilder::new(options.leaf_size_bytes).with_cache(reader),
+        leaf_size_bytes: options.leaf_size_bytes,
         parents: ParentBuilder::new(options.parent_size_bytes).with_cache(reader),
     };
     let top_nodes = match root {
         Some(node) => inserter.rewrite_tree(Insertion { node, items }).await?,
-        None => inserter.rewrite_leaf(&Leaf::default(), items).await?,
+        None => inserter.write_leaves(items).await?,
     };
     Ok(inserter.parents.build_levels(inserter.writer, top_nodes).await?.expect("items is not empty"))
 }
@@ -64,7 +59,7 @@ pub async fn insert_items(
 struct Inserter<'a> {
     reader: &'a NodeReader,
     writer: &'a mut dyn BlockWriter,
-    leaves: LeafBuilder,
+    leaf_size_bytes: usize,
     parents: ParentBuilder,
 }
 
@@ -87,22 +82,22 @@ impl Inserter<'_> {
             parent_levels.push(level);
         }
 
-        let mut replacements = Vec::with_capacity(insertions.len());
+        let mut encoder = LeafEncoder::new(reader, self.writer, self.leaf_size_bytes);
         for batch in insertions.chunks(MAX_CONCURRENT_READS) {
             let leaves = try_join_all(batch.iter().map(|insertion| reader.read_leaf(insertion.node))).await?;
             for (&Insertion { node, items }, leaf) in batch.iter().zip(leaves) {
                 reader.evict_node(&node);
-                replacements
-                    .push(Replacement { old_node: node, new_nodes: self.rewrite_leaf(&leaf, items).await? });
+                encoder.insert_items(Some(node), leaf, items).await?;
             }
         }
+        let mut replacements = encoder.finish().await?;
 
         for level in parent_levels.into_iter().rev() {
             let mut child_replacements = std::mem::take(&mut replacements).into_iter().peekable();
             for (old_node, parent) in level {
                 reader.evict_node(&old_node);
                 for child in &parent.children {
-                    match child_replacements.next_if(|next| next.old_node.block.id == child.node.block.id) {
+                    match child_replacements.next_if(|next| next.old_node == Some(child.node)) {
                         None => self.parents.push_child(self.writer, child.clone()).await?,
                         Some(replacement) => {
                             for new_child in replacement.new_nodes {
@@ -111,30 +106,20 @@ impl Inserter<'_> {
                         }
                     }
                 }
-                replacements
-                    .push(Replacement { old_node, new_nodes: self.parents.take_output(self.writer).await? });
+                replacements.push(Replacement {
+                    old_node: Some(old_node),
+                    new_nodes: self.parents.take_output(self.writer).await?,
+                });
             }
         }
         Ok(replacements.pop().expect("the root is replaced").new_nodes)
     }
 
-    async fn rewrite_leaf(&mut self, leaf: &Leaf, items: &[Item]) -> Result<Vec<Child>, BlockError> {
-        let mut stored_items = leaf.iter().peekable();
-        for item in items {
-            let item = item.as_item_ref();
-            while let Some(stored) = stored_items.next_if(|stored| stored.key < item.key) {
-                self.leaves.push_item(self.writer, stored).await?;
-            }
-            let newest = match stored_items.next_if(|stored| stored.key == item.key) {
-                Some(stored) if !item.supersedes(stored) => stored,
-                _ => item,
-            };
-            self.leaves.push_item(self.writer, newest).await?;
-        }
-        for stored in stored_items {
-            self.leaves.push_item(self.writer, stored).await?;
-        }
-        self.leaves.take_output(self.writer).await
+    /// Returns the leaves of a new tree.
+    async fn write_leaves(&mut self, items: &[Item]) -> Result<Vec<Child>, BlockError> {
+        let mut encoder = LeafEncoder::new(self.reader, self.writer, self.leaf_size_bytes);
+        encoder.insert_items(None, Leaf::default().into(), items).await?;
+        Ok(encoder.finish().await?.pop().expect("items is not empty").new_nodes)
     }
 }
 

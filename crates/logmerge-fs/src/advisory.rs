@@ -5,7 +5,7 @@ use std::sync::Arc;
 use logmerge_client::{AdvisoryLock, Client, ClientListener};
 use logmerge_format::InodeNumber;
 use logmerge_runtime::HashMap;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -82,7 +82,7 @@ impl LockRelease {
 
 /// Entries end with their open file at the latest.
 pub(crate) struct LockHolders {
-    by_inode: Mutex<HashMap<InodeNumber, Vec<LockHolder>>>,
+    by_inode: RwLock<HashMap<InodeNumber, Vec<LockHolder>>>,
     /// Each is cancelled when its [`LockRelease`] ends.
     release_tokens: Mutex<Vec<CancellationToken>>,
     release_tasks: Mutex<JoinSet<()>>,
@@ -92,7 +92,7 @@ pub(crate) struct LockHolders {
 impl LockHolders {
     pub fn new() -> Self {
         Self {
-            by_inode: Mutex::default(),
+            by_inode: RwLock::default(),
             release_tokens: Mutex::default(),
             release_tasks: Mutex::default(),
             runtime: Handle::current(),
@@ -100,7 +100,7 @@ impl LockHolders {
     }
 
     pub fn fail_handles(&self, lost_locks: &[AdvisoryLock]) {
-        let by_inode = self.by_inode.lock();
+        let by_inode = self.by_inode.read();
         for lock in lost_locks {
             let owner = FileLock::from_message(*lock).owner;
             let holders = by_inode.get(&lock.inode).into_iter().flatten();
@@ -111,7 +111,7 @@ impl LockHolders {
     }
 
     pub fn has_closed_descriptor(&self, inodes: &[InodeNumber]) -> bool {
-        let by_inode = self.by_inode.lock();
+        let by_inode = self.by_inode.read();
         inodes
             .iter()
             .filter_map(|inode| by_inode.get(inode))
@@ -143,7 +143,10 @@ impl LockHolders {
         inode: InodeNumber,
         is_match: impl Fn(&mut LockHolder) -> bool,
     ) -> Vec<LockRelease> {
-        let mut by_inode = self.by_inode.lock();
+        if !self.by_inode.read().contains_key(&inode) {
+            return Vec::new();
+        }
+        let mut by_inode = self.by_inode.write();
         let Some(holders) = by_inode.get_mut(&inode) else { return Vec::new() };
         let removed = holders.extract_if(.., |holder| is_match(holder));
         let locks = removed.map(|holder| self.start_release(inode, holder.owner)).collect();
@@ -159,7 +162,7 @@ impl FileDescription {
     /// file description's lock from an address, which a new file can reuse before the old one's close arrives.
     async fn wait_for_previous_owner(&self, owner: LockOwner) {
         let holders = &self.shared.lock_holders;
-        let may_be_reused = holders.by_inode.lock().get(&self.inode).is_some_and(|holders| {
+        let may_be_reused = holders.by_inode.read().get(&self.inode).is_some_and(|holders| {
             let mut of_owner = holders.iter().filter(|holder| holder.owner == owner);
             of_owner.clone().any(|holder| holder.has_closed_descriptor)
                 && !of_owner.any(|holder| Arc::ptr_eq(&holder.handle, &self.status))
@@ -172,7 +175,7 @@ impl FileDescription {
     }
 
     fn register_holder(&self, owner: LockOwner) {
-        let mut by_inode = self.shared.lock_holders.by_inode.lock();
+        let mut by_inode = self.shared.lock_holders.by_inode.write();
         let holders = by_inode.entry(self.inode).or_default();
         if !holders.iter().any(|holder| holder.owner == owner && Arc::ptr_eq(&holder.handle, &self.status)) {
             holders.push(LockHolder { owner, handle: self.status.clone(), has_closed_descriptor: false });

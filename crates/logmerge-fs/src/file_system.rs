@@ -100,6 +100,8 @@ pub struct FileSystem {
     pub(crate) caller: Caller,
 }
 
+/// The alignment keeps the reference count, which every thread changes, out of the fields' cache lines.
+#[repr(align(128))]
 pub(crate) struct Shared {
     pub client: Client,
     pub default_owner: Owner,
@@ -336,6 +338,7 @@ impl ClientListener for Shared {
 
     fn handle_fence(&self, lost_advisory_locks: Vec<AdvisoryLock>) {
         self.fence_count.fetch_add(1, Ordering::Release);
+        self.losses.record_fence();
         self.lock_holders.fail_handles(&lost_advisory_locks);
     }
 

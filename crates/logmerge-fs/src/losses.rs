@@ -7,11 +7,14 @@
 //! output that is incomplete, or delete the input of one that is gone. So that call fails once as well.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::atomic::{AtomicBool, Ordering};
 
+use crossbeam_utils::CachePadded;
 use logmerge_client::{ClientError, TransactionHandle, TransactionStatus};
 use logmerge_format::InodeNumber;
 use logmerge_runtime::HashSet;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
+use thread_local::ThreadLocal;
 use tokio::time::{Duration, Instant};
 
 use crate::{Error, Result};
@@ -65,11 +68,49 @@ pub(crate) enum Removal<T> {
     Guarded { source: Option<InodeNumber> },
 }
 
-/// The changes of pending and lost transactions, oldest first.
+/// The inodes that one thread has changed in a transaction, for callers that the history already has.
+struct ThreadChanges {
+    transaction: TransactionHandle,
+    caller_ids: HashSet<u32>,
+    inodes: HashSet<InodeNumber>,
+}
+
 #[derive(Default)]
-pub(crate) struct LossTracker(Mutex<VecDeque<TransactionChanges>>);
+pub(crate) struct LossTracker {
+    /// The changes of pending and lost transactions, oldest first. Locked before `thread_changes`.
+    history: Mutex<VecDeque<TransactionChanges>>,
+    thread_changes: ThreadLocal<CachePadded<Mutex<Vec<ThreadChanges>>>>,
+    may_have_losses: AtomicBool,
+}
 
 impl LossTracker {
+    /// The result has all inodes of the lost transactions.
+    fn lock_history(&self) -> MutexGuard<'_, VecDeque<TransactionChanges>> {
+        self.collect_thread_changes(TransactionStatus::Lost)
+    }
+
+    fn collect_thread_changes(
+        &self,
+        status: TransactionStatus,
+    ) -> MutexGuard<'_, VecDeque<TransactionChanges>> {
+        let mut history = self.history.lock();
+        for changes in history.iter_mut().filter(|changes| changes.transaction.get_status() == status) {
+            for thread_changes in &self.thread_changes {
+                for collected in
+                    thread_changes.lock().extract_if(.., |other| other.transaction == changes.transaction)
+                {
+                    changes.inodes.extend(collected.inodes);
+                }
+            }
+        }
+        history
+    }
+
+    /// Call it before any operation runs after a fence.
+    pub fn record_fence(&self) {
+        self.may_have_losses.store(true, Ordering::Release);
+    }
+
     pub fn record_change(
         &self,
         transaction: TransactionHandle,
@@ -77,7 +118,37 @@ impl LossTracker {
         get_process_id: impl FnOnce() -> Option<u32>,
         inodes: &[InodeNumber],
     ) {
-        let mut history = self.0.lock();
+        let thread_changes = self.thread_changes.get_or_default();
+        if let Some(changes) = thread_changes.lock().last_mut()
+            && changes.transaction == transaction
+            && changes.caller_ids.contains(&caller_id)
+        {
+            return changes.inodes.extend(inodes);
+        }
+        self.add_to_history(transaction.clone(), caller_id, get_process_id, inodes);
+        if transaction.get_status() == TransactionStatus::Lost {
+            return self.may_have_losses.store(true, Ordering::Release);
+        }
+        let mut thread_changes = thread_changes.lock();
+        thread_changes.retain(|changes| !is_committed(&changes.transaction));
+        let previous = thread_changes.pop_if(|changes| changes.transaction == transaction);
+        let mut changes = previous.unwrap_or(ThreadChanges {
+            transaction,
+            caller_ids: HashSet::default(),
+            inodes: HashSet::default(),
+        });
+        changes.caller_ids.insert(caller_id);
+        thread_changes.push(changes);
+    }
+
+    fn add_to_history(
+        &self,
+        transaction: TransactionHandle,
+        caller_id: u32,
+        get_process_id: impl FnOnce() -> Option<u32>,
+        inodes: &[InodeNumber],
+    ) {
+        let mut history = self.lock_history();
         let index =
             history.iter().rposition(|changes| changes.transaction == transaction).unwrap_or_else(|| {
                 history.iter_mut().for_each(TransactionChanges::expire_guard);
@@ -111,7 +182,7 @@ impl LossTracker {
     /// Fails if the caller or `inode` has a lost change that has not been reported.
     pub fn report_loss(&self, caller_id: u32, inode: Option<InodeNumber>) -> Result<()> {
         let mut has_loss = false;
-        for changes in self.0.lock().iter_mut().filter(|changes| changes.is_lost()) {
+        for changes in self.lock_history().iter_mut().filter(|changes| changes.is_lost()) {
             changes.guarded_caller_ids.remove(&caller_id);
             has_loss |= changes.caller_ids.remove(&caller_id);
             has_loss |= inode.is_some_and(|inode| changes.inodes.remove(&inode));
@@ -123,7 +194,7 @@ impl LossTracker {
     pub fn report_loss_to_syncfs(&self) -> Result<()> {
         let mut has_loss = false;
         for changes in
-            self.0.lock().iter_mut().filter(|changes| changes.is_lost() && !changes.inodes.is_empty())
+            self.lock_history().iter_mut().filter(|changes| changes.is_lost() && !changes.inodes.is_empty())
         {
             has_loss |= !std::mem::replace(&mut changes.is_reported_by_syncfs, true);
         }
@@ -132,22 +203,23 @@ impl LossTracker {
 
     /// Fails if a lost transaction has both a caller and an inode that have not been told.
     pub fn check_losses_reported(&self) -> Result<()> {
-        let history = self.0.lock();
+        let history = self.lock_history();
         let mut lost_changes = history.iter().filter(|changes| changes.is_lost());
         fail_if_lost(lost_changes.any(|changes| !changes.caller_ids.is_empty() && !changes.inodes.is_empty()))
     }
 
     /// Whether a removal, or a rename of `source`, by this caller must fail.
     pub fn is_removal_guarded(&self, caller_id: u32, source: Option<InodeNumber>) -> bool {
-        self.0.lock().iter().filter(|changes| changes.is_lost()).any(|changes| {
-            changes.guarded_caller_ids.contains(&caller_id)
-                || source.is_some_and(|inode| changes.inodes.contains(&inode))
-        })
+        self.may_have_losses.load(Ordering::Acquire)
+            && self.lock_history().iter().filter(|changes| changes.is_lost()).any(|changes| {
+                changes.guarded_caller_ids.contains(&caller_id)
+                    || source.is_some_and(|inode| changes.inodes.contains(&inode))
+            })
     }
 
     /// Returns the error of a guarded removal, and allows the next one.
     pub fn report_guarded_removal(&self, caller_id: u32, source: Option<InodeNumber>) -> Error {
-        for changes in self.0.lock().iter_mut().filter(|changes| changes.is_lost()) {
+        for changes in self.lock_history().iter_mut().filter(|changes| changes.is_lost()) {
             changes.guarded_caller_ids.remove(&caller_id);
             source.map(|inode| changes.inodes.remove(&inode));
         }
@@ -158,13 +230,13 @@ impl LossTracker {
     }
 
     pub fn list_inodes(&self, status: TransactionStatus) -> BTreeSet<InodeNumber> {
-        let history = self.0.lock();
+        let history = self.lock_history();
         let matching_changes = history.iter().filter(|changes| changes.transaction.get_status() == status);
         matching_changes.flat_map(|changes| &changes.inodes).copied().collect()
     }
 
     pub fn take_processes(&self) -> Vec<u32> {
-        let mut history = self.0.lock();
+        let mut history = self.lock_history();
         let lost_changes = history.iter_mut().filter(|changes| changes.is_lost());
         lost_changes
             .flat_map(|changes| {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use logmerge_client::{Client, LockMode, Operation};
 use logmerge_format::{InodeNumber, InodeValue, KeyKind, KeyRange};
 use logmerge_runtime::HashSet;
-use parking_lot::Mutex;
+use parking_lot::RwLock;
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -122,20 +122,20 @@ pub(crate) async fn sweep_orphans(client: &Client) -> Result<()> {
 
 /// The orphans that this client made while it had them open. A task deletes each after its last close.
 pub(crate) struct Orphans {
-    tracked: Arc<Mutex<HashSet<InodeNumber>>>,
+    tracked: Arc<RwLock<HashSet<InodeNumber>>>,
     queue: mpsc::Sender<InodeNumber>,
     _task: AbortOnDropHandle<()>,
 }
 
 impl Orphans {
     pub fn start(client: Client) -> Self {
-        let tracked = Arc::new(Mutex::new(HashSet::default()));
+        let tracked = Arc::new(RwLock::new(HashSet::default()));
         let (queue, mut receiver) = mpsc::channel(MAX_QUEUED_ORPHANS);
         let task_tracked = tracked.clone();
         let task = tokio::spawn(async move {
             while let Some(inode) = receiver.recv().await {
                 if reclaim_or_postpone(&client, inode).await == Cleanup::None {
-                    task_tracked.lock().remove(&inode);
+                    task_tracked.write().remove(&inode);
                 }
             }
         });
@@ -143,18 +143,17 @@ impl Orphans {
     }
 
     pub fn track_inode(&self, inode: InodeNumber) {
-        self.tracked.lock().insert(inode);
+        self.tracked.write().insert(inode);
     }
 
     pub fn handle_close(&self, inode: InodeNumber) {
-        let mut tracked = self.tracked.lock();
-        if tracked.contains(&inode) && self.queue.try_send(inode).is_err() {
-            tracked.remove(&inode);
+        if self.tracked.read().contains(&inode) && self.queue.try_send(inode).is_err() {
+            self.tracked.write().remove(&inode);
         }
     }
 
     pub async fn reclaim_tracked(&self, client: &Client) {
-        let tracked = std::mem::take(&mut *self.tracked.lock());
+        let tracked = std::mem::take(&mut *self.tracked.write());
         for inode in tracked {
             let _ = reclaim_or_postpone(client, inode).await;
         }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use logmerge_btree::NodeReader;
-use logmerge_format::{BlockReader, BlockRef, Child, KEY_GROUP_BYTES, Key, KeyKind, KeyRange, NodeRef};
+use logmerge_format::{BlockReader, Child, DataBlock, KEY_GROUP_BYTES, Key, KeyKind, KeyRange, NodeRef};
 use logmerge_rpc::messages::{SegmentKind, SegmentState, SnapshotRoots};
 use tokio::task::JoinSet;
 
