@@ -80,7 +80,7 @@ pub(crate) struct DataCache {
     blocks: BlockClient,
     cache: Cache<PartId, Bytes, BlockWeighter, BuildHasherDefault<DefaultHasher>>,
     readahead_queue: mpsc::Sender<BlockRef>,
-    sequential_reads: Mutex<SequentialReads>,
+    pub(super) sequential_reads: Mutex<SequentialReads>,
 }
 
 impl DataCache {

@@ -43,6 +43,7 @@ impl Operation<'_> {
             is_tracked.then(|| self.shared.data.record_read(inode, bytes.clone())).flatten();
         let is_sequential = bytes.start == 0 || readahead_indexes.is_some();
         let load_count = if is_sequential { SEQUENTIAL_CHUNK_LOAD_COUNT } else { CHUNK_LOAD_COUNT };
+        self.start_readahead(inode, readahead_indexes.unwrap_or_default());
         let (mut slices, mut result) = (Vec::new(), Ok(()));
         for (chunk_index, range) in split_into_chunks(bytes) {
             let chunk = self.get_chunk(&Key::for_data(inode, chunk_index), LockMode::Shared, load_count)?;
@@ -50,7 +51,6 @@ impl Operation<'_> {
             result =
                 result.and(self.read_extents(&chunk.unwrap_or_default(), range, is_sequential, &mut slices));
         }
-        self.start_readahead(inode, readahead_indexes.unwrap_or_default());
         result.map(|()| slices)
     }
 
@@ -175,16 +175,15 @@ impl Operation<'_> {
         Ok(())
     }
 
-    /// The operation has locked `inode`.
+    /// A chunk whose item is not cached is left to a later read.
     fn start_readahead(&mut self, inode: InodeNumber, chunk_indexes: Range<u64>) {
-        let tick = self.state.tick;
-        for key in chunk_indexes.map(|index| Key::for_data(inode, index)) {
-            if let Some(value) = self.state.get_shard(&key).get(&self.writes, &key, tick).flatten() {
-                value
-                    .into_chunk()
-                    .list_blocks()
-                    .iter()
-                    .for_each(|block| self.shared.data.start_readahead(block.reference));
+        for chunk_index in chunk_indexes {
+            let Ok(Some(value)) = self.get_cached_value(&Key::for_data(inode, chunk_index), LockMode::Shared)
+            else {
+                return self.shared.data.sequential_reads.lock().limit_readahead(inode, chunk_index);
+            };
+            for block in value.map(Value::into_chunk).unwrap_or_default().list_blocks() {
+                self.shared.data.start_readahead(block.reference);
             }
         }
     }

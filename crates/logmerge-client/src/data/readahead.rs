@@ -66,6 +66,13 @@ impl SequentialReads {
         self.0.push_back(position);
         Some(chunks)
     }
+
+    /// Records that the last result for `inode` was read ahead only up to `chunk_index`.
+    pub fn limit_readahead(&mut self, inode: InodeNumber, chunk_index: u64) {
+        if let Some(position) = self.0.iter_mut().rfind(|position| position.inode == inode) {
+            position.readahead_end = position.readahead_end.min(chunk_index);
+        }
+    }
 }
 
 #[cfg(test)]

@@ -104,9 +104,9 @@ async fn file_larger_than_the_caches_is_read_ahead() {
         let mut call_count = 0;
         let contents = run_operation(&reader, |operation| {
             call_count += 1;
-            operation.read_chunk(inode, index)
+            operation.read_data(inode, index * CHUNK_BYTES as u64..(index + 1) * CHUNK_BYTES as u64)
         });
-        assert_eq!(contents.await, Some(create_chunk(index)));
+        assert_eq!(contents.await, [create_chunk(index)]);
         blocked_count += u32::from(call_count > 1);
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
