@@ -45,5 +45,5 @@ pub use merged_cursor::MergedCursor;
 pub use metadata_cache::MetadataCache;
 pub use operation::Operation;
 pub use sizes::{SizeCache, SizeUpdate, SizeUpdateMode};
-pub use snapshot::EntryBatch;
+pub use snapshot::{EntryBatch, ListingState};
 pub use view_reader::ViewReader;

@@ -1,8 +1,10 @@
-//! Lists a directory that many log trees hold, without pinning its lock meanwhile.
+//! Lists a directory while other clients write it.
 //!
-//! Such a scan reads every unmerged name and delete marker, which takes seconds under hundreds of writers. A
-//! **snapshot** is a view and the client's uncommitted changes, both taken at one moment under the shared lock. Blocks
-//! are immutable, so reading it later gives the names of that moment.
+//! A listing takes the shared lock once, which makes each writer commit. Every name that existed then is in each later
+//! view, or among this client's uncommitted changes. So after a writer has revoked the lock, the listing continues without it.
+//!
+//! A **snapshot** is a view and a copy of the uncommitted changes. Blocks are immutable, so reading it pins no lock. A
+//! directory that many log trees hold is read that way from the start, since its scan can take seconds.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -26,14 +28,25 @@ pub struct EntryBatch {
     pub items: Vec<(Key, Bytes)>,
     /// The start of the remainder, or `None` if the batch reaches the end of the range.
     pub next_key: Option<Key>,
-    /// The lock was lost during the read, so reading these entries again would revoke their writers again.
+    /// The lock was lost before or during the read, so the item cache lacks these entries.
     pub is_uncached: bool,
+}
+
+/// What one listing keeps between its batches.
+#[derive(Clone, Default)]
+pub struct ListingState {
+    /// The names whose lock the client has held at one moment of the listing.
+    locked_names: Option<KeyRange>,
+    /// Of `locked_names`, from after that moment. Has the tick before its request.
+    view: Option<(Arc<View>, u64)>,
 }
 
 struct Snapshot {
     range: KeyRange,
-    slot: Arc<ViewSlot>,
-    view: Arc<View>,
+    /// `None` if the lock was not held.
+    slot: Option<Arc<ViewSlot>>,
+    /// `None` if it has yet to be requested.
+    view: Option<Arc<View>>,
     changes: BTreeMap<Key, Option<Bytes>>,
 }
 
@@ -43,7 +56,31 @@ enum Scan {
 }
 
 impl Operation<'_> {
-    fn scan_or_take_snapshot(&mut self, range: &KeyRange, limit: usize) -> Result<Scan, Blocked> {
+    fn take_snapshot(
+        &mut self,
+        range: &KeyRange,
+        slot: Option<Arc<ViewSlot>>,
+        view: Option<Arc<View>>,
+    ) -> Scan {
+        let mut range = range.clone();
+        let changes =
+            self.state.get_shard(&range.start).copy_uncommitted_prefix(&mut range, MAX_SNAPSHOT_ITEMS);
+        Scan::Snapshot(Snapshot { range, slot, view, changes })
+    }
+
+    fn scan_or_take_snapshot(
+        &mut self,
+        range: &KeyRange,
+        limit: usize,
+        listing: &ListingState,
+    ) -> Result<Scan, Blocked> {
+        if listing.locked_names.as_ref().is_some_and(|names| names.contains_range(range))
+            && (!self.state.locks.is_held(range, LockMode::Shared)
+                || self.state.find_blocking_revocation(range, LockMode::Shared).is_some())
+        {
+            let view = listing.view.clone().filter(|(_, tick)| *tick > self.state.last_commit_tick);
+            return Ok(self.take_snapshot(range, None, view.map(|(view, _)| view)));
+        }
         self.lock_range(range.clone(), LockMode::Shared)?;
         let tick = self.state.tick;
         if let Ok(items) = self.state.get_shard(&range.start).scan(&self.writes, range, limit, tick) {
@@ -57,12 +94,7 @@ impl Operation<'_> {
             }
             // An older view lacks commits of this client that only the item cache has (I4).
             if slot.created_tick > self.state.last_commit_tick {
-                let mut range = range.clone();
-                let changes = self
-                    .state
-                    .get_shard(&range.start)
-                    .copy_uncommitted_prefix(&mut range, MAX_SNAPSHOT_ITEMS);
-                return Ok(Scan::Snapshot(Snapshot { range, slot, view, changes }));
+                return Ok(self.take_snapshot(range, Some(slot), Some(view)));
             }
             self.get_exclusive_state()?.items.views.remove_range(range);
         }
@@ -79,16 +111,23 @@ impl Client {
         &self,
         range: &KeyRange,
         limit: usize,
+        listing: &mut ListingState,
         check: impl Fn(&mut Operation<'_>) -> Result<(), E>,
     ) -> Result<EntryBatch, E> {
         let mut retries = ReadRetries::default();
         loop {
             let scan = self.run(|operation| {
-                let scan = operation.scan_or_take_snapshot(range, limit);
+                let scan = operation.scan_or_take_snapshot(range, limit, listing);
                 check(operation)?;
                 Ok::<_, E>(scan?)
             });
-            let snapshot = match scan.await? {
+            let scan = scan.await?;
+            let locked_names = listing.locked_names.clone().filter(|names| names.contains_range(range));
+            let locked_names = locked_names.unwrap_or_else(|| {
+                *listing = ListingState { locked_names: Some(range.clone()), view: None };
+                range.clone()
+            });
+            let snapshot = match scan {
                 Scan::Items(items) => {
                     let next_key = items.get(limit - 1).map(|(key, _)| key.to_successor());
                     return Ok(EntryBatch { items, next_key, is_uncached: false });
@@ -96,41 +135,43 @@ impl Client {
                 Scan::Snapshot(snapshot) => snapshot,
             };
             self.shared.metrics.snapshot_scans.inc();
-            match Box::pin(self.shared.read_range(&snapshot.view, &snapshot.range, MAX_SNAPSHOT_ITEMS)).await
-            {
+            let view = match snapshot.view.clone() {
+                Some(view) => view,
+                None => {
+                    let tick = self.shared.state.lock().advance_tick();
+                    let view = Box::pin(self.shared.fetch_view(&locked_names)).await?;
+                    listing.view.insert((view, tick)).0.clone()
+                }
+            };
+            match Box::pin(self.shared.read_range(&view, &snapshot.range, MAX_SNAPSHOT_ITEMS)).await {
                 Ok(items) => return Ok(self.finish_snapshot(snapshot, items, &range.end)),
-                Err(error) => retries.wait_for_retry(&self.shared, error).await.inspect(|()| {
-                    self.shared
-                        .state
-                        .lock()
-                        .items
-                        .views
-                        .remove_older_slots(range, snapshot.slot.created_tick + 1);
-                })?,
+                Err(error) => retries.wait_for_retry(&self.shared, error).await?,
+            }
+            // A merge may have freed the view's blocks.
+            listing.view = None;
+            if let Some(slot) = snapshot.slot {
+                self.shared.state.lock().items.views.remove_older_slots(range, slot.created_tick + 1);
             }
         }
     }
 
     /// Caches `items`, the first of the snapshot's view, and applies the snapshot's changes to them.
-    fn finish_snapshot(&self, snapshot: Snapshot, items: Vec<(Key, Bytes)>, end: &Key) -> EntryBatch {
-        let Snapshot { mut range, slot, changes, .. } = snapshot;
+    fn finish_snapshot(&self, snapshot: Snapshot, mut items: Vec<(Key, Bytes)>, end: &Key) -> EntryBatch {
+        let Snapshot { mut range, slot, mut changes, .. } = snapshot;
         if let Some((last_key, _)) = items.get(MAX_SNAPSHOT_ITEMS - 1) {
             range.end = last_key.to_successor();
         }
-        let is_cached = self.shared.cache_loaded(&range, &slot, |state| {
-            state.items.insert_loaded_range(&range, items.clone(), state.tick);
+        let is_cached = slot.is_some_and(|slot| {
+            self.shared.cache_loaded(&range, &slot, |state| {
+                state.items.insert_loaded_range(&range, items.clone(), state.tick);
+            })
         });
-        let mut items = BTreeMap::from_iter(items);
-        for (key, value) in changes.into_iter().take_while(|(key, _)| *key < range.end) {
-            match value {
-                Some(value) => items.insert(key, value),
-                None => items.remove(&key),
-            };
+        changes.split_off(&range.end);
+        if !changes.is_empty() {
+            items.retain(|(key, _)| !changes.contains_key(key));
+            items.extend(changes.into_iter().filter_map(|(key, value)| Some((key, value?))));
+            items.sort_by(|first, second| first.0.cmp(&second.0));
         }
-        EntryBatch {
-            items: items.into_iter().collect(),
-            next_key: (range.end < *end).then_some(range.end),
-            is_uncached: !is_cached,
-        }
+        EntryBatch { items, next_key: (range.end < *end).then_some(range.end), is_uncached: !is_cached }
     }
 }

@@ -5,7 +5,7 @@
 
 use std::ffi::{OsStr, OsString};
 
-use logmerge_client::{LockMode, Operation};
+use logmerge_client::{ListingState, LockMode, Operation};
 use logmerge_format::{InodeNumber, KeyKind, KeyRange};
 use parking_lot::Mutex;
 
@@ -26,7 +26,8 @@ impl FileSystem {
         after_name: Option<&OsStr>,
         limit: usize,
     ) -> Result<Vec<DirectoryEntry>> {
-        let mut entries = self.read_listing(directory, after_name, limit).await?.entries;
+        let mut entries =
+            self.read_listing(directory, after_name, limit, &mut ListingState::default()).await?.entries;
         entries.truncate(limit);
         Ok(entries)
     }
@@ -37,6 +38,7 @@ impl FileSystem {
         directory: InodeNumber,
         after_name: Option<&OsStr>,
         min_count: usize,
+        state: &mut ListingState,
     ) -> Result<Listing> {
         let mut range = KeyRange::for_kind(directory, KeyKind::DirectoryEntry);
         if let Some(name) = after_name {
@@ -46,7 +48,7 @@ impl FileSystem {
         while listing.entries.len() < min_count && !listing.is_complete {
             let batch_count = LIST_BATCH_COUNT.min(min_count - listing.entries.len());
             let check = |operation: &mut Operation<'_>| Inode::load_directory(operation, directory).map(drop);
-            let batch = self.shared.client.list_entries(&range, batch_count, check).await?;
+            let batch = self.shared.client.list_entries(&range, batch_count, state, check).await?;
             for (key, value) in &batch.items {
                 let Entry { inode, file_type } = Entry::decode(value)?;
                 listing.entries.push(DirectoryEntry { name: extract_name(key), inode, file_type });
@@ -71,6 +73,7 @@ impl FileSystem {
             file_system: self.clone(),
             pin: InodePin::new(self, inode),
             cursors: Mutex::new(Cursors::new(TEMPORARY_DIRECTORY)),
+            listing_state: Mutex::default(),
             readahead: Mutex::default(),
         })
     }
@@ -111,7 +114,8 @@ pub struct Directory {
     file_system: FileSystem,
     pin: InodePin,
     cursors: Mutex<Cursors>,
-    /// Kept only while other clients write the directory, since each read would revoke them all.
+    listing_state: Mutex<ListingState>,
+    /// The last batch, if the item cache lacks it because other clients write the directory.
     readahead: Mutex<Option<Listing>>,
 }
 
@@ -135,6 +139,7 @@ impl Directory {
         let mut entries = Vec::new();
         if offset < DOT_ENTRY_COUNT {
             // `rewinddir` shows the current entries.
+            *self.listing_state.lock() = ListingState::default();
             *self.readahead.lock() = None;
             self.cursors.lock().record_rewind();
             let dot_entries = [(".", directory, 1), ("..", self.file_system.get_parent(directory).await?, 2)];
@@ -175,7 +180,9 @@ impl Directory {
         {
             return Ok(entries);
         }
-        let mut listing = self.file_system.read_listing(self.inode(), after_name, limit).await?;
+        let mut state = self.listing_state.lock().clone();
+        let mut listing = self.file_system.read_listing(self.inode(), after_name, limit, &mut state).await?;
+        *self.listing_state.lock() = state;
         if !listing.is_uncached {
             listing.entries.truncate(limit);
             return Ok(listing.entries);

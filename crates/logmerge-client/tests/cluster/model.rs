@@ -170,7 +170,8 @@ impl Model {
 async fn check_listing(client: &Client, model: &RefCell<Model>, directory_index: usize) {
     let range = KeyRange::for_kind(model.borrow().inodes[directory_index], KeyKind::DirectoryEntry);
     let write_count = model.borrow().undo_log.len();
-    let listing = client.list_entries(&range, usize::MAX, |_| Ok::<_, ClientError>(()));
+    let mut state = Default::default();
+    let listing = client.list_entries(&range, usize::MAX, &mut state, |_| Ok::<_, ClientError>(()));
     let actual = BTreeMap::from_iter(timeout(OPERATION_TIMEOUT, listing).await.unwrap().unwrap().items);
     let model = model.borrow();
     let mut expected = BTreeMap::from_iter(model.iter_range(range.clone()));

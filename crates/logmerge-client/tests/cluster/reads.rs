@@ -127,6 +127,9 @@ async fn snapshot_includes_a_commit_after_the_grant() {
     lister.commit().await.unwrap();
     tokio::time::sleep(Duration::from_millis(10)).await;
     let names = KeyRange::for_kind(InodeNumber::ROOT, KeyKind::DirectoryEntry);
-    let batch = lister.list_entries(&names, 100, |_| Ok::<_, ClientError>(())).await.unwrap();
+    let batch = lister
+        .list_entries(&names, 100, &mut Default::default(), |_| Ok::<_, ClientError>(()))
+        .await
+        .unwrap();
     assert_eq!((batch.items.len(), get_counter(&lister, "client_snapshot_scans")), (6, 1));
 }

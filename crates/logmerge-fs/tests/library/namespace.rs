@@ -100,6 +100,50 @@ async fn rename_of_a_directory_waits_only_for_clients_that_use_it() {
     assert_eq!(count_round_trips("4", "5").await, 1);
 }
 
+/// The lister has an uncommitted name, and merges free the blocks of its views.
+#[tokio::test(start_paused = true)]
+async fn directory_stream_revokes_each_writer_once() {
+    let (cluster, [lister, writers @ ..]) = start_cluster::<7>().await;
+    let inode = writers[0].mkdir(ROOT, "directory", 0o755).await.unwrap().inode;
+    let mut names: Vec<_> = (0..30_000).map(|index| format!("{index:05}")).collect();
+    for name in &names {
+        writers[0].create(inode, name, 0o644).await.unwrap();
+    }
+    let create_names = async |round: usize| {
+        for (index, writer) in writers.iter().enumerate() {
+            writer.create(inode, format!("29{round:03}-{index}"), 0o644).await.unwrap();
+        }
+    };
+    create_names(0).await;
+    names.extend((0..writers.len()).map(|index| format!("29000-{index}")).chain(["last".into()]));
+    names.sort();
+    lister.create(inode, "last", 0o644).await.unwrap();
+
+    let directory = lister.open_directory(inode).await.unwrap();
+    let count_requests = || lister.environment().metrics.read_counter("client_lock_requests").unwrap();
+    let (initial_count, mut listed, mut offset) = (count_requests(), Vec::new(), 2);
+    for round in 1.. {
+        let entries = directory.read_entries(offset, 1000).await.unwrap();
+        let Some(last) = entries.last() else { break };
+        offset = last.1;
+        listed.extend(entries.into_iter().map(|(entry, _)| entry.name.into_string().unwrap()));
+        create_names(round).await;
+        match round {
+            12 => drop(cluster.merge_and_wait().await),
+            20 => _ = lister.commit().await.unwrap(),
+            _ => {}
+        }
+    }
+    assert_eq!(count_requests() - initial_count, 1);
+    assert!(listed.is_sorted_by(|first, second| first < second));
+    listed.retain(|name| names.binary_search(name).is_ok());
+    assert!(listed == names);
+
+    // A rewind takes the lock again, and so shows uncommitted names of other clients.
+    writers[1].create(inode, "0", 0o644).await.unwrap();
+    assert_eq!(directory.read_entries(0, 3).await.unwrap()[2].0.name, "0");
+}
+
 #[tokio::test(start_paused = true)]
 async fn listing_returns_each_unchanged_name_once_during_removals() {
     let (_cluster, [writer, reader]) = start_cluster().await;
