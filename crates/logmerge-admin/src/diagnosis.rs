@@ -28,6 +28,19 @@ pub fn list_problems(status: &ClusterStatus, settings: &Settings) -> Vec<String>
             status.unwritable_groups
         ));
     }
+    for client in &status.blocking_clients {
+        problems.push(format!(
+            "Client {} ({}) has kept other clients waiting for {:.0} s. {} Check that it is running and reaches the \
+             servers and stores.",
+            client.id,
+            client.name.escape_debug(),
+            client.waited_seconds,
+            match client.overdue {
+                true => "It gets no lease renewal, and is fenced when its lease ends.",
+                false => "It is fenced unless it answers.",
+            }
+        ));
+    }
     for server in status.servers.iter().filter(|server| !server.caught_up) {
         let advice = if server.up {
             "is catching up. If this lasts, check its disk and network. Stop no other server until \
@@ -223,6 +236,7 @@ mod tests {
         assert_problem(|status| add_store(status).write_error = Some("EIO".into()), "EIO. Free space");
         assert_problem(|status| add_store(status).misses_writes = true, "every client and worker reaches it");
         assert_problem(|status| add_store(status).missing_blocks = 7, "7 blocks to copy");
+        assert_problem(|status| status.blocking_clients.push(Default::default()), "Client 0 () has kept");
         assert_problem(|status| status.space.capacity_bytes = 1000, "add a store");
         assert_problem(|status| status.backlog.trees = 7000, "throttled");
         assert_problem(|status| status.backlog.index_bytes = 1 << 40, "has reached log_index_limit");

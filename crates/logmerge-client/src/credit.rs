@@ -9,6 +9,8 @@ const KINDS: [CreditKind; 3] = [CreditKind::Items, CreditKind::Data, CreditKind:
 const MIN_REQUEST_BYTES: u64 = 256 << 10;
 /// The smallest grant that a prefetch accepts.
 const PREFETCH_REQUIRED_BYTES: u64 = 4 << 10;
+/// Reserved credit is returned at this lease renewal after its revocation, which is before the leader's deadline.
+const MAX_RESERVATION_RENEWALS: u32 = 5;
 
 pub(crate) fn add_credit(total: &mut Credit, amount: Credit) {
     total.iter_mut().zip(amount).for_each(|(total, amount)| *total += amount);
@@ -35,6 +37,8 @@ pub(crate) struct CreditAccount {
     kinds: [KindState; 3],
     /// The leader has asked for all credit since its last grant, so returns are not deferred.
     pub is_revoked: bool,
+    /// The consecutive lease renewals at which `is_revoked` was set.
+    revoked_renewal_count: u32,
 }
 
 impl CreditAccount {
@@ -61,7 +65,7 @@ impl CreditAccount {
         state.is_refused = result.is_err();
         if let Ok(granted_bytes) = result {
             self.available[kind as usize] += granted_bytes;
-            self.is_revoked = false;
+            (self.is_revoked, self.revoked_renewal_count) = (false, 0);
             // A reduced grant lowers the level at which the next one is prefetched.
             state.desired_bytes = state.desired_bytes.min(granted_bytes);
         }
@@ -77,7 +81,7 @@ impl CreditAccount {
         self.kinds = Default::default();
     }
 
-    pub fn decay_request_sizes(&mut self) {
+    fn decay_request_sizes(&mut self) {
         for state in self.kinds.iter_mut().filter(|state| state.desired_bytes > MIN_REQUEST_BYTES) {
             state.desired_bytes /= 2;
         }
@@ -127,6 +131,20 @@ impl State {
         if self.credit.is_revoked || self.credit.committed.iter().sum::<u64>() >= MIN_REQUEST_BYTES {
             self.return_committed_credit();
         }
+    }
+
+    /// Call it before each lease renewal.
+    pub fn maintain_credit(&mut self) {
+        self.credit.decay_request_sizes();
+        self.credit.revoked_renewal_count += u32::from(self.credit.is_revoked);
+        if self.credit.revoked_renewal_count >= MAX_RESERVATION_RENEWALS
+            && self.credit.available != Credit::default()
+        {
+            // The operations may be waiting for a dead client's lock.
+            self.operations.values_mut().for_each(|context| context.reserved_credit = Credit::default());
+            self.return_all_credit();
+        }
+        self.return_committed_credit();
     }
 
     pub fn return_committed_credit(&mut self) {

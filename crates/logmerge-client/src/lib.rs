@@ -25,6 +25,7 @@ mod metadata_cache;
 mod metrics;
 mod operation;
 mod pages;
+mod rejoin;
 mod runner;
 mod session;
 mod sizes;

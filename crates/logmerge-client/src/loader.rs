@@ -174,8 +174,9 @@ impl Shared {
             Load::OpenElsewhere(inode) => {
                 let is_open = self.check_open_elsewhere(inode).await?;
                 let state = &mut *self.state.lock();
-                // While the context exists its exclusive lock is pinned, so nobody has opened the inode since.
-                match state.operations.get_mut(&operation_id) {
+                // While its exclusive lock is pinned, nobody has opened the inode since.
+                match state.operations.get_mut(&operation_id).filter(|context| context.pinned_tick.is_some())
+                {
                     Some(context) if is_open => context.confirmed_open_inodes.push(inode),
                     Some(_) => drop(state.open_elsewhere.remove(&inode)),
                     None => {}

@@ -168,6 +168,7 @@ pub(crate) async fn run_session(shared: Arc<Shared>, mut connection: LeaderConne
             listener.handle_fence(lost_advisory_locks);
         }
         shared.state.lock().invalidate_open_inodes();
+        Box::pin(crate::rejoin::wait_for_stores(&shared)).await;
         connection = find_leader(&shared, |_| None).await;
     }
 }
@@ -223,8 +224,7 @@ async fn run_stream(shared: &Shared, connection: LeaderConnection) -> StreamEnd 
                 unanswered_renewal_count += 1;
                 if is_open {
                     let mut state = shared.state.lock();
-                    state.credit.decay_request_sizes();
-                    state.return_committed_credit();
+                    state.maintain_credit();
                     state.release_idle_locks();
                     state.maintain_inode_uses();
                     let previous_count = std::mem::replace(&mut progress_count, shared.blocks.get_write_progress_count());

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use logmerge_client::{InodeUse, MoveLock};
 use logmerge_format::{InodeNumber, Key, KeyKind, KeyRange};
+use logmerge_runtime::Counter;
 
 use crate::directory::LIST_BATCH_COUNT;
 use crate::error::ensure;
@@ -91,6 +92,8 @@ impl FileSystem {
     }
 
     async fn scan_for_name(&self, parent: InodeNumber, inode: InodeNumber) -> Result<OsString> {
+        let help = "Directories listed in order to find the name of a moved subdirectory";
+        self.environment().metrics.register_metric::<Counter>("directory_name_scans", help).inc();
         let mut after_name = None;
         loop {
             let mut entries = self.list_entries(parent, after_name.as_deref(), LIST_BATCH_COUNT).await?;

@@ -1,7 +1,7 @@
 //! A deterministic simulation of the real server, store, worker and client code. One seed decides the cluster's
 //! size and settings, the workload, the faults and the order in which tasks run.
 //!
-//! 1. Clients run their workloads while faults are injected.
+//! 1. Some seeds check that one faulty client stalls no other. Clients then run their workloads while faults are injected.
 //! 2. The faults end. Every operation must finish, and the cluster must become healthy.
 //! 3. A new client reads everything, and the history is checked against P1 to P6.
 //! 4. `fsck` must be clean. After every file is deleted, the backlog must drain and all space must return.
@@ -13,6 +13,7 @@ mod history;
 mod lock_workload;
 mod model_workload;
 mod options;
+mod progress;
 mod size_workload;
 
 use std::collections::BTreeMap;
@@ -29,6 +30,7 @@ use self::clients::Clients;
 use self::faults::FaultInjector;
 pub use self::history::History;
 use self::options::{can_fill_stores, choose_value, generate_options, generate_process_settings};
+pub use self::progress::{ClientFault, check_progress};
 
 /// The shortest lease with which every timeout has its default proportion.
 pub const LEASE: Duration = Duration::from_secs(3);
@@ -94,6 +96,14 @@ pub fn run_seed(seed: u64) -> SeedReport {
         tracing::info!(config = ?cluster.config(), "cluster started");
         let max_latency = Duration::from_millis(choose_value(&mut random, &[1, 3, 10]));
         cluster.network().set_latency(Duration::ZERO..=max_latency);
+        // A low backlog limit or little space delays calls by itself.
+        if !can_fill_stores(cluster.config()) && cluster.config().settings.backlog_hard_trees > 100 {
+            Box::pin(check_progress(
+                simulation,
+                ClientFault::ALL[seed as usize / 4 % ClientFault::ALL.len()],
+            ))
+            .await;
+        }
         if seed % 4 == 3 {
             let (configured, mut random) = (cluster.config().settings.clone(), Random::seed_from_u64(!seed));
             cluster.override_settings(move || generate_process_settings(&configured, &mut random));

@@ -180,8 +180,7 @@ async fn credit_of_a_client_that_reaches_no_store_blocks_no_write_indefinitely()
     let cluster = start_small_cluster().await;
     let (_holder, writer) = exhaust_credit(&cluster).await;
     partition_from_stores(&cluster, "holder");
-    let result = timeout(LEASE * 5, writer.write("/output", vec![2; 16 * MIB])).await.unwrap();
-    assert_eq!(result.unwrap_err().errno(), libc::ENOSPC);
+    timeout(LEASE * 2, writer.write("/output", vec![2; 16 * MIB])).await.unwrap().unwrap();
 }
 
 #[tokio::test(start_paused = true)]

@@ -17,7 +17,12 @@ impl State {
     /// Called periodically by an operation that waits for its loads, and so never by a suspended one.
     pub fn record_slow_load(&mut self, operation_id: OperationId) {
         let (now, lease) = (self.get_monotonic_time(), self.environment.settings.lease);
-        if self.has_slow_load || self.has_recent_load_failure() {
+        if self.has_recent_load_failure() {
+            // Otherwise each retry of a client that is cut off from the stores would delay others until its failure.
+            self.operations.entry(operation_id).and_modify(|context| context.pinned_tick = None);
+            return self.answer_revocations();
+        }
+        if self.has_slow_load {
             return;
         }
         let Some(context) = self.operations.get(&operation_id) else { return };

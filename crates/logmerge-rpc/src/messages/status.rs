@@ -6,10 +6,11 @@ use serde::{Deserialize, Serialize};
 use super::{ServerCondition, ServerId, ShardLoad, StoreMembership};
 
 pub const MAX_CONTENDED_DIRECTORIES: usize = 10;
+pub const MAX_BLOCKING_CLIENTS: usize = 10;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ClusterStatus {
-    /// Every server, shard server and store is up and has caught up.
+    /// Every server, shard server and store is up and has caught up, and no client is overdue.
     pub healthy: bool,
     /// A server index.
     pub leader: Option<u32>,
@@ -19,6 +20,7 @@ pub struct ClusterStatus {
     pub file_time_lead_seconds: u64,
     /// The number of registered clients.
     pub clients: u64,
+    pub blocking_clients: Vec<BlockingClient>,
     pub backlog: BacklogStatus,
     pub main_tree: MainTreeStatus,
     pub space: SpaceStatus,
@@ -161,6 +163,17 @@ pub struct ClientStatus {
     pub name: String,
     /// Time since the last renewal.
     pub lease_age_seconds: f64,
+}
+
+/// A client whose answer other clients are waiting for.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct BlockingClient {
+    pub id: ClientId,
+    pub name: String,
+    /// Since the request, or since the last extension of its deadline.
+    pub waited_seconds: f64,
+    /// It has missed the deadline, so it gets no lease renewal until it answers.
+    pub overdue: bool,
 }
 
 /// A directory that several clients are writing.

@@ -5,6 +5,7 @@
 //! system call is first confirmed by its holder, which sends the unlocks of its closed files before it answers.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use logmerge_format::{ClientId, InodeNumber};
 use logmerge_rpc::messages::{AdvisoryAction, AdvisoryLock, RequestId, ServerAdvisoryMessage};
@@ -29,6 +30,8 @@ struct PendingConfirmation {
     request: AdvisoryRequest,
     /// The holders that have been asked. Only the last has not answered.
     holder_ids: Vec<ClientId>,
+    /// The holder that the last `list_deadlines` found, and the start of its deadline.
+    deadline: Option<(ClientId, Duration)>,
 }
 
 impl PendingConfirmation {
@@ -48,7 +51,7 @@ pub(crate) struct AdvisoryTable {
 impl AdvisoryTable {
     /// Returns the holder of a conflicting lock.
     pub fn handle_request(&mut self, request: AdvisoryRequest) -> Option<ClientId> {
-        self.evaluate_request(PendingConfirmation { request, holder_ids: Vec::new() })
+        self.evaluate_request(PendingConfirmation { request, holder_ids: Vec::new(), deadline: None })
     }
 
     fn evaluate_request(&mut self, mut pending: PendingConfirmation) -> Option<ClientId> {
@@ -76,8 +79,20 @@ impl AdvisoryTable {
         }
     }
 
-    pub fn iter_awaited_clients(&self) -> impl Iterator<Item = ClientId> {
-        self.confirmations.values().filter_map(|pending| pending.holder_ids.last().copied())
+    /// Call it in each tick. Returns the holders that a request waits for, each with the start of its deadline.
+    pub fn list_deadlines(&mut self, now: Duration) -> Vec<(ClientId, Duration)> {
+        let update_deadline = |pending: &mut PendingConfirmation| {
+            let holder_id = *pending.holder_ids.last()?;
+            pending.deadline.take_if(|(previous_id, _)| *previous_id != holder_id);
+            Some(*pending.deadline.get_or_insert((holder_id, now)))
+        };
+        self.confirmations.values_mut().filter_map(update_deadline).collect()
+    }
+
+    pub fn restart_deadlines(&mut self, is_selected: impl Fn(ClientId) -> bool) {
+        for pending in self.confirmations.values_mut() {
+            pending.deadline.take_if(|(holder_id, _)| is_selected(*holder_id));
+        }
     }
 
     pub fn count_client_requests(&self, client_id: ClientId) -> usize {

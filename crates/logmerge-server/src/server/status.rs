@@ -72,7 +72,12 @@ impl Leader {
         status.shard_servers = self.list_shard_servers(state);
         status.stores = self.list_stores(state);
         status.unwritable_groups = self.count_unwritable_groups(state.cluster_map()) as u64;
-        status.healthy = status.servers.iter().all(|server| server.caught_up)
+        status.blocking_clients = self.sessions.list_blocking_clients();
+        for client in &mut status.blocking_clients {
+            client.name.extend(state.get_clients().find(|(id, _)| *id == client.id).map(|(_, name)| name));
+        }
+        status.healthy = status.blocking_clients.iter().all(|client| !client.overdue)
+            && status.servers.iter().all(|server| server.caught_up)
             && status.shard_servers.iter().all(|server| server.condition == ServerCondition::Ready)
             && status.stores.iter().all(|store| store.caught_up);
         status
@@ -195,7 +200,11 @@ fn set_gauges(environment: &Environment, status: &ClusterStatus) {
     let age_seconds = backlog.oldest_commit_seconds as u64;
     for (name, help, value) in [
         ("server_is_leader", "1 if this server is the leader", status.leader.is_some().into()),
-        ("cluster_healthy", "1 if every server and store has caught up", status.healthy.into()),
+        (
+            "cluster_healthy",
+            "1 if every server and store has caught up and no client is overdue",
+            status.healthy.into(),
+        ),
         ("cluster_healthy_servers", "Servers that are up and have caught up", server_count),
         ("cluster_shard_servers", "Registered shard servers", status.shard_servers.len() as u64),
         ("cluster_ready_shard_servers", "Shard servers that can hold lock shards", ready_count),
@@ -208,6 +217,7 @@ fn set_gauges(environment: &Environment, status: &ClusterStatus) {
             status.unwritable_groups,
         ),
         ("cluster_clients", "Registered clients", status.clients),
+        ("cluster_blocking_clients", "Clients that delay others", status.blocking_clients.len() as u64),
         ("cluster_commits", "Commits applied since format", status.commit_count),
         ("cluster_throttled_requests", "Credit requests slowed in this term", status.throttled_count),
         ("backlog_trees", "Finalized, unmerged log trees", backlog.trees),

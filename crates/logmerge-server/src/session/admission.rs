@@ -109,9 +109,15 @@ struct Account {
     /// The last grant is not revoked before this time. The client would otherwise return it unused, while its
     /// operation waits for a lock or for another kind of credit.
     revocable_at: Duration,
+    /// Since when another client's request may have needed the space of this revoked credit.
+    awaited_since: Option<Duration>,
 }
 
 impl Account {
+    fn owes_credit(&self) -> bool {
+        self.is_revoked && self.credit != Credit::default()
+    }
+
     /// Returns whether `RevokeCredit` must be sent.
     fn start_revocation(&mut self, now: Duration) -> bool {
         self.credit != Credit::default()
@@ -130,6 +136,8 @@ pub(super) struct Admission {
     /// The space cost of all accounts.
     outstanding_bytes: u64,
     pending: Vec<CreditRequest>,
+    /// The clients whose requests, in this tick, would have fit without the outstanding credit.
+    space_waiter_ids: Vec<ClientId>,
     /// When slow stores or a store outage last delayed the return of revoked credit.
     delay_time: Duration,
     pub messages: Vec<(ClientId, ServerMessage)>,
@@ -147,6 +155,7 @@ impl Admission {
             accounts: BTreeMap::new(),
             outstanding_bytes: 0,
             pending: Vec::new(),
+            space_waiter_ids: Vec::new(),
             delay_time: Duration::ZERO,
             messages: Vec::new(),
             is_merge_requested: false,
@@ -162,9 +171,11 @@ impl Admission {
     }
 
     pub fn replace_client(&mut self, client_id: ClientId, credit: Credit) {
+        // Reconnecting does not extend the deadline.
+        let awaited_since = self.accounts.get(&client_id).and_then(|account| account.awaited_since);
         self.remove_client(client_id);
         self.outstanding_bytes += compute_space_cost(&credit);
-        self.accounts.insert(client_id, Account { credit, ..Account::default() });
+        self.accounts.insert(client_id, Account { credit, awaited_since, ..Account::default() });
     }
 
     pub fn return_credit(&mut self, client_id: ClientId, returned: Credit) {
@@ -176,9 +187,11 @@ impl Admission {
 
     /// Restarts the timeouts of the requests that wait for the credit of a client for which `is_delayed` holds.
     pub fn restart_request_timeouts(&mut self, now: Duration, is_delayed: impl Fn(ClientId) -> bool) {
-        if self.iter_awaited_clients().any(is_delayed) {
+        if self.iter_awaited_clients().any(&is_delayed) {
             self.delay_time = now;
         }
+        let delayed = self.accounts.iter_mut().filter(|(client_id, _)| is_delayed(**client_id));
+        delayed.flat_map(|(_, account)| &mut account.awaited_since).for_each(|time| *time = now);
     }
 
     pub fn request_credit(&mut self, request: CreditRequest, load: &ClusterLoad) {
@@ -202,9 +215,14 @@ impl Admission {
             self.space_request_time = Some(Instant::now());
         }
         self.is_merge_requested |= pressure > 0.0 && !load.is_merge_paused;
+        self.space_waiter_ids.clear();
         let mut pending = std::mem::take(&mut self.pending);
         pending.retain(|request| !self.try_answer(request, load, now));
         self.pending = pending;
+        for (client_id, account) in &mut self.accounts {
+            let is_awaited = account.owes_credit() && self.space_waiter_ids.iter().any(|id| id != client_id);
+            account.awaited_since = is_awaited.then(|| account.awaited_since.unwrap_or(now));
+        }
     }
 
     fn revoke_all_credit(&mut self, now: Duration) {
@@ -308,25 +326,34 @@ impl Admission {
             };
         }
         let mergeable_bytes = if can_merge { 2 * load.get_unmerged_bytes() } else { 0 };
-        let may_fit = |available_bytes| request.required_bytes * cost <= available_bytes + mergeable_bytes;
         // The blocks of a running commit count both as stored and as credit, so only its end shows whether space is short.
         let stored_bytes = load.stored_bytes.saturating_sub(self.outstanding_bytes);
-        if may_fit(ClusterLoad { stored_bytes, ..load.clone() }.get_available_bytes(request.kind))
-            && self.delay_time > request.received_at
-            && request.received_at + waited < self.delay_time + lease * 3
-        {
-            return None;
+        let may_fit = request.required_bytes * cost
+            <= ClusterLoad { stored_bytes, ..load.clone() }.get_available_bytes(request.kind)
+                + mergeable_bytes;
+        if may_fit {
+            self.space_waiter_ids.push(request.client_id);
+            if self.delay_time > request.received_at
+                && request.received_at + waited < self.delay_time + lease * 3
+            {
+                return None;
+            }
         }
-        let timeout = if may_fit(available_bytes) { lease * 3 } else { lease };
+        // A holder that misses its deadline is fenced within two leases.
+        let timeout = if may_fit { lease * 3 } else { lease };
         let is_settled = self.outstanding_bytes == 0 && !can_merge && load.stored_bytes <= load.used_bytes;
         (is_settled || waited >= timeout).then_some(Err(CreditRefusal::NoSpace))
     }
 
     /// The clients that were asked to return credit for which requests are waiting.
     pub fn iter_awaited_clients(&self) -> impl Iterator<Item = ClientId> {
-        let is_awaited = |account: &Account| account.is_revoked && account.credit != Credit::default();
         let accounts = self.accounts.iter().take_while(|_| !self.pending.is_empty());
-        accounts.filter(move |(_, account)| is_awaited(account)).map(|(client_id, _)| *client_id)
+        accounts.filter(|(_, account)| account.owes_credit()).map(|(client_id, _)| *client_id)
+    }
+
+    /// The clients whose credit may keep another client from fitting, each with the start of its deadline.
+    pub fn iter_deadlines(&self) -> impl Iterator<Item = (ClientId, Duration)> {
+        self.accounts.iter().filter_map(|(client_id, account)| Some((*client_id, account.awaited_since?)))
     }
 }
 

@@ -30,7 +30,8 @@ pub(super) struct Lease {
     state: LeaseState,
     /// Another client has needed something that this one holds since its last renewal.
     is_awaited: bool,
-    has_overdue_revocation: bool,
+    /// How long the oldest running deadline had run at the last tick.
+    pub blocking_duration: Duration,
     /// The number of the client's newest stream.
     pub stream_number: Option<u64>,
 }
@@ -42,19 +43,24 @@ impl Lease {
             renewed_at: now,
             state: LeaseState::Renewable,
             is_awaited: false,
-            has_overdue_revocation: false,
+            blocking_duration: Duration::ZERO,
             stream_number: None,
         }
     }
 
     pub fn check_revocation_deadline(&mut self, now: Duration, oldest_revocation_time: Option<Duration>) {
-        self.has_overdue_revocation =
-            oldest_revocation_time.is_some_and(|sent_at| now >= sent_at + self.duration);
+        self.blocking_duration =
+            oldest_revocation_time.map_or(Duration::ZERO, |sent_at| now.saturating_sub(sent_at));
     }
 
-    /// Extends the lease, unless the client is evicted or has left a revocation unanswered for a whole lease.
+    /// The fence follows within 1.1 leases, so the client delays others for less than two leases.
+    pub fn has_missed_deadline(&self) -> bool {
+        self.blocking_duration >= self.duration * 4 / 5
+    }
+
+    /// Extends the lease, unless the client is evicted or has missed a deadline.
     pub fn try_renew(&mut self, now: Duration) -> bool {
-        let is_renewable = self.state == LeaseState::Renewable && !self.has_overdue_revocation;
+        let is_renewable = self.state == LeaseState::Renewable && !self.has_missed_deadline();
         if is_renewable {
             self.renewed_at = self.renewed_at.max(now);
             self.is_awaited = false;
@@ -123,7 +129,7 @@ mod tests {
     fn overdue_revocation_and_proposed_fence_stop_renewals() {
         let mut lease = Lease::new(SECOND * 10, Duration::ZERO);
         for (seconds, sent_at, expected) in
-            [(9, Some(Duration::ZERO), true), (10, Some(Duration::ZERO), false), (11, None, true)]
+            [(7, Some(Duration::ZERO), true), (8, Some(Duration::ZERO), false), (11, None, true)]
         {
             lease.check_revocation_deadline(SECOND * seconds, sent_at);
             assert_eq!(lease.try_renew(SECOND * seconds), expected);

@@ -18,7 +18,9 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use logmerge_format::ClientId;
 use logmerge_raft::{Leadership, NotLeader};
-use logmerge_rpc::messages::{ClientMessage, ContendedDirectory, CreditKind, ServerMessage};
+use logmerge_rpc::messages::{
+    BlockingClient, ClientMessage, ContendedDirectory, CreditKind, MAX_BLOCKING_CLIENTS, ServerMessage,
+};
 use logmerge_rpc::{StreamReceiver, StreamSender};
 use logmerge_runtime::{Environment, HashMap};
 use parking_lot::Mutex;
@@ -240,6 +242,23 @@ impl SessionService {
     /// Returns the time since the client's last renewal.
     pub fn get_lease_age(&self, client_id: ClientId) -> Option<Duration> {
         Some(self.context.get_lease(client_id)?.lock().get_age(self.context.get_time()))
+    }
+
+    /// The clients that others have waited a quarter of a lease for, without their names. The longest wait is first.
+    pub fn list_blocking_clients(&self) -> Vec<BlockingClient> {
+        let to_status = |(&id, lease): (_, &SharedLease)| {
+            let lease = lease.lock();
+            (lease.blocking_duration >= lease.duration / 4).then(|| BlockingClient {
+                id,
+                name: String::new(),
+                waited_seconds: lease.blocking_duration.as_secs_f64(),
+                overdue: lease.has_missed_deadline(),
+            })
+        };
+        let mut clients = Vec::from_iter(self.context.leases.lock().iter().filter_map(to_status));
+        clients.sort_by(|first, second| second.waited_seconds.total_cmp(&first.waited_seconds));
+        clients.truncate(MAX_BLOCKING_CLIENTS);
+        clients
     }
 
     pub fn list_contended_directories(&self) -> Vec<ContendedDirectory> {

@@ -298,6 +298,7 @@ impl SoftState {
     pub fn restart_deadlines(&mut self, now: Duration, is_selected: impl Fn(ClientId) -> bool) {
         self.locks.restart_revocation_deadlines(now, &is_selected);
         self.inode_users.restart_deadlines(now, &is_selected);
+        self.advisory.restart_deadlines(&is_selected);
         self.admission.restart_request_timeouts(now, &is_selected);
     }
 
@@ -427,12 +428,7 @@ impl SoftState {
             );
         }
         self.admission.advance_time(load, now);
-        for client_id in self
-            .admission
-            .iter_awaited_clients()
-            .chain(self.advisory.iter_awaited_clients())
-            .chain(self.sizes.iter_awaited_clients())
-        {
+        for client_id in self.admission.iter_awaited_clients().chain(self.sizes.iter_awaited_clients()) {
             self.clients.entry(client_id).and_modify(|client| client.lease.lock().mark_awaited());
         }
         self.announce_cut(last_finalized_tree_id);
@@ -441,7 +437,12 @@ impl SoftState {
         }
 
         let mut wait_times = lock_status.revocation_times.clone();
-        for (client_id, start_time) in self.inode_users.iter_awaited_clients() {
+        for (client_id, start_time) in self
+            .inode_users
+            .iter_awaited_clients()
+            .chain(self.admission.iter_deadlines())
+            .chain(self.advisory.list_deadlines(now))
+        {
             let oldest_time = wait_times.entry(client_id).or_insert(start_time);
             *oldest_time = start_time.min(*oldest_time);
         }

@@ -7,9 +7,10 @@ use futures::future::join_all;
 use logmerge_fs::{
     InodeEvent, InodeNumber, InodeUse, Kernel, MoveLock, RenameMode, RenameOutcome, RenameRequest,
 };
-use logmerge_simulation::connect_client;
+use logmerge_simulation::{ClientFault, connect_client};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::progress::{CUT_OFF_HOST, assert_call_fences_client};
 use crate::*;
 
 const LATENCY: Duration = Duration::from_millis(1);
@@ -19,6 +20,8 @@ struct Mount {
     /// Has one subdirectory, whose name is its number of renames.
     parent: InodeNumber,
     rename_mutex: tokio::sync::Mutex<()>,
+    /// A file that each update reads, so that the update needs the stores.
+    path_to_read: Option<&'static str>,
     directory_uses: std::sync::Mutex<Vec<InodeUse>>,
 }
 
@@ -30,10 +33,14 @@ impl Kernel for Mount {
     async fn deliver_closes(self: Arc<Self>, _: bool) {}
 
     async fn handle_inode_event(self: Arc<Self>, event: InodeEvent) {
-        while matches!(event, InodeEvent::Moved(_))
-            && timeout(LEASE / 10, self.rename_mutex.lock()).await.is_err()
+        let InodeEvent::Moved(directory) = event else { return };
+        while timeout(LEASE / 10, self.rename_mutex.lock()).await.is_err()
             && !self.client.has_unordered_move()
         {}
+        if let Some(path) = self.path_to_read {
+            self.client.find_directory_path(directory, |_| None).await.unwrap();
+            self.client.read(path).await.unwrap();
+        }
     }
 
     fn get_process_id(&self, _: u32) -> Option<u32> {
@@ -86,7 +93,7 @@ async fn start_mounts(cluster: &TestCluster, mount_count: usize, used_count: usi
         let parent = client.create_dir(index.to_string()).await.unwrap();
         let directory = client.mkdir(parent, "0", 0o755).await.unwrap().inode;
         let (rename_mutex, directory_uses) = Default::default();
-        let mount = Arc::new(Mount { client, parent, rename_mutex, directory_uses });
+        let mount = Arc::new(Mount { client, parent, rename_mutex, directory_uses, path_to_read: None });
         mount.client.set_kernel(Arc::<Mount>::downgrade(&mount));
         (mount, directory)
     };
@@ -153,4 +160,35 @@ fn renames_finish_after_the_holder_of_the_retry_lock_or_the_leader_dies() {
             close_mounts(&mounts).await;
         });
     }
+}
+
+#[test]
+fn user_of_a_directory_lists_no_parent_and_delays_one_rename_when_it_is_cut_off() {
+    run_scenario(create_options(), async |simulation @ Simulation { cluster, .. }| {
+        let (client, renamer) =
+            (start_client_process(simulation, CUT_OFF_HOST).await, connect_client(cluster).await);
+        let directory_uses = vec![client.use_inode(renamer.create_dir("0").await.unwrap())].into();
+        let (parent, rename_mutex) = (InodeNumber::ROOT, Default::default());
+        let mount =
+            Arc::new(Mount { client, parent, rename_mutex, directory_uses, path_to_read: Some("file-0") });
+        mount.client.set_kernel(Arc::<Mount>::downgrade(&mount));
+        commit_files(&renamer, 0..1, 1 << 20).await;
+        mount.client.resolve_path("0").await.unwrap();
+        renamer.rename_path("0", "1").await.unwrap();
+        let read_counter = |name| mount.client.environment().metrics.read_counter(name).unwrap_or(0);
+        assert_eq!(["client_inode_changes", "directory_name_scans"].map(read_counter), [1, 0]);
+
+        commit_files(&renamer, 0..1, 2 << 20).await;
+        ClientFault::PartitionFromStores.start_fault(simulation, CUT_OFF_HOST);
+        assert_call_fences_client(cluster, renamer.rename_path("1", "2")).await;
+        timeout(LEASE / 20, renamer.rename_path("2", "3")).await.unwrap().unwrap();
+
+        cluster.network().heal_partitions();
+        mount.client.resolve_path("3").await.unwrap();
+        let change_count = read_counter("client_inode_changes");
+        renamer.rename_path("3", "4").await.unwrap();
+        assert_eq!(read_counter("client_inode_changes"), change_count + 1);
+        close_mounts(&[mount]).await;
+        renamer.close().await.unwrap();
+    });
 }

@@ -4,6 +4,7 @@ mod admission;
 mod directory_moves;
 mod disks;
 mod merging;
+mod progress;
 mod seeds;
 mod sessions;
 

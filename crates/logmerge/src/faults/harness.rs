@@ -180,6 +180,10 @@ impl Harness {
         bail!("waiting for {name} timed out (timeout={:?}, status={status:?})", self.options.timeout)
     }
 
+    pub fn get_timeout(&self) -> Duration {
+        self.options.timeout
+    }
+
     pub fn list_mount_points(&self) -> Vec<PathBuf> {
         self.nodes
             .list_role(NodeRole::Mount)
@@ -252,6 +256,8 @@ impl Harness {
     }
 
     async fn run_episodes(&mut self) -> anyhow::Result<()> {
+        self.wait_until_healthy().await?;
+        self.check_progress().await?;
         let mut leader_index = self.wait_until_healthy().await?;
         let workload = self.start_workload(&["--rate", &self.options.rate.to_string()])?;
         let history_path = self.history_paths[0].clone();

@@ -9,6 +9,7 @@ mod injection;
 pub mod load;
 pub mod network;
 mod nodes;
+mod progress;
 mod schedule;
 
 pub use self::harness::{HarnessOptions, run_harness};
