@@ -103,10 +103,24 @@ impl Context {
         self.leases.lock().get(&client_id).cloned()
     }
 
+    /// Does nothing if the client has a lease.
     fn add_client(&self, client_id: ClientId, lease_duration: Duration) {
-        let lease = Arc::new(Mutex::new(Lease::new(lease_duration, self.get_time())));
-        self.leases.lock().insert(client_id, lease.clone());
-        self.update_state(|state| state.add_client(client_id, lease));
+        self.update_state(|state| {
+            if self.get_lease(client_id).is_none() {
+                let lease = Arc::new(Mutex::new(Lease::new(lease_duration, self.get_time())));
+                self.leases.lock().insert(client_id, lease.clone());
+                state.add_client(client_id, lease);
+            }
+        });
+    }
+
+    /// Adds the clients whose stream ended while their registration was being applied.
+    fn add_abandoned_clients(&self) {
+        let lease_count = self.leases.lock().len();
+        if self.leadership.read(|state| state.get_clients().len()) > lease_count {
+            let registered = self.leadership.read(|state| Vec::from_iter(state.get_client_leases()));
+            registered.into_iter().for_each(|(client_id, lease)| self.add_client(client_id, lease));
+        }
     }
 
     /// The client's locks are freed only after the fence applies, since its last commit may precede the fence.
@@ -126,6 +140,7 @@ impl Context {
         if let Some(RecoveryPhase::Waiting | RecoveryPhase::Complete) = phase {
             apply_reports(&self.locks).await;
         }
+        self.add_abandoned_clients();
         let load = self.leadership.read(self.create_load_reader());
         let tree_id = self.leadership.read(ClusterState::last_finalized_tree_id);
         let now = self.get_time();
