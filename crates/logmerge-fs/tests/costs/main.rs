@@ -5,6 +5,10 @@
 
 mod churn;
 mod harness;
+mod mount;
+mod system_calls;
+mod trees;
+mod workflows;
 
 use std::time::Duration;
 
