@@ -306,6 +306,11 @@ impl KeyRange {
         Self::new(Key::for_inode(inode), Key::for_directory_time(inode))
     }
 
+    /// The time item and all entries of `directory`.
+    pub fn for_directory(directory: InodeNumber) -> Self {
+        Self::new(Key::for_directory_time(directory), Self::for_kind(directory, KeyKind::DirectoryEntry).end)
+    }
+
     /// All metadata of the inodes `first..=last`, which are in one group.
     pub fn for_inodes(first: InodeNumber, last: InodeNumber) -> Self {
         let end = match last.index() {
@@ -332,6 +337,12 @@ impl KeyRange {
 
     pub fn is_lock_range(&self) -> bool {
         !self.is_empty() && Self::for_group(self.start.group()).contains_range(self)
+    }
+
+    /// Whether the range has exactly one key, that of a directory entry.
+    pub fn is_single_name(&self) -> bool {
+        self.start.kind() == Some(KeyKind::DirectoryEntry)
+            && self.end.as_bytes().strip_suffix(&[0]) == Some(self.start.as_bytes())
     }
 
     pub fn contains(&self, key: &Key) -> bool {
@@ -365,6 +376,11 @@ impl KeyRange {
         let (first, end) = (count_inodes_below(&self.start), count_inodes_below(&self.end));
         (first < end)
             .then(|| (InodeNumber::new(group, first as u16), InodeNumber::new(group, (end - 1) as u16)))
+    }
+
+    /// The metadata keys and the data keys that this lock range protects.
+    pub fn iter_protected_ranges(&self) -> impl Iterator<Item = Self> + use<> {
+        [self.clone()].into_iter().chain(self.get_locked_data_range())
     }
 
     /// The data keys that this lock range protects.

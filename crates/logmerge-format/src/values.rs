@@ -104,6 +104,14 @@ pub struct EntryValue {
     pub file_type: u8,
 }
 
+impl EntryValue {
+    pub const DIRECTORY_FILE_TYPE: u8 = 4;
+
+    pub fn is_directory(&self) -> bool {
+        self.file_type == Self::DIRECTORY_FILE_TYPE
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]
 #[repr(C, packed)]
 pub struct DirectoryTimeValue {

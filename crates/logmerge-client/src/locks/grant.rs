@@ -54,6 +54,7 @@ impl State {
                 .unwrap_or_else(|| self.choose_desired_range(&required, mode)),
             required,
             mode,
+            prefetch: Default::default(),
         };
         let locks = locks.into_iter().map(to_spec).collect();
         let (sender, receiver) = oneshot::channel();

@@ -166,13 +166,7 @@ impl State {
         let restrictions = offers.into_iter().map(|(range, mode)| (range, get_retained_mode(mode)));
         let ranges = restrictions.chain(idle_region.map(|range| (range, retained))).collect();
         let revocation_id = Some(revocation_id);
-        self.release_locks(Release {
-            revocation_id,
-            ranges,
-            transfers,
-            walked_directory,
-            ..Release::default()
-        });
+        self.release_locks(Release { revocation_id, ranges, transfers, ..Release::default() });
         true
     }
 

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use logmerge_format::{ClientId, HybridTime, InodeNumber, Key, KeyRange, Sequence};
 use serde::{Deserialize, Serialize};
 
-use super::{RequestId, View};
+use super::{Prefetch, RequestId, View};
 
 /// The queue position of an operation. The leader assigns it at the operation's first request; lower is served
 /// first. It is valid on one stream.
@@ -50,13 +50,14 @@ pub struct LockSpec {
     pub required: KeyRange,
     pub desired: KeyRange,
     pub mode: LockMode,
+    pub prefetch: Prefetch,
 }
 
 /// A client counts as writing a directory for one window after a change: 100 ms at the default lease.
 pub const WRITER_WINDOWS_PER_LEASE: u32 = 100;
 
-/// The limit on the sum of [`ItemRange::size_bytes`] in one release.
-pub const MAX_TRANSFER_BYTES: usize = 32 << 10;
+/// The limit on the sum of [`ItemRange::size_bytes`] in one release or grant.
+pub const MAX_TRANSFER_BYTES: usize = 128 << 10;
 
 /// Every committed item of `keys`, in key order.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -66,6 +67,33 @@ pub struct ItemRange {
 }
 
 impl ItemRange {
+    /// Copies the longest prefix of `keys` that fits in `remaining_bytes`, and subtracts its size. An `Err` among `items`
+    /// is the key from which they are unknown.
+    pub fn copy_prefix<'a>(
+        keys: &KeyRange,
+        items: impl Iterator<Item = Result<(&'a Key, &'a Bytes), Key>>,
+        remaining_bytes: &mut usize,
+    ) -> Option<Self> {
+        let mut free_bytes = remaining_bytes.checked_sub(size_of::<Self>())?;
+        let mut prefix = Self { keys: keys.clone(), items: Vec::new() };
+        for item in items {
+            prefix.keys.end = match item {
+                Ok((key, value)) if key.as_bytes().len() + value.len() <= free_bytes => {
+                    free_bytes -= key.as_bytes().len() + value.len();
+                    prefix.items.push((key.clone(), value.clone()));
+                    continue;
+                }
+                Ok((key, _)) => key.clone(),
+                Err(key) => key,
+            };
+            break;
+        }
+        (!prefix.keys.is_empty()).then(|| {
+            *remaining_bytes = free_bytes;
+            prefix
+        })
+    }
+
     pub fn size_bytes(&self) -> usize {
         let item_bytes = self.items.iter().map(|(key, value)| key.as_bytes().len() + value.len());
         size_of::<Self>() + item_bytes.sum::<usize>()
@@ -118,6 +146,7 @@ pub struct Revocation {
     pub retained: Option<LockMode>,
     /// The client to which the holder may offer transfers. `None` if the range has many holders.
     pub requester: Option<ClientId>,
+    pub prefetch: Prefetch,
 }
 
 /// Every revocation is answered by one release, also if the client no longer holds the range.
@@ -130,15 +159,13 @@ pub struct Release {
     pub grant_count: u64,
     /// The client's mode on each range is restricted to the given one ([`LockMode::restrict_to`]).
     pub ranges: Vec<(KeyRange, Option<LockMode>)>,
-    /// Only in the answer to a revocation.
+    /// Their contents are kept for later grants. The answer to a revocation also offers their locks to its requester.
     pub transfers: Vec<Transfer>,
     /// Inodes in `ranges` that are still open on this client.
     pub open_inodes: Vec<InodeNumber>,
     pub time: HybridTime,
     /// Unless 0, this release and the later ones take effect only when a record with at least this number has applied.
     pub awaited_transaction: u64,
-    /// The revoked name is that of this directory, which the client is writing. See [`ServerLockMessage::DirectoryWalked`].
-    pub walked_directory: Option<InodeNumber>,
 }
 
 /// Locks that a client has released early. It holds them unless a record with at least that number has applied.
@@ -160,7 +187,7 @@ pub enum ClientLockMessage {
         locks: Vec<LockSpec>,
     },
     /// Asks for exclusive locks on those of `ranges` that nobody else holds or waits for. Answered by a `Grant`
-    /// that lists them as transfers without contents, and that may be delayed until the next message.
+    /// that lists them as transfers, and that may be delayed until the next message.
     ReclaimLocks(Vec<KeyRange>),
     Release(Release),
     /// Withdraws inodes that were reported open.
@@ -196,6 +223,6 @@ pub enum ServerLockMessage {
     },
     /// Answered by `WriterProbed`.
     ProbeWriter(InodeNumber),
-    /// A hint that a further client has looked up the `walked_directory` of a recent release.
+    /// A hint that a further client has looked up this directory, which this client may be writing.
     DirectoryWalked(InodeNumber),
 }

@@ -8,17 +8,14 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 
 use logmerge_format::{ClientId, InodeNumber, KeyKind, KeyRange};
-use logmerge_rpc::messages::{LockMode, LockSpec, Revocation, ServerLockMessage};
-use smallvec::{SmallVec, smallvec};
+use logmerge_rpc::messages::{Likelihood, LockMode, LockSpec, Prefetch, Revocation, ServerLockMessage};
+use smallvec::SmallVec;
 
 use super::grant::GrantBuilder;
 use super::partition::{LockedPartitions, Partition, PartitionSet, PendingRevocation, get_revocation_keys};
+use super::policy::MAX_TRANSFERRING_HOLDERS;
 use super::queue::{PendingRequest, Waiter, WaiterId};
 use super::table::LockTable;
-use super::transfers::Offer;
-
-/// The holders of a range that has more than this many offer no transfers.
-const MAX_TRANSFERRING_HOLDERS: usize = 4;
 
 /// The directory whose time item is the required range of `lock`.
 pub(super) fn get_time_directory(lock: &LockSpec) -> Option<InodeNumber> {
@@ -56,38 +53,18 @@ pub(super) struct Evaluation<'a> {
     table: &'a LockTable,
     pub partitions: LockedPartitions<'a>,
     pub unblocked: UnblockedRequests,
-    /// Set only while the partitions of its release stay locked.
-    current_offer: Option<Offer>,
 }
 
 impl<'a> Evaluation<'a> {
     pub fn start(table: &'a LockTable, set: PartitionSet) -> Self {
         let partitions = table.partitions.lock_set(set);
-        Self { table, partitions, unblocked: UnblockedRequests::default(), current_offer: None }
+        Self { table, partitions, unblocked: UnblockedRequests::default() }
     }
 
     pub fn evaluate_unblocked(mut self) {
         while let Some((_, waiter)) = self.unblocked.0.pop_first() {
             self.partitions.replace_set(waiter.partitions);
             self.evaluate_again(&waiter);
-        }
-    }
-
-    /// Evaluates the unblocked requests up to `requester` without unlocking a partition, so that `offer` stays current.
-    pub fn pass_offer(&mut self, offer: Offer, requester: &Waiter) {
-        if !self.partitions.try_add_set(requester.partitions) {
-            return;
-        }
-        self.current_offer = Some(offer);
-        while let Some(entry) = self.unblocked.0.first_entry()
-            && *entry.key() <= requester.id
-            && self.partitions.try_add_set(entry.get().partitions)
-        {
-            let waiter = entry.remove();
-            self.evaluate_again(&waiter);
-        }
-        if let Some(offer) = self.current_offer.take() {
-            offer.keep_exclusive_locks(&mut requester.request.lock().offered_locks);
         }
     }
 
@@ -129,19 +106,13 @@ impl<'a> Evaluation<'a> {
             request.has_joined_writer_query = true;
             1
         } else {
-            request.locks.iter().map(|lock| self.revoke_conflicts(waiter, lock)).sum()
+            let asks_for_offers = !std::mem::replace(&mut request.has_revoked, true);
+            request.locks.iter().map(|lock| self.revoke_conflicts(waiter, lock, asks_for_offers)).sum()
         };
 
         if blocker_count == 0 {
-            GrantBuilder::new(self.table, &mut self.partitions, &waiter.stream).grant_request(
-                waiter.id.ticket,
-                request,
-                &mut self.current_offer,
-            );
-            if let Some(offer) = self.current_offer.as_mut().filter(|offer| offer.requester == client_id) {
-                // With this grant the requester may change the offered items before it receives them.
-                offer.transfers.iter_mut().for_each(|transfer| transfer.contents.clear());
-            }
+            GrantBuilder::new(self.table, &mut self.partitions, &waiter.stream)
+                .grant_request(waiter.id.ticket, request);
             return self.unblocked.remove_blocker(std::mem::take(&mut *waiter.dependents.lock()));
         }
         for (lock_index, lock) in request.locks.iter().enumerate() {
@@ -177,8 +148,9 @@ impl<'a> Evaluation<'a> {
         })
     }
 
-    /// Makes `waiter` depend on a revocation from each conflicting holder, and returns their number.
-    fn revoke_conflicts(&mut self, waiter: &Arc<Waiter>, lock: &LockSpec) -> usize {
+    /// Makes `waiter` depend on a revocation from each conflicting holder and, if it `asks_for_offers`, on an optional one
+    /// from each holder that conflicts only with the footprint of `lock`. Returns their number.
+    fn revoke_conflicts(&mut self, waiter: &Arc<Waiter>, lock: &LockSpec, asks_for_offers: bool) -> usize {
         let (client_id, partition) = (waiter.stream.client_id, self.partitions.get_for_range(&lock.required));
         let mut holder_ids: SmallVec<[ClientId; 4]> = (partition.holders.iter_overlapping(&lock.required))
             .flat_map(|(_, holders)| holders.iter_conflicts(client_id, lock.mode))
@@ -187,13 +159,26 @@ impl<'a> Evaluation<'a> {
         holder_ids.dedup();
         let retained = (lock.mode != LockMode::Exclusive).then_some(lock.mode);
         let requester = (holder_ids.len() <= MAX_TRANSFERRING_HOLDERS).then_some(client_id);
-        for &holder_id in &holder_ids {
+        let conflict_count = holder_ids.len();
+        let prefetch = restrict_prefetch(partition, client_id, lock);
+        if let Some((range, mode)) =
+            find_expected_lock(partition, lock, &prefetch).filter(|_| asks_for_offers)
+        {
+            for holder_id in partition.get_policy(client_id).list_few_conflicts(range, mode) {
+                let mut revocations = partition.revocations.range(get_revocation_keys(holder_id));
+                let is_slow = revocations.any(|(_, pending)| self.table.is_offer_overdue(pending));
+                holder_ids.extend((!is_slow && !holder_ids.contains(&holder_id)).then_some(holder_id));
+            }
+        }
+        for (index, &holder_id) in holder_ids.iter().enumerate() {
+            let is_optional = index >= conflict_count;
             let sufficient =
                 partition.revocations.range_mut(get_revocation_keys(holder_id)).find(|(_, pending)| {
-                    pending.required.contains_range(&lock.required)
+                    !pending.dependents.is_empty()
+                        && pending.required.contains_range(&lock.required)
                         && pending.retained.is_none_or(|mode| Some(mode) == retained)
                 });
-            if let Some((_, pending)) = sufficient {
+            if let Some((_, pending)) = sufficient.filter(|_| !is_optional) {
                 pending.dependents.push(Arc::downgrade(waiter));
                 continue;
             }
@@ -202,14 +187,50 @@ impl<'a> Evaluation<'a> {
             let pending = PendingRevocation {
                 required: required.clone(),
                 retained,
-                requester: client_id,
+                requester: Arc::downgrade(waiter),
                 sent_at: self.table.get_time(),
-                dependents: smallvec![Arc::downgrade(waiter)],
+                dependents: (!is_optional).then(|| Arc::downgrade(waiter)).into_iter().collect(),
+                is_awaited: is_optional,
             };
             partition.revocations.insert((holder_id, revocation_id), Box::new(pending));
-            let revocation = Revocation { revocation_id, required, desired, retained, requester };
+            let revocation = Revocation { revocation_id, required, desired, retained, requester, prefetch };
             self.table.send_message(holder_id, ServerLockMessage::Revoke(revocation));
         }
         holder_ids.len()
+    }
+}
+
+/// The prefetch of `lock`, without the siblings that it would not be granted.
+fn restrict_prefetch(partition: &Partition, client_id: ClientId, lock: &LockSpec) -> Prefetch {
+    let mut prefetch = lock.prefetch;
+    for footprint in [&mut prefetch.absent, &mut prefetch.present].into_iter().flatten() {
+        if footprint.siblings.is_some()
+            && !partition.get_policy(client_id).permits_range(&lock.desired, footprint.is_recursive)
+        {
+            // A listing has the names in any case, and still needs their inodes.
+            footprint.siblings = (!lock.required.is_single_name()).then_some(LockMode::Shared);
+        }
+    }
+    prefetch
+}
+
+/// The lock that the requester of `lock` would probably request next.
+fn find_expected_lock<'a>(
+    partition: &Partition,
+    lock: &'a LockSpec,
+    prefetch: &Prefetch,
+) -> Option<(&'a KeyRange, LockMode)> {
+    let entry = lock
+        .required
+        .is_single_name()
+        .then(|| partition.item_cache.get_entry(&lock.required.start))
+        .flatten();
+    let is_directory = entry.flatten().is_some_and(|entry| entry.is_directory());
+    let footprint =
+        prefetch.select_footprint(entry.map_or(prefetch.present.is_some(), |entry| entry.is_some()));
+    match footprint.siblings.filter(|_| lock.required.start.kind() == Some(KeyKind::DirectoryEntry)) {
+        // The writer of a directory keeps it from a client that only walks through.
+        Some(mode) if !is_directory || footprint.change == Likelihood::High => Some((&lock.desired, mode)),
+        _ => (footprint.change == Likelihood::High).then_some((&lock.required, LockMode::Exclusive)),
     }
 }

@@ -1,9 +1,15 @@
 //! Builds one grant, adds its locks to their partitions and sends it.
+//!
+//! A grant has the locks that holders have offered, the requested ones, and the free ones that their footprints lead to.
+//! Each comes with its cached items, or else with a view.
 
 use std::sync::atomic::Ordering;
 
-use logmerge_format::{KeyKind, KeyRange};
-use logmerge_rpc::messages::{Grant, LockMode, LockSpec, ServerLockMessage, Ticket, Transfer};
+use logmerge_format::{EntryValue, FixedValue, InodeNumber, Key, KeyFields, KeyKind, KeyRange};
+use logmerge_rpc::messages::{
+    Grant, ItemRange, Likelihood, LockMode, LockSpec, MAX_TRANSFER_BYTES, PrefetchSource, ServerLockMessage,
+    Ticket, Transfer,
+};
 use smallvec::SmallVec;
 
 use super::evaluation::get_time_directory;
@@ -11,7 +17,9 @@ use super::partition::{LockedPartitions, get_revocation_keys};
 use super::queue::PendingRequest;
 use super::stream::LockStream;
 use super::table::LockTable;
-use super::transfers::Offer;
+
+/// The first this many grants of released items are loans.
+const MAX_LOAN_COUNT: u8 = 8;
 
 pub(super) struct GrantBuilder<'a, 'b> {
     table: &'a LockTable,
@@ -19,6 +27,10 @@ pub(super) struct GrantBuilder<'a, 'b> {
     stream: &'a LockStream,
     grant: Box<Grant>,
     added_ranges: SmallVec<[KeyRange; 4]>,
+    /// Of `MAX_TRANSFER_BYTES`.
+    remaining_bytes: usize,
+    /// The client expects to list the directories that it gets.
+    is_recursive: bool,
 }
 
 impl<'a, 'b> GrantBuilder<'a, 'b> {
@@ -27,15 +39,25 @@ impl<'a, 'b> GrantBuilder<'a, 'b> {
         partitions: &'a mut LockedPartitions<'b>,
         stream: &'a LockStream,
     ) -> Self {
-        Self { table, partitions, stream, grant: Box::default(), added_ranges: SmallVec::new() }
+        let (grant, added_ranges) = Default::default();
+        Self {
+            table,
+            partitions,
+            stream,
+            grant,
+            added_ranges,
+            remaining_bytes: MAX_TRANSFER_BYTES,
+            is_recursive: false,
+        }
     }
 
     /// No other client holds a lock that conflicts with `request`.
-    pub fn grant_request(mut self, ticket: Ticket, request: PendingRequest, offer: &mut Option<Offer>) {
-        let PendingRequest { request_id, mut locks, unlocked_times, mut offered_locks, .. } = request;
+    pub fn grant_request(mut self, ticket: Ticket, request: PendingRequest) {
+        let PendingRequest { request_id, mut locks, unlocked_times, offered_locks, .. } = request;
         let client_id = self.stream.client_id;
         (self.grant.request_id, self.grant.ticket) = (request_id, ticket);
         self.grant.unlocked_times = unlocked_times;
+        self.grant.is_loan = !offered_locks.is_empty();
         locks.retain(|lock| {
             let partition = self.partitions.get_for_range(&lock.required);
             // The release that answers a revocation may be in transit, so such a range is granted again.
@@ -43,84 +65,153 @@ impl<'a, 'b> GrantBuilder<'a, 'b> {
                 .any(|(_, pending)| pending.required.overlaps(&lock.required))
                 || !partition.holders.is_held(client_id, &lock.required, lock.mode)
         });
-        let mut transfers = Vec::new();
-        locks.iter().for_each(|lock| self.take_transfers(&lock.required, offer, &mut transfers));
-        locks.iter().for_each(|lock| self.add_requested_lock(lock, &mut transfers));
-        transfers.append(&mut offered_locks);
-        self.send_with_transfers(transfers);
+        for lock in &locks {
+            self.is_recursive |= lock.prefetch.select_footprint(true).is_recursive;
+            self.add_requested_lock(lock, &offered_locks);
+        }
+        for (range, mode) in &offered_locks {
+            self.take_range(range, *mode);
+        }
+        self.send_grant();
     }
 
-    /// Adds the current transfers that go with a lock on `required` to `output`.
-    fn take_transfers(&mut self, required: &KeyRange, offer: &mut Option<Offer>, output: &mut Vec<Transfer>) {
-        if let Some(mut offer) =
-            offer.take_if(|offer| offer.requester == self.stream.client_id && offer.required == *required)
-        {
-            std::mem::swap(output, &mut offer.transfers);
-            output.append(&mut offer.transfers);
-            self.grant.is_loan = true;
-        } else if let Some(loan) = self.table.transfers.copy_transfers(required, self.partitions, output) {
-            self.grant.is_loan = true;
-            if let Some(writer) = loan.writer.filter(|writer| self.table.get_time() < writer.expiry) {
-                self.table
-                    .send_message(writer.client_id, ServerLockMessage::DirectoryWalked(writer.directory));
+    /// Grants exclusively those of `ranges` that are free.
+    pub fn grant_reclaimed_ranges(mut self, ranges: Vec<KeyRange>) {
+        for range in ranges {
+            let policy = self.partitions.get_for_range(&range).get_policy(self.stream.client_id);
+            if policy.permits_range(&range, true) && policy.is_free(&range, LockMode::Exclusive) {
+                self.add_lock(range, LockMode::Exclusive, true);
             }
         }
+        self.send_grant();
     }
 
-    fn add_requested_lock(&mut self, lock: &LockSpec, transfers: &mut Vec<Transfer>) {
+    fn add_requested_lock(&mut self, lock: &LockSpec, offered_locks: &[(KeyRange, LockMode)]) {
+        let LockSpec { required, desired, prefetch, .. } = lock;
+        let (client_id, partition) = (self.stream.client_id, self.partitions.get_for_range(required));
         if let Some(directory) = get_time_directory(lock).filter(|_| lock.mode == LockMode::Exclusive) {
             // Readers must see the time that `utimensat` sets, without waiting for its commit.
-            self.partitions.get_for_range(&lock.required).contention.remove_directory(directory);
+            partition.contention.remove_directory(directory);
         }
-        // A reader needs no view of a name whose contents come with it.
-        let is_complete = |Transfer { range, mode, contents }: &Transfer| {
-            (*mode, lock.mode) == (LockMode::Shared, LockMode::Shared)
-                && range.start.kind() == Some(KeyKind::DirectoryEntry)
-                && *range == lock.required
-                && contents.first().is_some_and(|contents| contents.keys == *range)
+        if self.added_ranges.iter().any(|added| added.contains_range(required))
+            && partition.holders.is_held(client_id, required, lock.mode)
+        {
+            return;
+        }
+        let history = partition.item_cache.record_grant(required, MAX_LOAN_COUNT);
+        let loan = history.filter(|history| history.grant_count < MAX_LOAN_COUNT);
+        self.grant.is_loan |= loan.is_some();
+        let entry = required.is_single_name().then(|| partition.item_cache.get_entry(&required.start));
+        let footprint = match entry {
+            // Creators keep their names, so an unlocked one is probably absent.
+            Some(None) => prefetch.select_footprint(prefetch.absent.is_none()),
+            Some(Some(entry)) => prefetch.select_footprint(entry.is_some()),
+            None => prefetch.select_footprint(true),
         };
-        if let Some(index) = transfers.iter().position(is_complete) {
-            self.add_transfer(transfers.remove(index));
-        } else if !self.is_last_lock_sufficient(&lock.required, lock.mode) {
-            let partition = self.partitions.get_for_range(&lock.required);
-            let (range, mode) = partition.get_policy(self.stream.client_id).choose_lock(lock);
-            let parts = self.add_lock(range, mode);
-            self.grant.locks.extend(parts);
+        let offers = || offered_locks.iter().filter(|(range, _)| range.contains_range(required));
+        let prefers_exclusive = footprint.change == Likelihood::High
+            || footprint.siblings == Some(LockMode::Exclusive)
+            || offers().any(|(_, mode)| *mode == LockMode::Exclusive);
+        let policy = partition.get_policy(client_id);
+        let is_upgraded = prefers_exclusive
+            && policy.permits_range(required, self.is_recursive)
+            && policy.is_free(required, LockMode::Exclusive);
+        let mode = if is_upgraded { LockMode::Exclusive } else { lock.mode };
+        let (range, range_mode) = policy.choose_lock(lock, mode, entry.flatten().flatten().is_some());
+        if is_upgraded
+            && footprint.changes_name
+            && let Some(fields) = required.start.parse_fields()
+        {
+            // This lookup is its writer's only request.
+            partition.contention.record_write_request(fields.inode, client_id, self.table.get_time());
+        }
+        let is_transfer = history.is_some() || offers().next().is_some();
+        let Some(KeyFields { inode, kind, .. }) = required.start.parse_fields() else {
+            return drop(self.add_lock(range, range_mode, false));
+        };
+        // The lock of a region is no loan, and needs a view in any case.
+        let is_region = !KeyRange::for_inodes(inode, inode).contains_range(&range);
+        let entries = self.add_lock(range, range_mode, is_transfer && !is_region);
+        match (kind, entry) {
+            (KeyKind::DirectoryEntry, Some(entry)) => {
+                let is_recent = loan.is_some_and(|loan| self.table.is_recent_release(loan.release_time));
+                if let Some(entry) = entry.flatten().filter(|_| is_recent && offers().next().is_none()) {
+                    self.notify_directory_writer(&entry);
+                }
+                // Only a change of a directory's own name or attributes needs them exclusively.
+                let is_walk = entry.flatten().is_some_and(|entry| entry.is_directory())
+                    && lock.mode == LockMode::Shared
+                    && footprint.change < Likelihood::High;
+                footprint.follow_name(
+                    self,
+                    inode,
+                    desired,
+                    entry.flatten(),
+                    if is_walk { lock.mode } else { mode },
+                );
+                if let Some(mode) = footprint.siblings {
+                    footprint.follow_entries(self, entries, mode);
+                }
+            }
+            (KeyKind::DirectoryEntry, None) => {
+                if let Some(mode) = footprint.siblings {
+                    footprint.follow_entries(self, entries, mode);
+                }
+            }
+            (KeyKind::Inode, _) if history.is_some() => footprint.follow_directory(self, inode),
+            _ => {}
         }
     }
 
-    fn is_last_lock_sufficient(&self, required: &KeyRange, mode: LockMode) -> bool {
-        self.grant.locks.last().is_some_and(|lock| lock.1.includes(mode) && lock.0.contains_range(required))
-    }
-
-    fn add_lock(&mut self, range: KeyRange, mode: LockMode) -> SmallVec<[(KeyRange, LockMode); 1]> {
-        let parts =
-            self.partitions.get_for_range(&range).holders.add_lock(self.stream.client_id, &range, mode);
-        self.added_ranges.push(range);
-        parts
-    }
-
-    fn add_transfer(&mut self, mut transfer: Transfer) {
-        match self.add_lock(transfer.range.clone(), transfer.mode)[..] {
-            [(_, mode)] => transfer.mode = mode,
-            ref parts => self.grant.locks.extend_from_slice(parts),
+    /// Lets the writer of a directory commit while this client walks on. The revocation has told it of the first walker.
+    fn notify_directory_writer(&mut self, entry: &EntryValue) {
+        let directory = InodeNumber(entry.inode);
+        let time = KeyRange::for_kind(directory, KeyKind::DirectoryTime);
+        if entry.is_directory()
+            && let Some(partition) = self.partitions.try_add_range(&time)
+            && let Some((_, holders)) = partition.holders.iter_overlapping(&time).next()
+            && let mut writer_ids = holders.iter_conflicts(self.stream.client_id, LockMode::Shared)
+            && let (Some(writer_id), None) = (writer_ids.next(), writer_ids.next())
+        {
+            self.table.send_message(writer_id, ServerLockMessage::DirectoryWalked(directory));
         }
-        self.grant.transfers.push(transfer);
     }
 
-    /// Adds those of `transfers` that are available, and sends the grant.
-    pub fn send_with_transfers(mut self, transfers: impl IntoIterator<Item = Transfer>) {
-        let client_id = self.stream.client_id;
-        for transfer in transfers {
-            if self.is_last_lock_sufficient(&transfer.range, transfer.mode) {
-                self.grant.transfers.push(transfer);
-            } else if let Some(partition) = self.partitions.try_add_range(&transfer.range)
-                && partition.get_policy(client_id).accepts_transfer(&transfer)
+    /// Adds a lock that conflicts with no other client's. Returns the cached entries of `range`.
+    fn add_lock(&mut self, range: KeyRange, mode: LockMode, is_transfer: bool) -> Vec<EntryValue> {
+        let (client_id, partition) = (self.stream.client_id, self.partitions.get_for_range(&range));
+        let was_readable = partition.holders.is_held(client_id, &range, LockMode::Shared);
+        let mut entries = Vec::new();
+        for (range, mode) in partition.holders.add_lock(client_id, &range, mode) {
+            let mut contents = Vec::new();
+            if mode.includes(LockMode::Shared) {
+                let remaining_bytes =
+                    if was_readable { &mut { self.remaining_bytes } } else { &mut self.remaining_bytes };
+                contents = partition.item_cache.copy_items(&range, remaining_bytes);
+            }
+            if mode != LockMode::Shared {
+                partition.item_cache.remove_items(&range);
+            }
+            let items = contents.iter().flat_map(|contents| &contents.items);
+            let names = items.filter(|(key, _)| key.kind() == Some(KeyKind::DirectoryEntry));
+            entries.extend(names.filter_map(|(_, value)| EntryValue::decode(value).ok()));
+            contents.retain(|_| !was_readable);
+            if !is_transfer
+                || !was_readable && mode.includes(LockMode::Shared) && !is_complete(&range, &contents)
             {
-                self.add_transfer(transfer);
+                self.grant.locks.push((range.clone(), mode));
+            }
+            if is_transfer || !contents.is_empty() {
+                self.grant.is_loan &= is_transfer;
+                self.grant.transfers.push(Transfer { range, mode, contents });
             }
         }
-        let mut grant = self.grant;
+        self.added_ranges.push(range);
+        entries
+    }
+
+    fn send_grant(self) {
+        let (client_id, mut grant) = (self.stream.client_id, self.grant);
         let transferred = grant.transfers.iter().map(|transfer| (&transfer.range, transfer.mode));
         for (range, mode) in grant.locks.iter().map(|(range, mode)| (range, *mode)).chain(transferred) {
             if mode == LockMode::Exclusive
@@ -131,8 +222,47 @@ impl<'a, 'b> GrantBuilder<'a, 'b> {
                 grant.open_elsewhere.extend(opens.map(|open| open.0));
             }
         }
+        grant.open_elsewhere.sort_unstable();
         grant.open_elsewhere.dedup();
         grant.time = self.table.hybrid_time.load(Ordering::Relaxed);
         self.stream.send_grant(grant, self.added_ranges);
     }
+}
+
+impl PrefetchSource for GrantBuilder<'_, '_> {
+    /// What other readers keep from being exclusive is taken shared.
+    fn take_range(&mut self, range: &KeyRange, mode: LockMode) -> Vec<EntryValue> {
+        let mut entries = Vec::new();
+        for mode in
+            [Some(mode), (mode == LockMode::Exclusive).then_some(LockMode::Shared)].into_iter().flatten()
+        {
+            let Some(partition) = self.partitions.try_add_range(range) else { break };
+            let policy = partition.get_policy(self.stream.client_id);
+            if policy.holders.is_held(policy.client_id, range, mode)
+                || !policy.permits_range(range, self.is_recursive)
+            {
+                break;
+            }
+            for part in policy.list_free_parts(range, mode) {
+                entries.append(&mut self.add_lock(part, mode, true));
+            }
+        }
+        entries
+    }
+
+    fn find_only_subdirectory(&mut self, directory: InodeNumber) -> Option<Key> {
+        self.partitions
+            .try_add_range(&KeyRange::for_directory(directory))?
+            .item_cache
+            .find_only_subdirectory(directory)
+    }
+}
+
+/// Whether `contents`, which are in key order, have every item that `lock_range` protects.
+fn is_complete(lock_range: &KeyRange, contents: &[ItemRange]) -> bool {
+    lock_range.iter_protected_ranges().all(|KeyRange { start, end }| {
+        let ranges = contents.iter().map(|contents| &contents.keys);
+        *ranges.fold(&start, |position, keys| if keys.start == *position { &keys.end } else { position })
+            == end
+    })
 }

@@ -67,8 +67,6 @@ impl Slots {
 pub(super) struct HolderSet {
     /// `None` exactly if `words` is empty.
     pub mode: Option<LockMode>,
-    /// Reset to 0 when the mode stops being `Shared`.
-    pub tag: u64,
     /// Sorted, and none is zero.
     words: SmallVec<[Word; 2]>,
 }
@@ -135,8 +133,5 @@ impl HolderSet {
 
     fn update_mode(&mut self, mode: Option<LockMode>) {
         self.mode = mode.filter(|_| !self.words.is_empty());
-        if self.mode != Some(LockMode::Shared) {
-            self.tag = 0;
-        }
     }
 }

@@ -67,25 +67,13 @@ impl Holders {
 
     pub fn is_held(&self, client_id: ClientId, range: &KeyRange, mode: LockMode) -> bool {
         let Some(&slot) = self.by_client.get(&client_id) else { return false };
-        self.is_covered(range, |holders| holders.get_mode(slot).is_some_and(|held| held.includes(mode)))
+        let is_held = |holders: &HolderSet| holders.get_mode(slot).is_some_and(|held| held.includes(mode));
+        self.iter_parts(range).take_while(|part| is_held(part.1)).any(|part| *part.0.start <= range.start)
     }
 
-    /// Whether all of `range` has been locked shared since it got `tag`.
-    pub fn has_tag(&self, range: &KeyRange, tag: u64) -> bool {
-        self.is_covered(range, |holders| holders.tag == tag)
-    }
-
-    fn is_covered(&self, range: &KeyRange, predicate: impl Fn(&HolderSet) -> bool) -> bool {
-        self.iter_parts(range).take_while(|part| predicate(part.1)).any(|part| *part.0.start <= range.start)
-    }
-
-    /// Tags the parts of `range` that are locked shared.
-    pub fn tag_shared_range(&mut self, range: &KeyRange, tag: u64) {
-        self.update_sets(range, |_, holders, _| {
-            if holders.mode == Some(LockMode::Shared) {
-                holders.tag = tag;
-            }
-        });
+    /// Whether any client holds, or held until its removal, a part of `range` in a writable mode.
+    pub fn has_writer(&self, range: &KeyRange) -> bool {
+        self.iter_overlapping(range).any(|(_, holders)| holders.set.mode != Some(LockMode::Shared))
     }
 
     /// Adds `mode` to what the client holds on `range`, and returns the resulting modes.

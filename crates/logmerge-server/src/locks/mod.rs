@@ -8,6 +8,7 @@ mod grant;
 mod holder_set;
 mod holders;
 mod inode_users;
+mod item_cache;
 mod open_inodes;
 mod partition;
 mod policy;
@@ -18,7 +19,6 @@ mod stream;
 mod table;
 #[cfg(test)]
 mod tests;
-mod transfers;
 
 pub(crate) use advisory::{AdvisoryRequest, AdvisoryTable};
 pub(crate) use inode_users::InodeUserTable;

@@ -3,6 +3,7 @@
 //! A thread blocks only on a partition above all that it has locked, so threads cannot deadlock.
 
 use std::collections::BTreeMap;
+use std::sync::Weak;
 use std::time::{Duration, Instant};
 
 use logmerge_format::{ClientId, InodeGroup, KeyRange};
@@ -14,8 +15,9 @@ use smallvec::SmallVec;
 use super::active_writers::ActiveWriters;
 use super::contention::Contention;
 use super::holders::Holders;
+use super::item_cache::ItemCache;
 use super::policy::GrantPolicy;
-use super::queue::{Dependents, WaitQueue};
+use super::queue::{Dependents, WaitQueue, Waiter};
 use super::reports::PendingReports;
 
 pub(crate) const PARTITION_COUNT: usize = u64::BITS as usize;
@@ -64,13 +66,18 @@ impl PartitionSet {
 pub(super) struct PendingRevocation {
     pub required: KeyRange,
     pub retained: Option<LockMode>,
-    pub requester: ClientId,
+    /// The request that gets the holder's offers.
+    pub requester: Weak<Waiter>,
     pub sent_at: Duration,
+    /// The requests that conflict with the holder. Without any, the revocation is **optional**: it only asks for offers.
     pub dependents: Dependents,
+    /// Whether `requester` still waits for this optional revocation.
+    pub is_awaited: bool,
 }
 
 pub(super) struct Partition {
     pub holders: Holders,
+    pub item_cache: ItemCache,
     pub pending_reports: PendingReports,
     pub queue: WaitQueue,
     pub contention: Contention,
@@ -106,6 +113,7 @@ impl Partitions {
     pub fn new(settings: &Settings, metrics: &Metrics, now: Duration) -> Self {
         let create_partition = |index| Partition {
             holders: Holders::default(),
+            item_cache: ItemCache::default(),
             pending_reports: PendingReports::default(),
             queue: WaitQueue::default(),
             contention: Contention::new(settings.commit_interval),
@@ -176,8 +184,8 @@ impl LockedPartitions<'_> {
             let Some(mut guard) = self.partitions.lock_index(index, position == self.guards.len()) else {
                 return false;
             };
-            let Partition { pending_reports, holders, .. } = &mut *guard;
-            pending_reports.apply_reports(holders);
+            let Partition { pending_reports, holders, item_cache, .. } = &mut *guard;
+            pending_reports.apply_reports(holders, item_cache);
             self.guards.insert(position, guard);
             self.set.0 |= 1 << index;
         }

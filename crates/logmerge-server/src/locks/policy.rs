@@ -1,7 +1,8 @@
 //! How much a grant gives beyond the required range and mode. No choice made here affects correctness.
 
 use logmerge_format::{ClientId, KeyFields, KeyKind, KeyRange};
-use logmerge_rpc::messages::{LockMode, LockSpec, Transfer};
+use logmerge_rpc::messages::{Likelihood, LockMode, LockSpec};
+use smallvec::SmallVec;
 
 use super::contention::Contention;
 use super::holders::Holders;
@@ -11,6 +12,8 @@ use super::queue::WaitQueue;
 const MAX_EXAMINED_RANGES: usize = 64;
 /// The same limit for a region, whose grant replaces many requests.
 const MAX_REGION_RANGES: usize = 1024;
+/// The holders of a range that has more than this many offer no transfers.
+pub(super) const MAX_TRANSFERRING_HOLDERS: usize = 8;
 const REGION_INODE_COUNTS: [u64; 4] = [1 << 6, 1 << 10, 1 << 13, 1 << 16];
 
 pub(super) struct GrantPolicy<'a> {
@@ -21,9 +24,14 @@ pub(super) struct GrantPolicy<'a> {
 }
 
 impl GrantPolicy<'_> {
-    /// Chooses the range and mode to grant for `lock`, whose required range has no conflicting holder.
-    pub fn choose_lock(&self, lock: &LockSpec) -> (KeyRange, LockMode) {
-        let LockSpec { required, desired, mode } = lock;
+    /// Chooses the range and mode to grant for `lock`, whose required range has no holder that conflicts with `mode`.
+    pub fn choose_lock(
+        &self,
+        lock: &LockSpec,
+        mode: LockMode,
+        is_present_name: bool,
+    ) -> (KeyRange, LockMode) {
+        let lock @ LockSpec { required, desired, mode, prefetch } = &LockSpec { mode, ..lock.clone() };
         if let Some(range) = self.find_free_region(lock) {
             return (range, *mode);
         }
@@ -32,19 +40,13 @@ impl GrantPolicy<'_> {
             (required.clone(), if is_free { LockMode::Exclusive } else { *mode })
         };
         let Some(KeyFields {
-            inode,
-            kind: kind @ (KeyKind::DirectoryEntry | KeyKind::DirectoryTime),
-            suffix,
+            inode, kind: kind @ (KeyKind::DirectoryEntry | KeyKind::DirectoryTime), ..
         }) = required.start.parse_fields()
         else {
             return (self.extend_range(lock), *mode);
         };
         if self.contention.has_several_writers(inode) {
-            // The kernel looks a name up before it creates it; an exclusive lock saves the second round trip.
-            let is_one_name = kind == KeyKind::DirectoryEntry
-                && !suffix.is_empty()
-                && required.end == required.start.to_successor();
-            if !is_one_name {
+            if !required.is_single_name() {
                 return (required.clone(), *mode);
             }
             // A client that uses many names with one prefix desires only those.
@@ -52,7 +54,14 @@ impl GrantPolicy<'_> {
             let prefix_mode = [LockMode::Exclusive, *mode]
                 .into_iter()
                 .find(|mode| is_prefix && self.is_free(desired, *mode));
-            return prefix_mode.map_or_else(upgrade_if_free, |mode| (desired.clone(), mode));
+            // The kernel looks a name up before it creates it; an exclusive lock saves the second round trip.
+            let may_create =
+                !is_present_name && prefetch.absent.is_none_or(|absent| absent.change > Likelihood::Low);
+            return match prefix_mode {
+                Some(mode) => (desired.clone(), mode),
+                None if may_create => upgrade_if_free(),
+                None => (required.clone(), *mode),
+            };
         }
         if *mode == LockMode::ConcurrentWrite {
             // A single writer can then read the time that it wrote.
@@ -71,7 +80,7 @@ impl GrantPolicy<'_> {
 
     /// For a reader that desires a whole group: the largest aligned region around its required range in which no
     /// other client writes.
-    fn find_free_region(&self, LockSpec { required, desired, mode }: &LockSpec) -> Option<KeyRange> {
+    fn find_free_region(&self, LockSpec { required, desired, mode, .. }: &LockSpec) -> Option<KeyRange> {
         if *mode != LockMode::Shared || *desired != KeyRange::for_group(required.start.group()) {
             return None;
         }
@@ -84,17 +93,57 @@ impl GrantPolicy<'_> {
             .last()
     }
 
-    /// Never accepts a transfer that conflicts with another client's lock.
-    pub fn accepts_transfer(&self, Transfer { range, mode, .. }: &Transfer) -> bool {
-        let is_shared_directory = range.start.parse_fields().is_some_and(|fields| {
-            range.contains_range(&KeyRange::for_kind(fields.inode, KeyKind::DirectoryEntry))
-                && self.contention.is_contended(fields.inode)
-        });
-        !is_shared_directory && self.is_free(range, *mode)
-            || self.holders.is_held(self.client_id, range, *mode)
+    /// Whether `range` may be granted unasked. A directory with several writers is locked name by name, or by prefix,
+    /// except for a client that `is_listing` it while it is not contended.
+    pub fn permits_range(&self, range: &KeyRange, is_listing: bool) -> bool {
+        range.start.parse_fields().is_none_or(|KeyFields { inode, .. }| {
+            let names = KeyRange::for_kind(inode, KeyKind::DirectoryEntry);
+            let is_shared = match is_listing {
+                true => self.contention.is_contended(inode),
+                false => self.contention.has_several_writers(inode),
+            };
+            !is_shared || !range.overlaps(&names) || names.start < range.start && range.end < names.end
+        })
     }
 
-    fn is_free(&self, range: &KeyRange, mode: LockMode) -> bool {
+    /// The parts of `range` for which no other client holds or awaits a lock that conflicts with `mode`.
+    pub fn list_free_parts(&self, range: &KeyRange, mode: LockMode) -> SmallVec<[KeyRange; 1]> {
+        let mut conflicts = SmallVec::<[_; 4]>::new();
+        for (index, (held, holders)) in self.holders.iter_overlapping(range).enumerate() {
+            if index == MAX_REGION_RANGES || conflicts.len() == MAX_EXAMINED_RANGES {
+                return SmallVec::new();
+            }
+            conflicts
+                .extend(holders.iter_conflicts(self.client_id, mode).next().map(|_| (held.start, held.end)));
+        }
+        let waiting = self.queue.iter_conflicts(self.client_id, range, mode);
+        conflicts.extend(waiting.map(|(_, awaited)| (&awaited.start, &awaited.end)));
+        conflicts.sort_unstable();
+        let (mut parts, mut start) = (SmallVec::new(), &range.start);
+        for (conflict_start, conflict_end) in conflicts.into_iter().chain([(&range.end, &range.end)]) {
+            parts.extend(
+                (start < conflict_start).then(|| KeyRange::new(start.clone(), conflict_start.clone())),
+            );
+            start = start.max(conflict_end);
+        }
+        parts
+    }
+
+    /// The other clients whose locks on `range` conflict with `mode`, unless the range is in use by many.
+    pub fn list_few_conflicts(&self, range: &KeyRange, mode: LockMode) -> SmallVec<[ClientId; 4]> {
+        let mut holder_ids = SmallVec::new();
+        for (index, (_, holders)) in self.holders.iter_overlapping(range).enumerate() {
+            for holder_id in holders.iter_conflicts(self.client_id, mode).take(MAX_TRANSFERRING_HOLDERS + 1) {
+                holder_ids.extend((!holder_ids.contains(&holder_id)).then_some(holder_id));
+            }
+            if index == MAX_EXAMINED_RANGES || holder_ids.len() > MAX_TRANSFERRING_HOLDERS {
+                return SmallVec::new();
+            }
+        }
+        holder_ids
+    }
+
+    pub fn is_free(&self, range: &KeyRange, mode: LockMode) -> bool {
         self.is_free_within(range, mode, MAX_EXAMINED_RANGES)
     }
 
@@ -105,31 +154,11 @@ impl GrantPolicy<'_> {
     }
 
     /// The required range, extended in both directions up to the nearest conflict within the desired range.
-    fn extend_range(&self, LockSpec { required, desired, mode }: &LockSpec) -> KeyRange {
+    fn extend_range(&self, LockSpec { required, desired, mode, .. }: &LockSpec) -> KeyRange {
         if required == desired {
             return required.clone();
         }
-        let mut conflicts = Vec::new();
-        for (index, (range, holders)) in self.holders.iter_overlapping(desired).enumerate() {
-            if index == MAX_EXAMINED_RANGES {
-                return required.clone();
-            }
-            conflicts.extend(
-                holders.iter_conflicts(self.client_id, *mode).next().map(|_| (range.start, range.end)),
-            );
-        }
-        let waiting = self.queue.iter_conflicts(self.client_id, desired, *mode);
-        conflicts.extend(waiting.map(|(_, range)| (&range.start, &range.end)));
-
-        let (mut start, mut end) = (&desired.start, &desired.end);
-        for (conflict_start, conflict_end) in conflicts {
-            if *conflict_start < required.start {
-                start = start.max(conflict_end.min(&required.start));
-            }
-            if *conflict_end > required.end {
-                end = end.min(conflict_start.max(&required.end));
-            }
-        }
-        KeyRange::new(start.clone(), end.clone())
+        let mut parts = self.list_free_parts(desired, *mode).into_iter();
+        parts.find(|part| part.contains_range(required)).unwrap_or_else(|| required.clone())
     }
 }

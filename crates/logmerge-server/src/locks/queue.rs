@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 
 use logmerge_format::{ClientId, InodeGroup, InodeNumber, Key, KeyFields, KeyKind, KeyRange};
-use logmerge_rpc::messages::{LockMode, LockSpec, RequestId, Ticket, Transfer};
+use logmerge_rpc::messages::{LockMode, LockSpec, RequestId, Ticket};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 
@@ -44,8 +44,10 @@ pub(super) struct PendingRequest {
     pub request_id: RequestId,
     pub locks: Vec<LockSpec>,
     pub unlocked_times: Vec<InodeNumber>,
-    /// The transfers of holders that released before the last, without their contents.
-    pub offered_locks: Vec<Transfer>,
+    /// What holders have released for this request beyond its required ranges.
+    pub offered_locks: Vec<(KeyRange, LockMode)>,
+    /// A request sends optional revocations only with its first revocations.
+    pub has_revoked: bool,
     /// A request waits for at most one query of a directory's writers.
     pub has_joined_writer_query: bool,
 }

@@ -9,6 +9,7 @@ use logmerge_format::{ClientId, KeyRange};
 use logmerge_rpc::messages::LockMode;
 
 use super::holders::Holders;
+use super::item_cache::ItemCache;
 
 #[derive(Default)]
 pub(super) struct PendingReports {
@@ -18,7 +19,7 @@ pub(super) struct PendingReports {
 }
 
 impl PendingReports {
-    pub fn apply_reports(&mut self, holders: &mut Holders) {
+    pub fn apply_reports(&mut self, holders: &mut Holders, item_cache: &mut ItemCache) {
         if self.locks.is_empty() {
             return;
         }
@@ -32,6 +33,9 @@ impl PendingReports {
                 self.conflicts.insert(client_id, range.clone());
             } else {
                 holders.add_lock(client_id, range, *mode);
+                if *mode != LockMode::Shared {
+                    item_cache.remove_items(range);
+                }
             }
         }
     }

@@ -33,7 +33,6 @@ use super::partition::{
 };
 use super::queue::{Dependents, PendingRequest, Waiter, WaiterId};
 use super::stream::LockStream;
-use super::transfers::{DirectoryWriter, Offer, TransferCache};
 
 pub(crate) struct LockRequest {
     pub request_id: RequestId,
@@ -54,7 +53,7 @@ pub(crate) struct LockStatus {
 
 pub(crate) struct LockTable {
     pub(super) partitions: Partitions,
-    pub(super) transfers: TransferCache,
+
     pub(super) open_inodes: RwLock<OpenInodes>,
     /// Changes only while every partition is locked.
     streams: RwLock<HashMap<ClientId, Arc<LockStream>>>,
@@ -64,9 +63,14 @@ pub(crate) struct LockTable {
     time_nanos: AtomicU64,
     /// Age of a revocation at which the requests that wait for it stop delaying other requests.
     stall_timeout: Duration,
+    /// Age of an optional revocation at which its request stops waiting for it.
+    offer_timeout: Duration,
     commit_interval: Duration,
     release_steps: Counter,
 }
+
+/// For one request, from all its holders.
+const MAX_OFFERED_LOCKS: usize = 1024;
 
 type ReleasedRange = (KeyRange, Option<LockMode>);
 
@@ -78,13 +82,14 @@ impl LockTable {
     pub fn new(settings: &Settings, metrics: &Metrics, now: Duration) -> Self {
         Self {
             partitions: Partitions::new(settings, metrics, now),
-            transfers: TransferCache::new(),
+
             open_inodes: RwLock::default(),
             streams: RwLock::default(),
             hybrid_time: AtomicU64::new(0),
             last_arrival_number: AtomicU64::new(0),
             time_nanos: AtomicU64::new(now.as_nanos() as u64),
             stall_timeout: settings.lease / 20,
+            offer_timeout: settings.lease / 200,
             commit_interval: settings.commit_interval,
             release_steps: metrics.register_metric(
                 "lock_release_steps",
@@ -95,6 +100,15 @@ impl LockTable {
 
     pub(super) fn get_time(&self) -> Duration {
         Duration::from_nanos(self.time_nanos.load(Ordering::Relaxed))
+    }
+
+    pub(super) fn is_offer_overdue(&self, revocation: &PendingRevocation) -> bool {
+        self.get_time() >= revocation.sent_at + self.offer_timeout
+    }
+
+    /// Whether what a client changed around `release_time` may be uncommitted.
+    pub(super) fn is_recent_release(&self, release_time: Duration) -> bool {
+        self.get_time() < release_time + self.commit_interval
     }
 
     pub fn set_time(&self, now: Duration) {
@@ -207,10 +221,8 @@ impl LockTable {
     /// Grants exclusively those of `ranges` that no other client holds or waits for.
     pub fn reclaim_locks(&self, stream: &LockStream, ranges: Vec<KeyRange>) {
         let mut partitions = self.partitions.lock_set(PartitionSet::default().with_ranges(&ranges));
-        let to_transfer = |range| Transfer { range, mode: LockMode::Exclusive, contents: Vec::new() };
         if !stream.is_closed() {
-            GrantBuilder::new(self, &mut partitions, stream)
-                .send_with_transfers(ranges.into_iter().map(to_transfer));
+            GrantBuilder::new(self, &mut partitions, stream).grant_reclaimed_ranges(ranges);
         }
     }
 
@@ -227,10 +239,33 @@ impl LockTable {
         if let Some(revocation_id) = release.revocation_id {
             return self.answer_revocation(stream, revocation_id, release);
         }
-        for ranges in release.ranges.chunk_by(is_same_group) {
-            let mut partitions = self.partitions.lock_set(PartitionSet::for_group(ranges[0].0.start.group()));
+        let Release { mut ranges, mut transfers, .. } = release;
+        ranges.sort_by_key(|(range, _)| range.start.group());
+        for ranges in ranges.chunk_by(is_same_group) {
+            let group = ranges[0].0.start.group();
+            let mut partitions = self.partitions.lock_set(PartitionSet::for_group(group));
             if !stream.is_closed() {
                 self.restrict_locks(&mut partitions, stream, ranges);
+                self.cache_contents(
+                    &mut partitions,
+                    transfers.extract_if(.., |transfer| transfer.range.start.group() == group),
+                );
+            }
+        }
+    }
+
+    /// The partitions of `transfers` have been locked since before their release restricted its locks.
+    fn cache_contents(
+        &self,
+        partitions: &mut LockedPartitions,
+        transfers: impl IntoIterator<Item = Transfer>,
+    ) {
+        for Transfer { range, contents, .. } in transfers {
+            let partition = partitions.get_for_range(&range);
+            if !contents.is_empty() && !partition.holders.has_writer(&range) {
+                contents
+                    .into_iter()
+                    .for_each(|items| partition.item_cache.insert_items(items, self.get_time()));
             }
         }
     }
@@ -249,7 +284,7 @@ impl LockTable {
     }
 
     fn answer_revocation(&self, stream: &LockStream, revocation_id: u64, release: Release) {
-        let (client_id, Release { ranges, transfers, walked_directory, .. }) = (stream.client_id, release);
+        let (client_id, Release { ranges, transfers, .. }) = (stream.client_id, release);
         let set = PartitionSet::for_revocation(revocation_id)
             .with_ranges(ranges.iter().map(|(range, _)| range))
             .with_ranges(transfers.iter().map(|transfer| &transfer.range));
@@ -261,16 +296,15 @@ impl LockTable {
         ranges.chunk_by(is_same_group).for_each(|ranges| self.restrict_locks(partitions, stream, ranges));
         let revocations = &mut partitions.get_for_revocation(revocation_id).revocations;
         let Some(revocation) = revocations.remove(&(client_id, revocation_id)) else { return };
-        let PendingRevocation { required, requester, dependents, .. } = *revocation;
-        let expiry = self.get_time() + self.commit_interval;
-        let writer = walked_directory.map(|directory| DirectoryWriter { client_id, directory, expiry });
-        let offer = Offer { required, requester, transfers, writer };
-        self.transfers.share_offer(&offer, revocation_id, partitions);
-        let requester = dependents[0].upgrade();
-        evaluation.unblocked.remove_blocker(dependents);
-        if let Some(requester) = requester {
-            evaluation.pass_offer(offer, &requester);
+        let PendingRevocation { requester, dependents, is_awaited, .. } = *revocation;
+        if let Some(requester) = requester.upgrade() {
+            // No thread evaluates the request, since one of its partitions is locked.
+            let offers = transfers.iter().map(|transfer| (transfer.range.clone(), transfer.mode));
+            let offered_locks = &mut requester.request.lock().offered_locks;
+            offered_locks.extend(offers.take(MAX_OFFERED_LOCKS - offered_locks.len()));
         }
+        self.cache_contents(partitions, transfers);
+        evaluation.unblocked.remove_blocker(dependents.into_iter().chain(is_awaited.then_some(requester)));
         evaluation.evaluate_unblocked();
     }
 
@@ -323,7 +357,8 @@ impl LockTable {
             for (_, revocation) in
                 partition.revocations.extract_if(get_revocation_keys(client_id), |_, _| true)
             {
-                revocation_times.push(revocation.sent_at);
+                revocation_times.extend((!revocation.dependents.is_empty()).then_some(revocation.sent_at));
+                dependents.extend(revocation.is_awaited.then_some(revocation.requester));
                 dependents.extend(revocation.dependents);
             }
         }
@@ -359,7 +394,13 @@ impl LockTable {
             status.range_count += partition.holders.count_ranges();
             status.report_conflicts.append(&mut partition.pending_reports.conflicts);
             let mut overdue = Vec::new();
-            for (&(holder_id, _), pending) in &partition.revocations {
+            for (&(holder_id, _), pending) in &mut partition.revocations {
+                if self.is_offer_overdue(pending) && std::mem::take(&mut pending.is_awaited) {
+                    evaluation.unblocked.remove_blocker([pending.requester.clone()]);
+                }
+                if pending.dependents.is_empty() {
+                    continue;
+                }
                 let oldest_time = status.revocation_times.entry(holder_id).or_insert(pending.sent_at);
                 *oldest_time = pending.sent_at.min(*oldest_time);
                 if now >= pending.sent_at + self.stall_timeout {

@@ -543,8 +543,12 @@ mod tests {
             state.open_stream(get_stream(client), report, sender, || 0).unwrap();
             receiver
         });
-        let locks =
-            vec![LockSpec { required: range.clone(), desired: range.clone(), mode: LockMode::Exclusive }];
+        let locks = vec![LockSpec {
+            required: range.clone(),
+            desired: range.clone(),
+            mode: LockMode::Exclusive,
+            prefetch: Default::default(),
+        }];
         let request =
             ClientMessage::Lock(ClientLockMessage::RequestLocks { request_id: 1, ticket: None, locks });
         state.handle_message(get_stream(1), request).unwrap();

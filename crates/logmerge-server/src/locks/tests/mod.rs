@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use logmerge_format::{ClientId, InodeNumber, Key, KeyKind, KeyRange};
+use logmerge_format::{ClientId, EntryValue, FixedValue, InodeNumber, Key, KeyKind, KeyRange};
 use logmerge_rpc::messages::LockMode::{ConcurrentWrite, Exclusive, Shared};
 use logmerge_rpc::messages::{
-    AdvisoryAction, AdvisoryLock, ClientReport, Grant, ItemRange, LockMode, LockSpec, Release, Revocation,
-    ServerAdvisoryMessage, ServerLockMessage, ServerMessage, Transfer,
+    AdvisoryAction, AdvisoryLock, ClientReport, Footprint, Grant, ItemRange, Likelihood, LockMode, LockSpec,
+    Prefetch, Release, Revocation, ServerAdvisoryMessage, ServerLockMessage, ServerMessage, Transfer,
 };
 use logmerge_runtime::{Metrics, Settings};
 use tokio::sync::mpsc;
@@ -63,12 +63,15 @@ fn create_table() -> TestTable {
 }
 
 fn specify_exact(range: KeyRange, mode: LockMode) -> LockSpec {
-    LockSpec { required: range.clone(), desired: range, mode }
+    LockSpec { required: range.clone(), desired: range, mode, prefetch: Prefetch::default() }
 }
 
 fn specify_name(name: &str, mode: LockMode) -> LockSpec {
     let required = KeyRange::for_key(Key::for_entry(DIRECTORY, name.as_bytes()));
-    LockSpec { required, desired: KeyRange::for_kind(DIRECTORY, KeyKind::DirectoryEntry), mode }
+    LockSpec {
+        desired: KeyRange::for_kind(DIRECTORY, KeyKind::DirectoryEntry),
+        ..specify_exact(required, mode)
+    }
 }
 
 fn specify_time(mode: LockMode) -> LockSpec {
@@ -252,31 +255,59 @@ fn transfer_file(table: &mut TestTable, retained_file_mode: LockMode) -> Events 
     release.ranges.push((range.clone(), Some(retained_file_mode)));
     let contents = vec![ItemRange { keys: range.clone(), items: Vec::new() }];
     release.transfers.push(Transfer { range, mode: Shared, contents });
+    let range = specify_name("a", Shared).required;
+    let items = vec![(range.start.clone(), EntryValue { inode: FILE.0, file_type: 8 }.encode())];
+    release.transfers.push(Transfer {
+        contents: vec![ItemRange { keys: range.clone(), items }],
+        range,
+        mode: Shared,
+    });
     table.release_locks(ClientId(1), release);
     take_events(table)
+}
+
+fn has_file_contents(events: &Events) -> bool {
+    let mut contents = events.grants[0].1.transfers.iter().flat_map(|transfer| &transfer.contents);
+    contents.any(|contents| contents.keys == KeyRange::for_attributes(FILE))
 }
 
 #[test]
 fn transfer_reaches_later_readers_only_until_a_writable_grant() {
     let mut table = create_table();
-    assert_eq!(transfer_file(&mut table, Shared).grants[0].1.transfers.len(), 1);
-    assert_eq!(
-        request_locks(&mut table, 3, None, vec![specify_name("a", Shared)]).grants[0].1.transfers.len(),
-        1
-    );
+    assert!(has_file_contents(&transfer_file(&mut table, Shared)));
+    assert!(has_file_contents(&request_locks(&mut table, 3, None, vec![specify_name("a", Shared)])));
     let writer = request_locks(&mut table, 4, None, vec![specify_file(Exclusive)]);
     assert_eq!(writer.revocations.len(), 3);
-    answer_revocations(&mut table, writer);
+    assert!(has_file_contents(&answer_revocations(&mut table, writer)));
     table.locks.remove_client(ClientId(4));
-    assert_eq!(request_locks(&mut table, 5, None, vec![specify_name("a", Shared)]).grants[0].1.transfers, []);
+    assert!(!has_file_contents(&request_locks(&mut table, 5, None, vec![specify_name("a", Shared)])));
 }
 
 #[test]
 fn transfer_of_a_range_that_stays_writable_is_dropped() {
     let mut table = create_table();
-    assert_eq!(transfer_file(&mut table, Exclusive).grants[0].1.transfers, []);
+    let events = transfer_file(&mut table, Exclusive);
+    assert!(
+        events.grants[0].1.transfers.iter().all(|transfer| !transfer.range.contains(&Key::for_inode(FILE)))
+    );
     table.locks.remove_client(ClientId(1));
-    assert_eq!(request_locks(&mut table, 3, None, vec![specify_name("a", Shared)]).grants[0].1.transfers, []);
+    assert!(!has_file_contents(&request_locks(&mut table, 3, None, vec![specify_name("a", Shared)])));
+}
+
+#[test]
+fn optional_revocation_of_a_silent_reader_times_out_and_has_no_deadline() {
+    let mut table = create_table();
+    request_locks(&mut table, 1, None, vec![specify_file(Shared)]);
+    let present = Some(Footprint { change: Likelihood::High, ..Footprint::default() });
+    let lock = LockSpec { prefetch: Prefetch { absent: None, present }, ..specify_file(Shared) };
+    let events = request_locks(&mut table, 2, None, vec![lock.clone()]);
+    assert_eq!((events.revocations.len(), events.grants.len()), (1, 0));
+    assert!(table.locks.advance_time(Duration::from_millis(100)).revocation_times.is_empty());
+    assert_eq!(take_events(&mut table).grants[0].1.locks, [(lock.required.clone(), Shared)]);
+    // The silent reader is not asked again.
+    let events = request_locks(&mut table, 3, None, vec![lock]);
+    assert_eq!(Vec::from_iter(events.revocations.iter().map(|(client, _)| *client)), [2]);
+    assert_eq!(answer_revocations(&mut table, events).get_granted_clients(), [3]);
 }
 
 #[test]
@@ -354,5 +385,6 @@ fn offered_contents_do_not_follow_another_grant_of_their_keys() {
     table.release_locks(ClientId(0), release);
     let events = take_events(table);
     assert_eq!(events.get_granted_clients(), [1, 1]);
-    assert_eq!(events.grants[1].1.transfers[0].contents, []);
+    let mut contents = events.grants[1].1.transfers.iter().flat_map(|transfer| &transfer.contents);
+    assert!(contents.all(|contents| !contents.keys.contains(&Key::for_entry(DIRECTORY, b"a"))));
 }

@@ -10,8 +10,8 @@ use std::time::Duration;
 use logmerge_format::{ClientId, InodeGroup, InodeNumber, KeyRange};
 use logmerge_rpc::messages::LockMode::{ConcurrentWrite, Exclusive, Shared};
 use logmerge_rpc::messages::{
-    ClientReport, Grant, ItemRange, LockMode, LockSpec, Release, Revocation, ServerLockMessage,
-    ServerMessage, Transfer,
+    ClientReport, Footprint, Grant, ItemRange, Likelihood, LockMode, LockSpec, Prefetch, Release, Revocation,
+    ServerLockMessage, ServerMessage, Transfer,
 };
 use logmerge_runtime::simulated::list_test_seeds;
 use logmerge_runtime::{Metrics, Settings};
@@ -62,6 +62,12 @@ fn generate_lock(random: &mut StdRng) -> LockSpec {
         required: get_cell_range(bounds[1], bounds[2]),
         desired: get_cell_range(bounds[0], bounds[3]),
         mode: [Shared, Shared, ConcurrentWrite, Exclusive][random.random_range(0..4)],
+        prefetch: Prefetch {
+            absent: None,
+            present: random
+                .random_bool(0.2)
+                .then(|| Footprint { change: Likelihood::High, ..Footprint::default() }),
+        },
     }
 }
 
@@ -213,8 +219,8 @@ impl Client<'_> {
     fn apply_grant(&mut self, grant: Grant) {
         self.grant_count += 1;
         self.unanswered_count -= 1;
-        for transfer in grant.transfers.iter().filter(|transfer| !transfer.contents.is_empty()) {
-            assert_eq!(transfer.contents, self.build_contents(&transfer.range), "seed={}", self.model.seed);
+        for contents in grant.transfers.iter().flat_map(|transfer| &transfer.contents) {
+            assert_eq!(*contents, self.build_contents(&contents.keys)[0], "seed={}", self.model.seed);
             self.model.checked_transfer_count.fetch_add(1, Ordering::Relaxed);
         }
         let transferred = grant.transfers.into_iter().map(|transfer| (transfer.range, transfer.mode));

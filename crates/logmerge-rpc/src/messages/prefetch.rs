@@ -1,0 +1,131 @@
+//! The locks that a requester expects to need next, and the rules by which holders release them and grants add them.
+//!
+//! 1. A name moves with its inode. For a directory that is only its attributes, which are all that a path walk reads.
+//! 2. The other names of the directory, or the names below it, move if the [`Footprint`] has them.
+//! 3. A directory that has one entry, a subdirectory, moves with that entry.
+//!
+//! Only available locks move, so nothing here affects correctness.
+
+use std::collections::VecDeque;
+
+use logmerge_format::{EntryValue, InodeNumber, Key, KeyKind, KeyRange};
+use serde::{Deserialize, Serialize};
+
+use super::LockMode;
+
+/// The most inodes that move with the names of one directory and its descendants.
+pub const MAX_PREFETCHED_INODES: usize = 256;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Likelihood {
+    #[default]
+    Low,
+    Medium,
+    High,
+}
+
+/// What a client expects to do soon after it gets a lock.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Footprint {
+    /// Of a change to the required name or its inode.
+    pub change: Likelihood,
+    /// That change is one of the name, and so also of its directory's time.
+    pub changes_name: bool,
+    /// The mode for the remainder of the desired range, and for the inodes of the names in it.
+    pub siblings: Option<LockMode>,
+    /// The mode for the names in the required name's directory inode, and for their inodes.
+    pub children: Option<LockMode>,
+    /// The client lists directories, so it also uses the subdirectories among those siblings and children.
+    pub is_recursive: bool,
+}
+
+/// The footprints for a required name that turns out to be absent or present. `None` if the client has no history of that
+/// case. A lock that is not one name has only `present`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Prefetch {
+    pub absent: Option<Footprint>,
+    pub present: Option<Footprint>,
+}
+
+impl Prefetch {
+    pub fn select_footprint(&self, is_present: bool) -> Footprint {
+        if is_present { self.present } else { self.absent }.unwrap_or_default()
+    }
+}
+
+/// The locks of a holder, or the free locks of a lock table.
+pub trait PrefetchSource {
+    /// Moves the available parts of `range` to the requester, and returns their known entries.
+    fn take_range(&mut self, range: &KeyRange, mode: LockMode) -> Vec<EntryValue>;
+
+    /// The key of the only entry of `directory`, if that is a subdirectory.
+    fn find_only_subdirectory(&mut self, directory: InodeNumber) -> Option<Key>;
+}
+
+impl Footprint {
+    /// Takes what follows the required `name` of `directory`, which moves in `mode`. `entry` is its value, if known.
+    pub fn follow_name(
+        &self,
+        source: &mut impl PrefetchSource,
+        directory: InodeNumber,
+        desired: &KeyRange,
+        entry: Option<EntryValue>,
+        mode: LockMode,
+    ) {
+        if let Some(entry) = entry {
+            let child = InodeNumber(entry.inode);
+            let entries = source.take_range(&get_child_range(&entry, mode), mode);
+            self.follow_entries(source, entries, mode);
+            if entry.is_directory() {
+                self.follow_directory(source, child);
+            }
+        }
+        if let Some(mode) = self.siblings {
+            let names = KeyRange::for_kind(directory, KeyKind::DirectoryEntry).intersect(desired);
+            // Reading names does not read the directory's time.
+            let range = names.as_ref().filter(|_| mode == LockMode::Shared).unwrap_or(desired);
+            let entries = source.take_range(range, mode);
+            self.follow_entries(source, entries, mode);
+        }
+        if self.siblings == Some(LockMode::Exclusive) || self.changes_name && mode == LockMode::Exclusive {
+            source.take_range(
+                &KeyRange::for_kind(directory, KeyKind::DirectoryTime),
+                LockMode::ConcurrentWrite,
+            );
+        }
+    }
+
+    /// Takes what follows the attributes of `directory` in a path walk.
+    pub fn follow_directory(&self, source: &mut impl PrefetchSource, directory: InodeNumber) {
+        if let Some(mode) = self.children {
+            let entries = source.take_range(&KeyRange::for_directory(directory), mode);
+            self.follow_entries(source, entries, mode);
+        } else if let Some(name) = source.find_only_subdirectory(directory) {
+            let entries = source.take_range(&KeyRange::for_key(name), LockMode::Shared);
+            Self::default().follow_entries(source, entries, LockMode::Shared);
+        }
+    }
+
+    /// Takes the inodes of `entries`, breadth first.
+    pub fn follow_entries(&self, source: &mut impl PrefetchSource, entries: Vec<EntryValue>, mode: LockMode) {
+        let mut entries = VecDeque::from(entries);
+        for _ in 0..MAX_PREFETCHED_INODES {
+            let Some(entry) = entries.pop_front() else { return };
+            let child = InodeNumber(entry.inode);
+            if entry.is_directory() && !self.is_recursive {
+                source.take_range(&KeyRange::for_attributes(child), LockMode::Shared);
+            } else {
+                entries.extend(source.take_range(&KeyRange::for_inodes(child, child), mode));
+            }
+        }
+    }
+}
+
+/// The range that moves with `entry`.
+pub fn get_child_range(entry: &EntryValue, mode: LockMode) -> KeyRange {
+    let child = InodeNumber(entry.inode);
+    match entry.is_directory() && mode == LockMode::Shared {
+        true => KeyRange::for_attributes(child),
+        false => KeyRange::for_inodes(child, child),
+    }
+}

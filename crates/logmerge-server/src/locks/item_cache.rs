@@ -1,0 +1,146 @@
+//! The committed items that releases have brought, which grants pass on so that their clients read no store.
+//!
+//! Invariant: no client holds a writable lock on a cached key. The items of a release were committed and current under
+//! its locks, and an item changes only under a writable lock, so every cached item is current.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use logmerge_format::{EntryValue, FixedValue, InodeNumber, Key, KeyKind, KeyRange};
+use logmerge_rpc::messages::ItemRange;
+use rangemap::RangeMap;
+
+/// For each of the 64 partitions. `churn` at 120,000 files a second releases about 15 MB a second in all.
+const CAPACITY_BYTES: u64 = 4 << 20;
+/// Memory of a range or an item beyond its key and value bytes, in maps whose nodes are half full.
+const ENTRY_OVERHEAD_BYTES: usize = 2 * size_of::<(KeyRange, RangeHistory)>();
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct RangeHistory {
+    /// `ItemCache::queued_bytes` after the range last entered the queue.
+    position: u64,
+    pub release_time: Duration,
+    /// The grants that have counted themselves since the release.
+    pub grant_count: u8,
+}
+
+#[derive(Default)]
+pub(super) struct ItemCache {
+    /// The ranges whose items are all in `items`.
+    ranges: RangeMap<Key, RangeHistory>,
+    items: BTreeMap<Key, Bytes>,
+    /// Ranges and their positions, in eviction order.
+    queue: VecDeque<(KeyRange, u64)>,
+    /// The total size of all that has entered `queue`.
+    queued_bytes: u64,
+}
+
+impl ItemCache {
+    /// No client holds a writable lock on `contents`.
+    pub fn insert_items(&mut self, contents: ItemRange, release_time: Duration) {
+        let position = self.queue_range(&contents);
+        self.ranges
+            .insert(contents.keys.to_std_range(), RangeHistory { position, release_time, grant_count: 0 });
+        self.items.extend(contents.items);
+    }
+
+    /// Returns the position of `contents`.
+    fn queue_range(&mut self, contents: &ItemRange) -> u64 {
+        self.queued_bytes +=
+            (contents.size_bytes() + (1 + contents.items.len()) * ENTRY_OVERHEAD_BYTES) as u64;
+        while let Some((keys, position)) =
+            self.queue.pop_front_if(|oldest| oldest.1 + CAPACITY_BYTES < self.queued_bytes)
+        {
+            let unused = self.iter_cached(&keys).filter(|(_, history)| history.position == position);
+            Vec::from_iter(unused).into_iter().for_each(|(keys, _)| self.remove_keys(&keys));
+        }
+        self.queue.push_back((contents.keys.clone(), self.queued_bytes));
+        self.queued_bytes
+    }
+
+    /// Must accompany each writable lock on `lock_range`.
+    pub fn remove_items(&mut self, lock_range: &KeyRange) {
+        lock_range.iter_protected_ranges().for_each(|keys| self.remove_keys(&keys));
+    }
+
+    fn remove_keys(&mut self, keys: &KeyRange) {
+        if self.ranges.overlaps(&keys.to_std_range()) {
+            self.ranges.remove(keys.to_std_range());
+            self.items.extract_if(&keys.start..&keys.end, |_, _| true).for_each(drop);
+        }
+    }
+
+    fn iter_cached(&self, keys: &KeyRange) -> impl Iterator<Item = (KeyRange, RangeHistory)> {
+        self.ranges.overlapping(keys.to_std_range()).filter_map(|(cached, history)| {
+            Some((KeyRange::new(cached.start.clone(), cached.end.clone()).intersect(keys)?, *history))
+        })
+    }
+
+    /// Returns `None` if `name` is not cached, and `Some(None)` if it is absent.
+    pub fn get_entry(&self, name: &Key) -> Option<Option<EntryValue>> {
+        self.ranges.contains_key(name).then(|| EntryValue::decode(self.items.get(name)?).ok())
+    }
+
+    /// The only cached entry of `directory`, if that is a subdirectory.
+    pub fn find_only_subdirectory(&self, directory: InodeNumber) -> Option<Key> {
+        let mut entries =
+            self.items.range(KeyRange::for_kind(directory, KeyKind::DirectoryEntry).to_std_range());
+        let (name, value) = entries.next().filter(|_| entries.next().is_none())?;
+        EntryValue::decode(value).ok()?.is_directory().then(|| name.clone())
+    }
+
+    /// Counts a grant of `keys`, up to `max_grant_count`, and returns the earlier history of their first key.
+    pub fn record_grant(&mut self, keys: &KeyRange, max_grant_count: u8) -> Option<RangeHistory> {
+        let (cached, history) = self.iter_cached(keys).next()?;
+        if history.grant_count < max_grant_count {
+            self.ranges.insert(
+                cached.start..cached.end,
+                RangeHistory { grant_count: history.grant_count + 1, ..history },
+            );
+        }
+        Some(history)
+    }
+
+    /// The cached items that `lock_range` protects, as far as they fit in `remaining_bytes`.
+    pub fn copy_items(&mut self, lock_range: &KeyRange, remaining_bytes: &mut usize) -> Vec<ItemRange> {
+        let mut copies = Vec::new();
+        for protected in lock_range.iter_protected_ranges() {
+            copies.extend(self.iter_cached(&protected).map_while(|(keys, history)| {
+                let items = self.items.range::<Key, _>(&keys.start..&keys.end).map(Ok);
+                Some((ItemRange::copy_prefix(&keys, items, remaining_bytes)?, history))
+            }));
+        }
+        for (contents, history) in &copies {
+            // A range in use stays.
+            if history.position + CAPACITY_BYTES / 2 < self.queued_bytes {
+                let position = self.queue_range(contents);
+                self.ranges.insert(contents.keys.to_std_range(), RangeHistory { position, ..*history });
+                self.items.extend(contents.items.iter().cloned());
+            }
+        }
+        copies.into_iter().map(|(contents, _)| contents).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn full_cache_keeps_the_newest_ranges_and_those_in_use() {
+        const VALUE_BYTES: u64 = 4096;
+        let (mut cache, range_count) = (ItemCache::default(), 4 * CAPACITY_BYTES / VALUE_BYTES);
+        let get_range = |index| KeyRange::for_attributes(InodeNumber(index));
+        for keys in (0..range_count).map(get_range) {
+            let items = vec![(keys.start.clone(), [0; VALUE_BYTES as usize].as_slice().into())];
+            cache.insert_items(ItemRange { keys, items }, Duration::ZERO);
+            assert_eq!(cache.copy_items(&get_range(0), &mut (1 << 20))[0].items.len(), 1);
+        }
+        assert!(
+            (range_count * 7 / 8..range_count).all(|index| cache.items.contains_key(&get_range(index).start))
+        );
+        assert!(cache.items.len() as u64 <= CAPACITY_BYTES / VALUE_BYTES);
+        assert_eq!(cache.ranges.len(), cache.items.len());
+    }
+}
