@@ -135,7 +135,9 @@ impl Operation<'_> {
     /// Not for directory times or chunks.
     pub fn get(&mut self, key: &Key, mode: LockMode) -> Result<Option<Bytes>, Blocked> {
         assert_plain_key(key);
-        Ok(self.get_value(key, mode)?.map(|value| value.bytes))
+        let value = self.get_value(key, mode)?.map(|value| value.bytes);
+        self.state.lock_usage.misses.record_read(key, mode, value.as_deref());
+        Ok(value)
     }
 
     /// The first `limit` items of `range`, which lies within one [`KeyRange::for_kind`]. Not for chunks.

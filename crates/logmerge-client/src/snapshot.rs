@@ -119,6 +119,14 @@ impl Client {
             let scan = self.run(|operation| {
                 let scan = operation.scan_or_take_snapshot(range, limit, listing);
                 check(operation)?;
+                if let Ok(scan) = &scan {
+                    let entry_count = if let Scan::Items(items) = scan { items.len() } else { limit };
+                    operation
+                        .state
+                        .lock_usage
+                        .misses
+                        .record_listing(parse_item_key(&range.start).inode, entry_count);
+                }
                 Ok::<_, E>(scan?)
             });
             let scan = scan.await?;

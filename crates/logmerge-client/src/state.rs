@@ -17,9 +17,7 @@ use crate::inode_uses::InodeUses;
 use crate::inodes::{FreeInodes, OpenInodes};
 use crate::items::Items;
 use crate::listener::{ClientListener, Invalidation};
-use crate::locks::{
-    EarlyReleases, Loans, LockCache, LockUsage, PendingRevocation, ScanLocks, TransferHistory,
-};
+use crate::locks::{EarlyReleases, Loans, LockCache, LockUsage, OfferHistory, PendingRevocation, ScanLocks};
 use crate::metrics::ClientMetrics;
 use crate::runner::{OperationContext, OperationId};
 use crate::sizes::{RemoteWatch, SizeWatch};
@@ -97,7 +95,7 @@ pub(crate) struct State {
     pub loans: Loans,
     pub early_releases: EarlyReleases,
     pub scan_locks: ScanLocks,
-    pub transfer_history: TransferHistory,
+    pub offer_history: OfferHistory,
     pub items: Items,
     pub credit: CreditAccount,
     pub free_inodes: FreeInodes,
@@ -155,7 +153,7 @@ impl State {
             early_releases: EarlyReleases::default(),
             scan_locks: ScanLocks::default(),
             inode_uses: InodeUses::default(),
-            transfer_history: TransferHistory::default(),
+            offer_history: OfferHistory::default(),
             credit: CreditAccount::default(),
             free_inodes: FreeInodes::default(),
             free_segments: VecDeque::new(),

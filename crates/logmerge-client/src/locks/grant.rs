@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use logmerge_format::{Key, KeyKind, KeyRange};
-use logmerge_rpc::messages::{ClientLockMessage, Grant, LockMode, LockSpec, ServerLockMessage, Ticket};
+use logmerge_rpc::messages::{ClientLockMessage, Grant, LockMode, ServerLockMessage, Ticket};
 use tokio::sync::oneshot;
 
 use crate::items::ViewSlot;
@@ -48,15 +48,7 @@ impl State {
     ) -> Option<oneshot::Receiver<()>> {
         locks.sort_by(|first, second| first.0.cmp(&second.0));
         tracing::trace!(missing = ?Vec::from_iter(locks.iter().filter(|lock| !self.locks.is_held(&lock.0, lock.1))), "requesting locks");
-        let to_spec = |(required, mode)| LockSpec {
-            desired: (self.choose_prefix_range(&required))
-                .or_else(|| self.choose_scan_range(&required, mode))
-                .unwrap_or_else(|| self.choose_desired_range(&required, mode)),
-            required,
-            mode,
-            prefetch: Default::default(),
-        };
-        let locks = locks.into_iter().map(to_spec).collect();
+        let locks = locks.into_iter().map(|(required, mode)| self.build_lock_spec(required, mode)).collect();
         let (sender, receiver) = oneshot::channel();
         let pending = PendingRequest::Locks(operation_id.map(|id| (id, sender)));
         self.send_request(pending, |request_id| ClientLockMessage::RequestLocks {

@@ -6,15 +6,16 @@
 
 use std::collections::VecDeque;
 
-use logmerge_format::{KeyFields, KeyKind, KeyRange};
-use logmerge_rpc::messages::{ClientLockMessage, LockMode, Transfer};
+use logmerge_format::{InodeNumber, KeyFields, KeyKind, KeyRange};
+use logmerge_rpc::messages::{ClientLockMessage, LockMode, Transfer, get_child_range};
 
-use super::transfer::{Offer, get_child_range};
+use super::offers::Offer;
 use super::{get_spanned_inodes, is_single_name, join_ranges};
 use crate::state::State;
 
 /// Ranges that one period records, of each direction.
 const MAX_PERIOD_RANGES: usize = 4096;
+const MAX_EXAMINED_ENTRIES: usize = 8;
 /// Periods that end before a lock is reclaimed. A borrower that changes something must commit it first.
 const SHARED_LOAN_PERIODS: usize = 3;
 const WRITABLE_LOAN_PERIODS: usize = 4;
@@ -77,13 +78,26 @@ impl State {
         join_ranges(&mut ranges);
         // Releasing part of a larger held range would split that range.
         ranges.retain(|range| {
-            self.locks.get_mode(&range.end).is_none() && self.locks.exceeds_mode(range, None)
+            self.locks.get_mode(&range.end).is_none()
+                && self.locks.exceeds_mode(range, None)
+                && !self.names_own_inode(range)
         });
         let (idle, busy): (Vec<_>, Vec<_>) =
             ranges.into_iter().partition(|range| self.is_releasable(range, None));
         self.loans.borrowed[1].extend(busy.into_iter().map(|range| vec![range]));
         self.loans.borrowed[1].truncate(MAX_PERIOD_RANGES);
-        self.release_voluntarily(idle);
+        // The lender has kept the items of a shared loan.
+        let exclusive = idle.iter().filter(|range| self.locks.exceeds_mode(range, Some(LockMode::Shared)));
+        let transfers = self
+            .build_transfers(&Vec::from_iter(exclusive.map(|range| (range.clone(), LockMode::Exclusive))));
+        self.release_with_transfers(idle, transfers);
+    }
+
+    /// Whether this client has created an inode with a name in `range`. Its next reader revokes this client in any case.
+    fn names_own_inode(&self, range: &KeyRange) -> bool {
+        let entries =
+            self.list_cached_entries(*get_spanned_inodes(range).start(), range, MAX_EXAMINED_ENTRIES);
+        entries.iter().any(|(_, entry)| self.is_own_group(InodeNumber(entry.inode).group()))
     }
 
     /// Call it at the end of each period.

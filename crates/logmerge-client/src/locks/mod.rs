@@ -3,9 +3,12 @@
 mod cache;
 mod deadlines;
 mod early_release;
+mod footprints;
 mod grant;
 mod loans;
+mod misses;
 mod name_prefixes;
+mod offers;
 mod policy;
 mod ranges;
 mod release;
@@ -13,13 +16,12 @@ mod scan;
 mod shared_directories;
 mod transfer;
 mod used_inodes;
-mod walks;
 
 pub(crate) use cache::LockCache;
 pub(crate) use early_release::EarlyReleases;
 pub(crate) use loans::Loans;
+pub(crate) use offers::OfferHistory;
 pub(crate) use policy::{LockUsage, get_view_bounds};
 pub(crate) use ranges::*;
 pub(crate) use release::PendingRevocation;
 pub(crate) use scan::ScanLocks;
-pub(crate) use transfer::TransferHistory;

@@ -5,9 +5,10 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
 use logmerge_format::{InodeGroup, InodeNumber, Key, KeyFields, KeyKind, KeyRange};
-use logmerge_rpc::messages::{LockMode, Revocation};
+use logmerge_rpc::messages::{LockMode, LockSpec, Prefetch, Revocation};
 use logmerge_runtime::HashMap;
 
+use super::misses::MissHistory;
 use super::name_prefixes::MissedNames;
 use super::used_inodes::UsedInodes;
 use super::{get_spanned_inodes, is_single_name, parse_item_key};
@@ -16,8 +17,8 @@ use crate::state::State;
 
 /// Neighbouring inodes are locked, and their views requested, in aligned blocks of this many.
 pub(super) const BLOCK_INODE_COUNT: u64 = u64::BITS as u64;
-/// Lock misses on distinct inodes of one block, within one period, at which the whole block is requested.
-const BLOCK_MISS_THRESHOLD: u32 = 8;
+/// Names of one directory, used without a miss, at which a miss on the next one's inode requests its block, and its region.
+const TRAVERSED_NAME_THRESHOLDS: [u32; 2] = [2, 16];
 /// Lock misses on inodes of another client's group, within one period, at which whole regions are requested.
 const REGION_MISS_THRESHOLD: u32 = 24;
 /// Revocations of absent names in one directory, within `ABSENT_NAME_PERIODS`, at which all its names are released.
@@ -44,10 +45,9 @@ pub(crate) struct LockUsage {
     idle_read_count: u64,
     /// The regions that this client shared most recently.
     shared_regions: VecDeque<u64>,
-    /// For each block, a bit for each inode whose lock was missing in this period.
-    missed_inodes: HashMap<u64, u64>,
-    /// The number of those misses in each group.
+    /// The lock misses on inodes of each group in this period.
     group_miss_counts: HashMap<InodeGroup, u32>,
+    pub misses: MissHistory,
     /// The names that lacked a lock, or a view of their own.
     pub missed_names: MissedNames,
     /// For each directory, the number of its absent names that were revoked in this period.
@@ -69,7 +69,7 @@ impl LockUsage {
 
     fn start_period(&mut self) {
         self.used_inodes.start_period();
-        self.missed_inodes = HashMap::default();
+        self.misses.start_period();
         self.group_miss_counts = HashMap::default();
         self.period_count += 1;
         if self.period_count.is_multiple_of(ABSENT_NAME_PERIODS) {
@@ -94,14 +94,6 @@ fn get_block_range(inode: InodeNumber) -> KeyRange {
     KeyRange::for_aligned_inodes(inode, BLOCK_INODE_COUNT)
 }
 
-/// The time item and all entries of `directory`.
-fn get_directory_range(directory: InodeNumber) -> KeyRange {
-    KeyRange::new(
-        Key::for_directory_time(directory),
-        KeyRange::for_kind(directory, KeyKind::DirectoryEntry).end,
-    )
-}
-
 /// The orphan items of the inodes of `group`.
 fn get_orphan_range(group: InodeGroup) -> KeyRange {
     let [first, last] = [0, u16::MAX].map(|index| Key::for_orphan(InodeNumber::new(group, index)));
@@ -114,25 +106,55 @@ pub(crate) fn get_view_bounds(required: &KeyRange) -> KeyRange {
         KeyFields { inode, kind: KeyKind::Inode, .. } => get_block_range(inode),
         // `rmdir` reads both.
         KeyFields { inode, kind: KeyKind::DirectoryTime | KeyKind::DirectoryEntry, .. } => {
-            get_directory_range(inode)
+            KeyRange::for_directory(inode)
         }
         KeyFields { inode, kind, .. } => KeyRange::for_kind(inode, kind),
     }
 }
 
 impl State {
+    /// Records a miss unless the lock is held.
+    pub(super) fn build_lock_spec(&mut self, required: KeyRange, mode: LockMode) -> LockSpec {
+        let (KeyFields { inode, kind, .. }, misses) =
+            (parse_item_key(&required.start), &self.lock_usage.misses);
+        let mut traversed_name_count = 0;
+        let prefetch = match kind {
+            _ if self.locks.is_held(&required, mode) => Prefetch::default(),
+            KeyKind::DirectoryEntry if required.is_single_name() => {
+                misses.record_name_miss(&required.start, mode)
+            }
+            KeyKind::DirectoryEntry => misses.record_listing_miss(inode),
+            KeyKind::Inode => {
+                let mut found = misses.find_inode(inode);
+                traversed_name_count = found.traversed_name_count;
+                found.footprint.siblings =
+                    (traversed_name_count >= TRAVERSED_NAME_THRESHOLDS[0]).then_some(mode);
+                Prefetch { absent: None, present: Some(found.footprint) }
+            }
+            _ => Prefetch::default(),
+        };
+        let desired = (self.choose_prefix_range(&required))
+            .or_else(|| self.choose_scan_range(&required, mode))
+            .unwrap_or_else(|| self.choose_desired_range(&required, mode, traversed_name_count));
+        LockSpec { required, desired, mode, prefetch }
+    }
+
     /// Takes precedence over a scan, whose group is not free while other clients hold many names of the directory.
-    pub(super) fn choose_prefix_range(&mut self, required: &KeyRange) -> Option<KeyRange> {
-        let is_name = required.start.kind() == Some(KeyKind::DirectoryEntry) && is_single_name(required);
-        is_name.then(|| self.lock_usage.missed_names.record_miss(&required.start))?
+    fn choose_prefix_range(&mut self, required: &KeyRange) -> Option<KeyRange> {
+        required.is_single_name().then(|| self.lock_usage.missed_names.record_miss(&required.start))?
     }
 
     /// Whether this client allocates inodes from `group`.
-    fn is_own_group(&self, group: InodeGroup) -> bool {
+    pub(super) fn is_own_group(&self, group: InodeGroup) -> bool {
         self.free_inodes.iter_ranges().any(|range| range.start.group() == group)
     }
 
-    pub(super) fn choose_desired_range(&mut self, required: &KeyRange, mode: LockMode) -> KeyRange {
+    fn choose_desired_range(
+        &mut self,
+        required: &KeyRange,
+        mode: LockMode,
+        traversed_name_count: u32,
+    ) -> KeyRange {
         if let Some(unallocated) = self.free_inodes.iter_ranges().find(|range| range.contains_range(required))
         {
             return unallocated;
@@ -143,20 +165,21 @@ impl State {
             return KeyRange::for_aligned_inodes(inode, REGION_INODE_COUNT);
         }
         match kind {
-            KeyKind::DirectoryEntry => get_directory_range(inode),
-            KeyKind::DirectoryTime if mode != LockMode::Shared => get_directory_range(inode),
+            KeyKind::DirectoryEntry => KeyRange::for_directory(inode),
+            KeyKind::DirectoryTime if mode != LockMode::Shared => KeyRange::for_directory(inode),
             KeyKind::Inode if self.locks.is_held(required, mode) => KeyRange::for_inodes(inode, inode),
             KeyKind::Inode => {
                 let miss_count = self.lock_usage.group_miss_counts.entry(inode.group()).or_default();
                 *miss_count += 1;
-                // Names are listed in another order than their inodes, so a large directory has few misses in each block.
-                if *miss_count >= REGION_MISS_THRESHOLD && !self.is_own_group(inode.group()) {
-                    return KeyRange::for_aligned_inodes(inode, REGION_INODE_COUNT);
-                }
-                let missed = self.lock_usage.missed_inodes.entry(inode.0 / BLOCK_INODE_COUNT).or_default();
-                *missed |= 1 << (inode.0 % BLOCK_INODE_COUNT);
-                let is_repeated = missed.count_ones() >= BLOCK_MISS_THRESHOLD;
-                if is_repeated { get_block_range(inode) } else { KeyRange::for_inodes(inode, inode) }
+                let is_frequent = *miss_count >= REGION_MISS_THRESHOLD && !self.is_own_group(inode.group());
+                let inode_count = match TRAVERSED_NAME_THRESHOLDS
+                    .map(|threshold| is_frequent || traversed_name_count >= threshold)
+                {
+                    [_, true] => REGION_INODE_COUNT,
+                    [true, _] => BLOCK_INODE_COUNT,
+                    _ => 1,
+                };
+                KeyRange::for_aligned_inodes(inode, inode_count)
             }
             // Otherwise each removal of an open directory would cost a request.
             KeyKind::Orphan => match fields.parse_numeric_suffix().map(InodeNumber) {
@@ -176,6 +199,7 @@ impl State {
         if let Some(KeyFields { inode, kind: kind @ KeyKind::DirectoryEntry, .. }) = start.parse_fields()
             && is_single_name(&revocation.required)
             && self.locks.get_mode(end).is_some()
+            && self.locks.exceeds_mode(&revocation.required, revocation.retained)
             && self.items.get(&Changes::new(), start, self.tick).flatten().is_none()
         {
             let revoked_count = self.lock_usage.revoked_absent_names.entry(inode).or_default();
@@ -238,7 +262,7 @@ impl State {
     pub fn release_idle_locks(&mut self) {
         self.release_borrowed_locks();
         self.reclaim_lent_locks();
-        self.transfer_history.start_period();
+        self.offer_history.start_period();
         self.lock_usage.start_period();
         self.lock_usage.single_names.swap(0, 1);
         let names = std::mem::take(&mut self.lock_usage.single_names[0]);

@@ -16,10 +16,10 @@
 use std::time::Duration;
 
 use logmerge_format::{InodeNumber, KeyKind, KeyRange};
-use logmerge_rpc::messages::{ClientLockMessage, LockMode, Release, Revocation};
+use logmerge_rpc::messages::{ClientLockMessage, LockMode, Release, Revocation, Transfer};
 
 use super::is_single_name;
-use super::transfer::get_retained_mode;
+use super::offers::get_retained_mode;
 use crate::runner::OperationContext;
 use crate::state::State;
 use crate::stream::PendingRequest;
@@ -147,8 +147,6 @@ impl State {
             }
             return false;
         }
-        let walked_directory = self.find_walked_directory(&pending.revocation);
-        walked_directory.into_iter().for_each(|directory| self.commit_for_walker(directory));
         let mut offers = self.choose_offers(&pending.revocation);
         // Of several widened revocations, only the first has locks to release.
         let released =
@@ -233,9 +231,13 @@ impl State {
 
     /// Releases `ranges`, which must be releasable. The leader learns of it with the next message.
     pub(super) fn release_voluntarily(&mut self, ranges: Vec<KeyRange>) {
+        self.release_with_transfers(ranges, Vec::new());
+    }
+
+    pub(super) fn release_with_transfers(&mut self, ranges: Vec<KeyRange>, transfers: Vec<Transfer>) {
         if !ranges.is_empty() {
             let ranges = ranges.into_iter().map(|range| (range, None)).collect();
-            self.release_locks(Release { ranges, ..Release::default() });
+            self.release_locks(Release { ranges, transfers, ..Release::default() });
         }
     }
 

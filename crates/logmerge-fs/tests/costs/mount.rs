@@ -94,10 +94,6 @@ impl Mount {
         }
     }
 
-    pub async fn append_to_file(&self, path: &str, data: &[u8]) {
-        self.file_system.open(self.find_inode(path).await).await.unwrap().append(data).await.unwrap();
-    }
-
     pub async fn create_symlink(&self, target: &str, path: &str) {
         let (parent, name, _) = self.walk_path(path).await;
         self.file_system.symlink(parent, name, target, None).await.unwrap();

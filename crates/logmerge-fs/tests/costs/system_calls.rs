@@ -25,20 +25,20 @@ enum LockState {
 
 /// Each call, and its most steps in each [`LockState`].
 const STEP_LIMITS: [(&str, [u32; 3]); 14] = [
-    ("stat", [99, 99, 99]),
-    ("read", [99, 99, 99]),
-    ("readdir", [99, 99, 99]),
-    ("ls -l", [99, 99, 99]),
-    ("readlink", [99, 99, 99]),
-    ("absent", [99, 99, 99]),
-    ("unlink", [99, 99, 99]),
-    ("rename", [99, 99, 99]),
-    ("link", [99, 99, 99]),
-    ("create", [99, 99, 99]),
-    ("mkdir", [99, 99, 99]),
-    ("rmdir", [99, 99, 99]),
-    ("chmod", [99, 99, 99]),
-    ("rm -r", [99, 99, 99]),
+    ("stat", [4, 2, 6]),
+    ("read", [4, 2, 6]),
+    ("readdir", [3, 2, 6]),
+    ("ls -l", [5, 2, 6]),
+    ("readlink", [4, 2, 6]),
+    ("absent", [1, 2, 2]),
+    ("unlink", [4, 2, 6]),
+    ("rename", [4, 2, 6]),
+    ("link", [4, 2, 6]),
+    ("create", [1, 2, 2]),
+    ("mkdir", [1, 2, 2]),
+    ("rmdir", [4, 2, 6]),
+    ("chmod", [4, 2, 6]),
+    ("rm -r", [8, 4, 8]),
 ];
 
 async fn make_call(mount: &Mount, call: &str, directory: &str) {

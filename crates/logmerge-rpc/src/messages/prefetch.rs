@@ -80,11 +80,13 @@ impl Footprint {
                 self.follow_directory(source, child);
             }
         }
-        if let Some(mode) = self.siblings {
-            let names = KeyRange::for_kind(directory, KeyKind::DirectoryEntry).intersect(desired);
-            // Reading names does not read the directory's time.
-            let range = names.as_ref().filter(|_| mode == LockMode::Shared).unwrap_or(desired);
-            let entries = source.take_range(range, mode);
+        // Reading names does not read the directory's time.
+        let bounds = match self.siblings {
+            Some(LockMode::Exclusive) => KeyRange::for_directory(directory),
+            _ => KeyRange::for_kind(directory, KeyKind::DirectoryEntry),
+        };
+        if let Some((mode, range)) = self.siblings.zip(bounds.intersect(desired)) {
+            let entries = source.take_range(&range, mode);
             self.follow_entries(source, entries, mode);
         }
         if self.siblings == Some(LockMode::Exclusive) || self.changes_name && mode == LockMode::Exclusive {
@@ -100,8 +102,8 @@ impl Footprint {
         if let Some(mode) = self.children {
             let entries = source.take_range(&KeyRange::for_directory(directory), mode);
             self.follow_entries(source, entries, mode);
-        } else if let Some(name) = source.find_only_subdirectory(directory) {
-            let entries = source.take_range(&KeyRange::for_key(name), LockMode::Shared);
+        } else {
+            let entries = take_only_subdirectory(source, directory);
             Self::default().follow_entries(source, entries, LockMode::Shared);
         }
     }
@@ -114,11 +116,17 @@ impl Footprint {
             let child = InodeNumber(entry.inode);
             if entry.is_directory() && !self.is_recursive {
                 source.take_range(&KeyRange::for_attributes(child), LockMode::Shared);
+                entries.extend(take_only_subdirectory(source, child));
             } else {
                 entries.extend(source.take_range(&KeyRange::for_inodes(child, child), mode));
             }
         }
     }
+}
+
+fn take_only_subdirectory(source: &mut impl PrefetchSource, directory: InodeNumber) -> Vec<EntryValue> {
+    let name = source.find_only_subdirectory(directory);
+    name.map_or_else(Vec::new, |name| source.take_range(&KeyRange::for_key(name), LockMode::Shared))
 }
 
 /// The range that moves with `entry`.

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 
 use logmerge_format::{ClientId, InodeNumber, KeyKind, KeyRange};
-use logmerge_rpc::messages::{Likelihood, LockMode, LockSpec, Prefetch, Revocation, ServerLockMessage};
+use logmerge_rpc::messages::{LockMode, LockSpec, Revocation, ServerLockMessage};
 use smallvec::SmallVec;
 
 use super::grant::GrantBuilder;
@@ -106,6 +106,9 @@ impl<'a> Evaluation<'a> {
             request.has_joined_writer_query = true;
             1
         } else {
+            for lock in &mut request.locks {
+                self.partitions.get_for_range(&lock.required).get_policy(client_id).restrict_prefetch(lock);
+            }
             let asks_for_offers = !std::mem::replace(&mut request.has_revoked, true);
             request.locks.iter().map(|lock| self.revoke_conflicts(waiter, lock, asks_for_offers)).sum()
         };
@@ -160,11 +163,9 @@ impl<'a> Evaluation<'a> {
         let retained = (lock.mode != LockMode::Exclusive).then_some(lock.mode);
         let requester = (holder_ids.len() <= MAX_TRANSFERRING_HOLDERS).then_some(client_id);
         let conflict_count = holder_ids.len();
-        let prefetch = restrict_prefetch(partition, client_id, lock);
-        if let Some((range, mode)) =
-            find_expected_lock(partition, lock, &prefetch).filter(|_| asks_for_offers)
-        {
-            for holder_id in partition.get_policy(client_id).list_few_conflicts(range, mode) {
+        let policy = partition.get_policy(client_id);
+        if let Some((range, mode)) = policy.find_expected_lock(lock).filter(|_| asks_for_offers) {
+            for holder_id in policy.list_few_conflicts(range, mode).unwrap_or_default() {
                 let mut revocations = partition.revocations.range(get_revocation_keys(holder_id));
                 let is_slow = revocations.any(|(_, pending)| self.table.is_offer_overdue(pending));
                 holder_ids.extend((!is_slow && !holder_ids.contains(&holder_id)).then_some(holder_id));
@@ -183,7 +184,7 @@ impl<'a> Evaluation<'a> {
                 continue;
             }
             let revocation_id = partition.allocate_revocation_id();
-            let LockSpec { required, desired, .. } = lock.clone();
+            let LockSpec { required, desired, prefetch, .. } = lock.clone();
             let pending = PendingRevocation {
                 required: required.clone(),
                 retained,
@@ -197,40 +198,5 @@ impl<'a> Evaluation<'a> {
             self.table.send_message(holder_id, ServerLockMessage::Revoke(revocation));
         }
         holder_ids.len()
-    }
-}
-
-/// The prefetch of `lock`, without the siblings that it would not be granted.
-fn restrict_prefetch(partition: &Partition, client_id: ClientId, lock: &LockSpec) -> Prefetch {
-    let mut prefetch = lock.prefetch;
-    for footprint in [&mut prefetch.absent, &mut prefetch.present].into_iter().flatten() {
-        if footprint.siblings.is_some()
-            && !partition.get_policy(client_id).permits_range(&lock.desired, footprint.is_recursive)
-        {
-            // A listing has the names in any case, and still needs their inodes.
-            footprint.siblings = (!lock.required.is_single_name()).then_some(LockMode::Shared);
-        }
-    }
-    prefetch
-}
-
-/// The lock that the requester of `lock` would probably request next.
-fn find_expected_lock<'a>(
-    partition: &Partition,
-    lock: &'a LockSpec,
-    prefetch: &Prefetch,
-) -> Option<(&'a KeyRange, LockMode)> {
-    let entry = lock
-        .required
-        .is_single_name()
-        .then(|| partition.item_cache.get_entry(&lock.required.start))
-        .flatten();
-    let is_directory = entry.flatten().is_some_and(|entry| entry.is_directory());
-    let footprint =
-        prefetch.select_footprint(entry.map_or(prefetch.present.is_some(), |entry| entry.is_some()));
-    match footprint.siblings.filter(|_| lock.required.start.kind() == Some(KeyKind::DirectoryEntry)) {
-        // The writer of a directory keeps it from a client that only walks through.
-        Some(mode) if !is_directory || footprint.change == Likelihood::High => Some((&lock.desired, mode)),
-        _ => (footprint.change == Likelihood::High).then_some((&lock.required, LockMode::Exclusive)),
     }
 }

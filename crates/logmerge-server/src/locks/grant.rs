@@ -7,8 +7,8 @@ use std::sync::atomic::Ordering;
 
 use logmerge_format::{EntryValue, FixedValue, InodeNumber, Key, KeyFields, KeyKind, KeyRange};
 use logmerge_rpc::messages::{
-    Grant, ItemRange, Likelihood, LockMode, LockSpec, MAX_TRANSFER_BYTES, PrefetchSource, ServerLockMessage,
-    Ticket, Transfer,
+    Footprint, Grant, ItemRange, Likelihood, LockMode, LockSpec, MAX_TRANSFER_BYTES, PrefetchSource,
+    ServerLockMessage, Ticket, Transfer,
 };
 use smallvec::SmallVec;
 
@@ -31,6 +31,8 @@ pub(super) struct GrantBuilder<'a, 'b> {
     remaining_bytes: usize,
     /// The client expects to list the directories that it gets.
     is_recursive: bool,
+    /// The desired range of a lock whose footprint has kept its siblings.
+    sibling_range: Option<KeyRange>,
 }
 
 impl<'a, 'b> GrantBuilder<'a, 'b> {
@@ -48,6 +50,7 @@ impl<'a, 'b> GrantBuilder<'a, 'b> {
             added_ranges,
             remaining_bytes: MAX_TRANSFER_BYTES,
             is_recursive: false,
+            sibling_range: None,
         }
     }
 
@@ -87,8 +90,8 @@ impl<'a, 'b> GrantBuilder<'a, 'b> {
     }
 
     fn add_requested_lock(&mut self, lock: &LockSpec, offered_locks: &[(KeyRange, LockMode)]) {
-        let LockSpec { required, desired, prefetch, .. } = lock;
-        let (client_id, partition) = (self.stream.client_id, self.partitions.get_for_range(required));
+        let (client_id, required) = (self.stream.client_id, &lock.required);
+        let partition = self.partitions.get_for_range(required);
         if let Some(directory) = get_time_directory(lock).filter(|_| lock.mode == LockMode::Exclusive) {
             // Readers must see the time that `utimensat` sets, without waiting for its commit.
             partition.contention.remove_directory(directory);
@@ -101,65 +104,75 @@ impl<'a, 'b> GrantBuilder<'a, 'b> {
         let history = partition.item_cache.record_grant(required, MAX_LOAN_COUNT);
         let loan = history.filter(|history| history.grant_count < MAX_LOAN_COUNT);
         self.grant.is_loan |= loan.is_some();
-        let entry = required.is_single_name().then(|| partition.item_cache.get_entry(&required.start));
-        let footprint = match entry {
-            // Creators keep their names, so an unlocked one is probably absent.
-            Some(None) => prefetch.select_footprint(prefetch.absent.is_none()),
-            Some(Some(entry)) => prefetch.select_footprint(entry.is_some()),
-            None => prefetch.select_footprint(true),
-        };
-        let offers = || offered_locks.iter().filter(|(range, _)| range.contains_range(required));
-        let prefers_exclusive = footprint.change == Likelihood::High
-            || footprint.siblings == Some(LockMode::Exclusive)
-            || offers().any(|(_, mode)| *mode == LockMode::Exclusive);
+        let offers = offered_locks.iter().filter(|(range, _)| range.contains_range(required));
+        let offered_mode = offers.map(|(_, mode)| *mode).reduce(LockMode::union);
+
         let policy = partition.get_policy(client_id);
-        let is_upgraded = prefers_exclusive
+        let footprint = policy.select_footprint(lock);
+        let is_upgraded = (footprint.change == Likelihood::High
+            || [footprint.siblings, offered_mode].contains(&Some(LockMode::Exclusive)))
             && policy.permits_range(required, self.is_recursive)
             && policy.is_free(required, LockMode::Exclusive);
         let mode = if is_upgraded { LockMode::Exclusive } else { lock.mode };
-        let (range, range_mode) = policy.choose_lock(lock, mode, entry.flatten().flatten().is_some());
-        if is_upgraded
-            && footprint.changes_name
-            && let Some(fields) = required.start.parse_fields()
-        {
-            // This lookup is its writer's only request.
-            partition.contention.record_write_request(fields.inode, client_id, self.table.get_time());
-        }
-        let is_transfer = history.is_some() || offers().next().is_some();
+        let (range, range_mode) = policy.choose_lock(lock, mode);
         let Some(KeyFields { inode, kind, .. }) = required.start.parse_fields() else {
             return drop(self.add_lock(range, range_mode, false));
         };
+        if is_upgraded && footprint.changes_name && required.is_single_name() {
+            // This lookup is its writer's only request.
+            partition.contention.record_write_request(inode, client_id, self.table.get_time());
+        }
+        let entry =
+            required.is_single_name().then(|| partition.item_cache.get_entry(&required.start)?).flatten();
         // The lock of a region is no loan, and needs a view in any case.
         let is_region = !KeyRange::for_inodes(inode, inode).contains_range(&range);
-        let entries = self.add_lock(range, range_mode, is_transfer && !is_region);
-        match (kind, entry) {
-            (KeyKind::DirectoryEntry, Some(entry)) => {
-                let is_recent = loan.is_some_and(|loan| self.table.is_recent_release(loan.release_time));
-                if let Some(entry) = entry.flatten().filter(|_| is_recent && offers().next().is_none()) {
-                    self.notify_directory_writer(&entry);
-                }
-                // Only a change of a directory's own name or attributes needs them exclusively.
-                let is_walk = entry.flatten().is_some_and(|entry| entry.is_directory())
-                    && lock.mode == LockMode::Shared
-                    && footprint.change < Likelihood::High;
-                footprint.follow_name(
-                    self,
+        let entries =
+            self.add_lock(range, range_mode, (history.is_some() || offered_mode.is_some()) && !is_region);
+
+        if required.is_single_name() {
+            self.follow_name(lock, footprint, inode, entry, mode);
+            if let Some(loan) = loan.filter(|_| offered_mode.is_none()) {
+                self.repeat_offer(
+                    lock,
                     inode,
-                    desired,
-                    entry.flatten(),
-                    if is_walk { lock.mode } else { mode },
+                    entry.filter(|_| self.table.is_recent_release(loan.release_time)),
                 );
-                if let Some(mode) = footprint.siblings {
-                    footprint.follow_entries(self, entries, mode);
-                }
             }
-            (KeyKind::DirectoryEntry, None) => {
-                if let Some(mode) = footprint.siblings {
-                    footprint.follow_entries(self, entries, mode);
-                }
-            }
+        }
+        match (kind, footprint.siblings) {
+            (KeyKind::DirectoryEntry, Some(mode)) => footprint.follow_entries(self, entries, mode),
             (KeyKind::Inode, _) if history.is_some() => footprint.follow_directory(self, inode),
             _ => {}
+        }
+    }
+
+    /// `mode` is that of the granted name.
+    fn follow_name(
+        &mut self,
+        lock: &LockSpec,
+        footprint: Footprint,
+        directory: InodeNumber,
+        entry: Option<EntryValue>,
+        mode: LockMode,
+    ) {
+        // Only a change of a directory's own name or attributes needs them exclusively.
+        let is_walk = entry.is_some_and(|entry| entry.is_directory()) && footprint.change < Likelihood::High;
+        self.sibling_range = footprint.siblings.map(|_| lock.desired.clone());
+        footprint.follow_name(self, directory, &lock.desired, entry, if is_walk { lock.mode } else { mode });
+    }
+
+    /// Does for a later reader of a name what its holder did for the first. `recent_entry` is that of a recent release.
+    fn repeat_offer(&mut self, lock: &LockSpec, directory: InodeNumber, recent_entry: Option<EntryValue>) {
+        recent_entry.inspect(|entry| self.notify_directory_writer(entry));
+        if lock.prefetch.absent.is_none() {
+            let (cache, names) = (
+                &self.partitions.get_for_range(&lock.required).item_cache,
+                KeyRange::for_directory(directory),
+            );
+            for name in cache.list_following_names(&lock.required.start, &names) {
+                let entries = self.take_range(&name, LockMode::Shared);
+                Footprint::default().follow_entries(self, entries, LockMode::Shared);
+            }
         }
     }
 
@@ -240,6 +253,7 @@ impl PrefetchSource for GrantBuilder<'_, '_> {
             let policy = partition.get_policy(self.stream.client_id);
             if policy.holders.is_held(policy.client_id, range, mode)
                 || !policy.permits_range(range, self.is_recursive)
+                    && self.sibling_range.as_ref() != Some(range)
             {
                 break;
             }

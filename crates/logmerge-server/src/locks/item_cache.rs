@@ -4,6 +4,8 @@
 //! its locks, and an item changes only under a writable lock, so every cached item is current.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,18 +13,25 @@ use logmerge_format::{EntryValue, FixedValue, InodeNumber, Key, KeyKind, KeyRang
 use logmerge_rpc::messages::ItemRange;
 use rangemap::RangeMap;
 
-/// For each of the 64 partitions. `churn` at 120,000 files a second releases about 15 MB a second in all.
-const CAPACITY_BYTES: u64 = 4 << 20;
+/// For all partitions together. `churn` releases about 500 bytes for each file, and lends a directory for 16 s.
+const CAPACITY_BYTES: u64 = 128 << 20;
 /// Memory of a range or an item beyond its key and value bytes, in maps whose nodes are half full.
 const ENTRY_OVERHEAD_BYTES: usize = 2 * size_of::<(KeyRange, RangeHistory)>();
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct RangeHistory {
-    /// `ItemCache::queued_bytes` after the range last entered the queue.
+    /// `ItemCache::queued_bytes` when the range last entered the queue.
     position: u64,
     pub release_time: Duration,
     /// The grants that have counted themselves since the release.
     pub grant_count: u8,
+}
+
+struct QueuedRange {
+    keys: KeyRange,
+    position: u64,
+    /// Whether the previous range in the queue came with the same release.
+    continues_release: bool,
 }
 
 #[derive(Default)]
@@ -30,33 +39,55 @@ pub(super) struct ItemCache {
     /// The ranges whose items are all in `items`.
     ranges: RangeMap<Key, RangeHistory>,
     items: BTreeMap<Key, Bytes>,
-    /// Ranges and their positions, in eviction order.
-    queue: VecDeque<(KeyRange, u64)>,
-    /// The total size of all that has entered `queue`.
-    queued_bytes: u64,
+    /// In eviction order.
+    queue: VecDeque<QueuedRange>,
+    /// The total size of all that has entered the queue of any partition.
+    queued_bytes: Arc<AtomicU64>,
 }
 
 impl ItemCache {
-    /// No client holds a writable lock on `contents`.
-    pub fn insert_items(&mut self, contents: ItemRange, release_time: Duration) {
-        let position = self.queue_range(&contents);
-        self.ranges
-            .insert(contents.keys.to_std_range(), RangeHistory { position, release_time, grant_count: 0 });
-        self.items.extend(contents.items);
+    /// Returns an empty cache that shares the capacity of this one.
+    pub fn share_capacity(&self) -> Self {
+        Self { queued_bytes: self.queued_bytes.clone(), ..Self::default() }
     }
 
-    /// Returns the position of `contents`.
-    fn queue_range(&mut self, contents: &ItemRange) -> u64 {
-        self.queued_bytes +=
-            (contents.size_bytes() + (1 + contents.items.len()) * ENTRY_OVERHEAD_BYTES) as u64;
-        while let Some((keys, position)) =
-            self.queue.pop_front_if(|oldest| oldest.1 + CAPACITY_BYTES < self.queued_bytes)
-        {
-            let unused = self.iter_cached(&keys).filter(|(_, history)| history.position == position);
+    /// Adds the contents of one release, on which no client holds a writable lock.
+    pub fn insert_items(&mut self, contents: impl IntoIterator<Item = ItemRange>, release_time: Duration) {
+        for (index, contents) in contents.into_iter().enumerate() {
+            self.insert_range(
+                contents,
+                RangeHistory { position: 0, release_time, grant_count: 0 },
+                index > 0,
+            );
+        }
+    }
+
+    fn insert_range(&mut self, contents: ItemRange, history: RangeHistory, continues_release: bool) {
+        let size_bytes = (contents.size_bytes() + (1 + contents.items.len()) * ENTRY_OVERHEAD_BYTES) as u64;
+        let position = self.queued_bytes.fetch_add(size_bytes, Ordering::Relaxed);
+        self.evict_oldest_ranges();
+        self.ranges.insert(contents.keys.to_std_range(), RangeHistory { position, ..history });
+        self.items.extend(contents.items);
+        self.queue.push_back(QueuedRange { keys: contents.keys, position, continues_release });
+    }
+
+    /// Call it periodically, since other partitions use the capacity too.
+    pub fn evict_oldest_ranges(&mut self) {
+        let min_position = self.queued_bytes.load(Ordering::Relaxed).saturating_sub(CAPACITY_BYTES);
+        while let Some(oldest) = self.queue.pop_front_if(|oldest| oldest.position < min_position) {
+            let unused =
+                self.iter_cached(&oldest.keys).filter(|(_, history)| history.position == oldest.position);
             Vec::from_iter(unused).into_iter().for_each(|(keys, _)| self.remove_keys(&keys));
         }
-        self.queue.push_back((contents.keys.clone(), self.queued_bytes));
-        self.queued_bytes
+    }
+
+    /// The single names in `names` that followed `name` in its release.
+    pub fn list_following_names(&self, name: &Key, names: &KeyRange) -> Vec<KeyRange> {
+        let Some(history) = self.ranges.get(name) else { return Vec::new() };
+        let following =
+            self.queue.range(self.queue.partition_point(|queued| queued.position <= history.position)..);
+        let ranges = following.take_while(|queued| queued.continues_release).map(|queued| &queued.keys);
+        ranges.filter(|keys| keys.is_single_name() && names.contains_range(keys)).cloned().collect()
     }
 
     /// Must accompany each writable lock on `lock_range`.
@@ -113,10 +144,8 @@ impl ItemCache {
         }
         for (contents, history) in &copies {
             // A range in use stays.
-            if history.position + CAPACITY_BYTES / 2 < self.queued_bytes {
-                let position = self.queue_range(contents);
-                self.ranges.insert(contents.keys.to_std_range(), RangeHistory { position, ..*history });
-                self.items.extend(contents.items.iter().cloned());
+            if history.position + CAPACITY_BYTES / 2 < self.queued_bytes.load(Ordering::Relaxed) {
+                self.insert_range(contents.clone(), *history, false);
             }
         }
         copies.into_iter().map(|(contents, _)| contents).collect()
@@ -130,15 +159,15 @@ mod tests {
     #[test]
     fn full_cache_keeps_the_newest_ranges_and_those_in_use() {
         const VALUE_BYTES: u64 = 4096;
-        let (mut cache, range_count) = (ItemCache::default(), 4 * CAPACITY_BYTES / VALUE_BYTES);
+        let (mut cache, range_count) = (ItemCache::default(), 2 * CAPACITY_BYTES / VALUE_BYTES);
         let get_range = |index| KeyRange::for_attributes(InodeNumber(index));
         for keys in (0..range_count).map(get_range) {
             let items = vec![(keys.start.clone(), [0; VALUE_BYTES as usize].as_slice().into())];
-            cache.insert_items(ItemRange { keys, items }, Duration::ZERO);
+            cache.insert_items([ItemRange { keys, items }], Duration::ZERO);
             assert_eq!(cache.copy_items(&get_range(0), &mut (1 << 20))[0].items.len(), 1);
         }
         assert!(
-            (range_count * 7 / 8..range_count).all(|index| cache.items.contains_key(&get_range(index).start))
+            (range_count * 3 / 4..range_count).all(|index| cache.items.contains_key(&get_range(index).start))
         );
         assert!(cache.items.len() as u64 <= CAPACITY_BYTES / VALUE_BYTES);
         assert_eq!(cache.ranges.len(), cache.items.len());

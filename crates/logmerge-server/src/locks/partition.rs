@@ -100,7 +100,8 @@ impl Partition {
     }
 
     pub fn get_policy(&self, client_id: ClientId) -> GrantPolicy<'_> {
-        GrantPolicy { client_id, holders: &self.holders, queue: &self.queue, contention: &self.contention }
+        let Self { holders, queue, contention, item_cache, .. } = self;
+        GrantPolicy { client_id, holders, queue, contention, item_cache }
     }
 }
 
@@ -111,9 +112,10 @@ pub(super) struct Partitions {
 
 impl Partitions {
     pub fn new(settings: &Settings, metrics: &Metrics, now: Duration) -> Self {
+        let item_cache = ItemCache::default();
         let create_partition = |index| Partition {
             holders: Holders::default(),
-            item_cache: ItemCache::default(),
+            item_cache: item_cache.share_capacity(),
             pending_reports: PendingReports::default(),
             queue: WaitQueue::default(),
             contention: Contention::new(settings.commit_interval),

@@ -1,11 +1,12 @@
 //! How much a grant gives beyond the required range and mode. No choice made here affects correctness.
 
 use logmerge_format::{ClientId, KeyFields, KeyKind, KeyRange};
-use logmerge_rpc::messages::{Likelihood, LockMode, LockSpec};
+use logmerge_rpc::messages::{Footprint, Likelihood, LockMode, LockSpec};
 use smallvec::SmallVec;
 
 use super::contention::Contention;
 use super::holders::Holders;
+use super::item_cache::ItemCache;
 use super::queue::WaitQueue;
 
 /// A desired range with more held ranges than this is in use by many clients, and is not examined further.
@@ -21,16 +22,12 @@ pub(super) struct GrantPolicy<'a> {
     pub holders: &'a Holders,
     pub queue: &'a WaitQueue,
     pub contention: &'a Contention,
+    pub item_cache: &'a ItemCache,
 }
 
 impl GrantPolicy<'_> {
     /// Chooses the range and mode to grant for `lock`, whose required range has no holder that conflicts with `mode`.
-    pub fn choose_lock(
-        &self,
-        lock: &LockSpec,
-        mode: LockMode,
-        is_present_name: bool,
-    ) -> (KeyRange, LockMode) {
+    pub fn choose_lock(&self, lock: &LockSpec, mode: LockMode) -> (KeyRange, LockMode) {
         let lock @ LockSpec { required, desired, mode, prefetch } = &LockSpec { mode, ..lock.clone() };
         if let Some(range) = self.find_free_region(lock) {
             return (range, *mode);
@@ -55,8 +52,8 @@ impl GrantPolicy<'_> {
                 .into_iter()
                 .find(|mode| is_prefix && self.is_free(desired, *mode));
             // The kernel looks a name up before it creates it; an exclusive lock saves the second round trip.
-            let may_create =
-                !is_present_name && prefetch.absent.is_none_or(|absent| absent.change > Likelihood::Low);
+            let may_create = self.item_cache.get_entry(&required.start).flatten().is_none()
+                && prefetch.absent.is_none_or(|absent| absent.change > Likelihood::Low);
             return match prefix_mode {
                 Some(mode) => (desired.clone(), mode),
                 None if may_create => upgrade_if_free(),
@@ -93,16 +90,68 @@ impl GrantPolicy<'_> {
             .last()
     }
 
-    /// Whether `range` may be granted unasked. A directory with several writers is locked name by name, or by prefix,
-    /// except for a client that `is_listing` it while it is not contended.
+    /// The footprint for the name of `lock`. Creators keep their names, so one that is not cached is probably absent.
+    pub fn select_footprint(&self, LockSpec { required, prefetch, .. }: &LockSpec) -> Footprint {
+        let entry = || self.item_cache.get_entry(&required.start);
+        prefetch.select_footprint(
+            !required.is_single_name() || entry().map_or(prefetch.absent.is_none(), |entry| entry.is_some()),
+        )
+    }
+
+    /// Removes from the footprints of `lock` the siblings that other clients are using too.
+    pub fn restrict_prefetch(&self, LockSpec { required, desired, prefetch, .. }: &mut LockSpec) {
+        let has_other_users = |footprint: &Footprint| {
+            !self.permits_range(desired, footprint.is_recursive)
+                && !self.is_undivided_prefix(required, desired)
+        };
+        for footprint in [&mut prefetch.absent, &mut prefetch.present].into_iter().flatten() {
+            if footprint.siblings.is_some() && has_other_users(footprint) {
+                // A listing has the names in any case, and still needs their inodes.
+                footprint.siblings = (!required.is_single_name()).then_some(LockMode::Shared);
+            }
+        }
+    }
+
+    /// Whether `desired` is a prefix whose other holders all have the range around the `required` name.
+    fn is_undivided_prefix(&self, required: &KeyRange, desired: &KeyRange) -> bool {
+        required.is_single_name()
+            && desired.start.kind() == Some(KeyKind::DirectoryEntry)
+            && self.list_few_conflicts(desired, LockMode::Exclusive).is_some_and(|holder_ids| {
+                let adjacent = KeyRange::for_key(required.end.clone());
+                holder_ids
+                    .iter()
+                    .all(|holder_id| self.holders.is_held(*holder_id, &adjacent, LockMode::Shared))
+            })
+    }
+
+    /// The lock that the requester of `lock` would probably request next.
+    pub fn find_expected_lock<'a>(&self, lock: &'a LockSpec) -> Option<(&'a KeyRange, LockMode)> {
+        let (footprint, fields) = (self.select_footprint(lock), lock.required.start.parse_fields()?);
+        let is_change = footprint.change == Likelihood::High;
+        // The writer of a directory keeps it from a client that only walks through.
+        let is_walk = || {
+            self.item_cache
+                .get_entry(&lock.required.start)
+                .flatten()
+                .is_some_and(|entry| entry.is_directory())
+        };
+        match footprint.siblings.filter(|_| lock.desired == KeyRange::for_directory(fields.inode)) {
+            Some(mode) if is_change || !is_walk() => Some((&lock.desired, mode)),
+            _ => is_change.then_some((&lock.required, LockMode::Exclusive)),
+        }
+    }
+
+    /// Whether `range` may be granted unasked. A directory with several writers is locked name by name, except for a
+    /// client that `is_listing` it while it is not contended.
     pub fn permits_range(&self, range: &KeyRange, is_listing: bool) -> bool {
         range.start.parse_fields().is_none_or(|KeyFields { inode, .. }| {
-            let names = KeyRange::for_kind(inode, KeyKind::DirectoryEntry);
             let is_shared = match is_listing {
                 true => self.contention.is_contended(inode),
                 false => self.contention.has_several_writers(inode),
             };
-            !is_shared || !range.overlaps(&names) || names.start < range.start && range.end < names.end
+            !is_shared
+                || range.is_single_name()
+                || !range.overlaps(&KeyRange::for_kind(inode, KeyKind::DirectoryEntry))
         })
     }
 
@@ -130,17 +179,17 @@ impl GrantPolicy<'_> {
     }
 
     /// The other clients whose locks on `range` conflict with `mode`, unless the range is in use by many.
-    pub fn list_few_conflicts(&self, range: &KeyRange, mode: LockMode) -> SmallVec<[ClientId; 4]> {
+    pub fn list_few_conflicts(&self, range: &KeyRange, mode: LockMode) -> Option<SmallVec<[ClientId; 4]>> {
         let mut holder_ids = SmallVec::new();
         for (index, (_, holders)) in self.holders.iter_overlapping(range).enumerate() {
             for holder_id in holders.iter_conflicts(self.client_id, mode).take(MAX_TRANSFERRING_HOLDERS + 1) {
                 holder_ids.extend((!holder_ids.contains(&holder_id)).then_some(holder_id));
             }
             if index == MAX_EXAMINED_RANGES || holder_ids.len() > MAX_TRANSFERRING_HOLDERS {
-                return SmallVec::new();
+                return None;
             }
         }
-        holder_ids
+        Some(holder_ids)
     }
 
     pub fn is_free(&self, range: &KeyRange, mode: LockMode) -> bool {

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use logmerge_format::{ClientId, InodeNumber, KeyFields, KeyKind, KeyRange};
+use logmerge_format::{ClientId, InodeGroup, InodeNumber, KeyFields, KeyKind, KeyRange};
 use logmerge_rpc::messages::{
     ClientReport, ContendedDirectory, LockMode, LockSpec, MAX_CONTENDED_DIRECTORIES, Release, RequestId,
     ServerLockMessage, Ticket, Transfer,
@@ -76,6 +76,10 @@ type ReleasedRange = (KeyRange, Option<LockMode>);
 
 fn is_same_group(left: &ReleasedRange, right: &ReleasedRange) -> bool {
     left.0.start.group() == right.0.start.group()
+}
+
+fn extract_group(transfers: &mut Vec<Transfer>, group: InodeGroup) -> impl Iterator<Item = Transfer> {
+    transfers.extract_if(.., move |transfer| transfer.range.start.group() == group)
 }
 
 impl LockTable {
@@ -246,27 +250,18 @@ impl LockTable {
             let mut partitions = self.partitions.lock_set(PartitionSet::for_group(group));
             if !stream.is_closed() {
                 self.restrict_locks(&mut partitions, stream, ranges);
-                self.cache_contents(
-                    &mut partitions,
-                    transfers.extract_if(.., |transfer| transfer.range.start.group() == group),
-                );
+                self.cache_contents(&mut partitions, extract_group(&mut transfers, group).collect());
             }
         }
     }
 
     /// The partitions of `transfers` have been locked since before their release restricted its locks.
-    fn cache_contents(
-        &self,
-        partitions: &mut LockedPartitions,
-        transfers: impl IntoIterator<Item = Transfer>,
-    ) {
-        for Transfer { range, contents, .. } in transfers {
-            let partition = partitions.get_for_range(&range);
-            if !contents.is_empty() && !partition.holders.has_writer(&range) {
-                contents
-                    .into_iter()
-                    .for_each(|items| partition.item_cache.insert_items(items, self.get_time()));
-            }
+    fn cache_contents(&self, partitions: &mut LockedPartitions, mut transfers: Vec<Transfer>) {
+        while let Some(group) = transfers.first().map(|transfer| transfer.range.start.group()) {
+            let Partition { holders, item_cache, .. } = partitions.get_for_group(group);
+            let current =
+                extract_group(&mut transfers, group).filter(|transfer| !holders.has_writer(&transfer.range));
+            item_cache.insert_items(current.flat_map(|transfer| transfer.contents), self.get_time());
         }
     }
 
@@ -391,6 +386,7 @@ impl LockTable {
                 .advance_time(now, |directory| partition.contention.is_contended(directory));
             evaluation.unblocked.flush_writer_queries(self, partition);
             partition.holders.sweep_stale_entries();
+            partition.item_cache.evict_oldest_ranges();
             status.range_count += partition.holders.count_ranges();
             status.report_conflicts.append(&mut partition.pending_reports.conflicts);
             let mut overdue = Vec::new();

@@ -1,0 +1,369 @@
+//! Observes what operations do for a period or two after each lock miss, and predicts the footprints of new misses.
+//!
+//! A miss **watches** its directory, and the inode that its name refers to. Besides what the [`FootprintTable`] predicts, a
+//! client that has already listed a directory, or used another name in it, expects to use all its names. Nothing here
+//! affects correctness.
+
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use logmerge_format::{EntryValue, FixedValue, InodeNumber, Key, KeyFields, KeyKind};
+use logmerge_rpc::messages::{Footprint, Likelihood, LockMode, Prefetch};
+use logmerge_runtime::HashMap;
+use parking_lot::Mutex;
+use smallvec::SmallVec;
+
+use super::footprints::{Event, FootprintTable, MissContext, compute_name_shape};
+use super::parse_item_key;
+
+const MAX_MISSES: usize = 1024;
+const MAX_WATCHES: usize = 4096;
+/// The newest misses that watch one inode.
+const MAX_OBSERVERS: usize = 4;
+/// The inodes that concurrent lookups may have found and not yet locked.
+const MAX_FOUND_INODES: usize = 16;
+/// A listing counts as followed by the use of all its names after half of them, or after this many.
+const LISTED_NAME_THRESHOLD: u32 = 8;
+/// Consecutive misses on present names after which the next name is expected to be present.
+const PRESENT_NAME_THRESHOLD: u32 = 8;
+const FILTER_WORD_COUNT: usize = 256;
+
+/// Counts distinct names approximately. A rename alternates between two.
+#[derive(Default)]
+struct NameCounter {
+    count: u32,
+    last_names: [Key; 2],
+}
+
+impl NameCounter {
+    fn add_name(&mut self, name: &Key) {
+        if !self.last_names.contains(name) {
+            self.last_names[self.count as usize % 2] = name.clone();
+            self.count = self.count.saturating_add(1);
+        }
+    }
+}
+
+struct Miss {
+    /// `None` for a listing.
+    name: Option<Key>,
+    /// Until the lookup or listing has its result.
+    pending_context: Option<MissContext>,
+    contexts: [Option<MissContext>; 2],
+    prefetch: Prefetch,
+    /// A bit for each `Event` that has been counted.
+    event_bits: u8,
+}
+
+/// A miss, with the counts of a watch from which it sees an event.
+#[derive(Clone, Copy)]
+struct Observer {
+    miss_number: u64,
+    is_child: bool,
+    min_use_count: u32,
+    min_change_count: u32,
+}
+
+#[derive(Default)]
+struct Watch {
+    observers: SmallVec<[Observer; 2]>,
+    used_names: NameCounter,
+    changed_names: NameCounter,
+    name_miss_count: u32,
+    /// Consecutive misses on names that were present.
+    present_name_count: u32,
+    is_listed: bool,
+    is_idle: bool,
+}
+
+impl Watch {
+    /// The miss sees a use after `name_count` further names.
+    fn add_observer(&mut self, miss_number: u64, is_child: bool, name_count: u32) {
+        if self.observers.len() == MAX_OBSERVERS {
+            self.observers.remove(0);
+        }
+        let (min_use_count, min_change_count) =
+            (self.used_names.count.saturating_add(name_count), self.changed_names.count.saturating_add(1));
+        self.observers.push(Observer { miss_number, is_child, min_use_count, min_change_count });
+    }
+}
+
+/// What is known of an inode from the lookup that found it.
+#[derive(Clone, Copy, Default)]
+pub(super) struct FoundInode {
+    inode: InodeNumber,
+    pub footprint: Footprint,
+    /// The names of its directory that were used without a miss.
+    pub traversed_name_count: u32,
+}
+
+#[derive(Default)]
+struct History {
+    footprints: FootprintTable,
+    misses: VecDeque<Miss>,
+    first_miss_number: u64,
+    /// The number of the first miss of this period.
+    period_miss_number: u64,
+    watches: HashMap<InodeNumber, Watch>,
+    found_inodes: VecDeque<FoundInode>,
+}
+
+impl History {
+    fn add_miss(&mut self, name: Option<Key>, context: MissContext, prefetch: Prefetch) -> u64 {
+        if self.misses.len() == MAX_MISSES {
+            self.misses.pop_front();
+            self.first_miss_number += 1;
+        }
+        self.misses.push_back(Miss {
+            name,
+            pending_context: Some(context),
+            contexts: [None; 2],
+            prefetch,
+            event_bits: 0,
+        });
+        self.first_miss_number + self.misses.len() as u64 - 1
+    }
+
+    /// Counts the events that `list_events` returns for each miss that watches `inode`.
+    fn count_events(
+        &mut self,
+        inode: InodeNumber,
+        mut list_events: impl FnMut(&mut FootprintTable, &mut Observer, &mut Miss) -> SmallVec<[Event; 4]>,
+    ) {
+        for observer in self.watches.get_mut(&inode).into_iter().flat_map(|watch| &mut watch.observers) {
+            let index = observer.miss_number.checked_sub(self.first_miss_number);
+            let Some(miss) = index.and_then(|index| self.misses.get_mut(index as usize)) else { continue };
+            for event in list_events(&mut self.footprints, observer, miss) {
+                if miss.pending_context.is_none() && miss.event_bits & 1 << event as u8 == 0 {
+                    miss.event_bits |= 1 << event as u8;
+                    miss.contexts
+                        .into_iter()
+                        .flatten()
+                        .for_each(|context| self.footprints.count_event(context, event));
+                }
+            }
+        }
+    }
+}
+
+fn select_events(events: impl IntoIterator<Item = (Event, bool)>) -> SmallVec<[Event; 4]> {
+    events.into_iter().filter_map(|(event, has_happened)| has_happened.then_some(event)).collect()
+}
+
+pub(crate) struct MissHistory {
+    /// A bit for each watched inode, so that other operations lock no mutex.
+    filter: Box<[AtomicU64]>,
+    history: Mutex<History>,
+}
+
+impl Default for MissHistory {
+    fn default() -> Self {
+        Self { filter: (0..FILTER_WORD_COUNT).map(|_| 0.into()).collect(), history: Mutex::default() }
+    }
+}
+
+impl MissHistory {
+    fn locate_filter_bit(&self, inode: InodeNumber) -> (&AtomicU64, u64) {
+        let hash = inode.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 48;
+        (&self.filter[(hash / 64) as usize % FILTER_WORD_COUNT], 1 << (hash % 64))
+    }
+
+    fn may_be_watched(&self, inode: InodeNumber) -> bool {
+        let (word, mask) = self.locate_filter_bit(inode);
+        word.load(Ordering::Relaxed) & mask != 0
+    }
+
+    fn watch_inode<'a>(
+        &self,
+        watches: &'a mut HashMap<InodeNumber, Watch>,
+        inode: InodeNumber,
+    ) -> &'a mut Watch {
+        if watches.len() >= MAX_WATCHES {
+            watches.clear();
+        }
+        let (word, mask) = self.locate_filter_bit(inode);
+        word.fetch_or(mask, Ordering::Relaxed);
+        let watch = watches.entry(inode).or_default();
+        watch.is_idle = false;
+        watch
+    }
+
+    pub(super) fn start_period(&mut self) {
+        let history = self.history.get_mut();
+        let expired_count = history.period_miss_number.saturating_sub(history.first_miss_number);
+        history.misses.drain(..expired_count as usize);
+        history.first_miss_number += expired_count;
+        history.period_miss_number = history.first_miss_number + history.misses.len() as u64;
+        history.watches.retain(|_, watch| !std::mem::replace(&mut watch.is_idle, true));
+        history.found_inodes.clear();
+        self.filter.iter_mut().for_each(|word| *word.get_mut() = 0);
+        for (word, mask) in self.history.lock().watches.keys().map(|inode| self.locate_filter_bit(*inode)) {
+            word.fetch_or(mask, Ordering::Relaxed);
+        }
+    }
+
+    pub(super) fn record_name_miss(&self, name: &Key, mode: LockMode) -> Prefetch {
+        let (history, KeyFields { inode: directory, suffix, .. }) =
+            (&mut *self.history.lock(), parse_item_key(name));
+        let watch = self.watch_inode(&mut history.watches, directory);
+        watch.used_names.add_name(name);
+        watch.name_miss_count += 1;
+        if mode == LockMode::Shared {
+            // Another client has changed the name, so what follows is no result of an earlier lookup.
+            watch.observers.retain(|observer| {
+                let index = observer.miss_number.checked_sub(history.first_miss_number);
+                index.is_some_and(|index| history.misses[index as usize].name.as_ref() != Some(name))
+            });
+        }
+        let shape = Some(compute_name_shape(suffix));
+        let [absent, present] = [false, true].map(|is_present| {
+            let mut footprint =
+                history.footprints.predict_footprint(MissContext::Name { shape, mode, is_present });
+            if watch.is_listed || watch.used_names.count > 1 {
+                let change = if is_present { Likelihood::Low } else { Likelihood::Medium };
+                let footprint = footprint.get_or_insert(Footprint { change, ..Footprint::default() });
+                let mode = if footprint.change == Likelihood::High { LockMode::Exclusive } else { mode };
+                footprint.siblings = Some(footprint.siblings.map_or(mode, |predicted| predicted.union(mode)));
+                footprint.is_recursive |= watch.is_listed;
+            }
+            footprint
+        });
+        let prefetch = Prefetch {
+            absent: absent.filter(|_| watch.present_name_count < PRESENT_NAME_THRESHOLD),
+            present,
+        };
+        let number = history.add_miss(
+            Some(name.clone()),
+            MissContext::Name { shape, mode, is_present: false },
+            prefetch,
+        );
+        self.watch_inode(&mut history.watches, directory).add_observer(number, false, 1);
+        prefetch
+    }
+
+    pub(super) fn record_listing_miss(&self, directory: InodeNumber) -> Prefetch {
+        let history = &mut *self.history.lock();
+        let context =
+            MissContext::Listing { is_repeated: self.watch_inode(&mut history.watches, directory).is_listed };
+        let default = Footprint { siblings: Some(LockMode::Shared), ..Footprint::default() };
+        let footprint = history.footprints.predict_footprint(context).unwrap_or(default);
+        let prefetch =
+            Prefetch { absent: None, present: Some(Footprint { is_recursive: true, ..footprint }) };
+        let number = history.add_miss(None, context, prefetch);
+        self.watch_inode(&mut history.watches, directory).add_observer(number, false, 1);
+        prefetch
+    }
+
+    pub(super) fn find_inode(&self, inode: InodeNumber) -> FoundInode {
+        self.history
+            .lock()
+            .found_inodes
+            .iter()
+            .rfind(|found| found.inode == inode)
+            .copied()
+            .unwrap_or_default()
+    }
+
+    /// Call it for each batch of `entry_count` entries that an operation lists.
+    pub fn record_listing(&self, directory: InodeNumber, entry_count: usize) {
+        if !self.may_be_watched(directory) {
+            return;
+        }
+        let history = &mut *self.history.lock();
+        history.watches.entry(directory).and_modify(|watch| watch.is_listed = true);
+        history.count_events(directory, |footprints, observer, miss| {
+            if miss.name.is_some() {
+                return SmallVec::from_slice(&[
+                    if observer.is_child { Event::ChildUse } else { Event::SiblingUse },
+                    Event::Listing,
+                ]);
+            }
+            if let Some(context) = miss.pending_context.take_if(|_| entry_count > 0) {
+                miss.contexts = footprints.count_miss(context);
+                let further_count = (entry_count as u32).div_ceil(2).min(LISTED_NAME_THRESHOLD) - 1;
+                observer.min_use_count = observer.min_use_count.saturating_add(further_count);
+                observer.min_change_count = observer.min_change_count.saturating_add(further_count);
+            }
+            SmallVec::new()
+        });
+    }
+
+    /// Call it for each item that an operation reads. The exclusive `mode` counts as a change.
+    pub fn record_read(&self, key: &Key, mode: LockMode, value: Option<&[u8]>) {
+        let KeyFields { inode, kind, .. } = parse_item_key(key);
+        let is_change = mode == LockMode::Exclusive;
+        if kind == KeyKind::DirectoryEntry && self.may_be_watched(inode) {
+            self.record_name_use(
+                inode,
+                key,
+                is_change,
+                value.and_then(|value| EntryValue::decode(value).ok()),
+            );
+        } else if kind == KeyKind::Inode && is_change && self.may_be_watched(inode) {
+            self.history
+                .lock()
+                .count_events(inode, |_, observer, _| select_events([(Event::Change, observer.is_child)]));
+        }
+    }
+
+    fn record_name_use(
+        &self,
+        directory: InodeNumber,
+        name: &Key,
+        is_change: bool,
+        entry: Option<EntryValue>,
+    ) {
+        let history = &mut *self.history.lock();
+        let Some(watch) = history.watches.get_mut(&directory) else { return };
+        watch.used_names.add_name(name);
+        if is_change {
+            watch.changed_names.add_name(name);
+        }
+        // A traversal may outlast the periods of its miss.
+        watch.is_idle &= !watch.is_listed;
+        let (use_count, change_count, is_listed) =
+            (watch.used_names.count, watch.changed_names.count, watch.is_listed);
+        let is_walk = !is_listed && entry.is_some_and(|entry| entry.is_directory());
+        let traversed_name_count = if is_walk { 0 } else { use_count.saturating_sub(watch.name_miss_count) };
+        let (mut footprint, mut resolved_miss_number) = (Footprint::default(), None);
+        history.count_events(directory, |footprints, observer, miss| {
+            let is_missed_name = miss.name.as_ref() == Some(name);
+            if is_missed_name {
+                footprint = miss.prefetch.select_footprint(true);
+                if let Some(MissContext::Name { shape, mode, .. }) = miss.pending_context.take() {
+                    miss.contexts =
+                        footprints.count_miss(MissContext::Name { shape, mode, is_present: entry.is_some() });
+                    resolved_miss_number = Some(observer.miss_number);
+                }
+            }
+            let is_used = use_count >= observer.min_use_count || is_listed && observer.is_child;
+            let [use_event, change_event] = match observer.is_child {
+                true => [Event::ChildUse, Event::ChildChange],
+                false => [Event::SiblingUse, Event::SiblingChange],
+            };
+            select_events([
+                (Event::Change, is_missed_name && is_change),
+                (Event::NameChange, is_missed_name && is_change),
+                (use_event, is_used),
+                (change_event, is_used && change_count >= observer.min_change_count),
+            ])
+        });
+        if let Some(watch) = resolved_miss_number.and(history.watches.get_mut(&directory)) {
+            watch.present_name_count = entry.map_or(0, |_| watch.present_name_count.saturating_add(1));
+        }
+        let Some(entry) = entry else { return };
+        let inode = InodeNumber(entry.inode);
+        if let Some(miss_number) = resolved_miss_number {
+            self.watch_inode(&mut history.watches, inode).add_observer(miss_number, true, 2);
+        } else if is_listed && entry.is_directory() {
+            self.watch_inode(&mut history.watches, inode);
+        }
+        if change_count > use_count / 2 {
+            footprint.change = Likelihood::High;
+        }
+        if history.found_inodes.len() == MAX_FOUND_INODES {
+            history.found_inodes.pop_front();
+        }
+        history.found_inodes.push_back(FoundInode { inode, footprint, traversed_name_count });
+    }
+}

@@ -1,0 +1,325 @@
+//! What a holder releases beyond the required range of a revocation: the idle locks in the requester's [`Footprint`].
+//! Nothing here affects correctness, since `State::is_releasable` guards every offer.
+
+use logmerge_format::{
+    ClientId, EntryValue, FixedValue, InodeGroup, InodeNumber, InodeValue, Key, KeyFields, KeyKind, KeyRange,
+};
+use logmerge_rpc::messages::{
+    Footprint, Likelihood, LockMode, MAX_PREFETCHED_INODES, PrefetchSource, Revocation,
+};
+use logmerge_runtime::HashSet;
+
+use super::policy::{BLOCK_INODE_COUNT, REGION_INODE_COUNT};
+use super::{get_spanned_inodes, join_ranges};
+use crate::items::Changes;
+use crate::state::State;
+
+/// A directory that is being written is offered repeatedly only up to this many entries.
+const MAX_SMALL_DIRECTORY_ENTRIES: usize = 32;
+/// The newest entries of a new directory that are offered with its name.
+const NEWEST_ENTRY_COUNT: usize = 2;
+/// Consecutive revocations of single names, by one client in one directory, at which further such names are offered.
+const CONSECUTIVE_NAME_THRESHOLD: u32 = 8;
+const MAX_OFFERED_NAMES: usize = 64;
+
+/// A lock range and the mode that the requester is to get.
+pub(super) type Offer = (KeyRange, LockMode);
+
+/// The strongest mode that is compatible with `mode`.
+pub(super) fn get_retained_mode(mode: LockMode) -> Option<LockMode> {
+    (mode != LockMode::Exclusive).then_some(mode)
+}
+
+#[derive(Default)]
+pub(crate) struct OfferHistory {
+    /// For this period and the previous one: the names of large directories that were desired while this client wrote there.
+    busy_ranges: [HashSet<KeyRange>; 2],
+    /// The directory and the requester of the last revoked single name, and how often in succession they were these.
+    consecutive_revocations: ((InodeNumber, ClientId), u32),
+}
+
+impl OfferHistory {
+    pub fn start_period(&mut self) {
+        self.busy_ranges[1] = std::mem::take(&mut self.busy_ranges[0]);
+    }
+
+    /// Returns the number of consecutive revocations by `requester` in `directory`.
+    fn record_single_name_revocation(&mut self, directory: InodeNumber, requester: ClientId) -> u32 {
+        let (last, count) = &mut self.consecutive_revocations;
+        let is_same = std::mem::replace(last, (directory, requester)) == (directory, requester);
+        *count = if is_same { count.saturating_add(1) } else { 1 };
+        *count
+    }
+}
+
+struct OfferBuilder<'a> {
+    state: &'a mut State,
+    required: &'a KeyRange,
+    offers: Vec<Offer>,
+}
+
+impl PrefetchSource for OfferBuilder<'_> {
+    /// What cannot be offered exclusively is offered shared, and of a directory in use only the attributes.
+    fn take_range(&mut self, range: &KeyRange, mode: LockMode) -> Vec<EntryValue> {
+        let Some(KeyFields { inode, kind, .. }) = range.start.parse_fields() else { return Vec::new() };
+        let entries = self.state.list_cached_entries(inode, range, MAX_PREFETCHED_INODES);
+        let is_offered = (entries.len() <= MAX_SMALL_DIRECTORY_ENTRIES || !self.keeps_names(inode, range))
+            && (self.try_offer(range, mode)
+                || mode == LockMode::Exclusive && self.try_offer(range, LockMode::Shared));
+        if is_offered {
+            return entries.into_iter().map(|(_, entry)| entry).collect();
+        }
+        if kind == KeyKind::Inode {
+            self.try_offer(&KeyRange::for_attributes(inode), LockMode::Shared);
+        }
+        Vec::new()
+    }
+
+    fn find_only_subdirectory(&mut self, directory: InodeNumber) -> Option<Key> {
+        match &self.state.list_cached_entries(directory, &KeyRange::for_directory(directory), 2)[..] {
+            [(name, entry)] if entry.is_directory() => Some(name.clone()),
+            _ => None,
+        }
+    }
+}
+
+impl OfferBuilder<'_> {
+    /// Returns whether this client will hold nothing in `range` that conflicts with `mode`.
+    fn try_offer(&mut self, range: &KeyRange, mode: LockMode) -> bool {
+        let (state, retained) = (&*self.state, get_retained_mode(mode));
+        // The first offer is the one that the requester needs next, so its contents are sent in any case.
+        let is_first = self.offers.is_empty() && state.locks.get_mode(&range.start).is_some();
+        if !is_first && !state.locks.exceeds_mode(range, retained) {
+            return true;
+        }
+        // Cached attributes, unlike cached names, are invalidated at once and without side effects.
+        if let Some(cache) = state.get_affected_cache(retained)
+            && let Some(KeyFields { inode, kind: KeyKind::Inode | KeyKind::DirectoryTime, .. }) =
+                range.start.parse_fields()
+        {
+            let end = KeyRange::for_kind(inode, KeyKind::DirectoryTime).end.min(range.end.clone());
+            cache.invalidate_items(&KeyRange::new(range.start.clone(), end));
+        }
+        let is_releasable = state.is_releasable(range, retained);
+        self.offers.extend(is_releasable.then(|| (range.clone(), mode)));
+        is_releasable
+    }
+
+    /// A client that keeps writing in a large directory offers it once, since it would have to take it back each time.
+    fn keeps_names(&mut self, directory: InodeNumber, range: &KeyRange) -> bool {
+        let [current, previous] = &mut self.state.offer_history.busy_ranges;
+        let is_required = !self.required.is_single_name() && self.required.overlaps(range);
+        !is_required
+            && self.state.lock_usage.is_recently_written(directory)
+            && self.state.locks.exceeds_mode(
+                &KeyRange::for_kind(directory, KeyKind::DirectoryEntry)
+                    .intersect(range)
+                    .unwrap_or(range.clone()),
+                Some(LockMode::Shared),
+            )
+            && (!current.insert(range.clone()) || previous.contains(range))
+    }
+
+    fn add_name_offers(&mut self, directory: InodeNumber, revocation: &Revocation) {
+        let &Revocation { ref required, ref desired, retained, requester, prefetch, .. } = revocation;
+        let names = KeyRange::for_kind(directory, KeyKind::DirectoryEntry);
+        let (names, adjacent_mode) =
+            (names.intersect(desired).unwrap_or(names), self.state.locks.get_mode(&required.end));
+        if let Some(requester) = requester {
+            let cached = self.state.items.get(&Changes::new(), &required.start, self.state.tick);
+            let mut footprint = prefetch.select_footprint(!matches!(cached, Some(None)));
+            let (entry, usage) = (self.state.get_cached_entry(&required.start), &self.state.lock_usage);
+            let child = entry.map(|entry| InodeNumber(entry.inode));
+            let subdirectory = child.filter(|_| entry.is_some_and(|entry| entry.is_directory()));
+            // Names that are held one by one belong to a directory with several writers.
+            footprint.siblings.take_if(|_| adjacent_mode.is_none() && !footprint.is_recursive);
+            let is_change = retained.is_none()
+                || match footprint.change {
+                    Likelihood::High => true,
+                    _ if subdirectory.is_some() => false,
+                    _ if footprint.siblings == Some(LockMode::Exclusive) => true,
+                    // In doubt, this client keeps a shared lock on what it has used recently.
+                    Likelihood::Medium => child.is_some_and(|child| !usage.is_recently_used(child..=child)),
+                    Likelihood::Low => false,
+                };
+            // Every walker would get all names of the directory, and the next `mkdir` would revoke them all.
+            footprint.siblings.take_if(|_| {
+                subdirectory.is_some() && !footprint.is_recursive && usage.is_recently_written(directory)
+            });
+            let mode = if is_change { LockMode::Exclusive } else { LockMode::Shared };
+            footprint.follow_name(self, directory, desired, entry, mode);
+            if is_change && retained.is_some() {
+                self.try_offer(required, mode);
+            }
+            if let Some(subdirectory) = subdirectory.filter(|_| !is_change) {
+                self.prepare_walk(subdirectory, footprint);
+            }
+            if adjacent_mode.is_none()
+                && let Some(child) = child
+                && self.state.offer_history.record_single_name_revocation(directory, requester)
+                    >= CONSECUTIVE_NAME_THRESHOLD
+            {
+                self.add_single_name_offers(
+                    &KeyRange::new(required.end.clone(), KeyRange::for_directory(directory).end),
+                    child.group(),
+                    mode,
+                );
+            }
+        }
+        // A reader that kept the rest of a directory would get a revocation for every name that changes in it.
+        // Names that it holds one by one conflict with nobody, and stay.
+        let is_offered = |range| {
+            self.offers.iter().any(|offer| offer.1 == LockMode::Exclusive && offer.0.contains_range(range))
+        };
+        if adjacent_mode == Some(LockMode::Shared)
+            && (retained.is_none() || is_offered(required))
+            && !is_offered(&names)
+        {
+            self.try_offer(&names, LockMode::Exclusive);
+        }
+    }
+
+    /// The requester looks up a name in `directory` next. If it waits for a commit in any case, it gets the newest ones.
+    fn prepare_walk(&mut self, directory: InodeNumber, footprint: Footprint) {
+        self.state.commit_for_walker(directory);
+        if footprint.children.is_none() && self.state.items.has_uncommitted_changes(self.required) {
+            let range = KeyRange::for_directory(directory);
+            let mut entries = self.state.list_cached_entries(directory, &range, MAX_SMALL_DIRECTORY_ENTRIES);
+            entries.retain(|(name, _)| !self.state.items.has_open_change(name));
+            entries.sort_unstable_by_key(|(_, entry)| entry.inode);
+            for (name, _) in entries.into_iter().rev().take(NEWEST_ENTRY_COUNT) {
+                self.add_entry_offers(&KeyRange::for_key(name), LockMode::Shared);
+            }
+        }
+    }
+
+    fn add_entry_offers(&mut self, name: &KeyRange, mode: LockMode) {
+        let entries = self.take_range(name, mode);
+        Footprint::default().follow_entries(self, entries, mode);
+    }
+
+    /// Those of `names` that this client holds one by one, and whose inodes are in `group` and so have one creator.
+    fn add_single_name_offers(&mut self, names: &KeyRange, group: InodeGroup, mode: LockMode) {
+        let held = self.state.locks.iter_held(names).take(MAX_PREFETCHED_INODES).filter(|(name, held)| {
+            !held.is_compatible(mode)
+                && name.is_single_name()
+                && self
+                    .state
+                    .get_cached_entry(&name.start)
+                    .is_some_and(|entry| InodeNumber(entry.inode).group() == group)
+        });
+        for (name, _) in Vec::from_iter(held.take(MAX_OFFERED_NAMES)) {
+            self.add_entry_offers(&name, mode);
+        }
+    }
+
+    fn add_listing_offers(&mut self, directory: InodeNumber, revocation: &Revocation) {
+        let footprint = revocation.prefetch.select_footprint(true);
+        if let Some(mode) = footprint.siblings {
+            self.try_offer(&KeyRange::for_directory(directory), mode);
+            let entries =
+                self.state.list_cached_entries(directory, &revocation.required, MAX_PREFETCHED_INODES);
+            footprint.follow_entries(self, entries.into_iter().map(|(_, entry)| entry).collect(), mode);
+        }
+    }
+
+    fn add_inode_offers(&mut self, required_inode: InodeNumber, revocation: &Revocation) {
+        let (desired, footprint) = (&revocation.desired, revocation.prefetch.select_footprint(true));
+        let is_change = revocation.retained.is_none() || footprint.change == Likelihood::High;
+        let mode = if is_change { LockMode::Exclusive } else { LockMode::Shared };
+        if !self.state.is_cached_directory(required_inode) {
+            self.try_offer(&KeyRange::for_inodes(required_inode, required_inode), mode);
+        } else if revocation.requester.is_some() && !is_change {
+            footprint.follow_directory(self, required_inode);
+        }
+        // A scan desires whole groups, also where it reads one key.
+        let is_scan = footprint.siblings.is_none() && *desired == KeyRange::for_group(required_inode.group());
+        let bounds = KeyRange::for_aligned_inodes(
+            required_inode,
+            if is_scan { BLOCK_INODE_COUNT } else { REGION_INODE_COUNT },
+        );
+        let (first, last) =
+            get_spanned_inodes(&bounds.intersect(desired).unwrap_or(desired.clone())).into_inner();
+        let (state, retained) = (&*self.state, get_retained_mode(mode));
+        let is_idle = |inode| match mode {
+            _ if footprint.siblings.is_some() && !state.is_cached_directory(inode) => true,
+            LockMode::Shared => !state.lock_usage.is_recently_written(inode),
+            _ => !state.lock_usage.is_recently_used(inode..=inode),
+        };
+        let mut ranges = (first.0..=last.0)
+            .map(InodeNumber)
+            .filter(|&inode| inode != required_inode && is_idle(inode))
+            .filter_map(|inode| KeyRange::for_inodes(inode, inode).intersect(desired))
+            .filter(|range| state.locks.exceeds_mode(range, retained) && state.is_releasable(range, retained))
+            .collect();
+        join_ranges(&mut ranges);
+        self.offers.extend(ranges.into_iter().map(|range| (range, mode)));
+    }
+}
+
+impl State {
+    /// Chooses what to release together with the required range of `revocation`.
+    pub(super) fn choose_offers(&mut self, revocation: &Revocation) -> Vec<Offer> {
+        let Revocation { required, requester, .. } = revocation;
+        let mut builder = OfferBuilder { state: self, required, offers: Vec::new() };
+        match required.start.parse_fields() {
+            Some(fields) if required.is_single_name() => builder.add_name_offers(fields.inode, revocation),
+            Some(KeyFields { inode, kind: KeyKind::DirectoryEntry, .. }) if requester.is_some() => {
+                builder.add_listing_offers(inode, revocation)
+            }
+            Some(KeyFields { inode, kind: KeyKind::Inode, .. }) => {
+                builder.add_inode_offers(inode, revocation)
+            }
+            _ => {}
+        }
+        builder.offers
+    }
+
+    /// Starts the commit of the new names in `directory`, so that it overlaps the rest of another client's path walk.
+    pub fn commit_for_walker(&mut self, directory: InodeNumber) {
+        if self.items.has_open_values(&KeyRange::for_kind(directory, KeyKind::DirectoryEntry)) {
+            self.request_commit();
+        }
+    }
+
+    /// The first `limit` cached entries of `directory` in the held parts of `range`.
+    pub(super) fn list_cached_entries(
+        &self,
+        directory: InodeNumber,
+        range: &KeyRange,
+        limit: usize,
+    ) -> Vec<(Key, EntryValue)> {
+        let mut entries = Vec::new();
+        let Some(names) = KeyRange::for_kind(directory, KeyKind::DirectoryEntry).intersect(range) else {
+            return entries;
+        };
+        for (part, _) in self.locks.iter_held(&names).take(2 * limit + 1) {
+            let items =
+                self.items.scan(&Changes::new(), &part, limit - entries.len(), self.tick).unwrap_or_default();
+            entries.extend(
+                items
+                    .into_iter()
+                    .filter_map(|(key, value)| Some((key, EntryValue::decode(&value.bytes).ok()?))),
+            );
+        }
+        entries
+    }
+
+    /// Whether `required` is known to be the name or the attributes of a directory.
+    pub(super) fn is_path_walk(&self, required: &KeyRange) -> bool {
+        match required.start.parse_fields() {
+            Some(KeyFields { inode, kind: KeyKind::Inode, .. }) => self.is_cached_directory(inode),
+            _ => self.get_cached_entry(&required.start).is_some_and(|entry| entry.is_directory()),
+        }
+    }
+
+    pub(super) fn get_cached_entry(&self, name: &Key) -> Option<EntryValue> {
+        EntryValue::decode(&self.items.get(&Changes::new(), name, self.tick)??.bytes).ok()
+    }
+
+    pub(super) fn is_cached_directory(&self, inode: InodeNumber) -> bool {
+        let value = self.items.get(&Changes::new(), &Key::for_inode(inode), self.tick).flatten();
+        let value = value.and_then(|value| InodeValue::decode(&value.bytes).ok());
+        value.is_some_and(|value| value.mode >> 12 == u32::from(EntryValue::DIRECTORY_FILE_TYPE))
+    }
+}
