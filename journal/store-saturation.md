@@ -49,6 +49,8 @@ is unchanged. The flush and the splice then confirm each stale segment with one 
 
 ## A small store overflows (open)
 
+Since fixed by the second option below: see [replica placement](replica-placement.md).
+
 A store of 16 MiB beside three of 128 MiB became full in 3 of 32 runs that filled the file system. It holds 10 MB and about 9% of the groups, and a segment of
 up to 64 MiB goes to one group. The other two replicas are a majority, so the commit succeeds. Admission scales the fullest store's usage to the whole
 file system and refuses all growth, and the planner balances group counts, not bytes, so it moves nothing.

@@ -73,6 +73,13 @@ pub fn list_problems(status: &ClusterStatus, settings: &Settings) -> Vec<String>
     problems.extend(
         status.stores.iter().filter_map(|store| describe_store_problem(store, active_count, settings)),
     );
+    if status.colocated_groups > 0 {
+        problems.push(format!(
+            "{} placement groups have two replicas on one host or in one failure domain. They move when the other hosts' \
+             stores are up and have room; if this lasts, add capacity there.",
+            status.colocated_groups
+        ));
+    }
     // A client's lease can be four times the leader's.
     if status.file_time_lead_seconds as f64 > MAX_CLOCK_LEAD.as_secs_f64() + 4.0 * status.lease_seconds {
         problems.push(format!(
@@ -232,6 +239,7 @@ mod tests {
             let problems = list_problems(&status, &Settings::default());
             assert!(matches!(&problems[..], [problem] if problem.contains(expected_text)), "{problems:?}");
         };
+        assert_problem(|status| status.colocated_groups = 1, "two replicas on one host");
         assert_problem(|status| status.unwritable_groups = 1, "Commits are blocked");
         assert_problem(|status| add_store(status).write_error = Some("EIO".into()), "EIO. Free space");
         assert_problem(|status| add_store(status).misses_writes = true, "every client and worker reaches it");

@@ -1,17 +1,17 @@
 //! The configuration file, `cluster.toml`. Every node of a cluster has the same one.
 
 use std::fmt::{self, Debug, Display};
-use std::num::NonZeroU16;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ByteSize, HashSet, Settings};
+use crate::{ByteSize, HashSet, Settings, parse_address};
 
 const CREDENTIALS_DIRECTORY: &str = "credentials";
 const MAX_SERVER_COUNT: usize = 9;
 const MAX_STORE_COUNT: usize = 1024;
+const MAX_FAILURE_DOMAIN_BYTES: usize = 255;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
@@ -66,13 +66,25 @@ pub struct StoreConfig {
     pub address: String,
     /// The most disk space that the store uses.
     pub capacity: ByteSize,
+    /// Names the stores that can fail together, such as those of one rack. Defaults to the host.
+    pub failure_domain: Option<String>,
 }
 
 impl StoreConfig {
+    pub fn new(address: String, capacity: ByteSize) -> Self {
+        Self { address, capacity, failure_domain: None }
+    }
+
     /// Returns a table that can be appended to a configuration file.
     pub fn to_text(&self) -> String {
         let (address, capacity) = (toml_edit::Value::from(&self.address), format_exact_size(self.capacity));
-        format!("\n[[stores]]\naddress = {address}\ncapacity = \"{capacity}\"\n")
+        let mut text = format!("\n[[stores]]\naddress = {address}\ncapacity = \"{capacity}\"\n");
+        text.extend(
+            self.failure_domain
+                .iter()
+                .map(|name| format!("failure_domain = {}\n", toml_edit::Value::from(name))),
+        );
+        text
     }
 }
 
@@ -143,16 +155,13 @@ impl ClusterConfig {
         check_range("the number of stores", self.stores.len(), 1..=MAX_STORE_COUNT)?;
         for store in &self.stores {
             check_range("store capacity", store.capacity, ByteSize::mib(16)..=ByteSize::pib(1))?;
+            if let Some(name) = &store.failure_domain {
+                check_range("the length of failure_domain", name.trim().len(), 1..=MAX_FAILURE_DOMAIN_BYTES)?;
+            }
         }
         let mut addresses = HashSet::default();
         for address in self.servers.iter().chain(self.stores.iter().map(|store| &store.address)) {
-            let is_valid = address
-                .rsplit_once(':')
-                .is_some_and(|(host, port)| !host.is_empty() && port.parse::<NonZeroU16>().is_ok());
-            if !is_valid {
-                return Err(ConfigError(format!("an address must be HOST:PORT (address={address:?})")));
-            }
-            if !addresses.insert(address) {
+            if !addresses.insert(parse_address(address)?) {
                 return Err(ConfigError(format!("two nodes have the same address (address={address:?})")));
             }
         }

@@ -3,6 +3,7 @@
 //! Node code reaches the operating system only through [`Environment`], [`Disk`] and `tokio`'s tasks and timers,
 //! so that a seeded simulation can run it unchanged.
 
+mod address;
 mod config;
 mod disk;
 mod environment;
@@ -14,6 +15,7 @@ pub mod simulated;
 mod system;
 mod system_disk;
 
+pub use address::*;
 pub use config::*;
 pub use disk::*;
 pub use environment::*;

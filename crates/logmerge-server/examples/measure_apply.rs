@@ -224,6 +224,7 @@ fn main() {
         address: index.to_string(),
         capacity_bytes: 1 << 40,
         has_blocks: false,
+        failure_domain: None,
     });
     apply_command(&mut state, Command::InitializeMap { stores: stores.collect() });
     for _ in 0..CLIENT_COUNT {

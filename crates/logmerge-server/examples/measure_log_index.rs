@@ -101,6 +101,7 @@ impl Workload {
             address: String::new(),
             capacity_bytes: 1 << 40,
             has_blocks: false,
+            failure_domain: None,
         };
         self.apply_command(Command::InitializeMap { stores: vec![store] });
         for _ in 0..CLIENT_COUNT {

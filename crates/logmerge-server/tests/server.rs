@@ -20,6 +20,7 @@ async fn assert_rejected(cluster: &TestCluster, role: Role, request: ServerReque
 fn build_registration(store_index: u32) -> ServerRequest {
     ServerRequest::RegisterStore {
         has_blocks: false,
+        failure_domain: None,
         store_id: StoreId(store_index),
         address: "caller:1".to_owned(),
         capacity_bytes: 1,

@@ -176,10 +176,7 @@ impl TestCluster {
         let config = ClusterConfig::new(
             ClusterId(options.seed),
             servers.clone().map(NodeId::to_address).collect(),
-            stores
-                .clone()
-                .map(|node| StoreConfig { address: node.to_address(), capacity: options.store_capacity })
-                .collect(),
+            stores.clone().map(|node| StoreConfig::new(node.to_address(), options.store_capacity)).collect(),
             options.settings.clone(),
         );
         let credentials = ClusterCredentials::generate(config.cluster_id);

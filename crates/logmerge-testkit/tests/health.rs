@@ -247,7 +247,13 @@ async fn store_that_accepts_no_connection_is_degraded_and_gets_no_groups() {
     let (store_id, store) = (StoreId(3), ServerClient::new(cluster.create_transport("store-3", Role::Store)));
     let address = NodeId::Store(3).to_address();
     store
-        .call(ServerRequest::RegisterStore { has_blocks: false, store_id, address, capacity_bytes: 4 << 30 })
+        .call(ServerRequest::RegisterStore {
+            has_blocks: false,
+            failure_domain: None,
+            store_id,
+            address,
+            capacity_bytes: 4 << 30,
+        })
         .await
         .unwrap();
     let report = StoreReport {

@@ -229,6 +229,7 @@ async fn evicted_client_leaves_the_list_and_only_an_administrator_may_repair() {
         address: "a:1".into(),
         capacity_bytes: 1,
         has_blocks: false,
+        failure_domain: None,
     };
     for request in [drain, register, ServerRequest::ListClients, ServerRequest::EvictClient(client_id)] {
         let error = ServerClient::new(cluster.create_client_transport()).call(request).await.unwrap_err();
@@ -262,4 +263,37 @@ async fn idle_client_finds_its_data_when_the_removed_stores_have_restarted() {
         cluster.restart_node(NodeId::Store(index)).await;
     }
     assert!(reader.read("/second").await.unwrap() == vec![1; FILE_BYTES]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn group_that_overflows_a_small_store_moves_and_writes_continue() {
+    let options = ClusterOptions {
+        spare_store_count: 1,
+        store_capacity: ByteSize::mib(128),
+        ..ClusterOptions::default()
+    };
+    let cluster = TestCluster::start_with_options(options).await;
+    cluster.set_store_capacity(ByteSize::mib(16));
+    cluster.start_node(NodeId::Store(3)).await;
+    let is_placed = |status: &ClusterStatus| status.healthy && status.moving_groups == 0;
+    cluster
+        .wait_for_status(|status| {
+            is_placed(status) && status.stores.get(3).is_some_and(|store| store.groups > 0)
+        })
+        .await;
+    // Each client writes to another segment, and about one in ten is in a group of the small store.
+    for _ in 0..100 {
+        let client = connect_client(cluster.create_client_transport()).await;
+        client.write("large", vec![1; 12 << 20]).await.unwrap();
+        client.commit().await.unwrap();
+        if cluster.sum_counters()["store_refused_writes"] > 0 {
+            sleep(FAILURE_TIMEOUT).await;
+            cluster.wait_for_status(is_placed).await;
+            return client.write("next", vec![2; 1 << 20]).await.unwrap();
+        }
+        client.remove_file("large").await.unwrap();
+        client.close().await.unwrap();
+        cluster.merge_and_wait().await;
+    }
+    panic!("no write overflowed the small store");
 }

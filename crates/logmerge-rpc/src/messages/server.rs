@@ -20,7 +20,13 @@ pub enum ServerRequest {
     /// Sent at each store start and whenever the cluster map lacks the store's address, before the store serves writes.
     /// Adds a new store, or raises the epoch of its groups.
     /// Answered by `ClusterMap`. `capacity_bytes` is the sum of block lengths that the store can hold.
-    RegisterStore { store_id: StoreId, address: String, capacity_bytes: u64, has_blocks: bool },
+    RegisterStore {
+        store_id: StoreId,
+        address: String,
+        capacity_bytes: u64,
+        has_blocks: bool,
+        failure_domain: Option<String>,
+    },
     /// Answered by `MapEpoch`.
     ReportStore(StoreReport),
     /// Answered by `CommittedPosition`. If the leader's log lacks the record's entry, every server stops serving.

@@ -34,6 +34,8 @@ pub struct ClusterStatus {
     pub moving_groups: u64,
     /// Placement groups in which no majority of the stores is up and accepts writes.
     pub unwritable_groups: u64,
+    /// Placement groups with two replicas on one host or in one failure domain, although another store could separate them.
+    pub colocated_groups: u64,
     /// The time of the last rollback by `logmerge recover`, in seconds since 1970.
     pub last_rollback_time: Option<u64>,
     pub servers: Vec<ServerStatus>,

@@ -6,11 +6,7 @@ use logmerge_runtime::{ByteSize, ClusterConfig, ClusterId, Settings, StoreConfig
 const CAPACITY: ByteSize = ByteSize(1_234_567_891);
 
 fn create_text() -> String {
-    ClusterConfig::create_text(
-        ClusterId(7),
-        &["a:1".into()],
-        &[StoreConfig { address: "b:2".into(), capacity: CAPACITY }],
-    )
+    ClusterConfig::create_text(ClusterId(7), &["a:1".into()], &[StoreConfig::new("b:2".into(), CAPACITY)])
 }
 
 #[test]
@@ -55,6 +51,16 @@ fn invalid_file_names_the_mistake() {
         ("capacity", "size", "unknown field `size`"),
         ("1234567891B", "1KiB", "store capacity is out of range"),
         ("b:2", "a:1", "two nodes have the same address"),
+        ("b:2", "A.:01", "two nodes have the same address"),
+        ("a:1", "a:1 c:1", "this is a list"),
+        ("a:1", "a:1,c:1", "this is a list"),
+        ("b:2", "b:2;c:2", "this is a list"),
+        ("b:2", "b:2/c:2", "not one host name"),
+        ("b:2", "b:2:c:2", "not one host name"),
+        ("b:2", "b[1-3]:2", "not one host name"),
+        ("b:2", "tcp://b:2", "not one host name"),
+        ("b:2", "b:2-4", "the port is not a number"),
+        ("capacity", "failure_domain = ' '\ncapacity", "failure_domain is out of range"),
         ("b:2", "b", "an address must be HOST:PORT"),
         ("\"a:1\"", "", "the number of servers is out of range"),
         ("0000000000000007", "7", "cluster_id must be 16 hexadecimal digits"),

@@ -53,6 +53,7 @@ impl Leader {
                 address: store.address.clone(),
                 capacity_bytes: store.capacity.as_u64(),
                 has_blocks: false,
+                failure_domain: store.failure_domain.clone(),
             });
             leadership.propose(Command::InitializeMap { stores: stores.collect() }).await?;
         }

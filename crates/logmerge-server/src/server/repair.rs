@@ -1,8 +1,11 @@
 //! Proposes the placement changes that follow from store reports and from an administrator's requests.
 
+use std::time::Duration;
+
 use logmerge_format::StoreId;
 use logmerge_raft::NotLeader;
 use logmerge_rpc::messages::StoreMembership;
+use tokio::time::Instant;
 
 use super::Leader;
 use crate::session::compute_merge_reserve;
@@ -10,6 +13,19 @@ use crate::state::{ClusterState, Command, Output, PlacementChange, PlacementPlan
 
 /// After a drain, the free space must be at least this multiple of the merge reserve.
 const REQUIRED_RESERVE_FACTOR: u64 = 2;
+/// The ledger is scanned again after this long for each of its segments, which bounds the CPU time of the scans.
+const SCAN_INTERVAL_PER_SEGMENT: Duration = Duration::from_micros(50);
+
+/// Returns the bytes of each placement group, and the time of the next scan.
+async fn scan_group_sizes(state: ClusterState) -> (Vec<u64>, Instant) {
+    let (mut group_sizes, mut next_scan_time) = (vec![0; state.cluster_map().groups.len()], Instant::now());
+    for (group_index, size_bytes) in state.iterate_segment_sizes() {
+        group_sizes[group_index] += size_bytes;
+        next_scan_time += SCAN_INTERVAL_PER_SEGMENT;
+        tokio::task::coop::consume_budget().await;
+    }
+    (group_sizes, next_scan_time)
+}
 
 fn create_planner(state: &ClusterState) -> PlacementPlanner<'_> {
     let used_bytes = state.get_used_bytes();
@@ -34,12 +50,17 @@ impl Leader {
     }
 
     pub(super) async fn repair_placement(&self) -> Result<(), NotLeader> {
+        let (mut group_sizes, mut next_scan_time) = (Vec::new(), Instant::now());
         loop {
             tokio::time::sleep(self.lease() / 10).await;
+            if Instant::now() >= next_scan_time {
+                (group_sizes, next_scan_time) =
+                    scan_group_sizes(self.leadership.read(ClusterState::clone)).await;
+            }
             let state = self.leadership.read(ClusterState::clone);
             let changes = match self.detect_membership_change(&state) {
                 Some(change) => vec![change],
-                None => create_planner(&state).plan_changes(&self.get_reconciled_epochs()),
+                None => create_planner(&state).plan_changes(&self.get_reconciled_epochs(), &group_sizes),
             };
             if !changes.is_empty() {
                 self.propose_changes(&state, changes).await?;

@@ -106,9 +106,15 @@ impl Leader {
             ServerRequest::GetClusterMap => {
                 ServerResponse::ClusterMap(self.read_confirmed_state().await?.cluster_map().clone())
             }
-            ServerRequest::RegisterStore { store_id, address, capacity_bytes, has_blocks } => {
+            ServerRequest::RegisterStore {
+                store_id,
+                address,
+                capacity_bytes,
+                has_blocks,
+                failure_domain,
+            } => {
                 self.check_store_address(store_id, &address)?;
-                let store = StoreSpec { store_id, address, capacity_bytes, has_blocks };
+                let store = StoreSpec { store_id, address, capacity_bytes, has_blocks, failure_domain };
                 self.propose_command(Command::RegisterStore(store)).await?;
                 let map = self.leadership.read(|state| state.cluster_map().clone());
                 tracing::info!(store_id = store_id.0, capacity_bytes, epoch = map.epoch, "store registered");

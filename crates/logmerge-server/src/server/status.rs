@@ -71,6 +71,7 @@ impl Leader {
         status.servers = self.list_servers();
         status.shard_servers = self.list_shard_servers(state);
         status.stores = self.list_stores(state);
+        status.colocated_groups = state.count_colocated_groups();
         status.unwritable_groups = self.count_unwritable_groups(state.cluster_map()) as u64;
         status.blocking_clients = self.sessions.list_blocking_clients();
         for client in &mut status.blocking_clients {

@@ -312,6 +312,12 @@ impl Ledger {
         segments.map(|(&segment_id, segment)| (segment.kind, self.get_segment_state(segment_id)))
     }
 
+    pub fn iterate_segment_sizes(&self, block_overhead_bytes: u64) -> impl Iterator<Item = (SegmentId, u64)> {
+        self.segments.iter().map(move |(&id, segment)| {
+            (id, segment.live_bytes + segment.live_blocks.len() * block_overhead_bytes)
+        })
+    }
+
     fn get_segment_state(&self, segment_id: SegmentId) -> SegmentState {
         let (published_count, live_blocks, live_bytes) = (self.segments.get(&segment_id))
             .map(|segment| (segment.published_count, segment.live_blocks.clone(), segment.live_bytes))

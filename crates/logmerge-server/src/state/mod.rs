@@ -29,6 +29,7 @@ use logmerge_rpc::messages::{
 use serde::{Deserialize, Serialize};
 
 pub use self::ledger::{BATCH_SEGMENTS, Ledger, SegmentKind, WriteError, Writer};
+use self::placement::{FailureDomains, Placement};
 pub use self::placement::{PlacementChange, StoreSpec};
 pub(crate) use self::placement::{PlacementPlanner, ReconciledEpochs};
 pub use self::trees::{Cut, LogTree, MergeInput, TreeTotals};
@@ -42,22 +43,39 @@ const BLOCK_OVERHEAD_BYTES: u64 = logmerge_store::BLOCK_OVERHEAD_BYTES as u64;
 /// Stored in the Raft log, so a change appends a variant: see `version_1.rs`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
-    /// Creates the cluster map if there is none. Output: `Done`.
-    InitializeMap { stores: Vec<StoreSpec> },
-    /// Adds the store if it is new, and raises the epoch of its groups. Output: `Done`.
-    RegisterStore(StoreSpec),
+    /// `InitializeMap`, without regard to hosts.
+    InitializeMapVersion1 {
+        stores: Vec<placement::version_1::StoreSpec>,
+    },
+    RegisterStoreVersion1(placement::version_1::StoreSpec),
     /// Applies only to the map of `map_epoch`. Output: `Done`.
-    ChangePlacement { map_epoch: u64, changes: Vec<PlacementChange> },
+    ChangePlacement {
+        map_epoch: u64,
+        changes: Vec<PlacementChange>,
+    },
     /// Output: `Registered`.
-    RegisterClient { name: String, lease: Duration },
+    RegisterClient {
+        name: String,
+        lease: Duration,
+    },
     /// Unregisters the client, freezes its tree and seals its segments. Output: `Fenced`.
-    FenceClient { client_id: ClientId },
+    FenceClient {
+        client_id: ClientId,
+    },
     /// `Commit`, in a log of format version 1.
-    CommitVersion1 { client_id: ClientId, record: Box<version_1::CommitRecord> },
+    CommitVersion1 {
+        client_id: ClientId,
+        record: Box<version_1::CommitRecord>,
+    },
     /// Output: `Segments`.
-    AllocateSegments { client_id: ClientId },
+    AllocateSegments {
+        client_id: ClientId,
+    },
     /// Seals the client's segments below `end_id`. Output: `Done`.
-    SealSegments { client_id: ClientId, end_id: SegmentId },
+    SealSegments {
+        client_id: ClientId,
+        end_id: SegmentId,
+    },
     /// Output: `InodeGroup`.
     AllocateInodeGroup,
     /// Output: `Cut`.
@@ -69,11 +87,23 @@ pub enum Command {
     /// Output: `Merge`.
     Merge(MergeCommand),
     /// Output: `ServerId`.
-    RegisterShardServer { address: String, process_nonce: u64 },
+    RegisterShardServer {
+        address: String,
+        process_nonce: u64,
+    },
     /// Output: `Done`.
     RemoveShardServer(ServerId),
     /// Output: `Committed`.
-    Commit { client_id: ClientId, record: Box<CommitRecord> },
+    Commit {
+        client_id: ClientId,
+        record: Box<CommitRecord>,
+    },
+    /// Creates the cluster map if there is none. Output: `Done`.
+    InitializeMap {
+        stores: Vec<StoreSpec>,
+    },
+    /// Adds the store if it is new, and raises the epoch of its groups. Output: `Done`.
+    RegisterStore(StoreSpec),
 }
 
 #[derive(Debug, PartialEq)]
@@ -101,7 +131,7 @@ pub struct ClusterState {
     applied_index: u64,
     /// Of the last recovery, or 0.
     id_floor: u64,
-    placement: Arc<placement::Placement>,
+    placement: Arc<Placement>,
     clients: clients::Clients,
     trees: trees::LogTrees,
     log_index: log_index::LogIndex,
@@ -166,12 +196,14 @@ impl ClusterState {
             }
             Command::MakeCut => return Ok(Output::Cut { cut_number: self.make_due_cut() }),
             Command::Merge(command) => return Ok(Output::Merge(merge::apply_command(self, command))),
-            Command::InitializeMap { .. } if !self.cluster_map().groups.is_empty() => {}
-            Command::InitializeMap { stores } if stores.is_empty() => {
-                return Err("stores is empty".to_owned());
+            Command::InitializeMapVersion1 { stores } => {
+                self.initialize_map(stores.into_iter().map(Into::into).collect(), |_| {
+                    FailureDomains::default()
+                })?;
             }
-            Command::InitializeMap { stores } => {
-                self.placement = Arc::new(placement::Placement::new(stores, self.cluster_map().epoch + 1))
+            Command::InitializeMap { stores } => self.initialize_map(stores, FailureDomains::new)?,
+            Command::RegisterStoreVersion1(store) => {
+                return self.execute_command(Command::RegisterStore(store.into()));
             }
             Command::RegisterStore(store) => Arc::make_mut(&mut self.placement).register_store(store)?,
             Command::ChangePlacement { map_epoch, changes } => {
@@ -190,6 +222,20 @@ impl ClusterState {
     /// A clone makes every commit copy the index partitions that it changes, for as long as it lives. This one does not.
     pub fn clone_without_log_index(&self) -> Self {
         Self { log_index: log_index::LogIndex::default(), ..self.clone() }
+    }
+
+    fn initialize_map(
+        &mut self,
+        stores: Vec<StoreSpec>,
+        create_domains: fn(&Placement) -> FailureDomains,
+    ) -> Result<(), String> {
+        if !self.cluster_map().groups.is_empty() {
+            return Ok(());
+        } else if stores.is_empty() {
+            return Err("stores is empty".to_owned());
+        }
+        self.placement = Arc::new(Placement::new(stores, self.cluster_map().epoch + 1, create_domains));
+        Ok(())
     }
 
     pub fn applied_index(&self) -> u64 {
@@ -220,6 +266,16 @@ impl ClusterState {
 
     pub fn get_store_capacity_bytes(&self, store_id: StoreId) -> Result<u64, String> {
         self.placement.get_store_capacity_bytes(store_id)
+    }
+
+    pub fn count_colocated_groups(&self) -> u64 {
+        self.placement.colocated_group_count
+    }
+
+    /// Yields the group index of each segment, and the space that the segment takes on a store.
+    pub(crate) fn iterate_segment_sizes(&self) -> impl Iterator<Item = (usize, u64)> {
+        let sizes = self.ledger.iterate_segment_sizes(BLOCK_OVERHEAD_BYTES);
+        sizes.map(|(segment_id, size_bytes)| (self.cluster_map().get_group_index(segment_id), size_bytes))
     }
 
     pub fn get_store_membership(&self, store_id: StoreId) -> Option<StoreMembership> {

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::Ledger;
 use super::clients::Clients;
 use super::log_index::version_1::LogIndex;
-use super::placement::Placement;
+use super::placement::version_1::Placement;
 use super::trees::LogTreesVersion1;
 use crate::merge::RoundState;
 
@@ -37,7 +37,7 @@ impl From<ClusterState> for super::ClusterState {
         Self {
             applied_index: state.applied_index,
             id_floor: state.id_floor,
-            placement: state.placement.into(),
+            placement: std::sync::Arc::new(state.placement.into()),
             clients: state.clients,
             trees: state.trees.into(),
             log_index: state.log_index.into(),

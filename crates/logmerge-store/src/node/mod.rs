@@ -36,6 +36,7 @@ pub struct StoreOptions {
 
 struct NodeState {
     store_id: StoreId,
+    failure_domain: Option<String>,
     environment: Environment,
     storage: Arc<BlockStorage>,
     witness: Witness,
@@ -64,8 +65,14 @@ impl NodeState {
     async fn register_store(&self, address: String) {
         let capacity_bytes = self.storage.get_capacity_bytes();
         let has_blocks = self.storage.get_used_bytes() > 0;
-        let request =
-            ServerRequest::RegisterStore { store_id: self.store_id, address, capacity_bytes, has_blocks };
+        let failure_domain = self.failure_domain.clone();
+        let request = ServerRequest::RegisterStore {
+            store_id: self.store_id,
+            address,
+            capacity_bytes,
+            has_blocks,
+            failure_domain,
+        };
         self.is_registered.store(false, Ordering::SeqCst);
         let map = loop {
             self.exchange_position().await;
@@ -117,6 +124,11 @@ impl StoreNode {
             let server_client = ServerClient::new(transport.clone());
             let state = Arc::new(NodeState {
                 store_id,
+                failure_domain: transport
+                    .config()
+                    .stores
+                    .get(store_id.0 as usize)
+                    .and_then(|store| store.failure_domain.clone()),
                 fetched_blocks: environment
                     .metrics
                     .register_metric("store_fetched_blocks", "Blocks copied from peers"),

@@ -204,7 +204,7 @@ fn update_config(cluster: &LocalCluster, arguments: &UpArguments) -> anyhow::Res
 
     let mut text = std::fs::read_to_string(&config_path)?;
     let added_stores =
-        find_free_addresses().map(|address| StoreConfig { address, capacity: config.stores[0].capacity });
+        find_free_addresses().map(|address| StoreConfig::new(address, config.stores[0].capacity));
     text.extend(added_stores.take(added_store_count).map(|store| store.to_text()));
     let text = ClusterConfig::override_settings(&text, &arguments.overrides.assignments)?;
     let has_new_settings = ClusterConfig::parse(&text)?.settings != config.settings;

@@ -7,7 +7,10 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use logmerge_rpc::ClusterCredentials;
-use logmerge_runtime::{ByteSize, ClusterConfig, ClusterId, StoreConfig, SystemDisk};
+use logmerge_rpc::messages::REPLICA_COUNT;
+use logmerge_runtime::{
+    ByteSize, ClusterConfig, ClusterId, HashSet, StoreConfig, SystemDisk, parse_address, split_addresses,
+};
 use logmerge_server::Server;
 
 use crate::options::{GlobalOptions, NodeOptions, SettingOverrides};
@@ -45,10 +48,10 @@ enum Target {
 #[derive(clap::Args)]
 pub struct ClusterSpec {
     /// The address of each server: three, or five in production
-    #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT,...")]
+    #[arg(long, required = true, num_args = 1.., value_name = "HOST:PORT,...")]
     pub servers: Vec<String>,
-    /// The address of each store: at least three, for three replicas
-    #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT,...")]
+    /// The address of each store: on at least three hosts, for three independent replicas
+    #[arg(long, required = true, num_args = 1.., value_name = "HOST:PORT,...")]
     pub stores: Vec<String>,
     /// The most disk space that each store uses
     #[arg(long, value_name = "SIZE", default_value_t = DEFAULT_STORE_CAPACITY)]
@@ -60,12 +63,11 @@ pub struct ClusterSpec {
 impl ClusterSpec {
     /// Returns the valid configuration of a cluster with a new id.
     pub fn create_config_text(self) -> anyhow::Result<String> {
-        let stores: Vec<_> = self
-            .stores
-            .into_iter()
-            .map(|address| StoreConfig { address, capacity: self.store_capacity })
-            .collect();
-        let text = ClusterConfig::create_text(ClusterId(rand::random()), &self.servers, &stores);
+        let [servers, stores]: [Vec<String>; 2] = [self.servers, self.stores]
+            .map(|lists| split_addresses(&lists.join(",")).map(String::from).collect());
+        let stores =
+            Vec::from_iter(stores.into_iter().map(|address| StoreConfig::new(address, self.store_capacity)));
+        let text = ClusterConfig::create_text(ClusterId(rand::random()), &servers, &stores);
         Ok(ClusterConfig::override_settings(&text, &self.overrides.assignments)?)
     }
 }
@@ -76,11 +78,9 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> 
         Target::Cluster(spec) => {
             let path = options.get_config_path();
             create_cluster(path, &spec.create_config_text()?, |_| Ok(()))?;
-            print_line(format!(
-                "created {} and {}",
-                path.display(),
-                load_config()?.credentials_directory.display()
-            ))
+            let config = load_config()?;
+            print_line(format!("created {} and {}", path.display(), config.credentials_directory.display()))?;
+            print_redundancy(&config)
         }
         Target::Server(node) => format_server(&load_config()?, node.index, &node.data_directory),
         Target::Store(node) => {
@@ -90,6 +90,28 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> 
             Ok(())
         }
     }
+}
+
+fn count_hosts<'a>(addresses: impl Iterator<Item = &'a String>) -> usize {
+    HashSet::from_iter(addresses.flat_map(|address| parse_address(address)).map(|(host, _)| host)).len()
+}
+
+fn print_redundancy(config: &ClusterConfig) -> anyhow::Result<()> {
+    for (role, node_count, host_count) in [
+        ("servers", config.servers.len(), count_hosts(config.servers.iter())),
+        ("stores", config.stores.len(), count_hosts(config.stores.iter().map(|store| &store.address))),
+    ] {
+        print_line(format!(
+            "{role}: {node_count}, on {host_count} host{}",
+            if host_count == 1 { "" } else { "s" }
+        ))?;
+        if host_count < REPLICA_COUNT {
+            eprintln!(
+                "warning: {role} on fewer than {REPLICA_COUNT} hosts do not tolerate the loss of a host"
+            );
+        }
+    }
+    Ok(())
 }
 
 /// Creates the credentials, calls `format_nodes`, and then writes `config_text` to `config_path`. So a cluster

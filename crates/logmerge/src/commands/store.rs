@@ -22,7 +22,7 @@ pub struct Arguments {
 
 pub async fn run(Arguments { node, daemon }: Arguments, options: &GlobalOptions) -> anyhow::Result<()> {
     let transport = options.create_transport(Role::Store, &daemon).await?;
-    let StoreConfig { address, capacity } = node.get_store_config(transport.config())?.clone();
+    let StoreConfig { address, capacity, .. } = node.get_store_config(transport.config())?.clone();
     let store_options =
         StoreOptions { store_id: StoreId(node.index), address, capacity_bytes: capacity.as_u64() };
     let _store = StoreNode::start(transport, options.open_disk(&node.data_directory)?, store_options).await?;

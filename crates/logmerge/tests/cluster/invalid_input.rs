@@ -69,3 +69,23 @@ fn mistakes_leave_an_existing_cluster_unchanged() {
     cluster.run_command("cluster up .");
     assert_eq!(cluster.run_script("cat mnt/0/file"), "text\n");
 }
+
+#[test]
+fn address_lists_work_with_any_usual_separator() {
+    for lists in [
+        &["a:1 b:1 [::1]:1"][..],
+        &["a:1;b:1;[::1]:1;"],
+        &["a:1,", "b:1,", "[::1]:1"],
+        &["a:1\r\nb:1\t[::1]:1\n"],
+    ] {
+        let cluster = Cluster::create_directory();
+        let mut command = cluster.create_command("format cluster --stores a:2;A:3 --servers");
+        let output = command.args(lists).output().unwrap();
+        assert!(
+            String::from_utf8_lossy(&output.stdout)
+                .ends_with("servers: 3, on 3 hosts\nstores: 2, on 1 host\n"),
+            "{output:?}"
+        );
+        assert!(cluster.run_script("cat cluster.toml").contains(r#"servers = ["a:1", "b:1", "[::1]:1"]"#));
+    }
+}

@@ -11,22 +11,46 @@ const LOAD_TABLE: &str = r#"load_table() {
 /// The record of this many new names is a frame of several pages.
 const FILE_COUNT: usize = 3_000;
 
+fn move_to_devices(cluster: &Cluster, nodes: &str) {
+    cluster.run_command("merge pause");
+    cluster.run_command("cluster down .");
+    // With a journal, an error would usually make the file system read-only, and the operator would remount it.
+    cluster.run_script(&format!(
+        "{LOAD_TABLE}
+        for node in {nodes}; do
+            mkfs.ext4 -q -b 4096 -O ^has_journal -e continue -d $node/data $node.img 256M
+            losetup --find $node.img; dmsetup create --notable $node; load_table $node linear; dmsetup mknodes
+            mount /dev/mapper/$node $node/data; rmdir $node/data/lost+found
+        done"
+    ));
+    cluster.restart_nodes(&[]);
+}
+
+fn remount_devices(cluster: &Cluster, nodes: &str) {
+    cluster.run_command("cluster down .");
+    cluster.run_script(&format!(
+        "for node in {nodes}; do umount $node/data; mount /dev/mapper/$node $node/data; done"
+    ));
+    cluster.restart_nodes(&[]);
+}
+
+fn check_and_remove_devices(cluster: &Cluster, nodes: &str) {
+    cluster.run_command("fsck");
+    cluster.run_command("cluster down .");
+    cluster.run_script(&format!(
+        "for node in {nodes}; do
+            umount $node/data; dmsetup remove --noudevsync $node
+            losetup --detach $(losetup --noheadings --output NAME --associated $node.img)
+        done"
+    ));
+}
+
 #[test]
 #[ignore = "needs dm-flakey; scripts/test-old-kernel runs it in a guest"]
 fn synced_files_survive_a_failed_sync_on_each_server_and_a_remount_of_the_disks() {
     let cluster = Cluster::start("--mounts 1 --set commit_interval=10min");
     let run_script = |script: &str| cluster.run_script(&format!("{LOAD_TABLE}\n{script}"));
-    cluster.run_command("merge pause");
-    cluster.run_command("cluster down .");
-    // With a journal, an error would usually make the file system read-only, and the operator would remount it.
-    run_script(
-        "for node in server-{0..2}; do
-            mkfs.ext4 -q -b 4096 -O ^has_journal -e continue -d $node/data $node.img 256M
-            losetup --find $node.img; dmsetup create --notable $node; load_table $node linear; dmsetup mknodes
-            mount /dev/mapper/$node $node/data; rmdir $node/data/lost+found
-        done",
-    );
-    cluster.restart_nodes(&[]);
+    move_to_devices(&cluster, "server-{0..2}");
 
     for node in ["server-0", "server-1", "server-2"] {
         run_script(&format!(
@@ -40,17 +64,33 @@ fn synced_files_survive_a_failed_sync_on_each_server_and_a_remount_of_the_disks(
         run_script(&format!("echo {node} > mnt/0/after-{node}; sync mnt/0"));
     }
 
-    cluster.run_command("cluster down .");
-    run_script("for node in server-{0..2}; do umount $node/data; mount /dev/mapper/$node $node/data; done");
-    cluster.restart_nodes(&[]);
+    remount_devices(&cluster, "server-{0..2}");
     assert_eq!(run_script("cat mnt/0/after-*"), "server-0\nserver-1\nserver-2\n");
     assert_eq!(run_script("find mnt/0/server-* -type f").lines().count(), 3 * FILE_COUNT);
-    cluster.run_command("fsck");
-    cluster.run_command("cluster down .");
-    run_script(
-        "for node in server-{0..2}; do
-            umount $node/data; dmsetup remove --noudevsync $node
-            losetup --detach $(losetup --noheadings --output NAME --associated $node.img)
-        done",
-    );
+    check_and_remove_devices(&cluster, "server-{0..2}");
+}
+
+#[test]
+#[ignore = "needs dm-flakey; scripts/test-old-kernel runs it in a guest"]
+fn synced_files_survive_a_failed_sync_on_the_only_store_with_and_without_a_restart() {
+    let cluster = Cluster::start("--mounts 1 --stores 1 --store-capacity 128MiB");
+    let run_script = |script: &str| cluster.run_script(&format!("{LOAD_TABLE}\n{script}"));
+    move_to_devices(&cluster, "store-0");
+    for is_restarted in [false, true] {
+        run_script("truncate -s 0 store-0/log; load_table store-0 flakey 0 1000 1 error_writes");
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                run_script(&format!("seq 100000 > mnt/0/{is_restarted}; sync mnt/0/{is_restarted}"))
+            });
+            wait_until(|| run_script("cat store-0/log").contains("write blocks failed"));
+            if is_restarted {
+                run_script("kill -KILL $(cat store-0/pid); flock store-0/pid true");
+            }
+            run_script("load_table store-0 linear");
+            cluster.restart_nodes(&[]);
+        });
+    }
+    remount_devices(&cluster, "store-0");
+    run_script("for name in false true; do seq 100000 | cmp - mnt/0/$name; done");
+    check_and_remove_devices(&cluster, "store-0");
 }

@@ -1,6 +1,8 @@
 //! The cluster map: which stores hold each placement group, and how much the stores can hold together.
 
+mod failure_domains;
 mod planner;
+pub mod version_1;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,6 +11,7 @@ use logmerge_rpc::messages::{ClusterMap, PlacementGroup, REPLICA_COUNT, StoreMem
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+pub use self::failure_domains::FailureDomains;
 pub use self::planner::{PlacementPlanner, ReconciledEpochs};
 
 const GROUP_COUNT: usize = 256;
@@ -21,6 +24,7 @@ pub struct StoreSpec {
     pub address: String,
     pub capacity_bytes: u64,
     pub has_blocks: bool,
+    pub failure_domain: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -48,6 +52,7 @@ pub struct StoreRecord {
     /// As configured, until the store has registered.
     capacity_bytes: u64,
     pub membership: StoreMembership,
+    failure_domain: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -57,6 +62,8 @@ pub struct Placement {
     stores: BTreeMap<StoreId, StoreRecord>,
     /// The bytes of one replica at which the first store is full.
     pub capacity_bytes: u64,
+    /// The groups whose replicas could be on more hosts or in more failure domains.
+    pub colocated_group_count: u64,
 }
 
 /// Groups per byte of capacity, in fixed point.
@@ -77,26 +84,29 @@ fn compute_capacity_limit(capacity_bytes: u64, group_count: u64) -> u64 {
 }
 
 impl Placement {
-    /// Gives each store a share of the groups in proportion to its capacity. `stores` is not empty.
-    pub fn new(stores: Vec<StoreSpec>, epoch: u64) -> Self {
+    /// Gives each store a share of the groups in proportion to its capacity, as far as the failure domains allow. `stores`
+    /// is not empty.
+    pub fn new(stores: Vec<StoreSpec>, epoch: u64, create_domains: fn(&Self) -> FailureDomains) -> Self {
         let mut placement = Self::default();
         placement.map.epoch = epoch;
         stores.into_iter().for_each(|store| placement.set_store(store));
+        let domains = create_domains(&placement);
         let mut group_counts = Vec::from_iter(placement.count_groups());
         for group_index in 0..GROUP_COUNT {
             group_counts.sort_by_cached_key(|&(store_id, group_count)| {
                 let capacity_bytes = placement.stores[&store_id].capacity_bytes;
                 (compute_load(capacity_bytes, group_count + 1), compute_rank(store_id, group_index))
             });
-            let stores = group_counts.iter_mut().take(REPLICA_COUNT).map(|(store_id, group_count)| {
+            let mut stores = Vec::new();
+            while stores.len() < REPLICA_COUNT
+                && let Some((store_id, group_count)) = (group_counts.iter_mut())
+                    .filter(|(store_id, _)| !stores.contains(store_id))
+                    .min_by_key(|(store_id, _)| domains.compute_overlap(*store_id, &stores))
+            {
                 *group_count += 1;
-                *store_id
-            });
-            placement.map.groups.push(PlacementGroup {
-                epoch,
-                stores: stores.collect(),
-                leaving_stores: Vec::new(),
-            });
+                stores.push(*store_id);
+            }
+            placement.map.groups.push(PlacementGroup { epoch, stores, leaving_stores: Vec::new() });
         }
         placement.update_derived_fields();
         placement
@@ -209,9 +219,9 @@ impl Placement {
         Ok(store.capacity_bytes)
     }
 
-    fn set_store(&mut self, StoreSpec { store_id, address, capacity_bytes, .. }: StoreSpec) {
+    fn set_store(&mut self, StoreSpec { store_id, address, capacity_bytes, failure_domain, .. }: StoreSpec) {
         let record = self.stores.entry(store_id).or_default();
-        record.capacity_bytes = capacity_bytes;
+        (record.capacity_bytes, record.failure_domain) = (capacity_bytes, failure_domain);
         let previous_address = std::mem::replace(&mut record.address, address);
         record.former_addresses.insert(previous_address);
         record.former_addresses.retain(|address| !address.is_empty() && *address != record.address);
@@ -236,5 +246,15 @@ impl Placement {
             compute_capacity_limit(self.stores[&store_id].capacity_bytes, group_count)
         });
         self.capacity_bytes = limits.min().unwrap_or(0);
+        let (domains, active_stores) = (FailureDomains::new(self), self.list_active_stores());
+        let is_colocated = |group: &&PlacementGroup| {
+            group.stores.iter().any(|&store_id| domains.is_misplaced(store_id, &group.stores, &active_stores))
+        };
+        self.colocated_group_count = self.map.groups.iter().filter(is_colocated).count() as u64;
+    }
+
+    fn list_active_stores(&self) -> Vec<StoreId> {
+        let stores = self.stores.iter().filter(|(_, store)| store.membership == StoreMembership::Active);
+        stores.map(|(&store_id, _)| store_id).collect()
     }
 }

@@ -44,6 +44,7 @@ fn build_store(store_index: u32, capacity_bytes: u64) -> StoreSpec {
         address: format!("store-{store_index}:7000"),
         capacity_bytes,
         has_blocks: false,
+        failure_domain: None,
     }
 }
 

@@ -72,15 +72,19 @@ fn drain_store(state: &mut ClusterState, store_index: u32, required_bytes: u64) 
     Ok(())
 }
 
-/// Applies plans until there is none, while the stores that are up reconcile at once. Returns the number of moves.
 fn run_planner(state: &mut ClusterState, down_indexes: &[u32]) -> usize {
+    run_planner_with_sizes(state, down_indexes, &[0; 256])
+}
+
+/// Applies plans until there is none, while the stores that are up reconcile at once. Returns the number of moves.
+fn run_planner_with_sizes(state: &mut ClusterState, down_indexes: &[u32], group_sizes: &[u64]) -> usize {
     let mut move_count = 0;
     for _ in 0..20 {
         let map = state.cluster_map();
         let up_stores = map.store_addresses.keys().filter(|store_id| !down_indexes.contains(&store_id.0));
         let epochs =
             up_stores.map(|&store_id| (store_id, PlacementProgress::from_epoch(map.epoch))).collect();
-        let changes = state.create_placement_planner(0).plan_changes(&epochs);
+        let changes = state.create_placement_planner(0).plan_changes(&epochs, group_sizes);
         if changes.is_empty() {
             return move_count;
         }
@@ -114,10 +118,10 @@ fn replaced_store_leaves_only_after_its_replacement_has_reconciled() {
         .map(StoreId)
         .zip([u64::MAX, u64::MAX, u64::MAX, 0, 0].map(PlacementProgress::from_epoch))
         .collect();
-    let changes = state.create_placement_planner(0).plan_changes(&epochs);
+    let changes = state.create_placement_planner(0).plan_changes(&epochs, &[0; 256]);
     change_placement(&mut state, changes);
     assert!(state.cluster_map().groups.iter().all(|group| group.leaving_stores.len() == 1));
-    assert_eq!(state.create_placement_planner(0).plan_changes(&epochs), []);
+    assert_eq!(state.create_placement_planner(0).plan_changes(&epochs, &[0; 256]), []);
 
     // A restart between a plan and its command may have emptied a disk.
     let (map_epoch, changes) =
@@ -147,7 +151,7 @@ fn groups_of_a_store_that_is_dead_at_a_recovery_are_spread_over_the_others() {
     drain_store(&mut state, 11, 0).unwrap();
     let epoch = state.cluster_map().epoch;
     let epochs = (0..11).map(|index| (StoreId(index), PlacementProgress::from_epoch(epoch))).collect();
-    let changes = state.create_placement_planner(0).plan_changes(&epochs);
+    let changes = state.create_placement_planner(0).plan_changes(&epochs, &[0; 256]);
     change_placement(&mut state, changes);
     let group_counts = count_groups(&state);
     assert!(group_counts[..11].iter().all(|count| (69..=71).contains(count)), "{group_counts:?}");
@@ -159,4 +163,113 @@ fn drain_needs_room_and_three_remaining_stores() {
     assert!(drain_store(&mut state, 0, 1001).unwrap_err().contains("would not fit"));
     drain_store(&mut state, 0, 1000).unwrap();
     assert!(drain_store(&mut state, 1, 0).unwrap_err().contains("too few active stores"));
+}
+
+/// Each character of `hosts` is the host of one store.
+fn build_stores_on_hosts(hosts: &str) -> Vec<StoreSpec> {
+    let build =
+        |(index, host)| StoreSpec { address: format!("{host}:{}", index + 1), ..build_store(index, 1000) };
+    (0..).zip(hosts.chars()).map(build).collect()
+}
+
+fn initialize_on_hosts(hosts: &str) -> ClusterState {
+    let mut state = ClusterState::default();
+    state.apply_next_command(Command::InitializeMap { stores: build_stores_on_hosts(hosts) });
+    state
+}
+
+/// Returns the least number of distinct labels in one group. Each character of `labels` is that of one store.
+fn count_distinct_labels(state: &ClusterState, labels: &str) -> usize {
+    let get_label = |store_id: &StoreId| labels.as_bytes()[store_id.0 as usize].to_ascii_lowercase();
+    let groups = state.cluster_map().groups.iter();
+    groups.map(|group| BTreeSet::from_iter(group.stores.iter().map(get_label)).len()).min().unwrap()
+}
+
+#[test]
+fn replicas_are_on_as_many_hosts_as_possible() {
+    for (hosts, expected_count) in
+        [("aaaa", 1), ("aaab", 2), ("aAbBcC", 3), ("aaaaaabc", 3), ("aaabbbcccddd", 3)]
+    {
+        let mut state = initialize_on_hosts(hosts);
+        assert_eq!(count_distinct_labels(&state, hosts), expected_count, "hosts={hosts}");
+        assert!(run_planner(&mut state, &[]) <= 3, "hosts={hosts}");
+        assert_eq!(
+            (count_distinct_labels(&state, hosts), state.count_colocated_groups()),
+            (expected_count, 0)
+        );
+    }
+}
+
+#[test]
+fn map_of_format_version_1_is_spread_over_the_hosts() {
+    const HOSTS: &str = "aaabbbccc";
+    let convert_store = |StoreSpec { store_id, address, capacity_bytes, has_blocks, .. }| {
+        crate::state::placement::version_1::StoreSpec { store_id, address, capacity_bytes, has_blocks }
+    };
+    let mut state = ClusterState::default();
+    let stores = build_stores_on_hosts(HOSTS).into_iter().map(convert_store).collect();
+    state.apply_next_command(Command::InitializeMapVersion1 { stores });
+    assert!(count_distinct_labels(&state, HOSTS) == 1 && state.count_colocated_groups() > 100);
+    run_planner(&mut state, &[]);
+    assert_eq!((count_distinct_labels(&state, HOSTS), state.count_colocated_groups()), (3, 0));
+    assert!(count_groups(&state).iter().all(|count| (85..=86).contains(count)));
+}
+
+#[test]
+fn replacement_shares_a_host_only_while_fewer_than_three_hosts_are_active() {
+    const HOSTS: &str = "aabbcc";
+    let mut state = initialize_on_hosts(HOSTS);
+    assert!(drain_store(&mut state, 5, 1001).unwrap_err().contains("would not fit"));
+    drain_store(&mut state, 5, 0).unwrap();
+    assert_eq!(run_planner(&mut state, &[4, 5]), 0);
+    run_planner(&mut state, &[5]);
+    assert_eq!(count_groups(&state), [128, 128, 128, 128, 256, 0]);
+    drain_store(&mut state, 4, 0).unwrap();
+    run_planner(&mut state, &[4, 5]);
+    assert_eq!(count_groups(&state), [192, 192, 192, 192, 0, 0]);
+    let (store_id, membership) = (StoreId(5), StoreMembership::Active);
+    change_placement(&mut state, vec![PlacementChange::SetMembership { store_id, membership }]);
+    run_planner(&mut state, &[4]);
+    assert_eq!(count_distinct_labels(&state, HOSTS), 3);
+}
+
+#[test]
+fn failure_domains_that_are_named_later_separate_the_replicas() {
+    const HOSTS: &str = "aabcdef";
+    for (racks, expected_count) in [("1112233", 3), ("1111222", 2)] {
+        let mut state = initialize_on_hosts(HOSTS);
+        for (store, rack) in build_stores_on_hosts(HOSTS).into_iter().zip(racks.chars()) {
+            state.apply_next_command(Command::RegisterStore(StoreSpec {
+                failure_domain: Some(rack.into()),
+                ..store
+            }));
+        }
+        assert!(state.count_colocated_groups() > 0);
+        run_planner(&mut state, &[]);
+        assert_eq!([HOSTS, racks].map(|labels| count_distinct_labels(&state, labels)), [3, expected_count]);
+    }
+}
+
+#[test]
+fn large_groups_leave_an_overfull_store_and_do_not_return() {
+    for (capacities, large_group_bytes, large_group_count) in
+        [(&[1000, 8000, 8000, 8000][..], 1500, 1), (&[8000; 12], 500, 15)]
+    {
+        let mut state = ClusterState::with_stores(capacities);
+        let list_groups = |state: &ClusterState| {
+            Vec::from_iter(
+                (0..256).filter(|&index| state.cluster_map().groups[index].stores.contains(&StoreId(0))),
+            )
+        };
+        let (mut group_sizes, expected_counts) = ([1; 256], count_groups(&state));
+        list_groups(&state)[..large_group_count]
+            .iter()
+            .for_each(|&index| group_sizes[index] = large_group_bytes);
+        assert!(run_planner_with_sizes(&mut state, &[], &group_sizes) <= 2 * large_group_count);
+        assert!(
+            list_groups(&state).iter().map(|&index| group_sizes[index]).sum::<u64>()
+                <= capacities[0] * 6 / 10
+        );
+        assert_eq!(count_groups(&state), expected_counts);
+    }
 }

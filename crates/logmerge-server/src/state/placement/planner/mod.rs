@@ -8,12 +8,17 @@
 //!    moves that are possible at once.
 //! 4. Progress is by group. A block that no store returns delays no replacement, and keeps a leaving store in its
 //!    group only while that store may hold the last copy.
+//! 5. A new replica shares a host, and then a failure domain, with as few others as the active stores allow. If those stores
+//!    are down or full, the move waits.
+
+mod rebalance;
 
 use std::collections::BTreeMap;
 
 use logmerge_format::StoreId;
-use logmerge_rpc::messages::{GroupProgress, PlacementProgress, StoreMembership};
+use logmerge_rpc::messages::{GroupProgress, PlacementGroup, PlacementProgress, StoreMembership};
 
+use super::failure_domains::{FailureDomains, exclude_store};
 use super::{Placement, PlacementChange, REPLICA_COUNT, compute_capacity_limit, compute_load, compute_rank};
 
 /// The reconciled epochs of each store that is up.
@@ -21,6 +26,8 @@ pub type ReconciledEpochs = BTreeMap<StoreId, PlacementProgress>;
 
 pub struct PlacementPlanner<'a> {
     placement: &'a Placement,
+    domains: FailureDomains,
+    active_stores: Vec<StoreId>,
     /// No replacement lowers the cluster's capacity below this.
     required_capacity_bytes: u64,
     /// The groups that occupy space on each store, planned moves included.
@@ -37,6 +44,8 @@ impl<'a> PlacementPlanner<'a> {
         }
         Self {
             placement,
+            domains: FailureDomains::new(placement),
+            active_stores: placement.list_active_stores(),
             leaving_counts,
             // A move that lowers no capacity is possible on a full file system too.
             required_capacity_bytes: required_capacity_bytes.min(placement.capacity_bytes),
@@ -63,7 +72,8 @@ impl<'a> PlacementPlanner<'a> {
     }
 
     fn check_drain(mut self, store_id: StoreId) -> Result<(), String> {
-        let targets = self.list_active_stores(|active_id| active_id != store_id);
+        self.active_stores.retain(|&active_id| active_id != store_id);
+        let targets = self.active_stores.clone();
         if targets.len() < REPLICA_COUNT {
             return Err(format!(
                 "too few active stores would remain; add one first (store_id={store_id}, remaining_count={}, \
@@ -77,7 +87,7 @@ impl<'a> PlacementPlanner<'a> {
             while members.len() < REPLICA_COUNT {
                 members.push(self.reserve_target(group_index, &members, &targets).ok_or_else(|| {
                     format!(
-                        "the data would not fit on the remaining stores; add a store or delete files \
+                        "the data would not fit on the remaining stores, with each replica on another host; add a store or delete files \
                          (store_id={store_id}, required_capacity_bytes={})",
                         self.required_capacity_bytes
                     )
@@ -87,22 +97,27 @@ impl<'a> PlacementPlanner<'a> {
         Ok(())
     }
 
-    /// Returns at most one change for each group.
-    pub fn plan_changes(mut self, epochs: &ReconciledEpochs) -> Vec<PlacementChange> {
-        let targets = self.list_active_stores(|store_id| epochs.contains_key(&store_id));
+    /// Returns at most one change for each group. `group_sizes` are the bytes of one replica of each group.
+    pub fn plan_changes(mut self, epochs: &ReconciledEpochs, group_sizes: &[u64]) -> Vec<PlacementChange> {
+        let mut targets = self.active_stores.clone();
+        targets.retain(|store_id| epochs.contains_key(store_id));
         let groups = &self.placement.map.groups;
         let changes: Vec<_> =
             (0..groups.len()).filter_map(|index| self.plan_group_change(index, &targets, epochs)).collect();
-        let is_reconciled = groups.iter().enumerate().all(|(index, group)| {
-            group
-                .stores
-                .iter()
-                .all(|&store_id| get_progress(epochs, store_id, index).copied_epoch >= group.epoch)
-        });
-        if changes.is_empty() && is_reconciled {
-            return self.plan_rebalance(targets);
-        }
-        changes
+        if changes.is_empty() { self.plan_rebalance(targets, epochs, group_sizes) } else { changes }
+    }
+
+    fn has_reconciled(&self, epochs: &ReconciledEpochs, store_id: StoreId, group_index: usize) -> bool {
+        get_progress(epochs, store_id, group_index).copied_epoch
+            >= self.placement.map.groups[group_index].epoch
+    }
+
+    /// Returns the most loaded of the stores that needlessly share a host or a failure domain in a complete group.
+    fn find_misplaced_store(&self, group: &PlacementGroup) -> Option<StoreId> {
+        (group.stores.iter().copied())
+            .filter(|_| group.stores.len() == REPLICA_COUNT && group.leaving_stores.is_empty())
+            .filter(|&store_id| self.domains.is_misplaced(store_id, &group.stores, &self.active_stores))
+            .max_by_key(|store_id| self.get_load(*store_id, -self.leaving_counts.get(store_id).unwrap_or(&0)))
     }
 
     fn plan_group_change(
@@ -120,54 +135,37 @@ impl<'a> PlacementPlanner<'a> {
         let is_lost = |store_id| !self.is_active(store_id) && !epochs.contains_key(&store_id);
         let inactive_stores = group.stores.iter().copied().filter(|&store_id| !self.is_active(store_id));
         let old_store = inactive_stores
-            .min_by_key(|store_id| Some(epochs.get(store_id)?.get_group(group_index).copied_epoch));
-        let mut kept_stores = (group.stores.iter().copied())
-            .filter(|&store_id| Some(store_id) != old_store && !is_lost(store_id))
-            .peekable();
+            .min_by_key(|store_id| Some(epochs.get(store_id)?.get_group(group_index).copied_epoch))
+            .or_else(|| self.find_misplaced_store(group));
+        let other_stores = exclude_store(&group.stores, old_store);
+        let mut kept_stores = other_stores.iter().copied().filter(|&store_id| !is_lost(store_id)).peekable();
         if (old_store.is_none() && group.stores.len() == REPLICA_COUNT)
             || kept_stores.peek().is_none()
-            || !kept_stores
-                .all(|store_id| get_progress(epochs, store_id, group_index).copied_epoch >= group.epoch)
+            || !kept_stores.all(|store_id| self.has_reconciled(epochs, store_id, group_index))
         {
             return None;
         }
-        let new_store = self.reserve_target(group_index, &group.stores, targets)?;
+        // An inactive store will be replaced next, so the new one may share its host.
+        let members =
+            Vec::from_iter(other_stores.iter().copied().filter(|&store_id| self.is_active(store_id)));
+        let new_store = self.reserve_target(group_index, &members, targets)?;
+        if let Some(store_id) = old_store {
+            *self.leaving_counts.entry(store_id).or_default() += 1;
+        }
         Some(PlacementChange::StartMove { group_index, old_store, new_store })
     }
 
-    /// Moves groups from the most loaded stores to the least loaded, while that does not reverse their order.
-    fn plan_rebalance(mut self, mut stores: Vec<StoreId>) -> Vec<PlacementChange> {
-        let mut unmoved_groups: Vec<_> = self.placement.map.groups.iter().enumerate().collect();
-        unmoved_groups.retain(|(_, group)| group.leaving_stores.is_empty());
-        let plan_move = || {
-            stores.sort_by_cached_key(|&store_id| self.get_load(store_id, 0));
-            let (position, old_store, new_store) = stores.iter().find_map(|&new_store| {
-                (stores.iter().rev())
-                    .take_while(|&&old_store| self.get_load(new_store, 1) < self.get_load(old_store, 0))
-                    .filter(|&&old_store| self.get_load(new_store, 1) <= self.get_load(old_store, -1))
-                    .find_map(|&old_store| {
-                        let position = unmoved_groups.iter().position(|(_, group)| {
-                            group.stores.contains(&old_store) && !group.stores.contains(&new_store)
-                        })?;
-                        Some((position, old_store, new_store))
-                    })
-            })?;
-            *self.group_counts.get_mut(&old_store)? -= 1;
-            *self.group_counts.get_mut(&new_store)? += 1;
-            let (group_index, _) = unmoved_groups.swap_remove(position);
-            Some(PlacementChange::StartMove { group_index, old_store: Some(old_store), new_store })
-        };
-        std::iter::from_fn(plan_move).collect()
-    }
-
-    /// Chooses one of `targets` that has room: a store that still has the group's blocks, else the least loaded.
+    /// Chooses one of `targets` that has room and the least overlap: one that still has the group's blocks, else the least loaded.
     fn reserve_target(
         &mut self,
         group_index: usize,
         members: &[StoreId],
         targets: &[StoreId],
     ) -> Option<StoreId> {
-        let candidates = targets.iter().copied().filter(|store_id| !members.contains(store_id));
+        let least_overlap = self.domains.find_least_overlap(&self.active_stores, members)?;
+        let candidates = targets.iter().copied().filter(|store_id| {
+            !members.contains(store_id) && self.domains.compute_overlap(*store_id, members) == least_overlap
+        });
         let leaving_stores = &self.placement.map.groups[group_index].leaving_stores;
         // After a recovery, every candidate is a leaving store.
         let leaving_candidates = candidates.clone().filter(|store_id| leaving_stores.contains(store_id));
@@ -177,16 +175,17 @@ impl<'a> PlacementPlanner<'a> {
             *self.leaving_counts.get_mut(&store_id)? -= 1;
             return Some(store_id);
         }
-        let has_room = |store_id: &StoreId| {
-            let capacity_bytes = self.placement.stores[store_id].capacity_bytes;
-            compute_capacity_limit(capacity_bytes, self.group_counts[store_id] + 1)
-                >= self.required_capacity_bytes
-        };
         let store_id = candidates
-            .filter(has_room)
+            .filter(|&store_id| self.has_room(store_id))
             .min_by_key(|&store_id| (self.get_load(store_id, 1), compute_rank(store_id, group_index)))?;
         *self.group_counts.get_mut(&store_id)? += 1;
         Some(store_id)
+    }
+
+    fn has_room(&self, store_id: StoreId) -> bool {
+        let capacity_bytes = self.placement.stores[&store_id].capacity_bytes;
+        compute_capacity_limit(capacity_bytes, self.group_counts[&store_id] + 1)
+            >= self.required_capacity_bytes
     }
 
     /// Returns the load that the store would have with `added_group_count` more groups.
@@ -197,11 +196,6 @@ impl<'a> PlacementPlanner<'a> {
 
     fn is_active(&self, store_id: StoreId) -> bool {
         self.placement.stores[&store_id].membership == StoreMembership::Active
-    }
-
-    fn list_active_stores(&self, is_included: impl Fn(StoreId) -> bool) -> Vec<StoreId> {
-        let store_ids = self.placement.stores.keys().copied();
-        store_ids.filter(|&store_id| self.is_active(store_id) && is_included(store_id)).collect()
     }
 }
 

@@ -1,0 +1,160 @@
+//! Balances the stores. No move adds to the replicas that share a host or a failure domain.
+//!
+//! New data spreads evenly over the groups, so each store gets groups in proportion to its capacity. The data that exists
+//! may be uneven, so a store is **overfull** if it is much fuller than that predicts. Large groups leave an overfull store,
+//! and no move for the sake of group counts makes one. So the two kinds of moves do not undo each other.
+
+use std::collections::BTreeMap;
+
+use logmerge_format::StoreId;
+
+use super::super::IMBALANCE_MARGIN_PERCENT;
+use super::{PlacementChange, PlacementPlanner, ReconciledEpochs, exclude_store};
+
+/// A store with less than this fraction of its capacity in use is not overfull.
+const MIN_OVERFULL_FRACTION: f64 = 0.6;
+/// An overfull store exceeds its predicted usage by this fraction of its capacity. Churn below it moves nothing.
+const OVERFULL_MARGIN: f64 = 0.05;
+
+#[derive(Clone, Copy)]
+struct Move {
+    group_index: usize,
+    old_store: StoreId,
+    new_store: StoreId,
+}
+
+struct Balancer<'a> {
+    planner: PlacementPlanner<'a>,
+    epochs: &'a ReconciledEpochs,
+    group_sizes: &'a [u64],
+    /// The bytes that each active store that is up will hold, after the moves that are running or planned.
+    used_bytes: BTreeMap<StoreId, u64>,
+    /// The groups of each of those stores that are not moving.
+    movable_groups: BTreeMap<StoreId, Vec<usize>>,
+    overfull_fraction: f64,
+}
+
+impl PlacementPlanner<'_> {
+    pub(super) fn plan_rebalance(
+        self,
+        stores: Vec<StoreId>,
+        epochs: &ReconciledEpochs,
+        group_sizes: &[u64],
+    ) -> Vec<PlacementChange> {
+        let groups = &self.placement.map.groups;
+        let is_reconciled = groups.iter().enumerate().all(|(group_index, group)| {
+            group.stores.iter().all(|&store_id| self.has_reconciled(epochs, store_id, group_index))
+        });
+        let mut balancer = Balancer::new(self, &stores, epochs, group_sizes);
+        let mut changes = Vec::new();
+        // A full store cannot reconcile, so its groups move without waiting for that.
+        while let Some(next_move) = balancer.find_byte_move() {
+            changes.push(balancer.record_move(next_move));
+        }
+        if changes.is_empty() && is_reconciled {
+            while let Some(next_move) = balancer.find_count_move() {
+                changes.push(balancer.record_move(next_move));
+            }
+        }
+        changes
+    }
+}
+
+impl<'a> Balancer<'a> {
+    fn new(
+        planner: PlacementPlanner<'a>,
+        stores: &[StoreId],
+        epochs: &'a ReconciledEpochs,
+        group_sizes: &'a [u64],
+    ) -> Self {
+        let mut used_bytes = BTreeMap::from_iter(stores.iter().map(|&store_id| (store_id, 0)));
+        let mut movable_groups = BTreeMap::from_iter(stores.iter().map(|&store_id| (store_id, Vec::new())));
+        for (group_index, group) in planner.placement.map.groups.iter().enumerate() {
+            for &store_id in &group.stores {
+                used_bytes.entry(store_id).and_modify(|bytes| *bytes += group_sizes[group_index]);
+                if group.leaving_stores.is_empty() {
+                    movable_groups.entry(store_id).and_modify(|indexes| indexes.push(group_index));
+                }
+            }
+        }
+        let used_fraction = group_sizes.iter().sum::<u64>() as f64 / planner.placement.capacity_bytes as f64;
+        let predicted_fraction = used_fraction * (100 - IMBALANCE_MARGIN_PERCENT) as f64 / 100.0;
+        let overfull_fraction = MIN_OVERFULL_FRACTION.max(predicted_fraction + OVERFULL_MARGIN);
+        Self { planner, epochs, group_sizes, used_bytes, movable_groups, overfull_fraction }
+    }
+
+    /// Returns the used fraction of the store's capacity, with `added_bytes` more.
+    fn get_usage(&self, store_id: StoreId, added_bytes: i64) -> f64 {
+        self.used_bytes[&store_id].saturating_add_signed(added_bytes) as f64
+            / self.planner.placement.stores[&store_id].capacity_bytes as f64
+    }
+
+    fn is_allowed(&self, Move { group_index, old_store, new_store }: Move) -> bool {
+        let PlacementPlanner { placement, domains, .. } = &self.planner;
+        let members = &placement.map.groups[group_index].stores;
+        let kept_stores = exclude_store(members, Some(old_store));
+        !members.contains(&new_store)
+            && self.get_usage(new_store, self.group_sizes[group_index] as i64) <= self.overfull_fraction
+            && domains.compute_overlap(new_store, &kept_stores)
+                <= domains.compute_overlap(old_store, &kept_stores)
+            && kept_stores
+                .iter()
+                .all(|&store_id| self.planner.has_reconciled(self.epochs, store_id, group_index))
+    }
+
+    /// Finds the largest group of an overfull store that fits elsewhere, and the store that it fills least.
+    fn find_byte_move(&self) -> Option<Move> {
+        let stores = self.used_bytes.keys().copied();
+        stores.clone().filter(|&store_id| self.get_usage(store_id, 0) > self.overfull_fraction).find_map(
+            |old_store| {
+                let mean_bytes = self.used_bytes[&old_store] / self.planner.group_counts[&old_store];
+                let find_target = |&group_index: &usize| {
+                    let size_bytes = self.group_sizes[group_index];
+                    let get_usage = |candidate: &Move| self.get_usage(candidate.new_store, size_bytes as i64);
+                    (stores.clone())
+                        .filter(|&new_store| size_bytes >= mean_bytes && self.planner.has_room(new_store))
+                        .map(|new_store| Move { group_index, old_store, new_store })
+                        .filter(|&candidate| self.is_allowed(candidate))
+                        .min_by(|left, right| get_usage(left).total_cmp(&get_usage(right)))
+                };
+                let moves = self.movable_groups[&old_store].iter().filter_map(find_target);
+                moves.max_by_key(|candidate| self.group_sizes[candidate.group_index])
+            },
+        )
+    }
+
+    /// Finds a move from a store with many groups for its capacity to one with few, that does not reverse their order.
+    fn find_count_move(&self) -> Option<Move> {
+        let get_load = |store_id, added_group_count| self.planner.get_load(store_id, added_group_count);
+        let mut stores = Vec::from_iter(self.used_bytes.keys().copied());
+        stores.sort_by_cached_key(|&store_id| get_load(store_id, 0));
+        stores.iter().find_map(|&new_store| {
+            (stores.iter().rev())
+                .take_while(|&&old_store| get_load(new_store, 1) < get_load(old_store, 0))
+                .filter(|&&old_store| get_load(new_store, 1) <= get_load(old_store, -1))
+                .flat_map(|&old_store| {
+                    self.movable_groups[&old_store].iter().map(move |&group_index| Move {
+                        group_index,
+                        old_store,
+                        new_store,
+                    })
+                })
+                .find(|&candidate| self.is_allowed(candidate))
+        })
+    }
+
+    fn record_move(&mut self, Move { group_index, old_store, new_store }: Move) -> PlacementChange {
+        for (store_id, sign) in [(old_store, -1), (new_store, 1)] {
+            let size_change = sign * self.group_sizes[group_index] as i64;
+            self.used_bytes
+                .entry(store_id)
+                .and_modify(|bytes| *bytes = bytes.saturating_add_signed(size_change));
+            self.planner
+                .group_counts
+                .entry(store_id)
+                .and_modify(|count| *count = count.saturating_add_signed(sign));
+        }
+        self.movable_groups.values_mut().for_each(|indexes| indexes.retain(|&index| index != group_index));
+        PlacementChange::StartMove { group_index, old_store: Some(old_store), new_store }
+    }
+}
