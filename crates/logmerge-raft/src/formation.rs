@@ -62,7 +62,7 @@ impl<'a, S: StateMachine> FormationPlanner<'a, S> {
                     "no leader: commits may be lost. Restore the servers' data directories, or run `logmerge recover`"
                 );
             }
-            sleep(shared.peers.timeouts.heartbeat_interval).await;
+            sleep(shared.peers.timeouts.poll_interval).await;
             return None;
         } else if assessment.confirmation_code.is_none() {
             return Some(ApprovedFormation { formation, coordinator: self.id, rollback_time_nanos: None });

@@ -263,7 +263,7 @@ impl<S: StateMachine> Incarnation<S> {
             let interval = if requires_restart || is_admitting {
                 timeouts.retry_interval
             } else {
-                timeouts.heartbeat_interval
+                timeouts.poll_interval
             };
             let _ = timeout(interval, self.new_peer.notified()).await;
         }
@@ -274,7 +274,7 @@ impl<S: StateMachine> Incarnation<S> {
     async fn compact_log(&self, node: &RaftNode<S>) -> std::convert::Infallible {
         let log_size_bytes = self.shared.peers.transport.environment().settings.raft_log_size.as_u64();
         loop {
-            sleep(self.shared.peers.timeouts.heartbeat_interval).await;
+            sleep(self.shared.peers.timeouts.poll_interval).await;
             node.log.write_marker_if_idle();
             let snapshot = node.snapshots.get_current();
             let snapshot_end = snapshot.as_ref().and_then(|current| current.meta.last_log_id);

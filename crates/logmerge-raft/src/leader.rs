@@ -77,7 +77,7 @@ async fn run_term<S: StateMachine>(shared: &Shared<S>, raft: &Raft<S>, term_entr
         if let Some(successor) = leadership.select_successor() {
             let _ = raft.trigger().transfer_leader(successor).await;
         }
-        sleep(shared.peers.timeouts.heartbeat_interval).await;
+        sleep(shared.peers.timeouts.poll_interval).await;
     }
 }
 

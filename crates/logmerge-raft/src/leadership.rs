@@ -33,7 +33,7 @@ const MAX_UNCOMMITTED_BATCHES: usize = 8;
 /// The most bytes of commands that wait for Raft. A leader with more cannot commit them, and its term ends. This
 /// also keeps an append request below the limit of a message.
 const MAX_QUEUED_BYTES: usize = logmerge_rpc::MAX_FRAME_BYTES / 2;
-/// Each failed confirmation has waited for one leader lease, so two make an election timeout.
+/// Each failed confirmation has waited for one request timeout, so two make an election timeout.
 const MAX_CONFIRMATION_ATTEMPTS: u32 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,6 +72,8 @@ struct Term<S: StateMachine> {
     lease_expiry_nanos: AtomicU64,
     batch_interval_nanos: AtomicU64,
     has_stepped_down: AtomicBool,
+    /// A server index.
+    preferred_successor: Mutex<Option<u32>>,
     ended: CancellationToken,
 }
 
@@ -181,6 +183,12 @@ impl<S: StateMachine> Leadership<S> {
         self.end();
     }
 
+    /// Like [`Self::step_down`], and prefers the server `successor_index`.
+    pub fn transfer_leadership(&self, successor_index: u32) {
+        *self.0.preferred_successor.lock() = Some(successor_index);
+        self.step_down();
+    }
+
     /// Returns one element for each server index.
     pub fn get_server_health(&self) -> Vec<ServerHealth> {
         let metrics = self.0.raft_metrics.borrow_watched().clone();
@@ -212,7 +220,9 @@ impl<S: StateMachine> Leadership<S> {
         let mut live_ids = self.0.peers.live_ids.lock().clone();
         // In index order, so that leaders that keep stepping down reach every server.
         live_ids.rotate_left(metrics.id.server_index as usize);
-        live_ids.into_iter().skip(1).flatten().find(|id| self.has_caught_up(&metrics, *id))
+        let candidates =
+            live_ids.into_iter().skip(1).flatten().filter(|id| self.has_caught_up(&metrics, *id));
+        candidates.min_by_key(|id| Some(id.server_index) != *self.0.preferred_successor.lock())
     }
 
     pub(crate) fn has_stepped_down(&self) -> bool {
@@ -243,6 +253,7 @@ impl<S: StateMachine> Leadership<S> {
             lease_expiry_nanos: AtomicU64::new(0),
             batch_interval_nanos: AtomicU64::new(0),
             has_stepped_down: AtomicBool::new(false),
+            preferred_successor: Mutex::new(None),
             ended: CancellationToken::new(),
         }));
         shared.peers.has_prompt_commit_notices.store(false, Ordering::Relaxed);
@@ -345,7 +356,7 @@ impl<S: StateMachine> Leadership<S> {
         }
     }
 
-    /// Runs a round for the callers that wait, and at least one per heartbeat interval to extend the lease.
+    /// Runs a round for the callers that wait, and often enough to extend the lease before it expires.
     async fn run_confirmation_rounds(&self, raft: &Raft<S>) -> Result<(), NotLeader> {
         let timeouts = self.0.peers.timeouts;
         let lease_nanos = timeouts.read_lease.as_nanos() as u64;
@@ -362,7 +373,11 @@ impl<S: StateMachine> Leadership<S> {
             if sender_count > 1 {
                 tokio::time::sleep(timeouts.retry_interval / 4).await;
             }
-            let _ = timeout(timeouts.heartbeat_interval, self.0.confirmation_requested.notified()).await;
+            let _ = timeout(
+                timeouts.poll_interval.min(timeouts.read_lease / 2),
+                self.0.confirmation_requested.notified(),
+            )
+            .await;
         }
     }
 
@@ -372,7 +387,7 @@ impl<S: StateMachine> Leadership<S> {
             let start_nanos = self.get_time_nanos();
             // openraft's own timeout does not fire while it waits for the disk.
             let confirmation = raft.get_read_linearizer(ReadPolicy::ReadIndex);
-            if let Ok(Ok(linearizer)) = timeout(self.0.peers.timeouts.leader_lease, confirmation).await
+            if let Ok(Ok(linearizer)) = timeout(self.0.peers.timeouts.request, confirmation).await
                 && linearizer.noop_log_id().leader_id == self.0.entry.leader_id
             {
                 return Ok(start_nanos);

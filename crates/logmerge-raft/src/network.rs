@@ -154,7 +154,7 @@ impl Connection {
         let connect =
             transport.connect(&transport.server_addresses()[self.server_index as usize], Service::Raft);
         let (sender, receiver) =
-            timeout(self.peers.timeouts.leader_lease, connect).await?.map_err(io::Error::other)?;
+            timeout(self.peers.timeouts.request, connect).await?.map_err(io::Error::other)?;
         Ok(self.channel.insert(Channel { sender, receiver, unanswered_count: 0 }))
     }
 
@@ -173,7 +173,7 @@ impl Connection {
     }
 
     pub async fn probe(&mut self, sender: RaftId) -> io::Result<Report> {
-        match self.call(&Request::Probe { sender }, self.peers.timeouts.leader_lease).await? {
+        match self.call(&Request::Probe { sender }, self.peers.timeouts.request).await? {
             Response::Report(report) if report.id.server_index == self.server_index => Ok(report),
             response => Err(response.into_error()),
         }
@@ -212,7 +212,7 @@ impl RaftClient {
     }
 
     async fn request_vote(&mut self, request: RaftRequest) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        match self.call(request, self.peers.timeouts.leader_lease).await {
+        match self.call(request, self.peers.timeouts.request).await {
             Ok(Response::Vote(response)) => Ok(response),
             result => Err(convert_error(result.map_or_else(|error| error, Response::into_error))),
         }
@@ -244,8 +244,8 @@ impl RaftClient {
 
 impl NetBackoff<Types> for RaftClient {
     fn backoff(&self) -> Option<Backoff> {
-        let Timeouts { retry_interval, heartbeat_interval, .. } = self.peers.timeouts;
-        Some(Backoff::new(std::iter::once(retry_interval).chain(std::iter::repeat(heartbeat_interval))))
+        let Timeouts { retry_interval, poll_interval, .. } = self.peers.timeouts;
+        Some(Backoff::new(std::iter::once(retry_interval).chain(std::iter::repeat(poll_interval))))
     }
 }
 
@@ -273,7 +273,7 @@ impl NetTransferLeader<Types> for RaftClient {
         request: TransferLeaderRequest<Types>,
         _: RPCOption,
     ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
-        match self.call(RaftRequest::TransferLeader(request), self.peers.timeouts.leader_lease).await {
+        match self.call(RaftRequest::TransferLeader(request), self.peers.timeouts.request).await {
             Ok(Response::TransferLeader(response)) => Ok(response),
             result => Err(convert_error(result.map_or_else(|error| error, Response::into_error))),
         }

@@ -299,8 +299,7 @@ impl<S: StateMachine> Replica<S> {
             shared.get_leadership().filter(|current| current.select_successor().is_some())
         {
             leadership.step_down();
-            let deadline =
-                Instant::now() + shared.peers.timeouts.heartbeat_interval.min(MAX_TRANSFER_TIMEOUT);
+            let deadline = Instant::now() + shared.peers.timeouts.poll_interval.min(MAX_TRANSFER_TIMEOUT);
             while Instant::now() < deadline
                 && self.get_leader_hint().is_none_or(|index| index == shared.identity.server_index)
             {

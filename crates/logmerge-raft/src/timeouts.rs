@@ -7,20 +7,23 @@ use logmerge_runtime::Settings;
 
 /// Shorter leases do not shorten the timeouts further, because scheduling delays would then cause elections.
 const MIN_LEASE: Duration = Duration::from_secs(3);
-const LEADER_LEASE_UNITS: u32 = 18;
+const MIN_LEADER_LEASE: Duration = Duration::from_millis(270);
 
 #[derive(Clone, Copy)]
 pub(crate) struct Timeouts {
     /// 50 ms between attempts while a server is joining or a request has failed.
     pub retry_interval: Duration,
-    /// 250 ms.
-    pub heartbeat_interval: Duration,
-    /// 900 ms. A follower refuses votes for this long after a message from its leader.
+    /// 250 ms between probes, and between other periodic checks.
+    pub poll_interval: Duration,
+    /// 900 ms for a connection, a probe, a vote or a confirmation.
+    pub request: Duration,
+    /// 600 ms. A follower refuses votes for this long after a message from its leader, and campaigns after five thirds
+    /// to twice this time.
     pub leader_lease: Duration,
     /// 216 ms. A leader reads without a round trip for this long after a heartbeat that a quorum acknowledged. It is four
     /// fifths of the shortest `leader_lease` that a connected server can have.
     pub read_lease: Duration,
-    /// 1.8 s. A follower campaigns between five sixths of this time and all of it after the last such message.
+    /// 1.8 s, within which the followers replace a silent leader.
     pub election: Duration,
 }
 
@@ -28,12 +31,14 @@ impl Timeouts {
     pub fn new(settings: &Settings) -> Self {
         let compute_unit =
             |lease: Duration| Duration::from_millis(lease.max(MIN_LEASE).as_millis() as u64 / 200);
+        let compute_leader_lease = |lease| MIN_LEADER_LEASE.max(compute_unit(lease) * 12);
         let unit = compute_unit(settings.lease);
         Self {
             retry_interval: unit,
-            heartbeat_interval: unit * 5,
-            leader_lease: unit * LEADER_LEASE_UNITS,
-            read_lease: compute_unit(settings.lease / MAX_LEASE_RATIO) * LEADER_LEASE_UNITS * 4 / 5,
+            poll_interval: unit * 5,
+            request: unit * 18,
+            leader_lease: compute_leader_lease(settings.lease),
+            read_lease: compute_leader_lease(settings.lease / MAX_LEASE_RATIO) * 4 / 5,
             election: unit * 36,
         }
     }
@@ -41,9 +46,9 @@ impl Timeouts {
     pub fn create_raft_config(&self) -> openraft::Config {
         let leader_lease_millis = self.leader_lease.as_millis() as u64;
         let config = openraft::Config {
-            heartbeat_interval: self.heartbeat_interval.as_millis() as u64,
+            heartbeat_interval: leader_lease_millis * 2 / 9,
             // Confirmation rounds and appends replace heartbeats, which a round would have to wait behind.
-            heartbeat_min_interval: Some(self.heartbeat_interval.as_millis() as u64),
+            heartbeat_min_interval: Some(leader_lease_millis * 5 / 12),
             // openraft uses the maximum as the leader lease, and starts the election timer when that expires.
             election_timeout_min: leader_lease_millis * 2 / 3,
             election_timeout_max: leader_lease_millis,

@@ -41,6 +41,10 @@ pub enum ServerRequest {
 
     /// Servers. Any server answers it, by `ReachableStores`.
     ProbeStores,
+    /// Servers. Any server answers it at once, by `Done`.
+    Ping,
+    /// Servers. Any server answers it, by `QuorumRoundTrip`.
+    MeasureQuorumRoundTrip,
     /// The leader. Any voter or shard server answers it, by `ProbeAnswer`.
     ProbeServer(ServerProbe),
     /// Shard servers. `process_nonce` is chosen at random at each start. Answered by `ServerId`.
@@ -86,6 +90,8 @@ pub enum ServerResponse {
     LedgerChanges(Option<LedgerChanges>),
     Worker(WorkerResponse),
     ReachableStores(Vec<StoreId>),
+    /// `None` if no majority answered.
+    QuorumRoundTrip(Option<std::time::Duration>),
     ProbeAnswer(ServerProbeAnswer),
     ServerId(ServerId),
     Status(Box<ClusterStatus>),

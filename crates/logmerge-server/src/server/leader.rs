@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use logmerge_format::{HybridTime, StoreId};
 use logmerge_raft::{Leadership, NotLeader};
-use logmerge_rpc::Transport;
-use logmerge_rpc::messages::{ClusterMap, StoreReport};
+use logmerge_rpc::messages::{ClusterMap, ServerError, ServerRequest, ServerResponse, StoreReport};
+use logmerge_rpc::{RpcClient, Service, Transport};
 use logmerge_runtime::Disk;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -119,6 +119,21 @@ impl Leader {
                 self.sessions.restart_revocation_deadlines();
             }
         }
+    }
+
+    /// Sends `request` to the other voters that have caught up. Returns the server index and response of each that answers.
+    pub async fn call_voters(&self, request: &ServerRequest) -> Vec<(u32, ServerResponse)> {
+        let mut servers = self.list_servers();
+        servers.retain(|server| server.index != self.server_index && server.caught_up);
+        let calls = servers.into_iter().map(|server| async move {
+            let client = RpcClient::<_, Result<ServerResponse, ServerError>>::new(
+                self.transport.clone(),
+                server.address,
+                Service::Server,
+            );
+            Some((server.index, client.call(request, self.lease() / 4).await.ok()?.ok()?))
+        });
+        futures::future::join_all(calls).await.into_iter().flatten().collect()
     }
 
     pub fn is_server_lagging(&self, server_index: u32) -> bool {

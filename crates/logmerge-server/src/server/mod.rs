@@ -8,6 +8,7 @@ mod repair;
 mod requests;
 mod roster;
 mod shard_server;
+mod slow_leader;
 mod snapshots;
 mod status;
 mod store_probe;
@@ -210,6 +211,7 @@ impl Node {
                     leader.roster.monitor_members(),
                     leader.repair_placement(),
                     leader.monitor_server_lag(),
+                    leader.monitor_quorum_round_trip(),
                     leader.probe_reporting_stores(),
                     leader.extend_revocations_during_store_outages(),
                     leader.monitor_store_reachability()

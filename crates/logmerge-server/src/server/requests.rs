@@ -8,6 +8,7 @@ use logmerge_raft::{NotLeader, ReplicaError};
 use logmerge_rpc::Role;
 use logmerge_rpc::messages::{ServerError, ServerRequest, ServerResponse};
 
+use super::slow_leader::measure_quorum_round_trip;
 use super::store_probe::probe_stores;
 use super::{Leader, Node};
 use crate::merge::MergeCommand;
@@ -23,7 +24,9 @@ pub(super) fn authorize_request(role: Role, request: &ServerRequest) -> Result<(
         RegisterStore { .. } | ReportStore(_) | ExchangePosition(_) => &[Role::Store],
         ReadLedger { .. } | ReadLedgerChanges { .. } => &[Role::Store, Role::Admin],
         Worker(_) => &[Role::Worker, Role::Client, Role::Admin],
-        ProbeStores | ProbeServer(_) | RegisterShardServer { .. } => &[Role::Server],
+        ProbeStores | Ping | MeasureQuorumRoundTrip | ProbeServer(_) | RegisterShardServer { .. } => {
+            &[Role::Server]
+        }
         SetMergePaused(_)
         | Finalize
         | EvictClient(_)
@@ -68,6 +71,10 @@ impl Node {
                 let timeout = self.transport.environment().settings.lease / 10;
                 Ok(ServerResponse::ReachableStores(probe_stores(&self.transport, &addresses, timeout).await))
             }
+            (ServerRequest::Ping, _) => Ok(ServerResponse::Done),
+            (ServerRequest::MeasureQuorumRoundTrip, _) => Ok(ServerResponse::QuorumRoundTrip(
+                measure_quorum_round_trip(&self.transport, self.server_index).await,
+            )),
             (ServerRequest::ProbeServer(probe), _) => {
                 self.context.check_probe(&probe)?;
                 Ok(ServerResponse::ProbeAnswer(self.context.answer_probe(&probe).await))
@@ -215,6 +222,8 @@ impl Leader {
             | ServerRequest::ProbeServer(_)
             | ServerRequest::ExchangePosition(_)
             | ServerRequest::AssessRecovery { .. }
+            | ServerRequest::Ping
+            | ServerRequest::MeasureQuorumRoundTrip
             | ServerRequest::Recover { .. } => {
                 unreachable!("Node::handle_request answers this request")
             }

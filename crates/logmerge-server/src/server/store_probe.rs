@@ -11,8 +11,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use logmerge_format::StoreId;
 use logmerge_raft::NotLeader;
-use logmerge_rpc::messages::{ClusterMap, ServerError, ServerRequest, ServerResponse};
-use logmerge_rpc::{RpcClient, Service, Transport};
+use logmerge_rpc::messages::{ClusterMap, ServerRequest, ServerResponse};
+use logmerge_rpc::{Service, Transport};
 use tokio::time::{sleep, timeout};
 
 use super::Leader;
@@ -88,21 +88,11 @@ impl Leader {
 
     /// Returns the highest number of groups that another voting server can write to.
     async fn find_best_peer_group_count(&self, map: &ClusterMap) -> usize {
-        let peers = self
-            .list_servers()
-            .into_iter()
-            .filter(|server| server.index != self.server_index && server.caught_up);
-        let probes = peers.map(|server| async move {
-            let client = RpcClient::<_, Result<ServerResponse, ServerError>>::new(
-                self.transport.clone(),
-                server.address,
-                Service::Server,
-            );
-            match client.call(&ServerRequest::ProbeStores, self.lease() / 4).await {
-                Ok(Ok(ServerResponse::ReachableStores(store_ids))) => count_writable_groups(map, &store_ids),
-                _ => 0,
-            }
+        let responses = self.call_voters(&ServerRequest::ProbeStores).await;
+        let group_counts = responses.into_iter().map(|(_, response)| match response {
+            ServerResponse::ReachableStores(store_ids) => count_writable_groups(map, &store_ids),
+            _ => 0,
         });
-        join_all(probes).await.into_iter().max().unwrap_or(0)
+        group_counts.max().unwrap_or(0)
     }
 }

@@ -7,7 +7,8 @@ use logmerge_format::StoreId;
 use logmerge_rpc::{RpcClient, Service, Transport};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::protocol::{RequestError, StoreRequest, StoreResult};
 
@@ -18,13 +19,15 @@ const BACKGROUND_WRITE_OVERHEAD_BYTES: usize = 4 << 10;
 /// A last resort. A silent store loses its connection within half a lease, and to repeat a request that is waiting in a
 /// queue would only add to the load.
 const REQUEST_TIMEOUT_LEASES: u32 = 30;
+/// A store is slow if it does not answer within `lease / SLOW_RESPONSE_DIVISOR`: 50 ms by default.
+pub const SLOW_RESPONSE_DIVISOR: u32 = 200;
 
 pub struct StoreConnection {
     pub store_id: StoreId,
     rpc_client: RpcClient<StoreRequest, StoreResult>,
     lease: Duration,
-    /// Until this time, readers try other replicas first.
-    slow_until: Mutex<Instant>,
+    /// While this task runs, readers try other replicas first.
+    recovery_probe: Mutex<Option<AbortOnDropHandle<()>>>,
     background_write_bytes: Arc<Semaphore>,
 }
 
@@ -34,7 +37,7 @@ impl StoreConnection {
             store_id,
             rpc_client: RpcClient::new(transport.clone(), address, Service::Store(store_id)),
             lease: transport.environment().settings.lease,
-            slow_until: Mutex::new(Instant::now()),
+            recovery_probe: Mutex::new(None),
             background_write_bytes: Arc::new(Semaphore::new(MAX_BACKGROUND_WRITE_BYTES)),
         }
     }
@@ -48,12 +51,34 @@ impl StoreConnection {
         result.map_err(|error| RequestError::Unavailable(error.to_string()))?
     }
 
+    /// The store stays slow until it answers an empty read promptly, so no reader pays for finding out that it still is.
     pub fn mark_slow(&self) {
-        *self.slow_until.lock() = Instant::now() + self.lease / 2;
+        let mut recovery_probe = self.recovery_probe.lock();
+        if recovery_probe.as_ref().is_some_and(|probe| !probe.is_finished()) {
+            return;
+        }
+        let (rpc_client, lease) = (self.rpc_client.clone(), self.lease);
+        *recovery_probe = Some(AbortOnDropHandle::new(tokio::spawn(async move {
+            let request = StoreRequest::Read(Vec::new());
+            loop {
+                sleep(lease / 2).await;
+                let start_time = Instant::now();
+                if rpc_client.call(&request, lease).await.is_ok()
+                    && start_time.elapsed() < lease / SLOW_RESPONSE_DIVISOR
+                {
+                    return;
+                }
+            }
+        })));
     }
 
     pub fn is_slow(&self) -> bool {
-        Instant::now() < *self.slow_until.lock()
+        self.recovery_probe.lock().as_ref().is_some_and(|probe| !probe.is_finished())
+    }
+
+    /// Whether the last attempt to reach the store failed.
+    pub fn is_down(&self) -> bool {
+        self.rpc_client.is_down()
     }
 
     pub fn reserve_background_write(&self, size_bytes: usize) -> Option<OwnedSemaphorePermit> {

@@ -41,7 +41,7 @@ impl Placement {
         let first_index = seed.wrapping_add(segment_id.0) as usize % replicas.len().max(1);
         replicas.rotate_left(first_index);
         replicas.extend(self.get_connections(&group.leaving_stores));
-        replicas.sort_by_cached_key(|replica| replica.is_slow());
+        replicas.sort_by_cached_key(|replica| replica.is_slow().then(|| replica.is_down()));
         replicas
     }
 }

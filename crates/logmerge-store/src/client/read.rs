@@ -12,12 +12,12 @@ use futures::{StreamExt, TryFutureExt};
 use logmerge_format::{BlockError, BlockReader, BlockRef, DataBlock};
 use tokio::time::{Instant, timeout};
 
-use super::connection::StoreConnection;
+use super::connection::{SLOW_RESPONSE_DIVISOR, StoreConnection};
 use super::{BlockClient, Placement};
 use crate::protocol::{MAX_READ_BLOCKS, ReadResult, StoreRequest, StoreResponse};
 
-/// A read is hedged after at least `lease / HEDGE_DELAY_DIVISOR`: 50 ms by default.
-const HEDGE_DELAY_DIVISOR: u32 = 200;
+/// A store that returns a batch of at most this size late is slow, and not merely busy with the transfer.
+const SMALL_BATCH_BYTES: u64 = 256 << 10;
 /// Once a majority lacks a block, the other replicas get `lease / MINORITY_TIMEOUT_DIVISOR`: 100 ms by default.
 const MINORITY_TIMEOUT_DIVISOR: u32 = 100;
 /// The blocks of a batch are read one by one after at least `lease / BATCH_TIMEOUT_DIVISOR`: 500 ms by default.
@@ -117,9 +117,18 @@ impl BlockClient {
     }
 
     /// Returns no results if the request fails or is slow.
-    async fn read_batch(&self, replica: &StoreConnection, request: StoreRequest) -> Vec<ReadResult> {
+    async fn read_batch(&self, replica: &StoreConnection, blocks: Vec<BlockRef>) -> Vec<ReadResult> {
+        let is_small =
+            blocks.iter().map(|block| u64::from(block.length_bytes)).sum::<u64>() <= SMALL_BATCH_BYTES;
+        let slow_time = Instant::now() + self.compute_retry_delay(SLOW_RESPONSE_DIVISOR);
+        let request = StoreRequest::Read(blocks.iter().map(|block| block.id).collect());
         match timeout(self.compute_retry_delay(BATCH_TIMEOUT_DIVISOR), replica.call(&request)).await {
-            Ok(Ok(StoreResponse::Blocks { results, .. })) => results,
+            Ok(Ok(StoreResponse::Blocks { results, .. })) => {
+                if is_small && Instant::now() > slow_time {
+                    replica.mark_slow();
+                }
+                results
+            }
             _ => {
                 replica.mark_slow();
                 Vec::new()
@@ -140,7 +149,7 @@ impl BlockClient {
             reads.push(read_from_replica(replica, blocks).inspect_ok(move |_| {
                 *self.0.last_read.lock() = Some((start_time.elapsed(), Instant::now()));
             }));
-            match timeout(self.compute_retry_delay(HEDGE_DELAY_DIVISOR), reads.select_next_some()).await {
+            match timeout(self.compute_retry_delay(SLOW_RESPONSE_DIVISOR), reads.select_next_some()).await {
                 Ok(Ok(contents)) => return Ok(contents),
                 Ok(Err(failure)) => failures.add_failure(failure),
                 Err(_) => {
@@ -205,7 +214,7 @@ impl BlockClient {
         let (replica, bytes) = (replicas.first()?, block.get_section_bytes(section_indexes));
         let request = StoreRequest::ReadRange { id, bytes: bytes.start as u32..bytes.end as u32 };
         let start_time = Instant::now();
-        let response = timeout(self.compute_retry_delay(HEDGE_DELAY_DIVISOR), replica.call(&request)).await;
+        let response = timeout(self.compute_retry_delay(SLOW_RESPONSE_DIVISOR), replica.call(&request)).await;
         let Ok(Ok(StoreResponse::BlockRange(contents))) = response else {
             replica.mark_slow();
             return None;
@@ -253,8 +262,7 @@ impl BlockReader for BlockClient {
         let (mut batches, mut reads) = (Vec::new(), Vec::new());
         for (replica, indexes) in indexes_by_store.values() {
             for batch in indexes.chunks(MAX_READ_BLOCKS) {
-                let request = StoreRequest::Read(batch.iter().map(|&index| blocks[index].id).collect());
-                reads.push(self.read_batch(replica, request));
+                reads.push(self.read_batch(replica, batch.iter().map(|&index| blocks[index]).collect()));
                 batches.push(batch);
             }
         }
