@@ -35,6 +35,12 @@ pub(crate) enum Load {
     Item(Key, Arc<ViewSlot>),
     /// At most the given number of items, from the start of the range.
     Range(KeyRange, usize, Arc<ViewSlot>),
+    /// An item that the operation does not need.
+    Sibling {
+        key: Key,
+        slot: Arc<ViewSlot>,
+        reads_blocks: bool,
+    },
     View(Arc<ViewSlot>),
     Block(BlockPart),
     UnlockedTime {
@@ -122,10 +128,12 @@ impl Shared {
         operation_id: OperationId,
         mut loads: Vec<Load>,
     ) -> Result<(), ClientError> {
+        // A needed load must not be taken for the duplicate of one whose error is ignored.
+        loads.sort_by_key(|load| matches!(load, Load::Sibling { .. }));
         // A declared read is missed a second time when the operation makes it.
         let (mut keys, mut block_ids) = (HashSet::default(), HashSet::default());
         loads.retain(|load| match load {
-            Load::Item(key, _) => keys.insert(key.clone()),
+            Load::Item(key, _) | Load::Sibling { key, .. } => keys.insert(key.clone()),
             Load::UnlockedTime { directory, .. } => keys.insert(Key::for_directory_time(*directory)),
             Load::Block(part) => block_ids.insert(part.to_key()),
             Load::Range(..) | Load::View(_) | Load::OpenElsewhere(_) => true,
@@ -139,11 +147,13 @@ impl Shared {
 
     async fn run_load(&self, operation_id: OperationId, load: Load) -> Result<(), ClientError> {
         match load {
-            Load::Item(key, slot) => {
-                let result = self.load_item(&key, &slot).await;
-                self.cache_result(&get_required_range(&key), &slot, result, |state, value| {
-                    state.items.insert_loaded_item(key, value, state.tick);
-                })?;
+            Load::Item(key, slot) => drop(self.load_and_cache_item(key, &slot).await?),
+            Load::Sibling { key, slot, reads_blocks } => {
+                let value =
+                    self.load_and_cache_item(key, &slot).await.ok().flatten().filter(|_| reads_blocks);
+                value
+                    .and_then(|value| Chunk::decode(&value).ok())
+                    .inspect(|chunk| self.data.start_file_readahead(chunk));
             }
             Load::Range(mut range, limit, slot) => {
                 let result = self.load_range(&range, limit, &slot).await;
@@ -193,6 +203,19 @@ impl Shared {
             Ok(view)
         };
         slot.view.get_or_try_init(fetch_view).await
+    }
+
+    async fn load_and_cache_item(
+        &self,
+        key: Key,
+        slot: &Arc<ViewSlot>,
+    ) -> Result<Option<Bytes>, ClientError> {
+        let result = self.load_item(&key, slot).await;
+        let value = result.as_ref().ok().cloned().flatten();
+        self.cache_result(&get_required_range(&key), slot, result, |state, value| {
+            state.items.insert_loaded_item(key, value, state.tick);
+        })?;
+        Ok(value)
     }
 
     async fn load_item(&self, key: &Key, slot: &ViewSlot) -> Result<Option<Bytes>, ClientError> {

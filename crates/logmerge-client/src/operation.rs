@@ -135,7 +135,10 @@ impl Operation<'_> {
     /// Not for directory times or chunks.
     pub fn get(&mut self, key: &Key, mode: LockMode) -> Result<Option<Bytes>, Blocked> {
         assert_plain_key(key);
-        let value = self.get_value(key, mode)?.map(|value| value.bytes);
+        let value = self
+            .get_value(key, mode)
+            .inspect_err(|_| self.read_siblings_ahead(key, false))?
+            .map(|value| value.bytes);
         self.state.lock_usage.misses.record_read(key, mode, value.as_deref());
         Ok(value)
     }

@@ -46,10 +46,14 @@ impl Operation<'_> {
         self.start_readahead(inode, readahead_indexes.unwrap_or_default());
         let (mut slices, mut result) = (Vec::new(), Ok(()));
         for (chunk_index, range) in split_into_chunks(bytes) {
-            let chunk = self.get_chunk(&Key::for_data(inode, chunk_index), LockMode::Shared, load_count)?;
+            let key = Key::for_data(inode, chunk_index);
+            let chunk = self
+                .get_chunk(&key, LockMode::Shared, load_count)
+                .inspect_err(|_| self.read_siblings_ahead(&key, true))?;
             // The blocks of all chunks are loaded together.
-            result =
-                result.and(self.read_extents(&chunk.unwrap_or_default(), range, is_sequential, &mut slices));
+            result = result
+                .and(self.read_extents(&chunk.unwrap_or_default(), range, is_sequential, &mut slices))
+                .inspect_err(|_| self.read_siblings_ahead(&key, true));
         }
         result.map(|()| slices)
     }
@@ -60,7 +64,10 @@ impl Operation<'_> {
         inode: InodeNumber,
         chunk_index: u64,
     ) -> Result<Option<usize>, Blocked> {
-        let chunk = self.get_chunk(&Key::for_data(inode, chunk_index), LockMode::Shared, CHUNK_LOAD_COUNT)?;
+        let key = Key::for_data(inode, chunk_index);
+        let chunk = self
+            .get_chunk(&key, LockMode::Shared, CHUNK_LOAD_COUNT)
+            .inspect_err(|_| self.read_siblings_ahead(&key, false))?;
         Ok(chunk.map(|chunk| chunk.length_bytes()))
     }
 

@@ -3,6 +3,7 @@
 mod cache;
 mod chunks;
 mod readahead;
+mod sibling_readahead;
 mod splice;
 
 pub(crate) use cache::{BlockPart, DataCache, PartId};

@@ -72,6 +72,8 @@ struct Watch {
     name_miss_count: u32,
     /// Consecutive misses on names that were present.
     present_name_count: u32,
+    /// The last child that needed a load of its inode item, and of its data.
+    loaded_inodes: [Option<InodeNumber>; 2],
     is_listed: bool,
     is_idle: bool,
 }
@@ -89,9 +91,10 @@ impl Watch {
 }
 
 /// What is known of an inode from the lookup that found it.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub(super) struct FoundInode {
     inode: InodeNumber,
+    name: Key,
     pub footprint: Footprint,
     /// The names of its directory that were used without a miss.
     pub traversed_name_count: u32,
@@ -260,17 +263,24 @@ impl MissHistory {
             .found_inodes
             .iter()
             .rfind(|found| found.inode == inode)
-            .copied()
+            .cloned()
             .unwrap_or_default()
+    }
+
+    /// Returns the name of `inode`, if another inode of its directory has needed the same kind of load.
+    pub fn record_load(&self, inode: InodeNumber, is_data: bool) -> Option<Key> {
+        let FoundInode { name, .. } = self.find_inode(inode);
+        let mut history = self.history.lock();
+        let previous = history.watches.get_mut(&name.parse_fields()?.inode)?.loaded_inodes
+            [usize::from(is_data)]
+        .replace(inode)?;
+        (previous != inode).then_some(name)
     }
 
     /// Call it for each batch of `entry_count` entries that an operation lists.
     pub fn record_listing(&self, directory: InodeNumber, entry_count: usize) {
-        if !self.may_be_watched(directory) {
-            return;
-        }
         let history = &mut *self.history.lock();
-        history.watches.entry(directory).and_modify(|watch| watch.is_listed = true);
+        self.watch_inode(&mut history.watches, directory).is_listed = true;
         history.count_events(directory, |footprints, observer, miss| {
             if miss.name.is_some() {
                 return SmallVec::from_slice(&[
@@ -355,8 +365,6 @@ impl MissHistory {
         let inode = InodeNumber(entry.inode);
         if let Some(miss_number) = resolved_miss_number {
             self.watch_inode(&mut history.watches, inode).add_observer(miss_number, true, 2);
-        } else if is_listed && entry.is_directory() {
-            self.watch_inode(&mut history.watches, inode);
         }
         if change_count > use_count / 2 {
             footprint.change = Likelihood::High;
@@ -364,6 +372,11 @@ impl MissHistory {
         if history.found_inodes.len() == MAX_FOUND_INODES {
             history.found_inodes.pop_front();
         }
-        history.found_inodes.push_back(FoundInode { inode, footprint, traversed_name_count });
+        history.found_inodes.push_back(FoundInode {
+            inode,
+            name: name.clone(),
+            footprint,
+            traversed_name_count,
+        });
     }
 }

@@ -283,7 +283,7 @@ impl State {
     }
 
     /// The first `limit` cached entries of `directory` in the held parts of `range`.
-    pub(super) fn list_cached_entries(
+    pub fn list_cached_entries(
         &self,
         directory: InodeNumber,
         range: &KeyRange,

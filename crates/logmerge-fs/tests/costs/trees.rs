@@ -40,12 +40,12 @@ async fn traverse_tree(workload: &str, prepare: impl AsyncFn(&Harness), limits: 
 
 #[tokio::test(start_paused = true)]
 async fn new_tree_stays_within_its_costs() {
-    traverse_tree("new tree", async |_| {}, [70.0, 2200.0, 1100.0]).await;
+    traverse_tree("new tree", async |_| {}, [70.0, 330.0, 250.0]).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn idle_tree_stays_within_its_costs() {
-    traverse_tree("idle tree", async |_| sleep(Duration::from_secs(30)).await, [40.0, 1200.0, 170.0]).await;
+    traverse_tree("idle tree", async |_| sleep(Duration::from_secs(30)).await, [40.0, 260.0, 170.0]).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -54,5 +54,5 @@ async fn cold_tree_stays_within_its_costs() {
         harness.get_mount(0).file_system.close().await.unwrap();
         harness.cluster.merge_and_wait().await;
     };
-    traverse_tree("cold tree", unmount_and_merge, [90.0, 1200.0, 230.0]).await;
+    traverse_tree("cold tree", unmount_and_merge, [90.0, 330.0, 230.0]).await;
 }

@@ -1,0 +1,61 @@
+//! Readahead across the small files of a directory.
+//!
+//! The second file of one directory that needs a load also starts the same load for the following files whose locks are
+//! held. No operation needs their results, so their errors are ignored.
+
+use logmerge_format::{CHUNK_BYTES, Chunk, InodeNumber, Key, KeyKind, KeyRange};
+use logmerge_rpc::messages::LockMode;
+
+use super::DataCache;
+use crate::Operation;
+use crate::items::Changes;
+use crate::loader::Load;
+use crate::locks::parse_item_key;
+use crate::operation::StateAccess;
+
+const MAX_SIBLING_COUNT: usize = 63;
+
+impl DataCache {
+    /// Reads the blocks of a file's first chunk, unless the file is large and so has readahead of its own.
+    pub fn start_file_readahead(&self, chunk: &Chunk) {
+        if chunk.length_bytes() < CHUNK_BYTES {
+            chunk.list_blocks().iter().for_each(|block| self.start_readahead(block.reference));
+        }
+    }
+}
+
+impl Operation<'_> {
+    /// Call it after requesting a load for `key`, or for its blocks. Only an inode item or a first chunk has an effect.
+    pub(crate) fn read_siblings_ahead(&mut self, key: &Key, reads_blocks: bool) {
+        let fields = parse_item_key(key);
+        let is_first_chunk = fields.kind == KeyKind::Data && fields.parse_numeric_suffix() == Some(0);
+        let StateAccess::Exclusive(state) = &mut self.state else { return };
+        if self.misses.loads.is_empty() || fields.kind != KeyKind::Inode && !is_first_chunk {
+            return;
+        }
+        let Some(name) = state.lock_usage.misses.record_load(fields.inode, is_first_chunk) else { return };
+        let directory = parse_item_key(&name).inode;
+        let KeyRange { start, end } = KeyRange::for_kind(directory, KeyKind::DirectoryEntry);
+        let mut entries =
+            state.list_cached_entries(directory, &KeyRange::new(name.to_successor(), end), MAX_SIBLING_COUNT);
+        entries.extend(state.list_cached_entries(
+            directory,
+            &KeyRange::new(start, name),
+            MAX_SIBLING_COUNT - entries.len(),
+        ));
+        for sibling in entries.into_iter().map(|(_, entry)| InodeNumber(entry.inode)) {
+            let (key, lock_range) =
+                (Key::new(sibling, fields.kind, fields.suffix), KeyRange::for_attributes(sibling));
+            match state.items.get(&Changes::new(), &key, state.tick) {
+                None if state.locks.is_held(&lock_range, LockMode::Shared) => self
+                    .misses
+                    .loads
+                    .push(Load::Sibling { key, slot: state.get_view_slot(&lock_range), reads_blocks }),
+                Some(Some(value)) if reads_blocks => {
+                    self.shared.data.start_file_readahead(&value.into_chunk())
+                }
+                _ => {}
+            }
+        }
+    }
+}
