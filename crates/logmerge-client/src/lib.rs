@@ -13,6 +13,7 @@ mod credit;
 mod data;
 mod error;
 mod hybrid_clock;
+mod idle_commits;
 mod inode_shards;
 mod inode_uses;
 mod inodes;

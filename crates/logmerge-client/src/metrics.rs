@@ -19,6 +19,7 @@ pub(crate) struct ClientMetrics {
     pub scans: Counter,
     pub snapshot_scans: Counter,
     pub commits: Counter,
+    pub idle_commits: Counter,
     pub pipelined_commits: Counter,
     pub committed_items: Counter,
     pub commit_retries: Counter,
@@ -66,6 +67,10 @@ impl ClientMetrics {
                 "Listings read from many log trees without pinning their lock",
             ),
             commits: register("client_commits", "Transactions committed"),
+            idle_commits: register(
+                "client_idle_commits",
+                "Commits started by a pause, before another client asked",
+            ),
             pipelined_commits: register(
                 "client_pipelined_commits",
                 "Commits started before the outcome of the previous one",

@@ -13,6 +13,7 @@ use tokio::sync::{Notify, mpsc};
 use crate::commit::PendingRecord;
 use crate::credit::CreditAccount;
 use crate::hybrid_clock::HybridClock;
+use crate::idle_commits::IdleCommits;
 use crate::inode_uses::InodeUses;
 use crate::inodes::{FreeInodes, OpenInodes};
 use crate::items::Items;
@@ -93,6 +94,7 @@ pub(crate) struct State {
     pub locks: LockCache,
     pub lock_usage: LockUsage,
     pub loans: Loans,
+    pub idle_commits: IdleCommits,
     pub early_releases: EarlyReleases,
     pub scan_locks: ScanLocks,
     pub offer_history: OfferHistory,
@@ -150,6 +152,7 @@ impl State {
             locks: LockCache::default(),
             lock_usage: LockUsage::default(),
             loans: Loans::default(),
+            idle_commits: IdleCommits::default(),
             early_releases: EarlyReleases::default(),
             scan_locks: ScanLocks::default(),
             inode_uses: InodeUses::default(),
