@@ -2,7 +2,7 @@
 
 use futures::future::join_all;
 use logmerge_rpc::messages::{
-    ClusterStatus, MAX_CLOCK_LEAD, REPLICA_COUNT, ServerCondition, StoreMembership, StoreStatus,
+    ClusterStatus, MAX_CLOCK_LEAD, REPLICA_COUNT, RefusedPeer, ServerCondition, StoreMembership, StoreStatus,
 };
 use logmerge_rpc::{RpcError, Service, Transport};
 use logmerge_runtime::{ByteSize, Settings};
@@ -12,6 +12,8 @@ use crate::Recovery;
 const LOW_SPACE_PERCENT: u64 = 10;
 /// Merging counts as stalled when a commit stays unmerged for this long after its cut was due.
 const MERGE_STALL_SECONDS: f64 = 300.0;
+const REFUSAL_ADVICE: &str =
+    "Every node needs the same `logmerge --version`, configuration file and set of credentials.";
 const STORE_WARNING: &str = "Stop no other store until `logmerge status --wait` returns.";
 
 /// Returns one message for each problem, the most severe first.
@@ -42,7 +44,9 @@ pub fn list_problems(status: &ClusterStatus, settings: &Settings) -> Vec<String>
         ));
     }
     for server in status.servers.iter().filter(|server| !server.caught_up) {
-        let advice = if server.up {
+        let advice = if let Some(reason) = &server.refusal {
+            &describe_refusal(reason)
+        } else if server.up {
             "is catching up. If this lasts, check its disk and network. Stop no other server until \
              `logmerge status --wait` returns."
         } else {
@@ -73,6 +77,9 @@ pub fn list_problems(status: &ClusterStatus, settings: &Settings) -> Vec<String>
     problems.extend(
         status.stores.iter().filter_map(|store| describe_store_problem(store, active_count, settings)),
     );
+    problems.extend(status.refused_peers.iter().map(|RefusedPeer { role, host, reason }| {
+        format!("The leader has refused a {role} on {host}: {reason}. {REFUSAL_ADVICE}")
+    }));
     if status.colocated_groups > 0 {
         problems.push(format!(
             "{} placement groups have two replicas on one host or in one failure domain. They move when the other hosts' \
@@ -97,10 +104,32 @@ pub fn list_problems(status: &ClusterStatus, settings: &Settings) -> Vec<String>
     problems
 }
 
+fn describe_refusal(reason: &str) -> String {
+    format!("is running but refuses connections: {reason}. {REFUSAL_ADVICE}")
+}
+
+/// Connects to the servers and stores that are not up, and records their refusals in `status`.
+pub async fn find_refusals(transport: &Transport, status: &mut ClusterStatus) {
+    let servers = status.servers.iter_mut().filter(|server| !server.up);
+    let stores = status.stores.iter_mut().filter(|store| !store.up);
+    let nodes = (servers.map(|server| (&server.address, Service::Server, &mut server.refusal)))
+        .chain(stores.map(|store| (&store.address, Service::Store(store.index), &mut store.refusal)));
+    let timeout = transport.config().settings.lease / 10;
+    join_all(nodes.map(|(address, service, refusal)| async move {
+        if let Err(RpcError::Refused(reason)) =
+            transport.connect_with_timeout::<(), ()>(address, service, timeout).await
+        {
+            *refusal = Some(reason);
+        }
+    }))
+    .await;
+}
+
 fn describe_store_problem(store: &StoreStatus, active_count: usize, settings: &Settings) -> Option<String> {
     let index = store.index;
     let advice = match (store.membership, store.up) {
         (StoreMembership::Active, true) if store.caught_up => return None,
+        _ if let Some(reason) = &store.refusal => describe_refusal(reason),
         (StoreMembership::Active, true) if let Some(error) = &store.write_error => format!(
             "cannot write, and lacks {} blocks: {error}. Free space on its disk, replace the disk, or run \
              `logmerge stores drain {index}`. {STORE_WARNING}",
@@ -208,6 +237,8 @@ pub(crate) async fn describe_missing_leader(transport: &Transport) -> String {
         "Every server is up. They may be loading their state or electing a leader. If this lasts, check that they \
          reach each other, and in a new cluster that `logmerge format server` was run for each."
             .to_owned()
+    } else if errors.iter().any(|(_, error)| matches!(error, RpcError::Refused(_))) {
+        format!("A server is running but refuses connections. {REFUSAL_ADVICE}")
     } else if errors.len() == addresses.len() {
         "No server accepts a connection. Start the servers, and check the network, the configuration file and the \
          credentials."
@@ -240,6 +271,10 @@ mod tests {
             assert!(matches!(&problems[..], [problem] if problem.contains(expected_text)), "{problems:?}");
         };
         assert_problem(|status| status.colocated_groups = 1, "two replicas on one host");
+        assert_problem(
+            |status| add_store(status).refusal = Some("mismatch".into()),
+            "refuses connections: mismatch",
+        );
         assert_problem(|status| status.unwritable_groups = 1, "Commits are blocked");
         assert_problem(|status| add_store(status).write_error = Some("EIO".into()), "EIO. Free space");
         assert_problem(|status| add_store(status).misses_writes = true, "every client and worker reaches it");

@@ -12,7 +12,7 @@ use logmerge_rpc::messages::{
 };
 use logmerge_rpc::{RpcError, ServerClient, Transport};
 
-pub use self::diagnosis::list_problems;
+pub use self::diagnosis::{find_refusals, list_problems};
 pub use self::recovery::Recovery;
 
 pub const POLL_INTERVAL: Duration = Duration::from_millis(50);

@@ -7,7 +7,7 @@ use futures::future::{join_all, try_join_all};
 use logmerge_rpc::messages::{
     RecoveryAssessment, RecoveryRefusal, ServerError, ServerRequest, ServerResponse,
 };
-use logmerge_rpc::{RpcClient, Service, Transport};
+use logmerge_rpc::{RpcClient, RpcError, Service, Transport};
 use tokio::time::{Instant, sleep};
 
 /// An upper bound only: a server reports a failed recovery after about twelve leases.
@@ -71,11 +71,9 @@ impl Recovery {
         let timeout = self.transport.config().settings.lease / 10;
         let probes = self.lost_server_indexes.iter().map(|&index| async move {
             let address = self.transport.server_addresses().get(index as usize)?;
-            self.transport
-                .connect_with_timeout::<(), ()>(address, Service::Server, timeout)
-                .await
-                .ok()
-                .and(Some(index))
+            let result =
+                self.transport.connect_with_timeout::<(), ()>(address, Service::Server, timeout).await;
+            matches!(result, Ok(_) | Err(RpcError::Refused(_))).then_some(index)
         });
         let running_indexes = Vec::from_iter(join_all(probes).await.into_iter().flatten());
         if !running_indexes.is_empty() {

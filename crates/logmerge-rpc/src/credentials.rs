@@ -4,9 +4,9 @@
 //! role and the cluster id are subject alternative names, so no holder of one role can obtain another.
 
 use std::fmt;
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -20,7 +20,8 @@ use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
 pub enum Role {
     Server,
     Store,
@@ -98,11 +99,19 @@ impl ClusterCredentials {
     /// Creates `directory`, with one file `ROLE.pem` of mode 0600 for each role. Overwrites nothing.
     pub fn save(&self, directory: &Path) -> io::Result<()> {
         fs::DirBuilder::new().mode(0o700).create(directory)?;
+        self.replace_files(directory)
+    }
+
+    /// Replaces each `ROLE.pem` in `directory` atomically. A file keeps its owner, and a new one gets the directory's.
+    pub fn replace_files(&self, directory: &Path) -> io::Result<()> {
         for role in Role::ALL {
             let path = role.get_credentials_path(directory);
-            let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
+            let owner = fs::metadata(&path).or_else(|_| fs::metadata(directory))?;
+            let mut file = tempfile::NamedTempFile::new_in(directory)?;
+            fchown(&file, Some(owner.uid()), Some(owner.gid()))?;
             file.write_all(self.pem_texts[role as usize].as_bytes())?;
-            file.sync_all()?;
+            file.as_file().sync_all()?;
+            file.persist(path)?;
         }
         File::open(directory)?.sync_all()
     }
@@ -131,6 +140,7 @@ fn generate_pem_texts(cluster_id: ClusterId) -> Result<Arc<[String]>, rcgen::Err
 #[derive(Clone)]
 pub struct Credentials {
     pub(crate) role: Role,
+    pub(crate) authority: Arc<[u8]>,
     pub(crate) client_config: Arc<ClientConfig>,
     pub(crate) server_config: Arc<ServerConfig>,
 }
@@ -167,7 +177,7 @@ impl Credentials {
         }
 
         let mut roots = RootCertStore::empty();
-        roots.add(authority)?;
+        roots.add(authority.clone())?;
         let roots = Arc::new(roots);
         #[expect(
             deprecated,
@@ -193,6 +203,11 @@ impl Credentials {
             .with_single_cert(vec![certificate], key)?;
         server_config.send_tls13_tickets = 0;
 
-        Ok(Self { role, client_config: Arc::new(client_config), server_config: Arc::new(server_config) })
+        Ok(Self {
+            role,
+            authority: authority.as_ref().into(),
+            client_config: Arc::new(client_config),
+            server_config: Arc::new(server_config),
+        })
     }
 }

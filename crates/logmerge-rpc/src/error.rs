@@ -63,7 +63,7 @@ impl From<&rustls::Error> for RpcError {
             }
             InvalidCertificate(CertificateError::UnknownIssuer | CertificateError::BadSignature)
             | AlertReceived(AlertDescription::UnknownCA | AlertDescription::DecryptError) => {
-                "the two sides have credentials of different clusters"
+                "the two sides have credentials of different clusters, or those of one side were replaced"
             }
             NoCertificatesPresented | AlertReceived(AlertDescription::CertificateRequired) => {
                 "the connecting side has no credentials"

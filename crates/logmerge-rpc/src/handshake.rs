@@ -20,7 +20,7 @@ use crate::frame::{FrameDecoder, encode_frame};
 use crate::{Credentials, Role, RpcError};
 
 /// Messages have no field tags, so any change to one needs a new version.
-pub const PROTOCOL_VERSION: u32 = 8;
+pub const PROTOCOL_VERSION: u32 = 9;
 /// The `lease` settings of two connected nodes differ by at most this factor. So a worker's or fsck's renewals, five in each
 /// of its leases, arrive within the leader's lease, and a leader knows how soon its followers may vote.
 pub const MAX_LEASE_RATIO: u32 = 4;
@@ -163,12 +163,15 @@ impl SecureStream {
                  ({local_role}_lease={lease:?}, connecting_node_lease={peer_lease:?})"
             ));
         }
-        let certificates = self.stream.get_ref().1.peer_certificates().unwrap_or_default();
-        match certificates.first().and_then(Role::from_certificate) {
+        match self.get_peer_role() {
             Some(role) if service.admits_role(role) => Ok((role, hello)),
             Some(role) => refuse(format!("role may not use the service (role={role}, service={service:?})")),
             None => refuse("the certificate has no role".into()),
         }
+    }
+
+    pub(crate) fn get_peer_role(&self) -> Option<Role> {
+        Role::from_certificate(self.stream.get_ref().1.peer_certificates()?.first()?)
     }
 
     async fn read_message<T: DeserializeOwned>(&mut self) -> Result<T, RpcError> {

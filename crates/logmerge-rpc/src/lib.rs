@@ -12,6 +12,8 @@ mod frame;
 mod handshake;
 pub mod messages;
 mod multiplexer;
+mod refused_peers;
+mod revocable_stream;
 mod rpc_client;
 mod rpc_server;
 mod server_client;

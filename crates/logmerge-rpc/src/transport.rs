@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use logmerge_format::StoreId;
@@ -16,6 +16,9 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::channel::create_channel;
 use crate::handshake::{Hello, SecureStream};
+use crate::messages::RefusedPeer;
+use crate::refused_peers::RefusedPeers;
+use crate::revocable_stream::RevocableStream;
 use crate::{Backoff, Credentials, PROTOCOL_VERSION, Receiver, Role, RpcError, Sender, Service};
 
 /// Further connections wait in the kernel's accept queue.
@@ -28,7 +31,9 @@ pub struct Transport(Arc<TransportParts>);
 struct TransportParts {
     environment: Environment,
     config: Arc<ClusterConfig>,
-    credentials: Credentials,
+    /// With the flag that ends their connections.
+    credentials: parking_lot::Mutex<(Credentials, Arc<AtomicBool>)>,
+    refused_peers: RefusedPeers,
     /// By server index. Starts as `config.servers`.
     current_server_addresses: parking_lot::Mutex<Vec<String>>,
     leader_index: AtomicUsize,
@@ -40,7 +45,8 @@ impl Transport {
         Self(Arc::new(TransportParts {
             environment,
             config,
-            credentials,
+            credentials: (credentials, Arc::default()).into(),
+            refused_peers: RefusedPeers::default(),
             current_server_addresses,
             leader_index: AtomicUsize::new(0),
         }))
@@ -66,7 +72,28 @@ impl Transport {
     }
 
     pub fn role(&self) -> Role {
-        self.0.credentials.role
+        self.0.credentials.lock().0.role
+    }
+
+    /// If `credentials` are of another authority, uses them from now on, ends every connection and returns true.
+    pub fn replace_credentials(&self, credentials: Credentials) -> bool {
+        let mut current = self.0.credentials.lock();
+        let is_new = current.0.authority != credentials.authority;
+        if is_new {
+            let (_, is_revoked) = std::mem::replace(&mut *current, (credentials, Arc::default()));
+            is_revoked.store(true, Ordering::Relaxed);
+        }
+        is_new
+    }
+
+    /// Returns the current credentials, and `stream` as one that fails once they are replaced.
+    fn bind_credentials(&self, stream: Box<dyn ByteStream>) -> (Box<dyn ByteStream>, Credentials) {
+        let (credentials, is_revoked) = self.0.credentials.lock().clone();
+        (Box::new(RevocableStream { stream, is_revoked }), credentials)
+    }
+
+    pub fn list_refused_peers(&self) -> Vec<RefusedPeer> {
+        self.0.refused_peers.list_peers()
     }
 
     pub fn server_addresses(&self) -> &[String] {
@@ -120,8 +147,9 @@ impl Transport {
         };
         // The TLS state takes kilobytes, which every caller's future would otherwise hold permanently.
         let handshake = Box::pin(async {
-            let stream = self.environment().network.connect(address).await?;
-            let mut stream = SecureStream::connect(stream, &self.0.credentials, service).await?;
+            let (stream, credentials) =
+                self.bind_credentials(self.environment().network.connect(address).await?);
+            let mut stream = SecureStream::connect(stream, &credentials, service).await?;
             let lease = self.environment().settings.lease;
             stream
                 .send_hello(PROTOCOL_VERSION, Hello { cluster_id: self.config().cluster_id, service, lease })
@@ -157,8 +185,19 @@ impl Transport {
     ) -> Result<Incoming, RpcError> {
         let lease = self.environment().settings.lease;
         let handshake = async {
-            let mut stream = SecureStream::accept(stream, &self.0.credentials).await?;
-            Ok((stream.answer_hello(self.config().cluster_id, self.role(), store_id, lease).await?, stream))
+            let (stream, credentials) = self.bind_credentials(stream);
+            let mut stream = SecureStream::accept(stream, &credentials).await?;
+            let result =
+                stream.answer_hello(self.config().cluster_id, credentials.role, store_id, lease).await;
+            // An administrator sees the refusal at once.
+            if let Err(RpcError::Refused(reason)) = &result
+                && let Some(role) = stream.get_peer_role()
+                && role != Role::Admin
+            {
+                let host = peer_address.rsplit_once(':').map_or(&*peer_address, |(host, _)| host).to_owned();
+                self.0.refused_peers.record_peer(RefusedPeer { role, host, reason: reason.clone() }, lease);
+            }
+            Ok((result?, stream))
         };
         let ((role, hello), stream) = run_handshake(&peer_address, lease, handshake).await?;
         Ok(Incoming {

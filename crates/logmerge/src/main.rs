@@ -70,6 +70,8 @@ enum Command {
     Stores(stores::Arguments),
     /// List and evict clients
     Clients(clients::Arguments),
+    /// Issue new credentials, and have the old ones refused
+    Credentials(credentials::Arguments),
     /// Elect a leader without servers that are lost for good
     Recover(recover::Arguments),
     /// List the metadata that is lost on every replica, and give it up so that merging continues
@@ -119,6 +121,7 @@ impl Command {
             Self::Clients(arguments) => clients::run(arguments, options).await,
             Self::Generate(arguments) => generate::run(arguments, CommandLine::command()),
             Self::DiscardLostMetadata(arguments) => discard::run(arguments, options).await,
+            Self::Credentials(arguments) => credentials::run(arguments, options),
             Self::Recover(arguments) => recover::run(arguments, options).await,
         }
     }

@@ -2,12 +2,13 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
 use clap::Args;
 use logmerge_admin::AdminClient;
 use logmerge_rpc::{Credentials, Role, Transport};
-use logmerge_runtime::{ClusterConfig, Disk, Environment, StoreConfig, SystemDisk};
+use logmerge_runtime::{ClusterConfig, ConfigError, Disk, Environment, StoreConfig, SystemDisk};
 
 use crate::faults::hooks::FaultFile;
 use crate::metrics_endpoint::start_metrics_endpoint;
@@ -42,7 +43,7 @@ impl GlobalOptions {
         Ok(ClusterConfig::load(self.get_config_path(), &overrides.assignments)?)
     }
 
-    /// Also starts the metrics endpoint, if `daemon` names an address, and the reloading of server addresses.
+    /// Also starts the metrics endpoint, if `daemon` names an address, and the reloading of server addresses and credentials.
     pub async fn create_transport(&self, role: Role, daemon: &DaemonOptions) -> anyhow::Result<Transport> {
         let config = self.load_config(&daemon.overrides)?;
         let credentials = Credentials::load(&config.credentials_directory, config.cluster_id, role)?;
@@ -54,7 +55,7 @@ impl GlobalOptions {
         if let Some(address) = &daemon.metrics_address {
             start_metrics_endpoint(address, transport.environment().metrics.clone()).await?;
         }
-        reload_server_addresses(self.get_config_path().to_owned(), transport.clone());
+        start_reloading(self.get_config_path().to_owned(), &transport);
         Ok(transport)
     }
 
@@ -77,19 +78,35 @@ impl GlobalOptions {
     }
 }
 
-/// Reads `config_path` once in each lease, so that a server can move without a restart of the other nodes.
-fn reload_server_addresses(config_path: PathBuf, transport: Transport) {
+/// Lets a server move, and the credentials be replaced, without a restart of this node.
+fn start_reloading(config_path: PathBuf, transport: &Transport) {
+    let lease = transport.config().settings.lease;
+    reload_periodically("server addresses", lease, transport.clone(), move |transport| {
+        transport.update_server_addresses(&ClusterConfig::load(&config_path, &[])?)
+    });
+    reload_periodically("credentials", lease / 10, transport.clone(), |transport| {
+        let config = transport.config();
+        let credentials =
+            Credentials::load(&config.credentials_directory, config.cluster_id, transport.role())?;
+        Ok(transport.replace_credentials(credentials))
+    });
+}
+
+/// `reload` returns whether `subject` has changed.
+fn reload_periodically(
+    subject: &'static str,
+    interval: Duration,
+    transport: Transport,
+    reload: impl Fn(&Transport) -> Result<bool, ConfigError> + Send + 'static,
+) {
     std::thread::spawn(move || {
         let mut previous_result = Ok(false);
         loop {
-            std::thread::sleep(transport.config().settings.lease);
-            let result = ClusterConfig::load(&config_path, &[])
-                .and_then(|config| transport.update_server_addresses(&config));
+            std::thread::sleep(interval);
+            let result = reload(&transport);
             match &result {
-                Ok(true) => tracing::info!("server addresses changed"),
-                Err(error) if result != previous_result => {
-                    tracing::warn!(%error, "reload server addresses failed")
-                }
+                Ok(true) => tracing::info!("{subject} changed"),
+                Err(error) if result != previous_result => tracing::warn!(%error, "reload {subject} failed"),
                 _ => {}
             }
             previous_result = result;

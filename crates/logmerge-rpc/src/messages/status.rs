@@ -41,6 +41,7 @@ pub struct ClusterStatus {
     pub servers: Vec<ServerStatus>,
     pub shard_servers: Vec<ShardServerStatus>,
     pub stores: Vec<StoreStatus>,
+    pub refused_peers: Vec<RefusedPeer>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -110,6 +111,8 @@ pub struct ServerStatus {
     /// Its answers or its applied state are far later than those of the other servers.
     pub slow: bool,
     pub load: ShardLoad,
+    /// Set by `logmerge status` if the node is not up but refuses its connection, as one of another release does.
+    pub refusal: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -150,6 +153,8 @@ pub struct StoreStatus {
     pub unreachable: bool,
     /// It has found a block corrupt or unreadable, and has not repaired it yet.
     pub has_corrupt_blocks: bool,
+    /// Set by `logmerge status` if the node is not up but refuses its connection, as one of another release does.
+    pub refusal: Option<String>,
 }
 
 impl StoreStatus {
@@ -185,4 +190,12 @@ pub struct ContendedDirectory {
     /// Changes of writer since the directory last had a single one.
     pub writer_changes: u64,
     pub last_writer: ClientId,
+}
+
+/// A node with valid credentials whose connection the leader has recently refused.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RefusedPeer {
+    pub role: crate::Role,
+    pub host: String,
+    pub reason: String,
 }

@@ -159,6 +159,42 @@ async fn handshake_with_a_paused_peer_times_out() {
     assert_error_contains(result, "connection with server0:1 failed: handshake timed out");
 }
 
+#[tokio::test(start_paused = true)]
+async fn node_of_another_protocol_version_is_listed_for_six_leases() {
+    let fixture = Fixture::new();
+    let server = fixture.create_transport("server0", Role::Server);
+    let mut listener = server.listen(SERVER_ADDRESS).await.unwrap();
+    let _task = tokio::spawn(async move { listener.accept().await.role });
+    let stream =
+        fixture.create_client_transport().environment().network.connect(SERVER_ADDRESS).await.unwrap();
+    let credentials = fixture.credentials.get_credentials(Role::Client);
+    let mut stream = SecureStream::connect(stream, &credentials, Service::Session).await.unwrap();
+    stream.send_hello(8, SESSION_HELLO).await.unwrap_err();
+    let [peer] = &server.list_refused_peers()[..] else { panic!("expected one refused peer") };
+    assert!(peer.role == Role::Client && peer.reason.contains("version mismatch"), "{peer:?}");
+    tokio::time::sleep(6 * LEASE).await;
+    assert_eq!(server.list_refused_peers(), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn replaced_credentials_are_refused_on_open_connections_too() {
+    let fixture = Fixture::new();
+    let (server, client) =
+        (fixture.create_transport("server0", Role::Server), fixture.create_client_transport());
+    let mut listener = server.listen(SERVER_ADDRESS).await.unwrap();
+    let (incoming, channel) =
+        tokio::join!(listener.accept(), client.connect::<u8, u8>(SERVER_ADDRESS, Service::Server));
+    let ((_server_sender, mut receiver), (sender, _client_receiver)) =
+        (incoming.into_channel::<u8, u8>(), channel.unwrap());
+    for (credentials, is_new) in
+        [(fixture.credentials.clone(), false), (ClusterCredentials::generate(CLUSTER_ID), true)]
+    {
+        assert_eq!(server.replace_credentials(credentials.get_credentials(Role::Server)), is_new);
+        sender.send(&1).unwrap();
+        assert_eq!(receiver.receive().await.is_err(), is_new);
+    }
+}
+
 #[test]
 fn saved_credentials_are_private_and_checked_on_load() {
     let parent_directory = tempfile::tempdir().unwrap();

@@ -71,6 +71,7 @@ impl Leader {
         status.servers = self.list_servers();
         status.shard_servers = self.list_shard_servers(state);
         status.stores = self.list_stores(state);
+        status.refused_peers = self.transport.list_refused_peers();
         status.colocated_groups = state.count_colocated_groups();
         status.unwritable_groups = self.count_unwritable_groups(state.cluster_map()) as u64;
         status.blocking_clients = self.sessions.list_blocking_clients();
@@ -100,6 +101,7 @@ impl Leader {
                 index,
                 address: self.transport.resolve_server_address(address),
                 up: health.up,
+                refusal: None,
                 caught_up: health.up && health.caught_up && !self.is_server_lagging(index),
                 slow: member.condition == ServerCondition::Slow,
                 load: member.load,
@@ -163,6 +165,7 @@ impl Leader {
                 capacity_bytes: state.get_store_capacity_bytes(store_id).unwrap_or_default(),
                 reconciled_version: report.reconciled_version,
                 lost_blocks: report.lost_blocks,
+                refusal: None,
                 write_error: report.write_error.filter(|_| up),
                 unreachable: health.is_some_and(StoreHealth::is_unreachable),
                 has_corrupt_blocks: report.has_corrupt_blocks,

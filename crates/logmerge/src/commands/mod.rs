@@ -2,6 +2,7 @@
 
 pub mod clients;
 pub mod cluster;
+pub mod credentials;
 pub mod discard;
 pub mod faults;
 pub mod format;

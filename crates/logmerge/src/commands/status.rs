@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use logmerge_admin::{AdminClient, list_problems};
+use logmerge_admin::{AdminClient, find_refusals, list_problems};
 use logmerge_rpc::messages::ClusterStatus;
 use logmerge_runtime::Settings;
 
@@ -53,7 +53,8 @@ pub async fn run(
             &serde_json::json!({ "healthy": false, "leader": null, "error": error, "problems": [error] }),
         )?;
     }
-    let status = result?;
+    let mut status = result?;
+    find_refusals(&transport, &mut status).await;
     let problems = list_problems(&status, settings);
     if json {
         return print_json(&StatusReport { status, problems });

@@ -2,6 +2,7 @@
 
 mod bench;
 mod crashes;
+mod credentials;
 mod faults;
 mod files;
 mod fixture;
