@@ -145,7 +145,6 @@ impl Client {
             tasks.spawn(listener::run_orphan_sweeps(shared.clone()));
             tasks.spawn(listener::run_lock_confirmations(shared.clone()));
             tasks.spawn(crate::inode_uses::run_inode_events(shared.clone()));
-            tasks.spawn(listener::watch_lease(shared.clone()));
             shared.wait_until(|state| state.client_id).await?;
             Ok(Self { shared, _tasks: Arc::new(tasks) })
         })

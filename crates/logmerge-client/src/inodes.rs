@@ -79,9 +79,8 @@ struct OpenInode {
     open_count: u64,
     /// The leader has been told that the inode is open, and must be told when it is closed.
     is_reported: bool,
-    /// The kernel may have cached pages since the last invalidation started.
-    has_cached_pages: bool,
-    page_writer_count: i32,
+    /// The lock on which the listener's cache relies.
+    cached_mode: Option<LockMode>,
 }
 
 /// Invariant: the client holds the lock of each open inode, or has reported the inode to the leader.
@@ -166,33 +165,36 @@ impl OpenInodes {
             .flat_map(|(first, last)| self.select_inodes(first..=last, |_| true))
     }
 
-    pub fn has_cached_pages(&self, inode: InodeNumber) -> bool {
-        self.access_inode(inode, |open| open.has_cached_pages) == Some(true)
+    pub fn mark_cached(&self, inode: InodeNumber, mode: LockMode) {
+        self.access_inode(inode, |open| {
+            open.cached_mode = Some(open.cached_mode.map_or(mode, |old| old.union(mode)))
+        });
     }
 
-    pub fn has_page_writer(&self, inode: InodeNumber) -> bool {
-        self.access_inode(inode, |open| open.page_writer_count > 0) == Some(true)
-    }
-
-    pub fn add_page_writers(&self, inode: InodeNumber, count: i32) {
-        self.access_inode(inode, |open| open.page_writer_count += count);
-    }
-
-    pub fn mark_pages_cached(&self, inode: InodeNumber) {
-        self.access_inode(inode, |open| open.has_cached_pages = true);
-    }
-
-    /// Returns the inodes of the lock range `range` that have cached pages, and clears their marks.
-    pub fn take_cached_inodes(&mut self, range: &KeyRange) -> Vec<InodeNumber> {
-        range.get_locked_inodes().map_or_else(Vec::new, |(first, last)| self.take_marks(first..=last))
+    /// Returns the inodes of the lock range `range` that are cached under more than `retained`, and lowers their marks.
+    pub fn take_cached_inodes(&mut self, range: &KeyRange, retained: Option<LockMode>) -> Vec<InodeNumber> {
+        range
+            .get_locked_inodes()
+            .map_or_else(Vec::new, |(first, last)| self.lower_marks(first..=last, retained))
     }
 
     pub fn take_all_cached_inodes(&mut self) -> Vec<InodeNumber> {
-        self.take_marks(ALL_INODES)
+        self.lower_marks(ALL_INODES, None)
     }
 
-    fn take_marks(&mut self, inodes: RangeInclusive<InodeNumber>) -> Vec<InodeNumber> {
-        self.select_inodes(inodes, |open| std::mem::take(&mut open.has_cached_pages))
+    fn lower_marks(
+        &mut self,
+        inodes: RangeInclusive<InodeNumber>,
+        retained: Option<LockMode>,
+    ) -> Vec<InodeNumber> {
+        self.select_inodes(inodes, |open| {
+            let is_affected =
+                open.cached_mode.is_some_and(|mode| retained.is_none_or(|retained| !retained.includes(mode)));
+            if is_affected {
+                open.cached_mode = retained;
+            }
+            is_affected
+        })
     }
 
     pub fn mark_reported(&mut self, inodes: &[InodeNumber]) {

@@ -7,18 +7,16 @@ use futures::{StreamExt, stream};
 use logmerge_format::InodeNumber;
 use logmerge_rpc::messages::ClientAdvisoryMessage;
 use tokio::sync::mpsc;
-use tokio::time::sleep;
 
 use crate::client::Shared;
 
 /// The client holds none of its mutexes during a call.
 #[async_trait]
 pub trait ClientListener: Send + Sync {
-    /// Called before the locks on `inodes` are released or downgraded, for the inodes that have been passed to
-    /// [`mark_pages_cached`](crate::Operation::mark_pages_cached) since their last invalidation started. Until it
-    /// returns, operations on them still run, and what they write is committed before the release. Also called
-    /// when the lease expires and after a fence; operations then wait for the session.
-    async fn invalidate_inodes(&self, inodes: Vec<InodeNumber>);
+    /// Called before the locks on `inodes` are restricted to `retained`, for the inodes that have had a stronger
+    /// [`lock_for_listener`](crate::Operation::lock_for_listener). Until it returns, other operations on them still run, and
+    /// what they write is committed before the release. It must not wait for another client. Also called after a fence.
+    async fn invalidate_inodes(&self, inodes: Vec<InodeNumber>, retained: Option<crate::LockMode>);
 
     /// Called before any operation runs under the new client id. Every pending
     /// [`TransactionHandle`](crate::TransactionHandle) is already `Lost`.
@@ -35,9 +33,9 @@ pub trait ClientListener: Send + Sync {
     async fn handle_inode_event(&self, _event: crate::InodeEvent) {}
 }
 
-pub(crate) enum Invalidation {
-    Pages(Vec<InodeNumber>),
-    Size(crate::sizes::PendingSizeUpdate),
+pub(crate) struct Invalidation {
+    pub inodes: Vec<InodeNumber>,
+    pub retained: Option<crate::LockMode>,
 }
 
 impl Shared {
@@ -45,13 +43,9 @@ impl Shared {
         self.state.read().listener.as_ref()?.upgrade()
     }
 
-    async fn run_invalidation(&self, invalidation: Invalidation) {
-        let inodes = match invalidation {
-            Invalidation::Pages(inodes) => inodes,
-            Invalidation::Size(update) => return self.finish_size_update(update).await,
-        };
+    async fn run_invalidation(&self, Invalidation { inodes, retained }: Invalidation) {
         if let Some(listener) = self.get_listener() {
-            listener.invalidate_inodes(inodes.clone()).await;
+            listener.invalidate_inodes(inodes.clone(), retained).await;
         }
         self.state.lock().finish_invalidation(&inodes);
     }
@@ -92,16 +86,5 @@ pub(crate) async fn run_lock_confirmations(shared: Arc<Shared>) {
         {
             state.send(ClientAdvisoryMessage::AdvisoryLocksConfirmed { confirmation_id });
         }
-    }
-}
-
-/// Invalidates the kernel's caches whenever the lease expires (I10).
-pub(crate) async fn watch_lease(shared: Arc<Shared>) {
-    while shared.wait_until(|state| state.get_remaining_lease()).await.is_ok() {
-        let get_remaining_lease = || shared.state.lock().get_remaining_lease();
-        while let Some(remaining) = get_remaining_lease() {
-            sleep(remaining).await;
-        }
-        shared.state.lock().invalidate_open_inodes();
     }
 }

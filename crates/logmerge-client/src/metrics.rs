@@ -11,7 +11,6 @@ pub(crate) struct ClientMetrics {
     pub writer_probes: Counter,
     pub transferred_items: Counter,
     pub view_requests: Counter,
-    pub size_announcements: Counter,
     pub move_requests: Counter,
     pub inode_changes: Counter,
     pub lookups: Counter,
@@ -47,10 +46,6 @@ impl ClientMetrics {
             ),
             transferred_items: register("client_transferred_items", "Items received in grants"),
             view_requests: register("client_view_requests", "Views requested apart from grants"),
-            size_announcements: register(
-                "client_size_announcements",
-                "Changes of a file's size that waited for its readers",
-            ),
             move_requests: register(
                 "client_move_requests",
                 "Other clients' directory moves that needed acceptance",

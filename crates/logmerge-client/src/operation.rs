@@ -97,10 +97,7 @@ pub struct Operation<'a> {
     pub(crate) writes: Changes,
     /// A caller id, an inode and the key of its entry.
     pub(crate) offered_file: Option<(u32, InodeNumber, Key)>,
-    pub(crate) size_change: Option<crate::sizes::SizeChange>,
-    pub(crate) is_writeback: bool,
     opened_inodes: SmallVec<[InodeNumber; 1]>,
-    cached_inodes: SmallVec<[InodeNumber; 1]>,
     /// From `FreeInodes::take_index`.
     inode_indexes: SmallVec<[usize; 1]>,
     pub(crate) has_grown_cache: bool,
@@ -247,12 +244,6 @@ impl Operation<'_> {
         Ok(())
     }
 
-    /// Records that the kernel may cache pages of `inode`, which is open and which this operation locks. The
-    /// listener invalidates them before the lock is released.
-    pub fn mark_pages_cached(&mut self, inode: InodeNumber) {
-        self.cached_inodes.push(inode);
-    }
-
     pub fn is_open_here(&self, inode: InodeNumber) -> bool {
         self.state.open_inodes.contains(inode) || self.opened_inodes.contains(&inode)
     }
@@ -295,10 +286,7 @@ impl<'a> Operation<'a> {
             misses: Misses::default(),
             writes: Changes::new(),
             offered_file: None,
-            size_change: None,
-            is_writeback: false,
             opened_inodes: SmallVec::new(),
-            cached_inodes: SmallVec::new(),
             inode_indexes: SmallVec::new(),
             has_grown_cache: false,
             time: None,
@@ -313,7 +301,7 @@ impl<'a> Operation<'a> {
             .is_some_and(|context| context.locks.len() + context.new_locks.len() < MAX_REQUEST_LOCKS * 3 / 4)
     }
 
-    fn mark_blocked(&mut self) -> Blocked {
+    pub(crate) fn mark_blocked(&mut self) -> Blocked {
         self.misses.is_blocked = true;
         Blocked
     }
@@ -566,10 +554,6 @@ impl<'a> Operation<'a> {
     pub(crate) fn apply_effects(&mut self, cost: Credit, time: Duration) {
         self.inode_indexes.clear();
         self.opened_inodes.iter().for_each(|inode| self.state.open_inodes.open_inode(*inode));
-        self.cached_inodes.iter().for_each(|inode| self.state.open_inodes.mark_pages_cached(*inode));
-        if let (Some(change), StateAccess::Exclusive(state)) = (self.size_change.take(), &mut self.state) {
-            state.apply_size_change(change);
-        }
         if self.writes.is_empty() {
             return;
         }

@@ -21,7 +21,6 @@ use crate::listener::{ClientListener, Invalidation};
 use crate::locks::{EarlyReleases, Loans, LockCache, LockUsage, OfferHistory, PendingRevocation, ScanLocks};
 use crate::metrics::ClientMetrics;
 use crate::runner::{OperationContext, OperationId};
-use crate::sizes::{RemoteWatch, SizeWatch};
 use crate::stream::Stream;
 
 /// Wakes the tasks that wait for the state.
@@ -77,12 +76,8 @@ pub(crate) struct State {
     pub last_commit_sequence: Sequence,
     pub open_inodes: OpenInodes,
     pub inode_uses: InodeUses,
-    pub size_watches: BTreeMap<InodeNumber, SizeWatch>,
-    pub size_cache: Option<Box<dyn crate::SizeCache>>,
     /// The number of running invalidations of each inode that has any.
     pub invalidation_counts: BTreeMap<InodeNumber, u32>,
-    /// See `Operation::retain_lock`.
-    pub retention_counts: BTreeMap<InodeNumber, u32>,
 
     // These fields belong to one client id.
     pub client_id: Option<ClientId>,
@@ -104,7 +99,6 @@ pub(crate) struct State {
     pub free_segments: VecDeque<SegmentId>,
     /// Exclusively locked inodes that another client had open at the time of the grant.
     pub open_elsewhere: BTreeSet<InodeNumber>,
-    pub watched_elsewhere: BTreeMap<InodeNumber, RemoteWatch>,
     pub advisory_locks: Vec<AdvisoryLock>,
     /// The operations that have been blocked and have not finished.
     pub operations: HashMap<OperationId, OperationContext>,
@@ -141,10 +135,7 @@ impl State {
             max_sequence: 0,
             last_commit_sequence: 0,
             open_inodes: OpenInodes::default(),
-            size_watches: BTreeMap::new(),
-            size_cache: None,
             invalidation_counts: BTreeMap::new(),
-            retention_counts: BTreeMap::new(),
             client_id: None,
             lease_expiry: Duration::ZERO,
             lease_margin: Duration::ZERO,
@@ -161,7 +152,6 @@ impl State {
             free_inodes: FreeInodes::default(),
             free_segments: VecDeque::new(),
             open_elsewhere: BTreeSet::new(),
-            watched_elsewhere: BTreeMap::new(),
             advisory_locks: Vec::new(),
             operations: HashMap::default(),
             pending_records: Vec::new(),
@@ -189,10 +179,7 @@ impl State {
             max_sequence: self.max_sequence,
             last_commit_sequence: self.last_commit_sequence,
             open_inodes: std::mem::take(&mut self.open_inodes),
-            size_watches: std::mem::take(&mut self.size_watches),
-            size_cache: self.size_cache.take(),
             invalidation_counts: std::mem::take(&mut self.invalidation_counts),
-            retention_counts: std::mem::take(&mut self.retention_counts),
             ..Self::new(self.environment.clone(), self.metrics.clone(), self.signals.clone())
         };
         let Self { items: Items { open, frozen, .. }, advisory_locks, .. } =
@@ -216,11 +203,6 @@ impl State {
 
     pub fn get_monotonic_time(&self) -> Duration {
         self.environment.clock.get_monotonic_time()
-    }
-
-    /// Returns `None` if the lease has expired.
-    pub fn get_remaining_lease(&self) -> Option<Duration> {
-        self.lease_expiry.checked_sub(self.get_monotonic_time()).filter(|remaining| !remaining.is_zero())
     }
 
     pub fn renew_lease(&mut self, sent_at: Duration, leader_time: HybridTime) {
@@ -269,18 +251,22 @@ impl State {
     }
 
     /// Queues a call of the listener. Returns `false` if there is nothing to invalidate.
-    pub fn start_invalidation(&mut self, inodes: Vec<InodeNumber>) -> bool {
+    pub fn start_invalidation(
+        &mut self,
+        inodes: Vec<InodeNumber>,
+        retained: Option<crate::LockMode>,
+    ) -> bool {
         if self.listener.is_none() || inodes.is_empty() {
             return false;
         }
         for inode in &inodes {
             *self.invalidation_counts.entry(*inode).or_default() += 1;
         }
-        self.signals.invalidations.send(Invalidation::Pages(inodes)).is_ok()
+        self.signals.invalidations.send(Invalidation { inodes, retained }).is_ok()
     }
 
     pub fn invalidate_open_inodes(&mut self) {
         let inodes = self.open_inodes.take_all_cached_inodes();
-        self.start_invalidation(inodes);
+        self.start_invalidation(inodes, None);
     }
 }

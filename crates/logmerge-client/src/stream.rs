@@ -24,7 +24,6 @@ pub(crate) enum PendingRequest {
     Locks(Option<(OperationId, oneshot::Sender<()>)>),
     View(oneshot::Sender<Box<logmerge_rpc::messages::View>>),
     OpenElsewhere(oneshot::Sender<bool>),
-    SizeAnnouncement(crate::sizes::SizeAnnouncement),
     Advisory(AdvisoryAction, AdvisoryLock, oneshot::Sender<Option<AdvisoryLock>>),
     Segments,
     InodeGroup,
@@ -32,7 +31,6 @@ pub(crate) enum PendingRequest {
 
 pub(crate) struct Stream {
     sender: Sender<ClientMessage>,
-    pub opened_tick: u64,
     pub requests: HashMap<RequestId, PendingRequest>,
     pub grant_count: u64,
     /// The ids and inodes of unanswered `ConfirmAdvisoryLocks`, and whether their confirmation has started.
@@ -47,7 +45,6 @@ impl State {
         self.metrics.streams.inc();
         self.stream = Some(Stream {
             sender,
-            opened_tick: self.tick,
             requests: HashMap::default(),
             grant_count: 0,
             reported_grant_count: 0,
@@ -57,7 +54,6 @@ impl State {
             locks: self.locks.iter_held(&KeyRange::for_all_keys()).collect(),
             released: self.early_releases.list_released_locks(),
             open_inodes: self.open_inodes.to_vec(),
-            watched_inodes: self.report_all_size_watches(),
             used_inodes: self.list_used_inodes(),
             advisory_locks: self.advisory_locks.clone(),
             credit: self.compute_held_credit(),
@@ -161,7 +157,6 @@ impl State {
             ServerMessage::SweepOrphans => self.signals.sweep_requested.notify_one(),
             ServerMessage::Lock(message) => self.apply_lock_message(message),
             ServerMessage::Advisory(message) => self.apply_advisory_message(message),
-            ServerMessage::Size(message) => self.apply_size_message(message),
             ServerMessage::Change(message) => self.apply_change_message(message),
             message => tracing::warn!(?message, "unexpected message from the leader"),
         }

@@ -147,10 +147,9 @@ impl FileSystem {
             if inode.has_flag(InodeValue::TRUNCATION_PENDING) {
                 return Ok(None);
             }
-            let (old_bytes, old_owner) = (inode.value.size_bytes, (inode.value.uid, inode.value.gid));
+            let old_owner = (inode.value.uid, inode.value.gid);
             let output = modify(operation, &mut inode)?;
             inode.store(operation)?;
-            let announcement = operation.announce_size(number, Some(old_bytes), inode.value.size_bytes);
             let is_truncating = inode.has_flag(InodeValue::TRUNCATION_PENDING);
             let announces_owner = old_owner != (inode.value.uid, inode.value.gid)
                 && match inode.file_type {
@@ -159,10 +158,10 @@ impl FileSystem {
                     // These cannot be opened.
                     _ => false,
                 };
-            Ok(Some((output, is_truncating, announcement, announces_owner, operation.get_transaction())))
+            Ok(Some((output, is_truncating, announces_owner, operation.get_transaction())))
         };
         loop {
-            let Some((output, is_truncating, announcement, announces_owner, transaction)) =
+            let Some((output, is_truncating, announces_owner, transaction)) =
                 self.run_change(&[number], try_modify).await?
             else {
                 let _ = Box::pin(reclaim_inode(&self.shared.client, number)).await?;
@@ -170,9 +169,6 @@ impl FileSystem {
             };
             if let Some(handle) = handle {
                 handle.record_change(transaction);
-            }
-            if let Some(reply) = announcement {
-                Box::pin(self.wait_for_watchers(number, reply)).await?;
             }
             if announces_owner {
                 Box::pin(self.shared.client.announce_owner_change(number)).await;

@@ -12,22 +12,10 @@ use crate::error::ensure;
 use crate::file_system::Shared;
 use crate::inode::Inode;
 use crate::losses::HandleStatus;
-use crate::pages::BypassingWrite;
 use crate::{AttributeChanges, Attributes, Caller, Error, FileSystem, Result};
 
 /// The longest read, write or append that is one atomic operation. Longer ones are split.
 pub const MAX_ATOMIC_BYTES: usize = 1 << 20;
-
-/// Whether the [`Kernel`](crate::Kernel) caches the result of a read.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ReadMode {
-    /// The read bypasses the page cache.
-    Direct,
-    /// The page cache keeps the data until it is invalidated.
-    CachedPages,
-    /// A running invalidation is certain to drop the pages.
-    TransientPages,
-}
 
 /// Where a write starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,15 +41,8 @@ impl WritePosition {
 /// Where a write goes, and how it relates to the pages that the [`Kernel`](crate::Kernel) caches.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum WriteMode {
-    /// The write bypasses the page cache.
+    /// A write that a program has made.
     Direct(WritePosition),
-    /// The page cache keeps the data.
-    WriteThrough {
-        /// Where the write starts.
-        position: WritePosition,
-        /// Whether it keeps pages that it did not have before.
-        adds_pages: bool,
-    },
     /// Modified pages of a mapping. Never extends the file.
     Writeback {
         /// The file offset of the first byte.
@@ -86,18 +67,13 @@ pub(crate) struct FileDescription {
     pub inode: InodeNumber,
     pub status: Arc<HandleStatus>,
     pub is_page_writer: AtomicBool,
-    pub is_size_watcher: AtomicBool,
 }
 
 impl Drop for FileDescription {
     fn drop(&mut self) {
         self.release_locks_in_background();
         if *self.is_page_writer.get_mut() {
-            self.shared.client.remove_page_writer(self.inode);
             self.shared.page_writers.remove_writer(self.inode, &self.status);
-        }
-        if *self.is_size_watcher.get_mut() {
-            self.shared.client.remove_size_watcher(self.inode);
         }
         self.shared.client.close_inode(self.inode);
         self.shared.orphans.handle_close(self.inode);
@@ -150,7 +126,6 @@ impl File {
             inode,
             status: Arc::default(),
             is_page_writer: false.into(),
-            is_size_watcher: false.into(),
         };
         Self { description: Arc::new(description), caller: file_system.caller }
     }
@@ -197,7 +172,7 @@ impl File {
     pub async fn read_at(&self, offset: u64, length: usize) -> Result<Bytes> {
         let mut slices = Vec::new();
         for start in (0..length).step_by(MAX_ATOMIC_BYTES) {
-            let part = self.read_slices(offset + start as u64, length - start, ReadMode::Direct).await?;
+            let part = self.read_slices(offset + start as u64, length - start, LockMode::Shared).await?;
             let is_last = part.iter().map(Bytes::len).sum::<usize>() < MAX_ATOMIC_BYTES;
             slices.extend(part);
             if is_last {
@@ -207,38 +182,19 @@ impl File {
         Ok(if slices.len() == 1 { slices.swap_remove(0) } else { slices.concat().into() })
     }
 
-    /// One atomic read of up to [`MAX_ATOMIC_BYTES`], without copying.
-    pub async fn read_slices(&self, offset: u64, length: usize, mode: ReadMode) -> Result<Vec<Bytes>> {
-        Ok(self.read_slices_if(offset, length, mode, |_| true).await?.unwrap_or_default())
-    }
-
-    /// Like [`read_slices`](Self::read_slices), but has no effect and returns `None` unless `accepts_size` is true for
-    /// the size of the file. It is called under the client's mutex.
-    pub async fn read_slices_if(
-        &self,
-        offset: u64,
-        length: usize,
-        mode: ReadMode,
-        accepts_size: impl Fn(u64) -> bool,
-    ) -> Result<Option<Vec<Bytes>>> {
+    /// One atomic read of up to [`MAX_ATOMIC_BYTES`] under a lock of `mode`, without copying.
+    pub async fn read_slices(&self, offset: u64, length: usize, mode: LockMode) -> Result<Vec<Bytes>> {
         let end = offset.saturating_add(length.min(MAX_ATOMIC_BYTES) as u64);
         let read = |operation: &mut Operation<'_>| {
-            let inode = self.load_for_read(operation, mode)?;
-            if !accepts_size(inode.value.size_bytes) {
-                return Ok(None);
-            }
-            if mode == ReadMode::CachedPages {
-                operation.mark_pages_cached(inode.number);
-            }
-            inode.read_range(operation, offset..end).map(Some)
+            Inode::load_open(operation, self.inode(), mode, &self.description.status)?
+                .read_range(operation, offset..end)
         };
         self.description.shared.client.run(read).await
     }
 
-    pub(crate) fn load_for_read(&self, operation: &mut Operation<'_>, mode: ReadMode) -> Result<Inode> {
-        let is_writable = mode != ReadMode::Direct && operation.has_page_writer(self.inode());
-        let lock_mode = if is_writable { LockMode::Exclusive } else { LockMode::Shared };
-        Inode::load_open(operation, self.inode(), lock_mode, &self.description.status)
+    /// The size in bytes.
+    pub async fn get_size(&self) -> Result<u64> {
+        self.inspect_inode(|_, inode| Ok(inode.value.size_bytes)).await
     }
 
     /// Writes all of `data`. A gap between the end of the file and `offset` becomes a hole.
@@ -271,63 +227,33 @@ impl File {
     /// One atomic write of up to [`MAX_ATOMIC_BYTES`], without copying whole chunks. Returns its offset.
     /// `clear_setid` is as in [`AttributeChanges`].
     pub async fn write_bytes(&self, data: Bytes, mode: WriteMode, clear_setid: bool) -> Result<u64> {
-        self.write_bytes_if(data, mode, clear_setid, || true).await
-    }
-
-    /// Like [`Self::write_bytes`], but fails with `EBUSY` unless `may_write` is true. It is called under the client's mutex.
-    pub async fn write_bytes_if(
-        &self,
-        data: Bytes,
-        mode: WriteMode,
-        clear_setid: bool,
-        may_write: impl Fn() -> bool,
-    ) -> Result<u64> {
         ensure(data.len() <= MAX_ATOMIC_BYTES, libc::EINVAL)?;
-        let shared = &self.description.shared;
         self.check_writeback(mode)?;
         let is_writeback = matches!(mode, WriteMode::Writeback { .. });
         let write = |operation: &mut Operation<'_>, inode: &mut Inode| {
             let mut data = data.clone();
             let offset = match mode {
                 WriteMode::Direct(position) => position.to_offset(inode.value.size_bytes)?,
-                WriteMode::WriteThrough { position, adds_pages } => {
-                    if adds_pages {
-                        operation.mark_pages_cached(inode.number);
-                    }
-                    position.to_offset(inode.value.size_bytes)?
-                }
                 WriteMode::Writeback { offset, .. } => {
                     self.check_writeback(mode)?;
                     operation.declare_writeback(inode.number);
                     data.truncate(inode.value.size_bytes.saturating_sub(offset) as usize);
-                    data = shared.bypassing_writes.update_pages(inode.number, offset, data);
                     offset
                 }
             };
-            ensure(may_write(), libc::EBUSY)?;
-            let mut bypassing_write = None;
             if !data.is_empty() {
-                if !matches!(mode, WriteMode::WriteThrough { .. } | WriteMode::Writeback { .. })
-                    && operation.has_cached_pages(inode.number)
-                {
-                    let write = BypassingWrite { inode: inode.number, offset, data: data.clone() };
-                    bypassing_write = Some(shared.bypassing_writes.register_write(write));
-                }
                 inode.write_range(operation, offset, data)?;
                 inode.remove_privileges(operation, clear_setid)?;
                 inode.update_mtime_and_ctime(operation);
             }
-            Ok((offset, bypassing_write, is_writeback.then(|| operation.get_transaction())))
+            Ok((offset, is_writeback.then(|| operation.get_transaction())))
         };
         // The kernel sends a writeback with any mapped handle, so a failed one can carry the pages of a usable one.
         let status = if is_writeback { &HandleStatus::default() } else { &*self.description.status };
-        let (offset, bypassing_write, writeback_transaction) =
+        let (offset, writeback_transaction) =
             self.to_file_system().modify_inode(self.inode(), Some(status), write).await?;
         if let Some(transaction) = writeback_transaction {
             self.description.status.record_change(transaction);
-        }
-        if let Some(kernel) = bypassing_write.as_ref().and_then(|_| shared.get_kernel()) {
-            kernel.invalidate_range(self.inode(), offset..offset + data.len() as u64).await;
         }
         Ok(offset)
     }

@@ -21,7 +21,7 @@ use crate::advisory::LockHolders;
 use crate::inode::Inode;
 use crate::losses::{LossTracker, Removal};
 use crate::orphans::Orphans;
-use crate::pages::{BypassingWrites, PageWriters};
+use crate::pages::PageWriters;
 use crate::{Error, FileType, Owner, Result};
 
 /// The options of [`FileSystem::connect`].
@@ -69,14 +69,8 @@ pub struct Usage {
 /// The state that a mount's kernel keeps outside the library.
 #[async_trait]
 pub trait Kernel: Send + Sync {
-    /// Writes back and drops the pages of `inodes`. Their locks are released when this returns.
-    async fn invalidate_pages(self: Arc<Self>, inodes: Vec<InodeNumber>);
-
-    /// Writes back and drops the pages of `bytes` that were read before the call.
-    async fn invalidate_range(self: Arc<Self>, inode: InodeNumber, bytes: std::ops::Range<u64>);
-
-    /// Returns when the release of `inode` may be waiting for a running call that changes its size.
-    async fn detect_blocked_release(self: Arc<Self>, inode: InodeNumber);
+    /// Returns when the kernel's copies of `inodes` need no stronger lock than `retained`. See [`FileSystem::lock_for_kernel`].
+    async fn invalidate_files(self: Arc<Self>, inodes: Vec<InodeNumber>, retained: Option<LockMode>);
 
     /// Returns when [`File::unlock_all`](crate::File::unlock_all) has started for each file that was closed before
     /// the call. `has_closed_descriptor` is whether a file in question has had a call of
@@ -110,7 +104,6 @@ pub(crate) struct Shared {
     pub lock_holders: LockHolders,
     fence_count: AtomicU64,
     pub page_writers: PageWriters,
-    pub bypassing_writes: BypassingWrites,
     kernel: Mutex<Option<Weak<dyn Kernel>>>,
     server_client: OnceLock<ServerClient>,
 }
@@ -128,7 +121,6 @@ impl FileSystem {
             lock_holders: LockHolders::new(),
             fence_count: AtomicU64::new(0),
             page_writers: PageWriters::default(),
-            bypassing_writes: BypassingWrites::default(),
             kernel: Mutex::new(None),
             server_client: OnceLock::new(),
             client,
@@ -164,7 +156,7 @@ impl FileSystem {
         Ok(())
     }
 
-    /// Registers the kernel whose pages [`ReadMode`](crate::ReadMode) and [`WriteMode`](crate::WriteMode) refer to.
+    /// Registers the kernel that [`Self::lock_for_kernel`] refers to.
     pub fn set_kernel(&self, kernel: Weak<dyn Kernel>) {
         *self.shared.kernel.lock() = Some(kernel);
     }
@@ -317,9 +309,9 @@ impl Shared {
 
 #[async_trait]
 impl ClientListener for Shared {
-    async fn invalidate_inodes(&self, inodes: Vec<InodeNumber>) {
+    async fn invalidate_inodes(&self, inodes: Vec<InodeNumber>, retained: Option<LockMode>) {
         if let Some(kernel) = self.get_kernel() {
-            kernel.invalidate_pages(inodes).await;
+            kernel.invalidate_files(inodes, retained).await;
         }
     }
 

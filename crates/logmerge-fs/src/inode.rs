@@ -57,7 +57,6 @@ impl Inode {
         let Some(bytes) = operation.get(&Key::for_inode(number), mode)? else { return Ok(None) };
         let value = InodeValue::decode(&bytes)?;
         let file_type = parse_file_type(number, (value.mode >> 12) as u8)?;
-        operation.record_size(number, value.size_bytes);
         let mut inode = Self { number, file_type, value, has_orphan_item: false };
         inode.has_orphan_item = inode.needs_orphan_item();
         Ok(Some(inode))

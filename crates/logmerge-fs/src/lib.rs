@@ -39,7 +39,6 @@ mod path;
 mod pins;
 mod remove;
 mod rename;
-mod sizes;
 mod types;
 mod xattr;
 
@@ -48,15 +47,11 @@ pub use bytes::Bytes;
 pub use cursors::TEMPORARY_DIRECTORY;
 pub use directory::Directory;
 pub use error::{Error, Result};
-pub use file::{File, MAX_ATOMIC_BYTES, ReadMode, WriteMode, WritePosition};
+pub use file::{File, MAX_ATOMIC_BYTES, WriteMode, WritePosition};
 pub use file_system::{Caller, FileSystem, Kernel, Options, Usage};
-pub use logmerge_client::{
-    InodeEvent, InodeUse, LockMode, MAX_REPORTED_USES, MetadataCache, MoveLock, SizeCache, SizeUpdate,
-    SizeUpdateMode,
-};
+pub use logmerge_client::{InodeEvent, InodeUse, LockMode, MAX_REPORTED_USES, MetadataCache, MoveLock};
 pub use logmerge_format::{CHUNK_BYTES, InodeNumber, MAX_NAME_BYTES, Sequence, Timestamp};
 pub use logmerge_rpc::messages::SpaceStatus;
-pub use pages::RetainedLock;
 pub use pins::InodePin;
 pub use rename::{RenameOutcome, RenameRequest};
 pub use types::*;

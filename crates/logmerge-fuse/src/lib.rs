@@ -1,18 +1,17 @@
 //! Mounts a [`FileSystem`] through FUSE.
 //!
 //! The kernel caches only what the client has locked (I10): `metadata_cache` covers names and attributes,
-//! `page_cache` file contents, `kernel_size` file sizes, and `watchdog` the end of the lease.
+//! `file_cache` file sizes and contents, and `watchdog` the end of the lease.
 
 mod attributes;
 mod directories;
 mod dispatch;
+mod file_cache;
 mod files;
-mod kernel_size;
 mod linux;
 mod metadata_cache;
 mod names;
 mod own_mount;
-mod pages;
 mod session;
 mod watchdog;
 
@@ -83,6 +82,7 @@ pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountO
         );
         return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
     }
+    linux::process::check_proc_namespace()?;
     let default_thread_count = std::thread::available_parallelism()?.get().min(MAX_DEFAULT_THREAD_COUNT);
     let mut config = Config::default();
     config.n_threads = Some(options.thread_count.unwrap_or(default_thread_count));
@@ -117,17 +117,24 @@ pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountO
     };
     let (session, handshake_memory) = tokio::task::spawn_blocking(start_session).await??;
     session::core_dumps::disable_core_dumps();
-    let lease_task = state.publish_lease()?;
+    let outage_state = state.clone();
+    let lease_task = state.watchdog.publish_lease(file_system.clone(), move || {
+        let state = outage_state.clone();
+        AbortOnDropHandle::new(tokio::spawn(async move { state.files.caches.restore_writable_files().await }))
+    })?;
     state
         .watchdog
         .start_process(session.as_fd(), &state.mount_point)
         .map_err(|error| io::Error::new(error.kind(), format!("start watchdog failed: {error}")))?;
-    state.page_cache.set_notifier(session.notifier());
     if !options.legacy_kernel {
         state.pruner.enable_pruning(session.notifier());
     }
     file_system.set_kernel(Arc::<MountState>::downgrade(&state));
-    file_system.set_size_cache(Box::new(kernel_size::KernelSizeCache::new(&state)));
+    let weak_state = Arc::downgrade(&state);
+    state.files.caches.set_inode_caller(Box::new(move |usage, caller_id, call| {
+        let state = weak_state.upgrade().ok_or(io::ErrorKind::NotConnected);
+        Box::pin(async move { state?.use_kernel_inode(usage, caller_id, call).await })
+    }));
     let device = session.as_fd().try_clone_to_owned()?;
     let metadata_cache_task = AbortOnDropHandle::new(tokio::spawn(state.metadata_cache.clone().connect(
         file_system.clone(),

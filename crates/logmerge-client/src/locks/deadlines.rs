@@ -31,7 +31,6 @@ impl State {
             let Revocation { ref required, retained, .. } = oldest.revocation;
             now > oldest.received_time + lease / 4
                 && (oldest.is_invalidating_metadata
-                    || oldest.is_raising_sizes
                     || self.is_invalidating(required)
                     || needs_range(context, required, retained))
         });

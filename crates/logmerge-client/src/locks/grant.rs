@@ -98,7 +98,6 @@ impl State {
         let range_count = grant.locks.len() + grant.transfers.len();
         grant.transfers.into_iter().for_each(|transfer| self.apply_transfer(transfer));
         self.open_elsewhere.extend(grant.open_elsewhere);
-        self.add_remote_watches(grant.watched_elsewhere);
 
         if let Some(context) = operation_id.and_then(|id| self.operations.get_mut(&id)) {
             context.ticket = Some(grant.ticket);

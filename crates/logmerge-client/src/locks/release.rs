@@ -2,14 +2,12 @@
 //!
 //! First the kernel's names and attributes in the range are invalidated. That may wait for running requests, so
 //! operations continue, but cache nothing more in the kernel. Then the revocation stops new operations from using
-//! its range, and is answered after four steps:
+//! its range, and is answered after three steps:
 //!
 //! 1. The operations that have pinned the range finish. They wait for no lock while they hold a pin.
 //! 2. The listener invalidates the pages that the kernel has cached. The kernel waits for its own reads and
 //!    writes meanwhile, so operations may use the range again.
-//! 3. The listener raises the kernel's size of the watched files that this client has extended. Reads wait too, since
-//!    they would repeat step 2.
-//! 4. The changes in the range are committed (I2), or their record is sent and the release is an early one.
+//! 3. The changes in the range are committed (I2), or their record is sent and the release is an early one.
 //!
 //! No step acquires a lock or credit, so a release never waits for another client or for a merge.
 
@@ -36,7 +34,6 @@ pub(crate) struct PendingRevocation {
     /// The required range before `widen_revocation`.
     original_range: KeyRange,
     pub(super) is_invalidating_metadata: bool,
-    pub(super) is_raising_sizes: bool,
 }
 
 impl PendingRevocation {
@@ -64,7 +61,6 @@ impl State {
             revocation,
             original_range,
             is_invalidating_metadata: false,
-            is_raising_sizes: false,
             received_time: self.get_monotonic_time(),
         };
         if !self.try_answer_revocation(&mut pending) {
@@ -76,24 +72,21 @@ impl State {
 
     /// The oldest pending revocation that forbids new use of `range` in `mode`.
     pub fn find_blocking_revocation(&self, range: &KeyRange, mode: LockMode) -> Option<&PendingRevocation> {
-        self.revocations.iter().find(
-            |PendingRevocation { revocation, is_invalidating_metadata, is_raising_sizes, .. }| {
-                !is_invalidating_metadata
-                    && (*is_raising_sizes || !is_permitted(mode, revocation.retained))
-                    && revocation.required.overlaps(range)
-                    && !self.is_invalidating(&revocation.required)
-            },
-        )
+        self.revocations.iter().find(|PendingRevocation { revocation, is_invalidating_metadata, .. }| {
+            !is_invalidating_metadata
+                && !is_permitted(mode, revocation.retained)
+                && revocation.required.overlaps(range)
+                && !self.is_invalidating(&revocation.required)
+        })
     }
 
-    /// Every revocation of an inode waits for its retentions, and for its invalidation, whichever of them started it.
+    /// Every revocation of an inode waits for its invalidation, whichever of them started it.
     pub(super) fn is_invalidating(&self, range: &KeyRange) -> bool {
-        [&self.invalidation_counts, &self.retention_counts].into_iter().any(|counts| {
-            !counts.is_empty()
-                && range
-                    .get_locked_inodes()
-                    .is_some_and(|(first, last)| counts.range(first..=last).next().is_some())
-        })
+        let counts = &self.invalidation_counts;
+        !counts.is_empty()
+            && range
+                .get_locked_inodes()
+                .is_some_and(|(first, last)| counts.range(first..=last).next().is_some())
     }
 
     /// Resumes the revocations that wait for an invalidation which has finished.
@@ -103,6 +96,7 @@ impl State {
                 self.invalidation_counts.insert(*inode, count - 1);
             }
         }
+        self.signals.state_changed.notify_waiters();
         self.answer_revocations();
     }
 
@@ -124,7 +118,6 @@ impl State {
         let Revocation { revocation_id, ref required, retained, .. } = pending.revocation;
         pending.is_invalidating_metadata =
             self.get_affected_cache(retained).is_some_and(|cache| !cache.invalidate_items(required));
-        pending.is_raising_sizes = false;
         if pending.is_invalidating_metadata
             || self.is_invalidating(required)
             || self.is_pinned(required, retained)
@@ -132,13 +125,9 @@ impl State {
             return false;
         }
         // A read during an invalidation may cache a page again, so it is repeated.
-        let inodes = self.open_inodes.take_cached_inodes(required);
-        if self.start_invalidation(inodes) {
+        let inodes = self.open_inodes.take_cached_inodes(required, retained);
+        if self.start_invalidation(inodes, retained) {
             self.signals.state_changed.notify_waiters();
-            return false;
-        }
-        pending.is_raising_sizes = self.raise_extended_sizes(required);
-        if pending.is_raising_sizes {
             return false;
         }
         if self.needs_commit(required, retained) {
@@ -172,7 +161,7 @@ impl State {
     /// Resumes the operations that wait for locks which another grant has since provided. Their requests may be
     /// queued behind a revocation, whose invalidation waits for them.
     fn resume_satisfied_requests(&mut self) {
-        if self.invalidation_counts.is_empty() && self.retention_counts.is_empty() {
+        if self.invalidation_counts.is_empty() {
             return;
         }
         let Some(mut stream) = self.stream.take() else { return };
@@ -282,7 +271,6 @@ impl State {
         let open_inodes =
             ranges.iter().flat_map(|(range, _)| self.open_inodes.iter_locked(range)).collect::<Vec<_>>();
         self.open_inodes.mark_reported(&open_inodes);
-        self.report_size_watches(&open_inodes);
         if let Some(stream) = &mut self.stream {
             stream.reported_grant_count = stream.grant_count;
             let is_deferred = release.revocation_id.is_none();
@@ -301,7 +289,6 @@ impl State {
             }
             if let Some((first, last)) = range.get_locked_inodes() {
                 self.open_elsewhere.extract_if(first..=last, |_| true).for_each(drop);
-                self.watched_elsewhere.extract_if(first..=last, |_, _| true).for_each(drop);
             }
         }
         self.evict_cache_entries();

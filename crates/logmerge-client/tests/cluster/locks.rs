@@ -22,7 +22,7 @@ pub struct RecordingListener {
 
 #[async_trait]
 impl ClientListener for RecordingListener {
-    async fn invalidate_inodes(&self, inodes: Vec<InodeNumber>) {
+    async fn invalidate_inodes(&self, inodes: Vec<InodeNumber>, _: Option<LockMode>) {
         self.invalidated_inodes.lock().extend(&inodes);
         for inode in inodes {
             let write_page = || {
@@ -56,10 +56,8 @@ pub async fn map_inode(client: &Client, inode: InodeNumber) -> Arc<RecordingList
         lost_advisory_locks,
     });
     client.set_listener(Arc::<RecordingListener>::downgrade(&listener));
-    run_operation(client, |operation| {
-        operation.open_inode(inode).map(|()| operation.mark_pages_cached(inode))
-    })
-    .await;
+    run_operation(client, |operation| operation.open_inode(inode)).await;
+    run_operation(client, |operation| operation.lock_for_listener(inode, LockMode::Exclusive)).await;
     listener
 }
 

@@ -26,13 +26,13 @@ async fn fenced_client_loses_only_uncommitted_changes_and_rejoins() {
 
     cluster.network().isolate_host("client-0");
     assert_eq!(get_item(&other, &key).await.unwrap(), "inode");
-    assert_eq!(*listener.invalidated_inodes.lock(), [inode]);
     put_item(&other, &key, "newer").await;
     let mut read = std::pin::pin!(get_item(&fenced, &key));
     assert!(timeout(Duration::from_secs(5), &mut read).await.is_err(), "the cache was used past the lease");
 
     cluster.network().heal_partitions();
     assert_eq!(read.await.unwrap(), "newer");
+    assert_eq!(*listener.invalidated_inodes.lock(), [inode]);
     assert_ne!(fenced.get_client_id(), client_id);
     assert_eq!(
         (committed.get_status(), lost.get_status()),

@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 use rustix::fs::{AtFlags, StatxFlags};
 
 use crate::dispatch::Context;
+use crate::files::Assignment;
 use crate::own_mount::read_status;
 
 /// Inodes in each of the table's two generations (I12). An inode in neither has no request that could overlap another.
@@ -147,29 +148,25 @@ impl Context {
     /// attributes. The result includes every earlier refresh, and later ones wait until it has been applied.
     pub async fn prepare_attribute_assignment(
         &self,
-        inode: InodeNumber,
-        change: impl Future<Output = Result<Attributes>>,
-        is_truncation: bool,
-    ) -> Result<Attributes> {
+        change: impl Future<Output = Result<Assignment>>,
+    ) -> Result<Assignment> {
         let count_refreshes = || self.state.permissions.started_refresh_count.load(Ordering::SeqCst);
-        let (refresh_count, announcement_count) =
-            (count_refreshes(), self.state.sizes.count_announcements(inode));
-        self.state.sizes.end_caller_retention(inode);
-        let mut attributes = change.await?;
-        self.prepare_setattr_reply(&mut attributes, announcement_count, is_truncation).await;
+        let refresh_count = count_refreshes();
+        let mut assignment @ Assignment { attributes, .. } = change.await?;
         if count_refreshes() != refresh_count {
             // This caller has no thread id, so nothing is offered to the metadata cache.
-            let result = Box::pin(self.state.file_system.get_attributes_for_walk(inode, false)).await;
+            let result =
+                Box::pin(self.state.file_system.get_attributes_for_walk(attributes.inode, false)).await;
             let Attributes { permissions, uid, gid, .. } = result.map_or(attributes, |(current, _)| current);
-            attributes = Attributes { permissions, uid, gid, ..attributes };
+            assignment.attributes = Attributes { permissions, uid, gid, ..attributes };
         }
-        Ok(attributes)
+        Ok(assignment)
     }
 
     /// Returns when no SETATTR or LINK reply can give `inode` permissions that are older than this call.
     pub async fn wait_for_assignments(&self, inode: InodeNumber) {
         self.state.permissions.started_refresh_count.fetch_add(1, Ordering::SeqCst);
-        self.state.sizes.wait_for_unapplied_replies(inode).await;
+        self.state.files.caches.wait_for_assignments(inode).await;
     }
 
     async fn run_refresh(&self, inode: InodeNumber, refresh: Refresh) {

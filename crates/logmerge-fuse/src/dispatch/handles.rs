@@ -34,8 +34,4 @@ impl<T> HandleTable<T> {
     pub fn filter_map<R>(&self, inspect: impl FnMut(&T) -> Option<R>) -> Vec<R> {
         self.values.read().values().filter_map(inspect).collect()
     }
-
-    pub fn find_map<R>(&self, inspect: impl FnMut(&T) -> Option<R>) -> Option<R> {
-        self.values.read().values().find_map(inspect)
-    }
 }

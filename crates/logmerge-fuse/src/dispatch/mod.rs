@@ -11,14 +11,13 @@ pub mod replies;
 pub mod request_barrier;
 pub mod requests;
 
-use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Once};
 
-use fuser::{Errno, FileHandle, INodeNo, Request, RequestId};
+use fuser::{Errno, INodeNo, Request, RequestId};
 use logmerge_fs::{Caller, Directory, Error, FileSystem, InodeNumber, Result};
-use logmerge_runtime::{Counter, HashMap, HashSet, poll_woken_futures, spawn_when_woken};
+use logmerge_runtime::{Counter, HashMap, poll_woken_futures, spawn_when_woken};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
@@ -34,15 +33,13 @@ use crate::directories::stale::Retries;
 use crate::dispatch::future_slots::poll_once;
 use crate::dispatch::handles::HandleTable;
 use crate::dispatch::request_barrier::RequestBarrier;
-use crate::files::open::OpenFile;
-use crate::kernel_size::KernelSizes;
+use crate::files::OpenFiles;
 use crate::linux::process::{ProcessIds, ThreadStatus};
 use crate::metadata_cache::KernelMetadataCache;
 use crate::names::link_counts::PendingRemovals;
 use crate::names::resolved_names::ResolvedNames;
 use crate::names::retained_inodes::RetainedInodes;
 use crate::own_mount::OwnThreads;
-use crate::pages::page_cache::KernelPageCache;
 use crate::session::placement::ThreadPlacement;
 use crate::session::request_buffer::populate_request_buffer;
 use crate::watchdog::Watchdog;
@@ -71,8 +68,6 @@ implement_error_reply! {
 pub enum SignalPolicy {
     /// A fatal signal drops the request. Programs do not expect `EINTR` from a disk file system.
     AbortIfFatal,
-    /// The same for a caller that holds the kernel's lock of this inode. The reply waits for [`Context::delay_unlock`].
-    AbortAndUnlockIfFatal(InodeNumber),
     /// Like `AbortIfFatal`. Any other signal cancels the token, and the request decides how to end.
     Notify(CancellationToken),
     Ignore,
@@ -87,17 +82,9 @@ struct PendingRequest {
 pub struct MountState {
     pub file_system: FileSystem,
     pub options: MountOptions,
-    /// Whether the kernel can map a file that is open for direct I/O.
-    pub has_direct_io_mmap: AtomicBool,
     pub is_closing: AtomicBool,
-    pub files: HandleTable<OpenFile>,
-    /// The handle from each thread's last OPEN, while it is in `files`.
-    pub last_opened_handles: Mutex<HashMap<u32, FileHandle>>,
-    /// Those of `files` whose writes go through the page cache, by inode.
-    pub buffered_writers: Mutex<BTreeSet<(InodeNumber, u64)>>,
+    pub files: OpenFiles,
     pub directories: HandleTable<Arc<Directory>>,
-    pub page_cache: Arc<KernelPageCache>,
-    pub sizes: Arc<KernelSizes>,
     pub watchdog: Arc<Watchdog>,
     pub metadata_cache: Arc<KernelMetadataCache>,
     pub directory_time_policy: DirectoryTimePolicy,
@@ -116,8 +103,6 @@ pub struct MountState {
     pub retries: Arc<Retries>,
     pub retained_inodes: RetainedInodes,
     pub process_ids: ProcessIds,
-    /// Processes whose next `fsync` fails, because a fence discarded a change by one of their threads.
-    pub processes_with_losses: Mutex<HashSet<u32>>,
     pending_requests: Mutex<HashMap<RequestId, PendingRequest>>,
     placement: Option<Arc<ThreadPlacement>>,
     pub runtime: Handle,
@@ -135,28 +120,22 @@ impl MountState {
         let lease = file_system.environment().settings.lease;
         let watchdog = Arc::new(Watchdog::new(lease)?);
         let directory_locations = DirectoryLocations::default();
+        let metadata_cache =
+            Arc::new(KernelMetadataCache::new(file_system.environment(), options.legacy_kernel));
         Ok(Self {
             placement: if options.no_thread_placement {
                 None
             } else {
                 ThreadPlacement::start(file_system.environment())?
             },
-            metadata_cache: Arc::new(KernelMetadataCache::new(
-                file_system.environment(),
-                options.legacy_kernel,
-            )),
+            files: OpenFiles::new(file_system.clone(), watchdog.clone(), metadata_cache.clone()),
+            metadata_cache,
             directory_time_policy: DirectoryTimePolicy::default(),
             permissions: KernelPermissions::default(),
             pending_removals: PendingRemovals::default(),
             options,
-            has_direct_io_mmap: AtomicBool::new(false),
             is_closing: AtomicBool::new(false),
-            files: HandleTable::new(),
-            last_opened_handles: Mutex::default(),
-            buffered_writers: Mutex::default(),
             directories: HandleTable::new(),
-            page_cache: Arc::new(KernelPageCache::new(file_system.environment(), watchdog.clone())),
-            sizes: Arc::new(KernelSizes::new(watchdog.clone(), lease)),
             watchdog,
             mount_point,
             own_threads: OwnThreads::default(),
@@ -170,7 +149,6 @@ impl MountState {
             retries: Arc::default(),
             retained_inodes: RetainedInodes::default(),
             process_ids: ProcessIds::default(),
-            processes_with_losses: Mutex::default(),
             pending_requests: Mutex::default(),
             runtime: Handle::current(),
             request_counter: metrics.register_metric("fuse_requests", "FUSE requests that have a reply"),
@@ -208,7 +186,7 @@ impl MountState {
         let pending_requests = self.pending_requests.lock();
         let Some(request) = pending_requests.get(&request_id) else { return Ok(()) };
         match &request.policy {
-            SignalPolicy::AbortIfFatal | SignalPolicy::AbortAndUnlockIfFatal(_) => {}
+            SignalPolicy::AbortIfFatal => {}
             SignalPolicy::Notify(token) => token.cancel(),
             SignalPolicy::Ignore => return Ok(()),
         }
@@ -242,7 +220,6 @@ impl Adapter {
     /// Not for FLUSH, whose sender may be in `execve`, where `/proc` cannot be read.
     pub fn begin_synchronous_request(&self, request: &Request) {
         self.0.metadata_cache.confirm_reply(request.pid());
-        self.0.sizes.confirm_reply(request.pid());
         if let Some(placement) = &self.0.placement {
             placement.begin_request(request.pid());
         }
@@ -272,9 +249,8 @@ impl Adapter {
         send: impl FnOnce(R, T) + Send + 'static,
         operation: impl FnOnce(Context) -> F,
     ) {
-        self.0.sizes.confirm_locked_replies(InodeNumber(inode.0));
-        let policy = SignalPolicy::AbortAndUnlockIfFatal(InodeNumber(inode.0));
-        self.respond_to_visible_caller(policy, request, reply, send, operation);
+        self.0.files.caches.confirm_earlier_requests(InodeNumber(inode.0));
+        self.respond(request, reply, send, operation);
     }
 
     /// Refuses a caller outside this process's PID namespace. All of those have the thread id 0, and lost changes, retries and
@@ -312,12 +288,9 @@ impl Adapter {
     ) {
         populate_request_buffer(request);
         let (state, request_id, thread_id) = (&self.0, request.request_id(), request.pid());
-        let finish = move |state: &MountState, result| {
-            match result {
-                Ok(output) => send(reply, output),
-                Err(error) => reply.send_error(state.convert_error(&error, thread_id)),
-            }
-            state.sizes.record_sent_reply(thread_id, request_id);
+        let finish = move |state: &MountState, result| match result {
+            Ok(output) => send(reply, output),
+            Err(error) => reply.send_error(state.convert_error(&error, thread_id)),
         };
         state.request_counter.inc();
         let caller = Caller { id: thread_id, uid: request.uid().unwrap_or(u32::MAX) };
@@ -334,8 +307,7 @@ impl Adapter {
 
         state.deferred_counter.inc();
         let abort_token = CancellationToken::new();
-        let pending_request =
-            PendingRequest { thread_id, policy: policy.clone(), abort_token: abort_token.clone() };
+        let pending_request = PendingRequest { thread_id, policy, abort_token: abort_token.clone() };
         state.pending_requests.lock().insert(request_id, pending_request);
         let state = state.clone();
         spawn_when_woken(async move {
@@ -344,11 +316,6 @@ impl Adapter {
                 result = future => result,
                 () = abort_token.cancelled() => Err(Error::from_errno(libc::EINTR)),
             };
-            if let SignalPolicy::AbortAndUnlockIfFatal(inode) = policy
-                && abort_token.is_cancelled()
-            {
-                Box::pin(state.create_context().delay_unlock(inode)).await;
-            }
             finish(&state, result);
             state.pending_requests.lock().remove(&request_id);
         });

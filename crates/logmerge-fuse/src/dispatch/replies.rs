@@ -10,7 +10,7 @@ use fuser::{
 use logmerge_fs::{Attributes, Bytes, DirectoryEntry, FileLock, MAX_NAME_BYTES, Usage};
 
 use crate::dispatch::ErrorReply;
-use crate::files::open::OpenReply;
+use crate::files::OpenReply;
 use crate::linux::convert::{PAGE_BYTES, to_fuse_attributes, to_fuse_file_type};
 
 /// Replies that the kernel may cache are sent by `metadata_cache`.
@@ -38,6 +38,11 @@ pub fn send_unless_answered<R: ErrorReply, T>(send: impl FnOnce(R, T)) -> impl F
             tracing::dispatcher::with_default(&tracing::Dispatch::none(), || reply.send_error(Errno::EIO))
         }
     }
+}
+
+/// Drops the second part of the output after the reply has been written.
+pub fn send_guarded<R, T, G>(send: impl FnOnce(R, T)) -> impl FnOnce(R, (T, G)) {
+    |reply, (output, _guard)| send(reply, output)
 }
 
 pub fn send_entry(reply: ReplyEntry, attributes: Attributes) {

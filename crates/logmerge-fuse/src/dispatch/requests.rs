@@ -10,7 +10,8 @@ use logmerge_fs::{Bytes, Error, FileLock, InodeNumber, RenameMode, XattrMode};
 use tokio_util::sync::CancellationToken;
 
 use crate::dispatch::replies::*;
-use crate::dispatch::{Adapter, Context, SignalPolicy};
+use crate::dispatch::{Adapter, SignalPolicy};
+use crate::files::WriteRequest;
 use crate::linux::convert::{
     from_fuse_file_type, to_attribute_changes, to_create_options, to_owner, to_posix_lock,
 };
@@ -22,24 +23,6 @@ fn to_inode(inode: INodeNo) -> InodeNumber {
 }
 
 impl Adapter {
-    /// Like `respond_under_inode_lock`, for an `operation` that leaves the kernel's size alone.
-    fn respond_with_restored_size<F: Future<Output = logmerge_fs::Result<()>> + Send + 'static>(
-        &self,
-        request: &Request,
-        inode: INodeNo,
-        reply: ReplyEmpty,
-        operation: impl FnOnce(Context) -> F,
-    ) {
-        let request_id = request.request_id();
-        self.respond_under_inode_lock(request, inode, reply, send_unless_answered(send_empty), |context| {
-            let operation = operation(context.clone());
-            async move {
-                operation.await?;
-                Ok(context.send_with_restored_size(request_id, to_inode(inode), &[]).await)
-            }
-        });
-    }
-
     fn remove_entry(
         &self,
         request: &Request,
@@ -66,13 +49,13 @@ impl Adapter {
         let signal = CancellationToken::new();
         let policy = SignalPolicy::Notify(signal.clone());
         self.respond_with_policy(policy, request, reply, send_empty, |context| async move {
-            let file = context.get_file(handle)?;
+            let file = context.state.files.get_file(&context.file_system, handle)?;
             match lock_type {
                 LockType::Unlock => return file.unlock(lock).await,
                 _ if waits => file.lock(lock, signal.cancelled()).await?,
                 _ => file.try_lock(lock).await?.then_some(()).ok_or(Error::from_errno(libc::EAGAIN))?,
             }
-            context.prepare_appends(handle).await
+            context.state.files.prepare_appends(handle, context.thread_id()).await
         });
     }
 }
@@ -143,15 +126,12 @@ impl Filesystem for Adapter {
         let (cache, thread_id, request_id) =
             (self.0.metadata_cache.clone(), request.pid(), request.request_id());
         let send = move |reply, attributes| cache.send_attributes(thread_id, request_id, reply, &attributes);
-        self.respond(request, reply, send_unless_answered(send), |context| async move {
-            let result = context.get_attributes(to_inode(inode)).await;
-            if let (Err(_), Some(handle)) = (&result, handle) {
-                // An open file that was deleted during a fence gives `EIO`, not `ESTALE`.
-                Box::pin(context.get_file(handle)?.get_size()).await?;
+        self.respond(request, reply, send_unless_answered(send_guarded(send)), |context| async move {
+            if let Some(handle) = handle {
+                return Box::pin(context.send_true_size(to_inode(inode), handle)).await.map(|()| None);
             }
-            let attributes = context.protect_link_count(result?, true).await;
-            let Some(handle) = handle else { return Ok(Some(attributes)) };
-            context.send_exact_size(request_id, &context.get_file(handle)?, &attributes).await.map(|()| None)
+            let (attributes, guard) = context.get_attributes(to_inode(inode)).await?;
+            Ok(Some((context.protect_link_count(attributes, true).await, guard)))
         });
     }
 
@@ -169,7 +149,7 @@ impl Filesystem for Adapter {
             request,
             inode,
             reply,
-            send_unless_answered(send_attributes),
+            send_unless_answered(send_guarded(send_attributes)),
             |context| async move { context.change_attributes(to_inode(inode), handle, changes).await },
         );
     }
@@ -288,7 +268,7 @@ impl Filesystem for Adapter {
             request,
             inode,
             reply,
-            send_unless_answered(send_entry),
+            send_unless_answered(send_guarded(send_entry)),
             |context| async move { context.link_inode(to_inode(inode), to_inode(parent), &name).await },
         );
     }
@@ -325,7 +305,7 @@ impl Filesystem for Adapter {
         let send = move |reply, (attributes, opened)| {
             cache.send_created(thread_id, request_id, reply, &attributes, opened)
         };
-        self.respond(request, reply, send, |context| async move {
+        self.respond(request, reply, send_guarded(send), |context| async move {
             let options = context.build_file_options(to_inode(parent), mode, owner).await?;
             let created = context.create_file(to_inode(parent), &name, options, flags, clear_setid).await?;
             context.state.permissions.record_reply(&created.0);
@@ -333,7 +313,7 @@ impl Filesystem for Adapter {
                 .state
                 .resolved_names
                 .record_cached_name((to_inode(parent), &name), ResolvedName::File(created.0.inode));
-            Ok((context.protect_link_count(created.0, false).await, created.1))
+            Ok(((context.protect_link_count(created.0, false).await, created.1), created.2))
         });
     }
 
@@ -349,11 +329,17 @@ impl Filesystem for Adapter {
         _: &[SecurityContext<'_>],
         reply: ReplyCreate,
     ) {
-        self.respond(request, reply, send_created, |context| async move {
+        self.respond(request, reply, send_guarded(send_created), |context| async move {
             let options = context.build_file_options(to_inode(parent), mode, owner).await?;
             let (file, attributes) = context.file_system.create_unnamed(to_inode(parent), options).await?;
             context.state.permissions.record_reply(&attributes);
-            Ok((attributes, context.register_file(file, flags, false).await?))
+            let (attributes, mut opened, change) = context
+                .state
+                .files
+                .open_created_file(&context.file_system, (file, attributes), flags)
+                .await?;
+            context.finish_open(&mut opened);
+            Ok(((attributes, opened), change))
         });
     }
 
@@ -371,12 +357,17 @@ impl Filesystem for Adapter {
         // Only a direct read names a lock owner.
         if lock_owner.is_some() {
             return self.respond(request, reply, send_slices, |context| async move {
-                context.read_file(handle, offset, length as usize).await
+                context.state.files.read_file(&context.file_system, handle, offset, length as usize).await
             });
         }
         let (request_id, send) = (request.request_id(), send_unless_answered(send_slices));
         self.respond_with_policy(SignalPolicy::AbortIfFatal, request, reply, send, |context| async move {
-            context.fill_pages(request_id, handle, offset, length as usize).await.map(|()| None)
+            context
+                .state
+                .files
+                .fill_pages(&context.file_system, request_id, handle, offset, length as usize)
+                .await
+                .map(|()| None)
         });
     }
 
@@ -393,28 +384,28 @@ impl Filesystem for Adapter {
         reply: ReplyWrite,
     ) {
         let (length, data) = (data.len() as u32, Bytes::copy_from_slice(data));
-        let (request_id, send) = (request.request_id(), send_unless_answered(ReplyWrite::written));
+        let write = WriteRequest { handle, offset, data, open_flags: flags.0, write_flags };
         if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
-            return self.respond_with_policy(
-                SignalPolicy::Ignore,
-                request,
-                reply,
-                send,
-                |context| async move {
-                    context.write_pages_back(handle, offset, data).await.map(|()| Some(length))
-                },
-            );
+            let send = move |reply: ReplyWrite, ()| reply.written(length);
+            return self.respond_with_policy(SignalPolicy::Ignore, request, reply, send, |context| async move {
+                context.state.files.write_pages_back(&context.file_system, write).await
+            });
         }
-        self.respond_under_inode_lock(request, inode, reply, send, |context| async move {
-            let _guard = context.state.sizes.start_write_request(to_inode(inode));
-            context.write_file(request_id, handle, offset, data, write_flags, flags).await
+        let send = move |reply: ReplyWrite, _change| reply.written(length);
+        self.respond(request, reply, send, |context| async move {
+            context.state.permissions.wait_for_refresh(to_inode(inode)).await;
+            context.state.files.write_file(&context.file_system, write).await
         });
     }
 
     fn flush(&self, request: &Request, _: INodeNo, handle: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
         // The locks of a killed process must be released too.
         self.respond_with_policy(SignalPolicy::Ignore, request, reply, send_empty, |context| async move {
-            context.flush_file(handle, logmerge_fs::LockOwner::Posix(owner.0)).await
+            context
+                .state
+                .files
+                .flush_file(&context.file_system, handle, logmerge_fs::LockOwner::Posix(owner.0))
+                .await
         });
     }
 
@@ -430,7 +421,7 @@ impl Filesystem for Adapter {
     ) {
         self.respond_with_policy(SignalPolicy::Ignore, request, reply, send_empty, |context| async move {
             // Older kernels make `close` wait for this reply, and no signal ends that wait.
-            let mut close = Box::pin(async move { context.close_file(handle).await });
+            let mut close = Box::pin(async move { context.state.files.close_file(handle).await });
             if futures::poll!(&mut close).is_pending() {
                 tokio::spawn(close);
             }
@@ -446,8 +437,8 @@ impl Filesystem for Adapter {
         _data_only: bool,
         reply: ReplyEmpty,
     ) {
-        self.respond_with_restored_size(request, inode, reply, |context| async move {
-            context.report_process_loss(context.get_current_file(handle).await?.sync().await)
+        self.respond_under_inode_lock(request, inode, reply, send_empty, |context| async move {
+            context.state.files.sync_file(&context.file_system, handle).await
         });
     }
 
@@ -460,8 +451,11 @@ impl Filesystem for Adapter {
         reply: ReplyEmpty,
     ) {
         self.respond(request, reply, send_empty, |context| async move {
-            context.state.page_cache.writebacks.wait_for_all_deferred_writes().await;
-            context.report_process_loss(context.file_system.sync_inode(to_inode(inode)).await)
+            context.state.files.writebacks.wait_for_all_deferred_writes().await;
+            context.state.files.report_process_loss(
+                &context.file_system,
+                context.file_system.sync_inode(to_inode(inode)).await,
+            )
         });
     }
 
@@ -486,7 +480,7 @@ impl Filesystem for Adapter {
         reply: ReplyEmpty,
     ) {
         self.respond_under_inode_lock(request, inode, reply, send_empty, |context| async move {
-            context.allocate_range(handle, offset, length, mode).await
+            context.state.files.allocate_range(&context.file_system, handle, offset, length, mode).await
         });
     }
 
@@ -500,13 +494,7 @@ impl Filesystem for Adapter {
         reply: ReplyLseek,
     ) {
         self.respond_under_inode_lock(request, inode, reply, ReplyLseek::offset, |context| async move {
-            let file = context.get_current_file(handle).await?;
-            let result = match whence {
-                Whence::Data => file.seek_data(offset).await,
-                Whence::Hole => file.seek_hole(offset).await,
-            };
-            context.prepare_unlock(file.inode()).await;
-            result
+            context.state.files.seek_file(&context.file_system, handle, offset, whence).await
         });
     }
 
@@ -582,7 +570,7 @@ impl Filesystem for Adapter {
             _ => return reply.error(Errno::EINVAL),
         };
         let (name, value) = (name.to_owned(), value.to_owned());
-        self.respond_with_restored_size(request, inode, reply, |context| async move {
+        self.respond_under_inode_lock(request, inode, reply, send_empty, |context| async move {
             context.file_system.set_xattr(to_inode(inode), &name, &value, mode).await
         });
     }
@@ -590,9 +578,8 @@ impl Filesystem for Adapter {
     fn getxattr(&self, request: &Request, inode: INodeNo, name: &OsStr, capacity: u32, reply: ReplyXattr) {
         let name = name.to_owned();
         self.respond(request, reply, send_xattr, |context| async move {
-            if name == "security.capability" {
-                context.record_truncation_start();
-                Box::pin(context.prepare_buffered_write(to_inode(inode))).await?;
+            if name == "security.capability" && !context.state.own_threads.contains(context.thread_id()) {
+                context.state.files.prepare_buffered_write(to_inode(inode), context.thread_id()).await?;
             }
             Ok((capacity, context.get_xattr(to_inode(inode), &name).await?))
         });
@@ -605,15 +592,12 @@ impl Filesystem for Adapter {
     }
 
     fn removexattr(&self, request: &Request, inode: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        if name == crate::watchdog::LOCK_XATTR_NAME {
-            return self.respond_under_inode_lock(request, inode, reply, send_empty, |context| async move {
-                context.hold_lock_until_lowered(to_inode(inode)).await;
-                context.delay_unlock(to_inode(inode)).await;
-                Err::<(), _>(Error::from_errno(libc::EOPNOTSUPP))
-            });
+        if name == crate::file_cache::LOCK_XATTR_NAME {
+            self.0.files.caches.handle_lock_request(to_inode(inode));
+            return reply.error(Errno::EOPNOTSUPP);
         }
         let name = name.to_owned();
-        self.respond_with_restored_size(request, inode, reply, |context| async move {
+        self.respond_under_inode_lock(request, inode, reply, send_empty, |context| async move {
             context.file_system.remove_xattr(to_inode(inode), &name).await
         });
     }
@@ -631,7 +615,7 @@ impl Filesystem for Adapter {
     ) {
         let lock = to_posix_lock(owner, first_byte, last_byte, lock_type);
         self.respond(request, reply, send_conflict, |context| async move {
-            context.get_file(handle)?.test_lock(lock).await
+            context.state.files.get_file(&context.file_system, handle)?.test_lock(lock).await
         });
     }
 

@@ -1,5 +1,153 @@
-//! Requests for the contents of regular files.
+//! The requests for regular files' handles, data and sizes.
 
-pub mod file_io;
-pub mod open;
-pub mod setattr;
+mod open;
+mod read;
+mod resize;
+mod senders;
+mod write;
+mod writebacks;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use fuser::FileHandle;
+use logmerge_fs::{Bytes, Error, File, FileSystem, InodeNumber, LockMode, Result, Sequence};
+use logmerge_runtime::{HashMap, HashSet};
+use parking_lot::Mutex;
+use rustix::thread::CapabilitySet;
+
+pub use self::open::{CreateReply, OpenReply};
+pub use self::resize::Assignment;
+pub use self::write::WriteRequest;
+use self::writebacks::Writebacks;
+use crate::dispatch::handles::HandleTable;
+use crate::file_cache::{CacheHandle, FileCaches};
+use crate::linux::process::{ThreadStatus, has_own_user_ids};
+use crate::metadata_cache::{EncodedReply, KernelMetadataCache};
+use crate::watchdog::Watchdog;
+
+const OPENER_SHARD_COUNT: usize = 32;
+
+struct OpenFile {
+    /// Dropped before `file`.
+    cache: CacheHandle,
+    file: File,
+    uses_page_cache: bool,
+    is_appending: bool,
+    opener_id: u32,
+}
+
+pub struct OpenFiles {
+    pub caches: FileCaches,
+    pub writebacks: Arc<Writebacks>,
+    handles: HandleTable<Arc<OpenFile>>,
+    /// The handle from each thread's last OPEN for writing, while it is in `handles`.
+    last_opened_handles: [Mutex<HashMap<u32, FileHandle>>; OPENER_SHARD_COUNT],
+    /// Processes whose next `fsync` fails, because a fence discarded a change by one of their threads.
+    processes_with_losses: Mutex<HashSet<u32>>,
+    /// Whether the kernel can map a file that is open for direct I/O.
+    has_direct_io_mmap: AtomicBool,
+    watchdog: Arc<Watchdog>,
+    metadata_cache: Arc<KernelMetadataCache>,
+}
+
+impl OpenFiles {
+    pub fn new(
+        file_system: FileSystem,
+        watchdog: Arc<Watchdog>,
+        metadata_cache: Arc<KernelMetadataCache>,
+    ) -> Self {
+        Self {
+            caches: FileCaches::new(file_system, watchdog.clone()),
+            writebacks: Arc::new(Writebacks::new(watchdog.clone())),
+            handles: HandleTable::new(),
+            last_opened_handles: Default::default(),
+            processes_with_losses: Mutex::default(),
+            has_direct_io_mmap: AtomicBool::new(false),
+            watchdog,
+            metadata_cache,
+        }
+    }
+
+    pub fn set_direct_io_mmap(&self, is_enabled: bool) {
+        self.has_direct_io_mmap.store(is_enabled, Ordering::Relaxed);
+    }
+
+    fn has_direct_io_mmap(&self) -> bool {
+        self.has_direct_io_mmap.load(Ordering::Relaxed)
+    }
+
+    /// Returns the file of `handle`, acting for the caller of `file_system`.
+    pub fn get_file(&self, file_system: &FileSystem, handle: FileHandle) -> Result<File> {
+        self.handles.inspect(handle, |open_file| open_file.file.with_caller(file_system.caller()))
+    }
+
+    /// Returns when the file has every write that the kernel has had acknowledged.
+    async fn get_current_file(
+        &self,
+        file_system: &FileSystem,
+        handle: FileHandle,
+    ) -> Result<(Arc<OpenFile>, File)> {
+        let open_file = self.handles.inspect(handle, Arc::clone)?;
+        self.writebacks.wait_for_deferred_writes(open_file.file.inode()).await;
+        let file = open_file.file.with_caller(file_system.caller());
+        Ok((open_file, file))
+    }
+
+    /// Returns when the client may restrict the locks of `inodes` to `retained`.
+    pub async fn release_locks(&self, inodes: Vec<InodeNumber>, retained: Option<LockMode>) {
+        self.caches.release_locks(&inodes, retained).await;
+        for inode in inodes {
+            self.writebacks.wait_for_deferred_writes(inode).await;
+        }
+    }
+
+    /// Sends `reply` and `data`. Returns `false` instead if the watchdog has started since `phase`, wherever this process
+    /// was stopped.
+    fn try_send_reply(&self, phase: u64, reply: EncodedReply<'_>, data: &[Bytes]) -> bool {
+        self.metadata_cache.try_send_reply(&reply.with_error(self.watchdog.get_reply_error(phase)), data)
+    }
+
+    /// Whether a write or truncation of `inode` must clear its set-id bits although the request does not say so, which is
+    /// the case without `FUSE_HANDLE_KILLPRIV_V2`.
+    async fn must_clear_setid(&self, file_system: &FileSystem, inode: InodeNumber) -> Result<bool> {
+        let thread_id = file_system.caller().id;
+        // A capability held in another user namespace does not count.
+        Ok(!self.has_direct_io_mmap()
+            && (file_system.get_attributes(inode).await?.permissions & (libc::S_ISUID | libc::S_ISGID) == 0
+                || !ThreadStatus::read(thread_id).has_capability(CapabilitySet::FSETID)
+                || !has_own_user_ids(thread_id)))
+    }
+
+    pub async fn sync_file(&self, file_system: &FileSystem, handle: FileHandle) -> Result<()> {
+        self.report_process_loss(
+            file_system,
+            self.get_current_file(file_system, handle).await?.1.sync().await,
+        )
+    }
+
+    /// Completes an `fsync`. The library reports losses by thread; this extends them to the whole process.
+    pub fn report_process_loss(
+        &self,
+        file_system: &FileSystem,
+        commit_result: Result<Sequence>,
+    ) -> Result<()> {
+        let get_process_id = |thread_id| ThreadStatus::read(thread_id).get_process_id();
+        let mut processes = self.processes_with_losses.lock();
+        let process_ids = file_system.take_processes_with_losses();
+        if !process_ids.is_empty() {
+            processes.extend(process_ids);
+            processes.retain(|process_id| get_process_id(*process_id).is_some());
+        }
+        if !processes.is_empty()
+            && let Some(process_id) = get_process_id(file_system.caller().id)
+            && processes.remove(&process_id)
+        {
+            return Err(Error::new(
+                libc::EIO,
+                format!("a fence discarded changes (process_id={process_id})"),
+            ));
+        }
+        commit_result.map(drop)
+    }
+}

@@ -8,13 +8,15 @@ use std::time::Duration;
 
 use logmerge_fs::InodeNumber;
 
-use crate::linux::process::ThreadStatistics;
+use crate::linux::process::{Sleep, identify_sleep};
 
 const FUSE_NOTIFY_INVAL_INODE: u32 = 2;
 const FUSE_NOTIFY_STORE: u32 = 4;
 pub const POLL_INTERVAL: Duration = Duration::from_millis(1);
-/// Consecutive polls that must find a thread in an uninterruptible sleep.
-pub const BLOCKED_POLL_COUNT: u32 = 2;
+/// Consecutive polls that must find a thread in one uninterruptible sleep, unless that is known to be for a page.
+const BLOCKED_POLL_COUNT: u32 = 20;
+/// A size that stands for any size, so that every access sends a request. Its low 32 bits are 0.
+pub const UNBOUNDED_BYTES: u64 = (1 << 63) - (1 << 48);
 
 /// Until this returns `false`, no other file system can have the mount's device number.
 pub fn is_connected(device: BorrowedFd<'_>) -> bool {
@@ -49,11 +51,16 @@ pub fn drop_pages(device: BorrowedFd<'_>, inode: InodeNumber, offset: u64, lengt
     send_notification(device, FUSE_NOTIFY_INVAL_INODE, [inode.0, offset, length].map(u64::to_ne_bytes), 0);
 }
 
+/// The kernel then also discards the attributes in the replies to earlier LOOKUP and GETATTR requests.
+pub fn invalidate_attributes(device: BorrowedFd<'_>, inode: InodeNumber) {
+    // A negative offset drops no page.
+    drop_pages(device, inode, u64::MAX, 0);
+}
+
 /// Makes the kernel's size at least `size_bytes`, which must not be 0, and makes the kernel discard the attributes of
 /// every reply that it has not applied. Afterward, waits while the last page is locked.
 pub fn raise_size(device: BorrowedFd<'_>, inode: InodeNumber, size_bytes: u64) {
-    // A negative offset invalidates only attributes.
-    drop_pages(device, inode, u64::MAX, 0);
+    invalidate_attributes(device, inode);
     // A store of no bytes leaves the size alone. The kernel sets the size before it copies the byte, so the failed copy
     // changes no page.
     let mut arguments = [inode.0, size_bytes - 1, 0].map(u64::to_ne_bytes);
@@ -63,24 +70,35 @@ pub fn raise_size(device: BorrowedFd<'_>, inode: InodeNumber, size_bytes: u64) {
     drop_pages(device, inode, size_bytes - 1, 1);
 }
 
-/// Calls `notify` on another thread. Returns `true` when it has finished, or `false` when it waits for a page, which
-/// may be locked by a request that waits for the caller. Must not be polled on a FUSE thread, whose scheduling policy
-/// would be inherited.
-pub async fn run_until_blocked(notify: impl FnOnce() + Send + 'static) -> bool {
-    let thread_id = Arc::new(AtomicU32::new(0));
+/// Finds out whether a notification is waiting for a page.
+#[derive(Default)]
+pub struct BlockingDetector {
+    last_sleep: Option<Sleep>,
+    poll_count: u32,
+}
+
+impl BlockingDetector {
+    /// Call it at each [`POLL_INTERVAL`].
+    pub fn is_blocked(&mut self, thread_id: u32) -> bool {
+        let sleep = identify_sleep(thread_id);
+        let is_same_sleep = std::mem::replace(&mut self.last_sleep, sleep) == sleep && sleep.is_some();
+        self.poll_count = if is_same_sleep { self.poll_count + 1 } else { 0 };
+        is_same_sleep && (sleep == Some(Sleep::ForPage) || self.poll_count >= BLOCKED_POLL_COUNT)
+    }
+}
+
+/// Calls `notify` on another thread. Returns when it has finished or waits for a page, which may be locked by a request that
+/// waits for the caller.
+pub async fn run_until_blocked(notify: impl FnOnce() + Send + 'static) {
+    // Leaves the FUSE thread, whose scheduling policy a new thread would inherit.
+    tokio::task::yield_now().await;
+    let (thread_id, mut detector) = (Arc::new(AtomicU32::new(0)), BlockingDetector::default());
     let published_id = thread_id.clone();
     let mut task = tokio::task::spawn_blocking(move || {
         published_id.store(rustix::thread::gettid().as_raw_pid() as u32, Ordering::Release);
         notify();
     });
-    let mut blocked_count = 0;
-    while blocked_count < BLOCKED_POLL_COUNT {
-        if tokio::time::timeout(POLL_INTERVAL, &mut task).await.is_ok() {
-            return true;
-        }
-        let thread_id = thread_id.load(Ordering::Acquire);
-        let is_blocked = thread_id != 0 && ThreadStatistics::is_waiting_for_page(thread_id);
-        blocked_count = if is_blocked { blocked_count + 1 } else { 0 };
-    }
-    false
+    while tokio::time::timeout(POLL_INTERVAL, &mut task).await.is_err()
+        && !detector.is_blocked(thread_id.load(Ordering::Acquire))
+    {}
 }

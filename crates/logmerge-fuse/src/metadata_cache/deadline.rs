@@ -16,7 +16,7 @@ use logmerge_fs::{Attributes, Bytes};
 use rustix::time::{ClockId, clock_gettime};
 use smallvec::SmallVec;
 
-use crate::files::open::OpenReply;
+use crate::files::OpenReply;
 use crate::linux::convert::to_fuse_attributes;
 
 const CREATE_REPLY_BYTES: usize = 160;

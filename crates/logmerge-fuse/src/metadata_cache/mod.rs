@@ -35,7 +35,7 @@ pub use self::deadline::EncodedReply;
 use self::deadline::send_before_deadline;
 use self::table::{CacheTable, CachedItem, UnconfirmedReply};
 use crate::dispatch::replies::GENERATION;
-use crate::files::open::OpenReply;
+use crate::files::OpenReply;
 use crate::linux::convert::to_fuse_attributes;
 use crate::linux::process::ProgressProbe;
 

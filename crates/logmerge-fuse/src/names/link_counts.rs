@@ -119,10 +119,7 @@ impl Context {
             .is_some_and(|usage| usage.inode == attributes.inode && !usage.is_refresh)
         {
             metadata_cache.invalidate_attributes(&Key::for_inode(attributes.inode));
-        } else if is_discardable
-            && (is_pending || self.state.may_reply_drop_pages(attributes.inode))
-            && !own_threads.contains(self.thread_id())
-        {
+        } else if is_discardable && is_pending && !own_threads.contains(self.thread_id()) {
             Box::pin(self.wait_for_own_threads(attributes.inode)).await;
             metadata_cache.invalidate_attributes(&Key::for_inode(attributes.inode));
         } else if is_pending {

@@ -8,6 +8,7 @@ use crate::directories::lookup_barrier::LookupGuard;
 use crate::directories::move_retries::wait_until;
 use crate::directories::moved_directories::Revalidation;
 use crate::dispatch::Context;
+use crate::file_cache::AttributeUse;
 
 impl Context {
     pub async fn lookup_entry(
@@ -36,8 +37,8 @@ impl Context {
             found,
             revalidation == Revalidation::Fails,
         );
-        let (attributes, pin, directory_use) = result?;
-        self.prepare_attribute_reply(&attributes).await;
+        let (mut attributes, pin, directory_use) = result?;
+        self.prepare_attribute_reply(&mut attributes, AttributeUse::Lookup).await;
         if let Some(pin) = pin {
             if attributes.file_type == FileType::Fifo {
                 self.state.retained_inodes.add_fifo_reference(pin.clone());

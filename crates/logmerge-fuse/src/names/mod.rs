@@ -4,5 +4,6 @@ pub mod link_counts;
 pub mod lookups;
 pub mod name_changes;
 pub mod namespace;
+pub mod opens;
 pub mod resolved_names;
 pub mod retained_inodes;

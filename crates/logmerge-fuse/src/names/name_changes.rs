@@ -4,8 +4,9 @@ use std::ffi::{OsStr, OsString};
 use std::pin::pin;
 use std::sync::Arc;
 
-use logmerge_fs::{Attributes, InodeNumber, RenameMode, RenameOutcome, RenameRequest, Result};
+use logmerge_fs::{InodeNumber, RenameMode, RenameOutcome, RenameRequest, Result};
 
+use crate::attributes::file_attributes::AssignmentReply;
 use crate::dispatch::replies::GENERATION;
 use crate::dispatch::{Context, MountState};
 use crate::metadata_cache::EncodedReply;
@@ -43,7 +44,6 @@ impl Context {
         let unlinked = self.run_removal(remove).await?;
         self.retain_if_directory(unlinked, resolved.get_directory(), fence_count).await;
         self.yield_to_dentry_moves([parent; 2]);
-        self.prepare_unknown_unlocks().await;
         Ok(self.prepare_removal_reply(resolved, Some(unlinked.attributes)).await)
     }
 
@@ -105,28 +105,28 @@ impl Context {
         if let Some(unlinked) = replaced {
             self.retain_if_directory(unlinked, removed.get_directory(), fence_count).await;
         }
-        self.prepare_unknown_unlocks().await;
         Ok(self.prepare_removal_reply(removed, replaced.map(|unlinked| unlinked.attributes)).await)
     }
 
-    /// Returns the attributes to reply with, unless the request has been answered.
     pub async fn link_inode(
         &self,
         inode: InodeNumber,
         parent: InodeNumber,
         name: &OsStr,
-    ) -> Result<Option<Attributes>> {
-        let phase = self.state.watchdog.get_phase();
+    ) -> Result<AssignmentReply> {
         let link = async {
             let attributes = self.file_system.link(inode, parent, name).await?;
             self.retain_if_fifo(&attributes).await;
             Ok(attributes)
         };
-        let attributes = self.prepare_attribute_assignment(inode, pin!(link), false).await?;
+        let assignment = self
+            .prepare_attribute_assignment(self.state.files.run_assignment(&self.file_system, pin!(link)))
+            .await?;
+        let attributes = assignment.attributes;
         self.state.permissions.record_reply(&attributes);
         // The kernel always applies this reply, and then discards older ones.
         self.state.permissions.update_min_link_count(attributes.inode, |_| attributes.link_count);
-        self.send_assignment(phase, attributes, |attributes| {
+        self.send_assignment(assignment, |attributes| {
             EncodedReply::for_lookup(self.request_id, attributes, GENERATION.0)
         })
         .await

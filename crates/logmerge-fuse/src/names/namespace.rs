@@ -6,11 +6,25 @@ use logmerge_fs::{
 use rustix::thread::CapabilitySet;
 
 use crate::dispatch::Context;
+use crate::file_cache::{AttributeUse, RequestGuard};
 use crate::linux::convert::to_create_options;
 use crate::linux::process::ThreadStatus;
 
 impl Context {
-    pub async fn get_attributes(&self, inode: InodeNumber) -> Result<Attributes> {
+    pub async fn get_attributes(&self, inode: InodeNumber) -> Result<(Attributes, Option<RequestGuard>)> {
+        let is_own_thread = self.state.own_threads.contains(self.thread_id());
+        self.get_attributes_for(
+            inode,
+            if is_own_thread { AttributeUse::OwnRefresh } else { AttributeUse::Stat },
+        )
+        .await
+    }
+
+    pub async fn get_attributes_for(
+        &self,
+        inode: InodeNumber,
+        usage: AttributeUse,
+    ) -> Result<(Attributes, Option<RequestGuard>)> {
         self.wait_for_directory_moves(inode).await;
         let mut result = self.file_system.get_attributes_for_walk(inode, false).await;
         if matches!(result, Ok((_, false)))
@@ -19,20 +33,13 @@ impl Context {
         {
             result = self.file_system.get_attributes_for_walk(inode, true).await;
         }
-        if let Ok((attributes, _)) = &result {
-            self.prepare_attribute_reply(attributes).await;
-            self.refresh_permissions(attributes, true).await;
-        }
-        result.map(|(attributes, _)| attributes).or_else(|error| self.find_deleted_directory(inode, error))
-    }
-
-    /// Runs a SETATTR that has no handle.
-    pub async fn set_attributes(&self, inode: InodeNumber, changes: AttributeChanges) -> Result<Attributes> {
-        // `lower_size_after_reply` must not change the ctime.
-        if self.state.own_threads.contains(self.thread_id()) {
-            return self.file_system.get_attributes(inode).await;
-        }
-        self.file_system.set_attributes(inode, changes).await
+        let (mut attributes, _) = match result {
+            Err(error) => return Ok((self.find_deleted_directory(inode, error)?, None)),
+            Ok(found) => found,
+        };
+        let guard = self.prepare_attribute_reply(&mut attributes, usage).await;
+        self.refresh_permissions(&attributes, true).await;
+        Ok((attributes, guard))
     }
 
     /// Repeats the kernel's check that the caller may make `changes`. The kernel uses its copy of the owner without a

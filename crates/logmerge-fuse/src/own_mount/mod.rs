@@ -263,7 +263,7 @@ impl Context {
         let (locations, is_alias) = (&self.state.directory_locations, parent == ALIAS_DIRECTORY);
         if let Some(InodeUse { inode, is_refresh: false }) = self.state.own_threads.get_use(self.thread_id())
             && is_alias
-            && self.state.sizes.has_had_reader(inode)
+            && self.state.files.caches.find_open_file(inode).is_some()
         {
             // The kernel discards them, and the holder of the file's lock may be waiting for this thread.
             return Ok(build_placeholder_attributes(inode, FileType::Regular, 0));
@@ -272,7 +272,12 @@ impl Context {
             true => self.state.own_threads.get_use(self.thread_id()).map(|usage| usage.inode),
             false => locations.get_directory(parent, name),
         };
-        let attributes = self.get_attributes(inode.ok_or(Error::from_errno(libc::ENOENT))?).await?;
+        let (attributes, _) = self
+            .get_attributes_for(
+                inode.ok_or(Error::from_errno(libc::ENOENT))?,
+                crate::file_cache::AttributeUse::OwnLookup,
+            )
+            .await?;
         match attributes.file_type {
             FileType::Directory if is_alias => return Err(Error::from_errno(libc::ENOENT)),
             FileType::Directory => {
@@ -282,13 +287,5 @@ impl Context {
             _ => self.retain_if_fifo(&attributes).await,
         }
         Ok(attributes)
-    }
-}
-
-impl Context {
-    /// Whether `link`, a path in the caller's directory in `/proc`, refers to `inode`.
-    pub fn is_caller_link(&self, link: &str, inode: InodeNumber) -> bool {
-        identify_file(CWD, format!("/proc/{}/{link}", self.thread_id()))
-            == Some((self.state.watchdog.memory.get_device(), inode))
     }
 }

@@ -1,10 +1,9 @@
 //! The FUSE features that a mount uses.
 
 use std::io;
-use std::sync::atomic::Ordering;
 
 use fuser::{InitFlags, KernelConfig};
-use logmerge_fs::{InodeNumber, MAX_ATOMIC_BYTES};
+use logmerge_fs::MAX_ATOMIC_BYTES;
 
 use crate::dispatch::MountState;
 
@@ -13,12 +12,6 @@ use crate::dispatch::MountState;
 const MAX_BACKGROUND_REQUESTS: u16 = 4096;
 
 impl MountState {
-    /// With `FUSE_AUTO_INVAL_DATA`, a thread that applies a new mtime drops the file's pages. It flushes TLBs last, and
-    /// another invalidation of the same page does not wait for that. So such a reply must be discarded.
-    pub fn may_reply_drop_pages(&self, inode: InodeNumber) -> bool {
-        !self.has_direct_io_mmap.load(Ordering::Relaxed) && self.sizes.has_new_mtime(inode)
-    }
-
     pub fn negotiate_features(&self, config: &mut KernelConfig) -> io::Result<()> {
         // `FUSE_ATOMIC_O_TRUNC` is off: after OPEN, the kernel can still refuse the truncation, as with `ETXTBSY`.
         let mut features = InitFlags::FUSE_FLOCK_LOCKS
@@ -34,12 +27,10 @@ impl MountState {
         );
         let has_direct_io_mmap =
             (features & config.capabilities()).contains(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
-        self.has_direct_io_mmap.store(has_direct_io_mmap, Ordering::Relaxed);
-        // Each cached read then sends a GETATTR, so it is not answered past the lease of a paused daemon (I10).
-        features.set(InitFlags::FUSE_AUTO_INVAL_DATA, !has_direct_io_mmap);
-        // Locks keep the pages current, so a change of size need not drop them.
-        features.set(InitFlags::FUSE_EXPLICIT_INVAL_DATA, has_direct_io_mmap);
-        // With version 2, the kernel omits the GETXATTR before most writes through the page cache (`kernel_size::retention`).
+        self.files.set_direct_io_mmap(has_direct_io_mmap);
+        // A cached `read` then needs valid attributes, so it stops at the end of the lease even if no process runs (I10).
+        features.insert(InitFlags::FUSE_AUTO_INVAL_DATA);
+        // With version 2, the kernel omits the GETXATTR before most writes through the page cache (`prepare_buffered_write`).
         features.set(InitFlags::FUSE_HANDLE_KILLPRIV_V2, has_direct_io_mmap);
         features.set(InitFlags::FUSE_HANDLE_KILLPRIV, !has_direct_io_mmap);
         // The parts of one append must arrive in order.

@@ -14,8 +14,8 @@ use tokio::time::{sleep, timeout};
 
 use crate::Mount;
 use crate::dispatch::{Context, MountState};
-use crate::linux::notifications::{POLL_INTERVAL, is_connected};
-use crate::linux::process::read_short_file;
+use crate::linux::notifications::is_connected;
+use crate::linux::process::SystemCall;
 use crate::own_mount::call_without_descriptors;
 use crate::own_mount::mount_paths::unmount_path;
 
@@ -53,8 +53,9 @@ impl Mount {
         let lease = state.file_system.environment().settings.lease;
         // After it has detached the mount, the call may wait for the commit.
         let unmount = timeout(lease, tokio::task::spawn_blocking(self.prepare_unmount())).await;
+        state.is_closing.store(true, std::sync::atomic::Ordering::SeqCst);
         // If the cluster is unreachable, the watchdog takes over at the end of the lease.
-        let _ = timeout(lease, state.create_context().invalidate_open_files()).await;
+        let _ = timeout(lease, state.files.caches.invalidate_open_files()).await;
         match (state.close_client(deadline).await, state.describe_losses()) {
             (Ok(()), Some(losses)) => return Err(io::Error::other(losses)),
             (Err(error), Some(losses)) => return Err(io::Error::other(format!("{losses}; {error}"))),
@@ -95,7 +96,7 @@ impl MountState {
 
     fn describe_uncommitted_inodes(&self) -> Option<String> {
         // A deferred write becomes a change before it leaves its queue.
-        let mut inodes = BTreeSet::from_iter(self.page_cache.writebacks.list_deferred_inodes());
+        let mut inodes = BTreeSet::from_iter(self.files.writebacks.list_deferred_inodes());
         inodes.extend(self.file_system.list_uncommitted_inodes());
         describe_inodes(&inodes)
     }
@@ -111,7 +112,7 @@ impl MountState {
 
     /// Commits for a caller that cannot receive an error. A loss is left to the next `fsync`, `syncfs` or exit status.
     pub async fn commit_without_report(&self) {
-        self.page_cache.writebacks.wait_for_all_deferred_writes().await;
+        self.files.writebacks.wait_for_all_deferred_writes().await;
         let _ = self.file_system.commit().await;
     }
 
@@ -127,7 +128,7 @@ impl MountState {
 
     async fn close_client(&self, deadline: impl Future<Output = ()>) -> io::Result<()> {
         let close = async {
-            self.page_cache.writebacks.wait_for_all_deferred_writes().await;
+            self.files.writebacks.wait_for_all_deferred_writes().await;
             self.file_system.close().await
         };
         tokio::select! {
@@ -148,13 +149,11 @@ impl Context {
     /// Handles SYNCFS. `sync` sends it too, but ignores the result, so it must not use up the report of a loss.
     pub async fn sync_file_system(&self) -> logmerge_fs::Result<()> {
         self.state.commit_without_report().await;
-        while self.state.describe_losses().is_some() {
-            match read_short_file(self.thread_id(), "syscall").split_whitespace().next() {
-                Some("running") => sleep(POLL_INTERVAL).await,
-                Some(number) if number.parse() == Ok(libc::SYS_sync) => return Ok(()),
-                _ => break,
-            }
+        if self.state.describe_losses().is_some()
+            && matches!(SystemCall::read(self.thread_id()).await, Ok(SystemCall::Sync))
+        {
+            return Ok(());
         }
-        self.report_process_loss(self.file_system.sync_file_system().await)
+        self.state.files.report_process_loss(&self.file_system, self.file_system.sync_file_system().await)
     }
 }

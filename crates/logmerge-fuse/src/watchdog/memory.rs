@@ -18,24 +18,10 @@ const REPLY_ERROR_COUNT: usize = 256;
 pub struct Slot {
     /// 0 if the slot is free.
     pub inode: AtomicU64,
-    /// Whether a handle is open for writing.
-    pub has_writer: AtomicBool,
-    /// Whether a handle has been opened with `O_APPEND`.
-    pub has_appender: AtomicBool,
     /// Whether the kernel may have cached pages.
     pub has_pages: AtomicBool,
     /// Whether pages have been cached while a handle allowed a writable mapping.
     pub has_modifiable_pages: AtomicBool,
-    /// The handles that are open for reading.
-    pub reader_count: AtomicU32,
-    /// The low 32 bits of the last known size, which are all that `FIONREAD` uses.
-    pub low_size_bits: AtomicU32,
-}
-
-impl Slot {
-    pub fn has_reader(&self) -> bool {
-        self.reader_count.load(Ordering::SeqCst) > 0
-    }
 }
 
 #[repr(C)]

@@ -6,16 +6,13 @@
 //!
 //! 1. Cancels the replies that the mount process has prepared and that would make the kernel's copy outdated.
 //! 2. Drops the pages. If that needs replies, it resumes a stopped mount process, and kills one that it cannot resume.
-//! 3. Locks the inodes that are also open for writing.
-//! 4. Makes the sizes unbounded, so that every access needs a request.
+//! 3. Makes the sizes unbounded, so that every access needs a request.
 //!
-//! It repeats 2 and 4 when the mount process exits. See `journal/lease-expiry.md`.
+//! It repeats 2 and 3 when the mount process exits. See `journal/lease-expiry.md`.
 
-mod inode_locks;
 mod memory;
 mod pages;
 mod process;
-mod recovery;
 mod supervisor;
 mod timer;
 
@@ -25,24 +22,21 @@ use std::os::fd::{AsRawFd, BorrowedFd};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
+use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::{Release, SeqCst};
-use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use logmerge_fs::InodeNumber;
-use logmerge_runtime::HashSet;
+use logmerge_fs::{FileSystem, InodeNumber};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-pub use self::inode_locks::{LOCK_XATTR_NAME, hold_inode_lock};
 use self::memory::{SLOT_COUNT, SharedMemory};
 pub use self::process::run_watchdog;
 use self::timer::{ExpiryTimer, read_clock};
-use crate::dispatch::MountState;
 use crate::linux::notifications::POLL_INTERVAL;
 use crate::own_mount::identify_file;
 
@@ -60,12 +54,30 @@ pub struct Watchdog {
     free_slots: Mutex<Vec<usize>>,
     device: OnceLock<File>,
     is_expired: watch::Sender<bool>,
-    /// The last phase after which every size has been restored.
-    restored_phase: AtomicU64,
-    /// The start time and result of the last [`inode_locks::list_writable_inodes`].
-    writable_inodes: tokio::sync::Mutex<Option<(Instant, HashSet<InodeNumber>)>>,
     /// Cancelled if the watchdog cannot be restarted.
     pub failure: CancellationToken,
+}
+
+/// Keeps a file among those that the watchdog invalidates.
+pub struct WatchedFile {
+    watchdog: Arc<Watchdog>,
+    slot_index: usize,
+}
+
+impl WatchedFile {
+    /// Called before the reply after which the kernel may have pages.
+    pub fn mark_pages_cached(&self, is_modifiable: bool) {
+        let slot = &self.watchdog.memory.slots[self.slot_index];
+        slot.has_modifiable_pages.fetch_or(is_modifiable, SeqCst);
+        slot.has_pages.store(true, SeqCst);
+    }
+}
+
+impl Drop for WatchedFile {
+    fn drop(&mut self) {
+        self.watchdog.memory.slots[self.slot_index].inode.store(0, Release);
+        self.watchdog.free_slots.lock().push(self.slot_index);
+    }
 }
 
 /// Opens another device of the same connection. The kernel fails the requests that were read from a device when that
@@ -85,17 +97,8 @@ impl Watchdog {
         let memory = SharedMemory::map_file(&memory_file)?;
         memory.lease_nanos.store(lease.as_nanos() as u64, SeqCst);
         memory.mount_process_id.store(rustix::process::getpid().as_raw_pid(), SeqCst);
-        let (free_slots, device, is_expired, restored_phase, writable_inodes, failure) = Default::default();
-        Ok(Self {
-            memory,
-            memory_file,
-            free_slots,
-            device,
-            is_expired,
-            restored_phase,
-            writable_inodes,
-            failure,
-        })
+        let (free_slots, device, is_expired, failure) = Default::default();
+        Ok(Self { memory, memory_file, free_slots, device, is_expired, failure })
     }
 
     /// Starts the watchdog, and restarts it if it is killed. It exits after this process or the connection ends.
@@ -119,44 +122,17 @@ impl Watchdog {
         self.device.get().expect("the watchdog starts before the first request")
     }
 
-    pub fn allocate_slot(&self, inode: InodeNumber) -> Option<usize> {
+    /// Returns `None` if every slot is in use.
+    pub fn watch_file(self: &Arc<Self>, inode: InodeNumber) -> Option<WatchedFile> {
         let add_slot = |count| (count < SLOT_COUNT).then_some(count + 1);
         let free_index = self.free_slots.lock().pop();
-        let index =
+        let slot_index =
             free_index.or_else(|| self.memory.used_slot_count.fetch_update(SeqCst, SeqCst, add_slot).ok())?;
-        self.memory.slots[index].has_pages.store(false, Release);
-        self.memory.slots[index].has_modifiable_pages.store(false, Release);
-        self.memory.slots[index].inode.store(inode.0, SeqCst);
-        Some(index)
-    }
-
-    pub fn free_slot(&self, index: usize) {
-        self.memory.slots[index].inode.store(0, Release);
-        self.free_slots.lock().push(index);
-    }
-
-    pub fn set_size(&self, index: usize, size_bytes: u64) {
-        self.memory.slots[index].low_size_bits.store(size_bytes as u32, Release);
-    }
-
-    pub fn add_reader(&self, index: usize) {
-        self.memory.slots[index].reader_count.fetch_add(1, SeqCst);
-    }
-
-    pub fn remove_reader(&self, index: usize) {
-        self.memory.slots[index].reader_count.fetch_sub(1, SeqCst);
-    }
-
-    /// Takes effect after the next [`Self::wait_until_idle`].
-    pub fn set_writers(&self, index: usize, has_writer: bool, has_appender: bool) {
-        self.memory.slots[index].has_appender.store(has_appender, Release);
-        self.memory.slots[index].has_writer.store(has_writer, SeqCst);
-    }
-
-    /// Called before the reply after which the kernel may have pages.
-    pub fn mark_pages_cached(&self, index: usize, is_modifiable: bool) {
-        self.memory.slots[index].has_modifiable_pages.fetch_or(is_modifiable, SeqCst);
-        self.memory.slots[index].has_pages.store(true, SeqCst);
+        let slot = &self.memory.slots[slot_index];
+        slot.has_pages.store(false, Release);
+        slot.has_modifiable_pages.store(false, Release);
+        slot.inode.store(inode.0, SeqCst);
+        Some(WatchedFile { watchdog: self.clone(), slot_index })
     }
 
     /// Drops `future`, and returns `None`, if the lease is expired while it waits.
@@ -197,32 +173,33 @@ impl Watchdog {
             Box::pin(sleep(POLL_INTERVAL)).await;
         }
     }
-}
 
-impl MountState {
-    /// Publishes each expiry before the client relies on it. The task restores the sizes after each run of the watchdog.
-    pub fn publish_lease(self: &Arc<Self>) -> io::Result<AbortOnDropHandle<()>> {
-        let (watchdog, lease) = (self.watchdog.clone(), self.watchdog.memory.get_lease());
-        self.file_system.set_lease_observer(lease / MARGINS_PER_LEASE, move |expiry| {
+    /// Publishes each expiry before the client relies on it. The task calls `handle_outage` after each run of the watchdog, and
+    /// after each fence.
+    pub fn publish_lease(
+        self: &Arc<Self>,
+        file_system: FileSystem,
+        handle_outage: impl Fn() -> AbortOnDropHandle<()> + Send + 'static,
+    ) -> io::Result<AbortOnDropHandle<()>> {
+        let (watchdog, lease) = (self.clone(), self.memory.get_lease());
+        file_system.set_lease_observer(lease / MARGINS_PER_LEASE, move |expiry| {
             // The watchdog runs once for each value, and each fence reports 0.
             watchdog.memory.expiry_nanos.store(expiry.max(read_clock()).as_nanos() as u64, SeqCst);
             watchdog.update_expiry_state();
         });
-        Ok(AbortOnDropHandle::new(tokio::spawn(self.clone().follow_watchdog(ExpiryTimer::new()?))))
-    }
-
-    async fn follow_watchdog(self: Arc<Self>, timer: ExpiryTimer) {
-        let (watchdog, lease) = (&self.watchdog, self.watchdog.memory.get_lease());
-        let (mut handled_counts, mut _restoration) = ((0, 0), None);
-        loop {
-            let _ = tokio::time::timeout(lease / 20, timer.wait_for_expiry(&watchdog.memory)).await;
-            watchdog.update_expiry_state();
-            let counts @ (phase, _) = (watchdog.get_phase(), self.file_system.fence_count());
-            watchdog.memory.acknowledged_phase.store(phase, SeqCst);
-            if std::mem::replace(&mut handled_counts, counts) != counts {
-                _restoration = Some(AbortOnDropHandle::new(tokio::spawn(self.clone().restore_sizes(phase))));
+        let (watchdog, timer) = (self.clone(), ExpiryTimer::new()?);
+        Ok(AbortOnDropHandle::new(tokio::spawn(async move {
+            let (mut handled_counts, mut _handler) = ((0, 0), None);
+            loop {
+                let _ = tokio::time::timeout(lease / 20, timer.wait_for_expiry(&watchdog.memory)).await;
+                watchdog.update_expiry_state();
+                let counts @ (phase, _) = (watchdog.get_phase(), file_system.fence_count());
+                watchdog.memory.acknowledged_phase.store(phase, SeqCst);
+                if std::mem::replace(&mut handled_counts, counts) != counts {
+                    _handler = Some(handle_outage());
+                }
+                sleep(lease / POLLS_PER_LEASE).await;
             }
-            sleep(lease / POLLS_PER_LEASE).await;
-        }
+        })))
     }
 }

@@ -17,9 +17,7 @@ use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::process::DEVICE;
-use crate::kernel_size::UNBOUNDED_BYTES;
-use crate::linux::notifications::{BLOCKED_POLL_COUNT, POLL_INTERVAL, drop_pages};
-use crate::linux::process::ThreadStatistics;
+use crate::linux::notifications::{BlockingDetector, POLL_INTERVAL, UNBOUNDED_BYTES, drop_pages};
 
 /// Each locked or modified page blocks one until the mount process answers.
 const MAX_WORKER_COUNT: u32 = 8192;
@@ -96,7 +94,7 @@ struct Notification {
     thread_id: u32,
     file: CachedFile,
     bytes: Range<u64>,
-    blocked_poll_count: u32,
+    detector: BlockingDetector,
     blocked_guard: Option<BlockedNotification>,
 }
 
@@ -120,8 +118,13 @@ impl Worker {
         while let Some((file, bytes @ Range { start, end })) =
             queue.upgrade().and_then(|queue| queue.lock().pop())
         {
-            *self.0.lock() =
-                Some(Notification { thread_id, file, bytes, blocked_poll_count: 0, blocked_guard: None });
+            *self.0.lock() = Some(Notification {
+                thread_id,
+                file,
+                bytes,
+                detector: BlockingDetector::default(),
+                blocked_guard: None,
+            });
             drop_pages(DEVICE, file.inode, start, end - start);
             if self.0.lock().take().is_some_and(|notification| notification.blocked_guard.is_some()) {
                 return;
@@ -132,14 +135,12 @@ impl Worker {
     /// If this poll shows that the notification is blocked, queues the parts of its range and returns `true`.
     fn split_if_blocked(&self, queue: &RangeQueue, blocked_counts: &Arc<BlockedCounts>) -> bool {
         let mut guard = self.0.try_lock();
-        let Some(Some(Notification { thread_id, file, bytes, blocked_poll_count, blocked_guard })) =
+        let Some(Some(Notification { thread_id, file, bytes, detector, blocked_guard })) =
             guard.as_deref_mut()
         else {
             return false;
         };
-        let is_waiting = ThreadStatistics::is_waiting_for_page(*thread_id);
-        *blocked_poll_count = if is_waiting { *blocked_poll_count + 1 } else { 0 };
-        if *blocked_poll_count == BLOCKED_POLL_COUNT {
+        if detector.is_blocked(*thread_id) {
             *blocked_guard = Some(BlockedNotification::new(blocked_counts.clone(), *file));
             let parts = split_range(bytes.clone(), rustix::param::page_size() as u64);
             queue.lock().extend(parts.into_iter().map(|part| (*file, part)));

@@ -10,20 +10,20 @@ use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use super::inode_locks::{choose_locked_inodes, lock_inodes};
 use super::memory::{SharedMemory, SharedState, Slot};
 use super::pages::{CachedFile, PageInvalidation, wait_for_workers};
 use super::timer::{ExpiryTimer, read_clock};
 use super::{MARGINS_PER_LEASE, POLLS_PER_LEASE};
-use crate::kernel_size::{IDLE_PERIODS_PER_LEASE, UNBOUNDED_BYTES};
-use crate::linux::notifications::{POLL_INTERVAL, is_connected, raise_size};
-use crate::linux::process::is_traced_or_frozen;
+use crate::linux::notifications::{POLL_INTERVAL, UNBOUNDED_BYTES, is_connected, raise_size};
+use crate::linux::process::is_suspended;
 
 // SAFETY: no thread that uses the standard output closes it.
 pub const DEVICE: BorrowedFd<'static> = unsafe { BorrowedFd::borrow_raw(libc::STDOUT_FILENO) };
 const PARENT_EXIT_SIGNAL: Signal = Signal::USR1;
 const FUSE_NOTIFY_RESEND: i32 = 7;
 const RESUMPTIONS_PER_LEASE: u32 = 80;
+/// The time in which a thread that has found the last page reads the size: 250 ms by default.
+const IDLE_PERIODS_PER_LEASE: u32 = 40;
 
 fn build_signal_set(signals: &[Signal]) -> libc::sigset_t {
     // SAFETY: zeros are the empty set, and `sigaddset` only writes to it.
@@ -153,9 +153,7 @@ fn start_page_invalidation(state: &SharedState, predicate: impl Fn(&Slot) -> boo
 }
 
 fn raise_sizes(state: &SharedState) {
-    for (inode, slot) in state.list_used_slots().filter(|(_, slot)| slot.has_reader()) {
-        raise_size(DEVICE, inode, UNBOUNDED_BYTES + u64::from(slot.low_size_bits.load(SeqCst)));
-    }
+    state.list_used_slots().for_each(|(inode, _)| raise_size(DEVICE, inode, UNBOUNDED_BYTES));
 }
 
 async fn wait_until(interval: Duration, condition: impl Fn() -> bool) {
@@ -184,13 +182,14 @@ async fn resume_or_kill_mount(
 ) {
     let send_signal = |signal| mount_process.map(|process| pidfd_send_signal(process, signal));
     let process_id = state.mount_process_id.load(SeqCst) as u32;
+    let interval = state.get_lease() / RESUMPTIONS_PER_LEASE;
+    let is_overdue = || pages.needs_replies() && read_clock() >= grace_end && !state.is_phase_acknowledged();
     loop {
-        sleep(state.get_lease() / RESUMPTIONS_PER_LEASE).await;
+        sleep(interval).await;
         if pages.needs_replies() {
             send_signal(Signal::CONT);
             // A process that is merely short of CPU time keeps its uncommitted changes.
-            if read_clock() >= grace_end && !state.is_phase_acknowledged() && is_traced_or_frozen(process_id)
-            {
+            if is_overdue() && is_suspended(process_id, interval).await && is_overdue() {
                 break;
             }
         }
@@ -208,10 +207,9 @@ async fn raise_sizes_within_margin(state: &SharedState, pages: &PageInvalidation
     let [margin, idle_period, interval] =
         [MARGINS_PER_LEASE, IDLE_PERIODS_PER_LEASE, POLLS_PER_LEASE].map(|count| state.get_lease() / count);
     let drop_pages = wait_until(interval, || pages.is_complete());
-    let lock_inodes = lock_inodes(state.get_device(), choose_locked_inodes(state));
-    // A thread that got its reply just before the expiry, or has just locked an inode, has yet to read the size.
+    // A thread that got its reply just before the expiry has yet to read the size.
     let grace_period = sleep(grace_end.saturating_sub(read_clock()));
-    let preparation = async { tokio::join!(drop_pages, lock_inodes, grace_period) };
+    let preparation = async { tokio::join!(drop_pages, grace_period) };
     let _ = timeout(margin - 2 * idle_period, preparation).await;
     // A thread that has just found the last page must not take its padding for data.
     sleep(idle_period).await;

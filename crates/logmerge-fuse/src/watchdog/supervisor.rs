@@ -27,8 +27,8 @@ fn supervise_child(mut child: Child, check_interval: Duration) -> io::Result<boo
             result => return Ok(result.map_err(io::Error::other)??.success()),
         }
         match ThreadStatistics::read(process_id.as_raw_pid() as u32).get_state() {
-            Some("T") => _ = kill_process(process_id, Signal::CONT),
-            state => was_zombie = state == Some("Z"),
+            Some('T') => _ = kill_process(process_id, Signal::CONT),
+            state => was_zombie = state == Some('Z'),
         }
     }
 }

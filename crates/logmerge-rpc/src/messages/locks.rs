@@ -129,8 +129,6 @@ pub struct Grant {
     pub view: View,
     /// Inodes in the exclusive `locks` and `transfers` that other clients have reported open.
     pub open_elsewhere: Vec<InodeNumber>,
-    /// Those of them whose size other clients watch, and whether an `AnnounceSize` for each is unanswered.
-    pub watched_elsewhere: Vec<(InodeNumber, bool)>,
     /// The highest committed sequence. The client stamps above it.
     pub max_sequence: Sequence,
     pub time: HybridTime,

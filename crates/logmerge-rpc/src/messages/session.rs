@@ -51,8 +51,6 @@ pub struct ClientReport {
     pub released: Vec<ReleasedLocks>,
     pub open_inodes: Vec<InodeNumber>,
     pub used_inodes: Vec<super::UsedInodes>,
-    /// See `WatchSize`.
-    pub watched_inodes: Vec<InodeNumber>,
     pub advisory_locks: Vec<AdvisoryLock>,
     /// Credit received and not yet returned, whether it is spent or not.
     pub credit: Credit,
@@ -101,7 +99,6 @@ pub enum ClientMessage {
     ExtendRevocations,
     Lock(ClientLockMessage),
     Advisory(ClientAdvisoryMessage),
-    Size(ClientSizeMessage),
     Change(ClientChangeMessage),
 }
 
@@ -159,7 +156,6 @@ pub enum ServerMessage {
     SweepOrphans,
     Lock(ServerLockMessage),
     Advisory(ServerAdvisoryMessage),
-    Size(ServerSizeMessage),
     Change(ServerChangeMessage),
 }
 
@@ -174,7 +170,5 @@ impl_from_variant!(ClientMessage::Lock(ClientLockMessage));
 impl_from_variant!(ServerMessage::Lock(ServerLockMessage));
 impl_from_variant!(ClientMessage::Advisory(ClientAdvisoryMessage));
 impl_from_variant!(ServerMessage::Advisory(ServerAdvisoryMessage));
-impl_from_variant!(ClientMessage::Size(ClientSizeMessage));
-impl_from_variant!(ServerMessage::Size(ServerSizeMessage));
 impl_from_variant!(ClientMessage::Change(ClientChangeMessage));
 impl_from_variant!(ServerMessage::Change(ServerChangeMessage));

@@ -14,7 +14,6 @@ mod partition;
 mod policy;
 mod queue;
 mod reports;
-mod sizes;
 mod stream;
 mod table;
 #[cfg(test)]
@@ -23,6 +22,5 @@ mod tests;
 pub(crate) use advisory::{AdvisoryRequest, AdvisoryTable};
 pub(crate) use inode_users::InodeUserTable;
 pub(crate) use partition::PARTITION_COUNT;
-pub(crate) use sizes::SizeWatchTable;
 pub(crate) use stream::LockStream;
 pub(crate) use table::{LockRequest, LockStatus, LockTable};

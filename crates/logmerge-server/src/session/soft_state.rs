@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use logmerge_format::{ClientId, KeyRange, TreeId};
 use logmerge_rpc::messages::{
-    ClientAdvisoryMessage, ClientChangeMessage, ClientLockMessage, ClientMessage, ClientReport,
-    ClientSizeMessage, LockMode, Release, ServerLockMessage, ServerMessage,
+    ClientAdvisoryMessage, ClientChangeMessage, ClientLockMessage, ClientMessage, ClientReport, LockMode,
+    Release, ServerLockMessage, ServerMessage,
 };
 use logmerge_runtime::Settings;
 use tokio::sync::mpsc;
@@ -21,7 +21,6 @@ use super::recovery::Recovery;
 use super::validation::MAX_REQUEST_COUNT;
 use crate::locks::{
     AdvisoryRequest, AdvisoryTable, InodeUserTable, LockRequest, LockStatus, LockStream, LockTable,
-    SizeWatchTable,
 };
 
 /// Identifies one stream of one client.
@@ -117,7 +116,6 @@ pub(super) struct SoftState {
     pub recovery: Option<Recovery>,
     locks: Arc<LockTable>,
     advisory: AdvisoryTable,
-    pub sizes: SizeWatchTable,
     inode_users: InodeUserTable,
     pub admission: Admission,
     announced_tree_id: TreeId,
@@ -141,7 +139,6 @@ impl SoftState {
             recovery: (!registered.is_empty()).then(|| Recovery::new(registered)),
             locks,
             advisory: AdvisoryTable::default(),
-            sizes: SizeWatchTable::default(),
             inode_users: InodeUserTable::default(),
             admission: Admission::new(settings.clone()),
             announced_tree_id: TreeId::default(),
@@ -172,7 +169,6 @@ impl SoftState {
         }
         self.locks.remove_client(client_id);
         self.advisory.replace_client(client_id, &[]);
-        self.sizes.replace_client(client_id, &[]);
         self.admission.remove_client(client_id);
         self.inode_users.remove_client(client_id);
         self.mark_reported(client_id);
@@ -220,7 +216,6 @@ impl SoftState {
         self.dispatch_messages();
         self.admission.replace_client(client_id, report.credit);
         self.advisory.replace_client(client_id, &report.advisory_locks);
-        self.sizes.replace_client(client_id, &report.watched_inodes);
         self.locks.replace_client(&lock_stream, report);
         self.mark_reported(client_id);
         Ok(lock_stream)
@@ -243,10 +238,6 @@ impl SoftState {
             }
             deferred.extend(client.deferred.drain(..).map(|message| (*client_id, message)));
         }
-        // An `UpdateSize` precedes every later grant.
-        deferred.sort_by_key(|(_, message)| {
-            !matches!(message, ClientMessage::Size(ClientSizeMessage::AnnounceSize { .. }))
-        });
         for (client_id, message) in deferred {
             self.apply_request(client_id, message);
             self.dispatch_messages();
@@ -311,9 +302,6 @@ impl SoftState {
             ClientMessage::Advisory(ClientAdvisoryMessage::Advisory { .. }) => {
                 waiter_count + self.advisory.count_client_requests(client_id)
             }
-            ClientMessage::Size(ClientSizeMessage::AnnounceSize { .. }) => {
-                waiter_count + self.sizes.count_client_requests(client_id)
-            }
             _ => waiter_count,
         };
         let client = self.get_client(stream)?;
@@ -330,15 +318,6 @@ impl SoftState {
             }
             ClientMessage::Advisory(ClientAdvisoryMessage::AdvisoryLocksConfirmed { confirmation_id }) => {
                 self.advisory.confirm_locks(confirmation_id)
-            }
-            ClientMessage::Size(ClientSizeMessage::WatchSize(inode)) => {
-                self.sizes.watchers.add_inodes(client_id, &[inode])
-            }
-            ClientMessage::Size(ClientSizeMessage::UnwatchSize(inode)) => {
-                self.sizes.watchers.remove_inodes(client_id, &[inode])
-            }
-            ClientMessage::Size(ClientSizeMessage::SizeUpdated { announcement_id }) => {
-                self.sizes.confirm_update(client_id, announcement_id)
             }
             ClientMessage::ExtendRevocations => {
                 self.restart_deadlines(self.advanced_at, |holder_id| holder_id == client_id)
@@ -370,12 +349,6 @@ impl SoftState {
         let lock_stream = self.clients[&client_id].get_lock_stream();
         let Some(message) = apply_lock_message(&self.locks, lock_stream, message) else { return };
         let holder_id = match message {
-            ClientMessage::Size(ClientSizeMessage::AnnounceSize { request_id, inode, size_bytes }) => {
-                return self.sizes.announce_size(client_id, request_id, inode, size_bytes);
-            }
-            ClientMessage::Size(ClientSizeMessage::ReleaseBlocked(inode)) => {
-                return self.sizes.record_blocked_release(client_id, inode);
-            }
             ClientMessage::Change(message) => return self.apply_change_message(client_id, message),
             ClientMessage::Lock(ClientLockMessage::CheckOpenElsewhere { request_id, inode }) => {
                 let holder_id = self.locks.list_other_openers(client_id, inode).first().copied();
@@ -428,7 +401,7 @@ impl SoftState {
             );
         }
         self.admission.advance_time(load, now);
-        for client_id in self.admission.iter_awaited_clients().chain(self.sizes.iter_awaited_clients()) {
+        for client_id in self.admission.iter_awaited_clients() {
             self.clients.entry(client_id).and_modify(|client| client.lease.lock().mark_awaited());
         }
         self.announce_cut(last_finalized_tree_id);
@@ -482,8 +455,7 @@ impl SoftState {
 
     /// Moves the messages that the tables have produced to their clients' streams.
     pub fn dispatch_messages(&mut self) {
-        for (client_id, message) in convert_messages(self.sizes.take_messages())
-            .chain(convert_messages(self.advisory.take_messages()))
+        for (client_id, message) in convert_messages(self.advisory.take_messages())
             .chain(self.admission.messages.drain(..))
             .chain(convert_messages(self.inode_users.messages.drain(..)))
         {

@@ -220,10 +220,6 @@ impl<'a> Stream<'a> {
 
     async fn send_grant(&mut self, mut grant: Box<Grant>) -> Result<(), StreamError> {
         let (metrics, request_id, start_time) = (&self.context.metrics, grant.request_id, Instant::now());
-        if !grant.open_elsewhere.is_empty() {
-            let sizes = &self.context.state.lock().sizes;
-            grant.watched_elsewhere = sizes.filter_watched(self.id.client_id, &grant.open_elsewhere);
-        }
         let max_name_count = self.context.environment.settings.view_names;
         let build_message = move |state: &ClusterState| {
             complete_grant(&mut grant, state, max_name_count);

@@ -27,9 +27,7 @@ struct Mount {
 
 #[async_trait::async_trait]
 impl Kernel for Mount {
-    async fn invalidate_pages(self: Arc<Self>, _: Vec<InodeNumber>) {}
-    async fn invalidate_range(self: Arc<Self>, _: InodeNumber, _: Range<u64>) {}
-    async fn detect_blocked_release(self: Arc<Self>, _: InodeNumber) {}
+    async fn invalidate_files(self: Arc<Self>, _: Vec<InodeNumber>, _: Option<logmerge_fs::LockMode>) {}
     async fn deliver_closes(self: Arc<Self>, _: bool) {}
 
     async fn handle_inode_event(self: Arc<Self>, event: InodeEvent) {

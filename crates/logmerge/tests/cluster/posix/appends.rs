@@ -15,7 +15,6 @@ use rustix::process::{DumpableBehavior, Signal, set_dumpable_behavior};
 
 use super::sizes::read_with_sendfile;
 use super::{Mounts, open_read_write, run_in_each_kernel_mode, run_threads, run_with_background};
-use crate::fixture::wait_until;
 use crate::isolation::run_as_ordinary_user;
 
 /// Takes a file, data, an offset and `RWF_*` flags.
@@ -105,7 +104,7 @@ fn write_at_an_outdated_size_follows_its_append_flag() {
                 "localelocallocalElocal.\0\0\0\0\0local",
                 "index={index}"
             );
-            assert_eq!(failure_counts, [[0; 5], [0; 5], [1, 1, 1, 0, 1]][index], "index={index}");
+            assert_eq!(failure_counts, [[0; 5], [0; 5], [1, 0, 0, 0, 0]][index], "index={index}");
         }
     });
 }
@@ -148,21 +147,76 @@ fn concurrent_writes_with_an_append_flag_lose_no_record() {
 }
 
 #[test]
-fn sendfile_includes_a_running_local_append_that_another_node_has_seen() {
-    run_in_each_kernel_mode("", |cluster, mounts| {
-        let mut writer = File::options().create(true).append(true).open(mounts[0].join("file")).unwrap();
-        let [local, remote, _stopped] =
-            mounts.each_ref().map(|mount| File::open(mount.join("file")).unwrap());
-        writer.write_all(b"old").unwrap();
-        // The next append is applied, and then waits for this mount to raise its size.
-        cluster.send_signal("mount-2", Signal::STOP);
-        std::thread::scope(|scope| {
-            scope.spawn(|| writer.write_all(b"new").unwrap());
-            wait_until(|| remote.metadata().unwrap().len() == 6);
-            let contents = read_with_sendfile(&local, 0, 100);
-            cluster.send_signal("mount-2", Signal::CONT);
-            assert_eq!(contents.unwrap(), b"oldnew");
+fn mapping_includes_a_running_local_append_that_stat_has_shown() {
+    run_in_each_kernel_mode("", |_, mounts| {
+        let writer = File::options().create(true).append(true).open(mounts[0].join("file")).unwrap();
+        let readers = [0, 1].map(|index| File::open(mounts[index].join("file")).unwrap());
+        let mapping = super::mappings::Mapping::new_read_only(&readers[0], 1 << 32);
+        let append_page = |_, _| {
+            (&writer).write_all(&[1; 4096]).unwrap();
+            std::thread::sleep(Duration::from_micros(300));
+        };
+        append_page(0, 0);
+        run_with_background(1, append_page, || {
+            for round in 0..super::get_round_count(200) {
+                let offset = readers[round % 2].metadata().unwrap().len() - 1;
+                assert_eq!(mapping.try_read_byte(offset as usize), Some(1), "round={round}");
+            }
         });
+    });
+}
+
+/// Writes through `io_uring`, on the calling thread, once `write_to_pipe` has made a pipe readable.
+fn write_after_pipe(
+    file: &File,
+    data: &[u8],
+    offset: u64,
+    flags: i32,
+    write_to_pipe: impl FnOnce(&io::PipeWriter),
+) -> io::Result<usize> {
+    let (mut ring, (reader, writer)) = (IoUring::new(2)?, io::pipe()?);
+    let poll = opcode::PollAdd::new(types::Fd(reader.as_raw_fd()), libc::POLLIN as u32);
+    let write = opcode::Write::new(types::Fd(file.as_raw_fd()), data.as_ptr(), data.len() as u32);
+    let entries = [poll.build().flags(squeue::Flags::IO_LINK), write.offset(offset).rw_flags(flags).build()];
+    // SAFETY: `data` is borrowed until the completion.
+    unsafe { ring.submission().push_multiple(&entries) }.unwrap();
+    ring.submit()?;
+    write_to_pipe(&writer);
+    ring.submit_and_wait(2).unwrap();
+    convert_result(ring.completion().last().unwrap().result())
+}
+
+/// `/proc` shows the arguments of the failed call, which match the append's request.
+#[test]
+fn append_that_runs_at_the_end_of_a_failed_write_of_its_bytes_keeps_a_remote_append_without_root() {
+    const UNSUPPORTED_FLAG: i32 = 1 << 30;
+    if let Err(error) = IoUring::new(1) {
+        return println!("io_uring is unavailable: {error}");
+    }
+    run_without_root(|mounts| {
+        for round in 0..20 {
+            let local = open_with_outdated_size(mounts, "file", libc::O_DIRECT, "initremote");
+            let repeat_failed_write = |writer: &io::PipeWriter| {
+                std::thread::scope(|scope| {
+                    let thread = scope.spawn(|| {
+                        std::thread::sleep(Duration::from_millis(5));
+                        { writer }.write_all(b"1").unwrap()
+                    });
+                    while !thread.is_finished() {
+                        write_with_pwritev2(&local, b"local", 4, UNSUPPORTED_FLAG).unwrap_err();
+                    }
+                })
+            };
+            if let Err(error) = write_after_pipe(&local, b"local", 0, libc::RWF_APPEND, repeat_failed_write) {
+                assert_eq!(error.kind(), ErrorKind::Interrupted);
+                repeat_write(write_with_io_uring, &local, b"local", 0, libc::RWF_APPEND);
+            }
+            assert_eq!(
+                fs::read_to_string(mounts[1].join("file")).unwrap(),
+                "initremotelocal",
+                "round={round}"
+            );
+        }
     });
 }
 
@@ -177,17 +231,7 @@ fn append_that_runs_at_the_end_of_another_call_keeps_a_remote_append() {
             File::options().write(true).custom_flags(libc::O_DIRECT).open(first.join("file")).unwrap();
         fs::write(second.join("file"), "remote").unwrap();
         let write_after_poll: WriteFunction = |file, data, offset, flags| {
-            let (mut ring, (reader, mut writer)) = (IoUring::new(2)?, io::pipe()?);
-            let poll = opcode::PollAdd::new(types::Fd(reader.as_raw_fd()), libc::POLLIN as u32);
-            let write = opcode::Write::new(types::Fd(file.as_raw_fd()), data.as_ptr(), data.len() as u32);
-            let entries =
-                [poll.build().flags(squeue::Flags::IO_LINK), write.offset(offset).rw_flags(flags).build()];
-            // SAFETY: `data` is borrowed until the completion.
-            unsafe { ring.submission().push_multiple(&entries) }.unwrap();
-            ring.submit()?;
-            writer.write_all(b"1")?;
-            ring.submit_and_wait(2).unwrap();
-            convert_result(ring.completion().last().unwrap().result())
+            write_after_pipe(file, data, offset, flags, |mut writer| writer.write_all(b"1").unwrap())
         };
         repeat_write(write_after_poll, &local, b"local", 0, libc::RWF_APPEND);
         assert_eq!(fs::read_to_string(second.join("file")).unwrap(), "remotelocal");
@@ -381,7 +425,7 @@ fn truncation_to_an_outdated_size_applies_without_root() {
 }
 
 #[test]
-fn untraceable_process_gets_no_error_unless_its_file_is_resized_while_open() {
+fn untraceable_process_gets_no_error_unless_its_file_is_resized_while_open_without_root() {
     run_without_root(|[first, second, _]| {
         run_untraceably(|| {
             for (index, (mount, text)) in [first, second]
@@ -407,7 +451,7 @@ fn untraceable_process_gets_no_error_unless_its_file_is_resized_while_open() {
 }
 
 #[test]
-fn untraceable_thread_gets_no_error_from_a_write_only_file_that_nobody_else_uses() {
+fn untraceable_thread_gets_no_error_from_a_write_only_file_that_nobody_else_uses_without_root() {
     run_without_root(|[mount, ..]| {
         let compare_calls = |seed: usize| {
             let reference_directory = tempfile::tempdir().unwrap();
@@ -468,7 +512,7 @@ fn plain_appends_to_a_shared_log_never_fail_without_root() {
 }
 
 #[test]
-fn retried_append_succeeds_during_continuous_remote_appends() {
+fn retried_append_succeeds_during_continuous_remote_appends_without_root() {
     run_without_root(|[first, second, _]| {
         let (local, remote) =
             (open_with_flags(first.join("file"), 0), open_with_flags(second.join("file"), libc::O_APPEND));

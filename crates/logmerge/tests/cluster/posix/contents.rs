@@ -82,7 +82,8 @@ fn holes_are_visible_on_other_nodes_and_the_size_limit_loses_nothing() {
     const OFFSET: u64 = 1 << 40;
     const MAX_SIZE: u64 = i64::MAX as u64;
     run_in_each_kernel_mode("", |_, [first, second, _]| {
-        let [writer, reader] = [first, second].map(|mount| open_read_write(mount.join("file")));
+        let writer = open_read_write(first.join("file"));
+        let reader = File::open(second.join("file")).unwrap();
         let read_pair = |offset| {
             let mut bytes = [9; 2];
             reader.read_exact_at(&mut bytes, offset).unwrap();

@@ -131,13 +131,13 @@ fn terminated_mount_serves_no_old_page_or_size() {
     check_reads_after_signals(&[Signal::TERM], None);
 }
 
-/// The reader holds no lock, so only the announcement of the new size waits for it.
 #[test]
 fn stopped_reader_is_fenced_before_an_append_returns_and_later_sees_further_appends() {
     run_in_each_kernel_mode("--set lease=4s", |cluster, [first, second, _]| {
         let writer = File::create(first.join("file")).unwrap();
         let reader = File::open(second.join("file")).unwrap();
         writer.write_all_at(b"a", 0).unwrap();
+        assert_eq!(read_with_sendfile(&reader, 0, 100).unwrap(), b"a");
         cluster.send_signal("mount-1", Signal::STOP);
         std::thread::sleep(Duration::from_millis(100));
         writer.write_all_at(b"b", 1).unwrap();
@@ -153,7 +153,7 @@ fn stopped_reader_is_fenced_before_an_append_returns_and_later_sees_further_appe
 }
 
 #[test]
-fn append_that_begins_past_the_lease_ends_at_its_true_position() {
+fn append_that_begins_past_the_lease_is_written_at_the_true_end() {
     run_in_each_kernel_mode("--set lease=4s", |cluster, [first, second, _]| {
         let mut file = super::open_read_write(second.join("file"));
         rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::APPEND).unwrap();
@@ -166,36 +166,9 @@ fn append_that_begins_past_the_lease_ends_at_its_true_position() {
             std::thread::sleep(Duration::from_millis(100));
             cluster.send_signal("mount-1", Signal::CONT);
         });
-        assert_eq!(file.stream_position().unwrap(), 3);
         assert_eq!(read_with_sendfile(&file, 0, 100).unwrap(), b"abc");
         assert_eq!(file.write(b"d").unwrap(), 1);
-        assert_eq!(file.stream_position().unwrap(), 4);
-    });
-}
-
-/// `echo` does not repeat a failed `write`, and an offset past `RLIMIT_FSIZE` raises `SIGXFSZ`.
-#[test]
-fn append_during_a_server_outage_completes_under_a_file_size_limit() {
-    run_in_each_kernel_mode("--set lease=2s", |cluster, [first, second, _]| {
-        let mut log = File::options().append(true).create(true).open(first.join("log")).unwrap();
-        let _reader = File::open(first.join("log")).unwrap();
-        // The first `echo` also calls `fstat`, which would wait for the end of the outage.
-        let mut shell = std::process::Command::new("bash")
-            .args(["-c", "ulimit -f 1024; echo first; read line; echo $line"])
-            .stdin(std::process::Stdio::piped())
-            .stdout(log.try_clone().unwrap())
-            .spawn()
-            .unwrap();
-        wait_until(|| fs::read(second.join("log")).unwrap() == b"first\n");
-        signal_servers(cluster, Signal::STOP);
-        std::thread::sleep(Duration::from_secs(3));
-        shell.stdin.take().unwrap().write_all(b"second\n").unwrap();
-        std::thread::sleep(Duration::from_millis(500));
-        signal_servers(cluster, Signal::CONT);
-        let status = shell.wait().unwrap();
-        assert!(status.success(), "status={status}");
-        assert_eq!(log.stream_position().unwrap(), 13);
-        assert_eq!(fs::read(second.join("log")).unwrap(), b"first\nsecond\n");
+        assert_eq!(fs::read(first.join("file")).unwrap(), b"abcd");
     });
 }
 
@@ -251,7 +224,7 @@ fn mount_that_stops_during_lseek_serves_no_old_or_unbounded_size() {
 
 /// At the expiry, one thread of each file holds the kernel's inode lock, and any other waits for it.
 #[test]
-fn busy_appenders_keep_their_positions_through_outages_and_stops() {
+fn busy_appenders_get_no_error_in_outages_and_stops() {
     run_in_each_kernel_mode("--set lease=2s", |cluster, [mount, ..]| {
         let open_log =
             |name| File::options().read(true).append(true).create(true).open(mount.join(name)).unwrap();
@@ -261,7 +234,6 @@ fn busy_appenders_keep_their_positions_through_outages_and_stops() {
             let mut file = &files[index];
             assert_eq!(file.write(b"x").map_err(|error| error.kind()), Ok(1), "index={index}");
             append_count.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
-            assert!(file.stream_position().unwrap() < 1 << 30);
             if index == 4 {
                 file.sync_all().unwrap();
             }
@@ -345,6 +317,46 @@ fn mount_under_a_debugger_is_killed_if_it_has_modified_pages() {
         wait_until(|| has_exited(cluster.get_process_id("mount-1")));
     };
     super::run_as_root(|| run_in_each_kernel_mode("--set lease=4s", test));
+}
+
+/// A frozen child of this process's cgroup.
+struct FrozenGroup(std::path::PathBuf);
+
+impl FrozenGroup {
+    fn create(process_id: Pid) -> Self {
+        let [mounts, groups] =
+            ["mounts", "cgroup"].map(|name| fs::read_to_string(format!("/proc/self/{name}")).unwrap());
+        let mount_line =
+            mounts.lines().find(|line| line.contains(" cgroup2 ")).expect("cgroup2 is not mounted");
+        let own_group = groups.lines().find_map(|line| line.strip_prefix("0::")).unwrap();
+        let group = Self(
+            format!("{}{own_group}/logmerge-test-{process_id}", mount_line.split(' ').nth(1).unwrap()).into(),
+        );
+        fs::create_dir(&group.0).unwrap();
+        fs::write(group.0.join("cgroup.procs"), process_id.to_string()).unwrap();
+        fs::write(group.0.join("cgroup.freeze"), "1").unwrap();
+        wait_until(|| fs::read_to_string(group.0.join("cgroup.events")).unwrap().contains("frozen 1"));
+        group
+    }
+}
+
+impl Drop for FrozenGroup {
+    fn drop(&mut self) {
+        fs::write(self.0.join("cgroup.kill"), "1").unwrap();
+        wait_until(|| fs::remove_dir(&self.0).is_ok());
+    }
+}
+
+/// Neither does `SIGCONT` thaw a cgroup.
+#[test]
+fn mount_in_a_frozen_cgroup_is_killed_if_it_has_modified_pages() {
+    let test = |cluster: &Cluster, [first, second, _]: &super::Mounts| {
+        let (file, mapping) = modify_pages(second.join("file"));
+        let _group = FrozenGroup::create(cluster.get_process_id("mount-1"));
+        repeat_last_store(&mapping);
+        assert_eq!(read_with_sendfile(&file, overwrite_last_page(first.join("file")), 1).ok(), None);
+    };
+    super::run_as_root(|| run_in_each_kernel_mode("--set lease=6s", test));
 }
 
 /// The mount cannot tell this outage from a partition in which it is fenced, so `sendfile` must wait.
@@ -473,7 +485,6 @@ fn mount_exits_on_a_signal_that_dumps_core_while_it_waits_for_its_own_request() 
     }
 }
 
-/// The write waits for the inode lock that the watchdog holds.
 #[test]
 fn killed_writer_exits_during_a_server_outage() {
     run_in_each_kernel_mode("--set lease=2s", |cluster, [mount, ..]| {
@@ -496,7 +507,7 @@ fn killed_writer_exits_during_a_server_outage() {
     });
 }
 
-/// The first append holds the inode lock, and the second waits for it ahead of the watchdog.
+/// The first append holds the inode lock, and the second waits for it.
 #[test]
 fn append_completes_after_an_outage_in_which_the_previous_appender_is_killed() {
     run_in_each_kernel_mode("--set lease=4s", |cluster, [first, second, _]| {
@@ -521,7 +532,7 @@ fn append_completes_after_an_outage_in_which_the_previous_appender_is_killed() {
             signal_servers(cluster, Signal::CONT);
         });
         shell.wait().unwrap();
-        assert_eq!(log.stream_position().unwrap(), 13);
+        assert_eq!(fs::read(second.join("log")).unwrap(), b"first\nsecond\n");
     });
 }
 
@@ -560,37 +571,6 @@ fn reply_that_a_stop_has_delayed_restores_no_old_page_or_size() {
                 call_and_resume(cluster, "mount-1", || super::run_threads(FILE_COUNT, check_file));
             }
         });
-    });
-}
-
-#[test]
-fn watchdog_locks_a_limited_number_of_files_and_prefers_those_with_an_appender() {
-    run_in_each_kernel_mode("--set lease=4s", |cluster, [mount, ..]| {
-        let mut shell = std::process::Command::new("bash")
-            .args([
-                "-c",
-                "ulimit -n 2048; for name in {1..1500}; do exec {descriptor}<>$name; done; read line",
-            ])
-            .current_dir(mount)
-            .stdin(std::process::Stdio::piped())
-            .spawn()
-            .unwrap();
-        wait_until(|| mount.join("1500").exists());
-        let mut log = File::options().read(true).append(true).create(true).open(mount.join("log")).unwrap();
-        let (watchdog_id, mut max_thread_count) = (find_watchdog(cluster, "mount-0").unwrap(), 0);
-        signal_servers(cluster, Signal::STOP);
-        wait_until(|| {
-            let lock_count = count_threads(watchdog_id, "syscall", &format!("{} ", libc::SYS_removexattr));
-            max_thread_count = count_threads(watchdog_id, "comm", "").max(max_thread_count);
-            lock_count >= 1024 && has_unbounded_size(&log)
-        });
-        std::thread::scope(|scope| {
-            scope.spawn(|| assert_eq!(log.write(b"x").unwrap(), 1));
-            std::thread::sleep(Duration::from_millis(200));
-            signal_servers(cluster, Signal::CONT);
-        });
-        shell.wait().unwrap();
-        assert!((1024..1300).contains(&max_thread_count), "max_thread_count={max_thread_count}");
     });
 }
 

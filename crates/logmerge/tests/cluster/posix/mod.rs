@@ -20,13 +20,13 @@ mod mount_points;
 mod names;
 mod owners;
 mod padding;
+mod page_cache;
 mod permissions;
 mod pid_namespaces;
 mod pipelines;
 mod programs;
 mod races;
 mod removed_inodes;
-mod size_announcements;
 mod sizes;
 mod working_directories;
 

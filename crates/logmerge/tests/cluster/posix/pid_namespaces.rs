@@ -26,3 +26,17 @@ fn mount_refuses_callers_outside_its_pid_namespace_and_serves_those_inside() {
         assert_eq!(output, "1\n".repeat(7) + "file\ndata\nmore\n1\n");
     });
 }
+
+/// The thread ids in requests would name other threads there.
+#[test]
+fn mount_is_refused_if_proc_belongs_to_another_pid_namespace() {
+    super::run_as_root(|| {
+        let cluster = Cluster::start("--mounts 1");
+        let script = format!(
+            "mkdir inner; timeout --signal KILL 20 unshare --mount --pid --fork --kill-child {:?} mount --config cluster.toml inner 2>&1 || true",
+            cluster.create_command("").get_program()
+        );
+        let output = cluster.run_script(&script);
+        assert!(output.contains("/proc does not belong to the PID namespace"), "output={output:?}");
+    });
+}

@@ -362,7 +362,7 @@ fn concurrent_futimens_does_not_zero_appended_data() {
     });
 }
 
-/// Each append waits for the remote reader, while local attribute replies already have the new size.
+/// Local attribute replies have the new size before the append returns.
 #[test]
 fn size_replies_during_a_local_append_expose_no_padding() {
     run_in_each_kernel_mode("", |_, [first, second, _]| {
@@ -393,31 +393,18 @@ fn size_replies_during_a_local_append_expose_no_padding() {
 }
 
 #[test]
-fn idle_reader_finds_the_true_end_and_costs_no_message_once_closed() {
-    run_in_each_kernel_mode("", |cluster, [first, second, _]| {
-        cluster.run_command("cluster down .");
-        cluster.restart_nodes(&[("LOGMERGE_METRICS_ADDRESS", "127.0.0.1:0")]);
+fn stopped_idle_reader_delays_no_resize_and_then_finds_the_true_end() {
+    run_in_each_kernel_mode("--set lease=60s", |cluster, [first, second, _]| {
         let mut writer = File::create(first.join("file")).unwrap();
-        let (reader, target) =
-            (File::open(second.join("file")).unwrap(), open_read_write(second.join("copy")));
-        let mapping = Mapping::new_read_only(&reader, 1 << 30);
-        let count_announcements = || -> u64 {
-            let page = cluster.get_metrics_page("mount-0", "/metrics");
-            let count =
-                page.lines().find_map(|line| line.strip_prefix("logmerge_client_size_announcements_total "));
-            count.unwrap().parse().unwrap()
-        };
-        for round in 0..get_round_count(500) / 100 {
-            let initial_count = count_announcements();
-            for _ in 0..100 {
-                writer.write_all(b"record\n").unwrap();
-                std::thread::sleep(Duration::from_millis(3));
-            }
-            // One for each append. A new stream repeats the unanswered one.
-            let announcement_count = count_announcements() - initial_count;
-            assert!((100..110).contains(&announcement_count), "announcement_count={announcement_count}");
-            let available_bytes = writer.stream_position().unwrap() - (&reader).stream_position().unwrap();
-            assert_eq!(rustix::io::ioctl_fionread(&reader), Ok(available_bytes), "round={round}");
+        let target = open_read_write(second.join("copy"));
+        for round in 0..10 {
+            let reader = File::options().read(true).write(round >= 5).open(second.join("file")).unwrap();
+            let mapping = Mapping::new_read_only(&reader, 1 << 30);
+            writer.write_all(b"record\n").unwrap();
+            cluster.send_signal("mount-1", rustix::process::Signal::STOP);
+            writer.set_len(1).unwrap();
+            (0..1000).for_each(|_| writer.write_all(b"record\n").unwrap());
+            cluster.send_signal("mount-1", rustix::process::Signal::CONT);
             assert_file_end(
                 round,
                 &reader,
@@ -426,13 +413,80 @@ fn idle_reader_finds_the_true_end_and_costs_no_message_once_closed() {
                 writer.stream_position().unwrap() - 7,
                 b"record\n",
             );
+            assert_no_mount_was_fenced(cluster);
         }
-        drop((mapping, reader));
-        crate::fixture::wait_until(|| {
-            let old_count = count_announcements();
-            fs::write(first.join("file"), "record\n").unwrap();
-            old_count > 0 && count_announcements() == old_count
+    });
+}
+
+/// The kernel writes no page back during a truncation.
+#[test]
+fn truncation_of_a_file_with_modified_pages_reaches_readers_and_appenders() {
+    run_in_each_kernel_mode("", |cluster, [first, second, third]| {
+        let writer = open_read_write(first.join("file"));
+        writer.set_len(9000).unwrap();
+        let mapping = Mapping::new(&writer);
+        let mut reader = File::open(second.join("file")).unwrap();
+        let mut appender = File::options().read(true).append(true).open(third.join("file")).unwrap();
+        let poll_file = |_, _| assert!(fs::metadata(second.join("file")).unwrap().len() <= 9001);
+        run_with_background(1, poll_file, || {
+            for size in (1..get_round_count(500) as u64 / 10).map(|round| 9000 - round % 900 * 10) {
+                mapping.write_byte(0, size as u8);
+                writer.set_len(size).unwrap();
+                for contents in
+                    [&reader, &appender].map(|file| read_with_sendfile(file, 0, MAX_READ_BYTES).unwrap())
+                {
+                    assert_eq!((contents.len() as u64, contents[0]), (size, size as u8));
+                }
+                assert_eq!(appender.write(&[1]).unwrap(), 1);
+                assert_eq!(reader.seek(SeekFrom::End(0)).unwrap(), size + 1);
+            }
         });
+        assert_no_mount_was_fenced(cluster);
+    });
+}
+
+/// Linux 7.3 then shows its own size, which may be outdated or unbounded, instead of the reply's.
+#[test]
+fn stat_during_a_local_resize_shows_a_completed_remote_one() {
+    run_in_each_kernel_mode("", |_, [first, second, _]| {
+        for is_readable in [false, true] {
+            let remote = File::create(first.join("file")).unwrap();
+            let local = File::options().read(is_readable).write(true).open(second.join("file")).unwrap();
+            let completed_bytes = AtomicU64::new(0);
+            let check_size = |_, _| {
+                let min_bytes = completed_bytes.load(Ordering::SeqCst);
+                let size = local.metadata().unwrap().len();
+                assert!((min_bytes..1 << 30).contains(&size), "size={size}, min_bytes={min_bytes}");
+            };
+            run_with_background(2, check_size, || {
+                for size in (1..get_round_count(500) as u64 / 10).map(|round| 2 * round) {
+                    remote.set_len(size).unwrap();
+                    completed_bytes.store(size, Ordering::SeqCst);
+                    match size % 4 {
+                        0 => local.set_len(size + 1).unwrap(),
+                        _ => rustix::fs::fallocate(&local, rustix::fs::FallocateFlags::empty(), size, 1)
+                            .unwrap(),
+                    }
+                }
+            });
+        }
+    });
+}
+
+/// Neither kernel accepts a smaller size during its own truncation.
+#[test]
+fn old_size_is_gone_when_one_of_two_concurrent_truncations_has_returned() {
+    run_in_each_kernel_mode("", |cluster, [first, second, _]| {
+        let files = [first, second].map(|mount| open_read_write(mount.join("file")));
+        for round in 0..get_round_count(500) / 10 {
+            files[round % 2].set_len(9000).unwrap();
+            super::run_threads(2, |index| {
+                files[index].set_len(100 + index as u64).unwrap();
+                let size = read_with_sendfile(&files[1 - index], 0, MAX_READ_BYTES).unwrap().len();
+                assert!(matches!(size, 100 | 101), "round={round}, size={size}");
+            });
+        }
+        assert_no_mount_was_fenced(cluster);
     });
 }
 
@@ -460,7 +514,7 @@ fn readers_that_resume_during_appends_get_no_zeros() {
 }
 
 #[test]
-fn readable_descriptor_appends_at_its_reported_position_across_a_failover() {
+fn readable_descriptor_appends_at_the_true_end_across_a_failover() {
     run_in_each_kernel_mode("", |cluster, [first, second, _]| {
         fs::write(first.join("file"), "").unwrap();
         let files = [first, second]
@@ -471,7 +525,7 @@ fn readable_descriptor_appends_at_its_reported_position_across_a_failover() {
             }
             let mut file = &files[round / 2 % 2];
             file.write_all(b"record\n").unwrap();
-            assert_eq!(file.stream_position().unwrap(), 7 * round as u64);
+            assert_eq!(read_with_sendfile(file, 0, MAX_READ_BYTES).unwrap(), b"record\n".repeat(round));
         }
     });
 }
@@ -519,8 +573,9 @@ fn append_flags_of_pwritev2_apply_after_a_remote_append() {
 #[test]
 fn position_of_continuous_appends_recovers_from_a_remote_truncation() {
     run_in_each_kernel_mode("", |_, [first, second, _]| {
-        let mut log = File::options().create(true).append(true).open(first.join("log")).unwrap();
-        for _ in 0..5 {
+        for is_readable in [false, true].repeat(3) {
+            let mut log =
+                File::options().create(true).read(is_readable).append(true).open(first.join("log")).unwrap();
             log.write_all(&[1; 1000]).unwrap();
             File::create(second.join("log")).unwrap();
             let mut size = 0;

@@ -1,0 +1,144 @@
+//! Admits the requests that rely on the kernel's copy of a file, and waits for their callers to apply the replies.
+
+use std::future::pending;
+use std::time::Duration;
+
+use logmerge_fs::{LockMode, Result};
+use tokio::time::sleep;
+
+use super::size::{ReplyEffect, UnappliedReply};
+use super::state::{Access, Admission, FileState};
+use super::table::CachedFile;
+use crate::linux::notifications::POLL_INTERVAL;
+use crate::linux::process::ProgressProbe;
+
+/// A request that is in the way of a pass delays the release by as much.
+const PASS_DELAY: Duration = Duration::from_millis(2);
+
+/// An admitted request. If it `is_locked`, the release of the file's lock waits until this is dropped.
+pub struct RequestGuard {
+    pub(super) file: CachedFile,
+    pub(super) is_locked: bool,
+}
+
+impl Clone for RequestGuard {
+    fn clone(&self) -> Self {
+        self.file.lock_state().duplicate_request(self.is_locked);
+        Self { file: self.file.clone(), is_locked: self.is_locked }
+    }
+}
+
+impl Drop for RequestGuard {
+    fn drop(&mut self) {
+        self.file.update_state(|state| state.finish_request(self.is_locked));
+    }
+}
+
+impl CachedFile {
+    /// Takes the lock if the file is protected.
+    pub(super) async fn admit_request(&self, access: &Access) -> Result<RequestGuard> {
+        let mut admission = self.lock_state().admit_request(access, None);
+        loop {
+            if let Admission::Admitted { is_locked } = admission {
+                return Ok(RequestGuard { file: self.clone(), is_locked });
+            }
+            admission = Box::pin(self.wait_for_admission(access, admission)).await?;
+        }
+    }
+
+    async fn wait_for_admission(&self, access: &Access, current: Admission) -> Result<Admission> {
+        // Another request may bring the lock first, and a release may then wait for this one's pages.
+        let change =
+            self.wait_for(|state| Some(state.admit_request(access, None)).filter(|next| *next != current));
+        let progress = async {
+            match current {
+                Admission::NeedsLock(mode) => self.take_lock(mode).await,
+                Admission::Delayed(pass_number) => {
+                    sleep(PASS_DELAY).await;
+                    Ok(self.lock_state().admit_request(access, Some(pass_number)))
+                }
+                _ => pending().await,
+            }
+        };
+        tokio::select! {
+            biased;
+            next = change => Ok(next),
+            next = progress => next,
+        }
+    }
+
+    async fn take_lock(&self, mode: LockMode) -> Result<Admission> {
+        let record_lock = |attributes: &_| self.lock_state().record_lock(mode, attributes);
+        let is_admitted = self.kernel().file_system.lock_for_kernel(self.inode, mode, record_lock).await?;
+        self.update_state(|_| {
+            Ok(if is_admitted { Admission::Admitted { is_locked: true } } else { Admission::Blocked })
+        })
+    }
+
+    /// Called for a request that `thread_id` waits for, which shows that it has applied its earlier replies.
+    pub(super) fn confirm_thread(&self, thread_id: u32) {
+        let is_applied = |reply: UnappliedReply| reply.thread_id == thread_id;
+        if self.lock_state().size.unapplied_reply().is_some_and(is_applied) {
+            self.update_state(|state| state.size.confirm_reply_if(is_applied));
+        }
+    }
+
+    /// Confirms each written reply once `/proc` shows that its thread has run, or once it must have.
+    async fn probe_callers(&self) {
+        loop {
+            let reply =
+                self.wait_for(|state| state.size.unapplied_reply().filter(|_| state.change_count == 0)).await;
+            let probe = match reply.effect {
+                ReplyEffect::Creation | ReplyEffect::Extension => ProgressProbe::new(reply.thread_id),
+                _ => ProgressProbe::for_resize(reply.thread_id),
+            };
+            let is_unapplied = || {
+                self.lock_state().size.unapplied_reply() == Some(reply)
+                    && reply.time.elapsed() < self.kernel().get_caller_timeout()
+            };
+            tokio::task::yield_now().await;
+            probe.wait_while(POLL_INTERVAL, is_unapplied).await;
+            self.update_state(|state| state.size.confirm_reply_if(|current| current == reply));
+        }
+    }
+
+    /// Waits for a `condition` that holds once the callers of earlier requests have returned. A busy thread cannot be probed
+    /// quickly, so `send_request` is repeated too. Returns `false` after the timeout.
+    async fn wait_with_probes<F: Future<Output = std::io::Result<()>>>(
+        &self,
+        condition: impl Fn(&FileState) -> bool,
+        send_request: impl Fn() -> F,
+    ) -> bool {
+        let send_requests = async {
+            sleep(POLL_INTERVAL).await;
+            while self.lock_state().handles().total > 0 && send_request().await.is_ok() {
+                sleep(POLL_INTERVAL).await;
+            }
+            pending().await
+        };
+        tokio::select! {
+            biased;
+            () = self.wait_until(|state| condition(state)) => true,
+            () = self.probe_callers() => false,
+            () = send_requests => false,
+            () = sleep(self.kernel().get_caller_timeout()) => false,
+        }
+    }
+
+    /// For a `condition` on the callers that hold the inode's kernel lock.
+    pub(super) async fn wait_for_callers(&self, condition: impl Fn(&FileState) -> bool) -> bool {
+        self.wait_with_probes(condition, || self.kernel().lock_and_unlock_inode(self.inode)).await
+    }
+
+    /// For a `condition` on the size alone. The caller that has set it may be waiting for a page of the current request.
+    pub(super) async fn wait_for_kernel_size(&self, caller_id: u32, condition: impl Fn(&FileState) -> bool) {
+        let observe_size = || async {
+            let version =
+                self.wait_for(|state| state.size.previous_bytes().map(|_| state.size.version())).await;
+            let kernel_bytes = self.kernel().read_cached_size(self.inode, caller_id).await?;
+            self.update_state(|state| state.size.record_observation(version, kernel_bytes));
+            Ok(())
+        };
+        self.wait_with_probes(condition, observe_size).await;
+    }
+}

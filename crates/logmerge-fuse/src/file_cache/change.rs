@@ -1,0 +1,247 @@
+//! The steps of a request that changes a file's data or size, and whose sender holds the inode's kernel lock.
+
+use std::ops::Range;
+use std::time::Instant;
+
+use logmerge_fs::{LockMode, Result};
+use tokio::time::timeout;
+
+use super::admission::RequestGuard;
+use super::invalidation::Invalidation;
+use super::pages::{WHOLE_FILE, round_to_pages};
+use super::size::{KernelSize, ReplyEffect, UnappliedReply, is_unbounded_offset};
+use super::state::{Access, FileState};
+use super::table::CachedFile;
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum ChangeKind {
+    /// A WRITE that bypasses the page cache.
+    Direct,
+    Allocation,
+    /// A WRITE of these bytes, which the kernel has copied to its pages.
+    Buffered(Range<u64>),
+    Truncation,
+    /// Any other SETATTR, or a LINK.
+    Assignment,
+    /// A CREATE, whose sender does not hold that lock.
+    Creation,
+}
+
+/// Must be dropped after the reply has been written.
+pub struct FileChange {
+    request: RequestGuard,
+    kind: ChangeKind,
+    thread_id: u32,
+    release_count: u64,
+    /// Whether an error reply would leave the kernel with data or a size that the file does not have.
+    is_inconsistent: bool,
+}
+
+impl Drop for FileChange {
+    fn drop(&mut self) {
+        let mut state = self.request.file.lock_state();
+        state.change_count -= 1;
+        state.size.record_reply_time(Instant::now());
+        drop(state);
+        if self.is_inconsistent {
+            self.request.file.release_in_background();
+        }
+    }
+}
+
+/// Counts a request in [`FileState::waiting_change_count`].
+struct WaitingChange<'a>(&'a CachedFile);
+
+impl Drop for WaitingChange<'_> {
+    fn drop(&mut self) {
+        self.0.lock_state().waiting_change_count -= 1;
+    }
+}
+
+impl CachedFile {
+    pub async fn start_change(&self, kind: ChangeKind, thread_id: u32) -> Result<FileChange> {
+        let is_buffered = matches!(kind, ChangeKind::Buffered(_));
+        self.update_state(|state| {
+            state.confirm_earlier_requests();
+            state.has_buffered_write = is_buffered;
+            state.is_resizing = matches!(kind, ChangeKind::Truncation | ChangeKind::Allocation);
+            state.waiting_change_count += 1;
+        });
+        let _waiting = WaitingChange(self);
+        let access = match kind {
+            ChangeKind::Direct | ChangeKind::Allocation => Access::Lock(LockMode::Exclusive),
+            ChangeKind::Buffered(_) | ChangeKind::Truncation => Access::BlockingChange,
+            ChangeKind::Assignment | ChangeKind::Creation => Access::Lock(LockMode::Shared),
+        };
+        let request = self.admit_request(&access).await?;
+        // A restoring thread may be waiting for the page that a buffered write has locked.
+        let try_start = |state: &mut FileState| {
+            (is_buffered || state.restoration.is_none()).then(|| state.start_change())
+        };
+        let mut release_count = try_start(&mut self.lock_state());
+        if release_count.is_none() {
+            release_count =
+                Box::pin(timeout(self.kernel().get_caller_timeout(), self.wait_for(try_start))).await.ok();
+        }
+        let release_count = release_count.unwrap_or_else(|| self.lock_state().start_change());
+        Ok(FileChange { request, kind, thread_id, release_count, is_inconsistent: is_buffered })
+    }
+}
+
+impl FileChange {
+    fn file(&self) -> &CachedFile {
+        &self.request.file
+    }
+
+    pub fn is_protected(&self) -> bool {
+        self.request.is_locked
+    }
+
+    /// Whether the sender may have taken `offset` from the kernel's size.
+    pub fn may_be_append_offset(&self, offset: u64) -> bool {
+        self.file().lock_state().size.may_be_append_offset(offset)
+    }
+
+    pub fn is_kernel_size_unknown(&self) -> bool {
+        matches!(self.file().lock_state().size.value(), KernelSize::AtMost(_))
+    }
+
+    /// The last page of a buffered write, if it is partly written. It stays locked until the reply unless it was cached.
+    fn get_locked_page(&self) -> Option<Range<u64>> {
+        let ChangeKind::Buffered(Range { start, end }) = self.kind else { return None };
+        Some(round_to_pages(end - 1..end)).filter(|page| page.start < start || end < page.end)
+    }
+
+    /// Writes back and drops the pages that a change of `length` bytes at `offset`, or at the end, makes outdated. They are not
+    /// filled until the result is dropped.
+    pub async fn invalidate_pages(&self, offset: Option<u64>, length: u64) -> Option<Invalidation> {
+        let (range, is_last_page) = {
+            let mut state = self.file().lock_state();
+            let size_bytes = state.size.get_known_bytes();
+            let range = match (&self.kind, offset.or(size_bytes)) {
+                (ChangeKind::Buffered(bytes), _) => round_to_pages(bytes.clone()),
+                (_, Some(offset)) => round_to_pages(offset..offset.saturating_add(length)),
+                (_, None) => WHOLE_FILE,
+            };
+            let is_needed = match self.kind {
+                ChangeKind::Buffered(_) => {
+                    state.add_buffered_write(range.clone(), self.file().kernel().file_system.fence_count())
+                }
+                _ => state.pages.may_be_cached(&range),
+            };
+            let is_last_page = size_bytes.is_none_or(|size_bytes| size_bytes < range.end);
+            is_needed.then_some((range, is_last_page))?
+        };
+        Some(Box::pin(self.drop_pages(range, is_last_page)).await)
+    }
+
+    async fn drop_pages(&self, range: Range<u64>, is_last_page: bool) -> Invalidation {
+        let file = self.file();
+        let invalidation = file.start_invalidation(range, |_| true).await;
+        if let Some(page) = self.get_locked_page() {
+            file.lock_state().pages.remove_pages(page.clone());
+            file.drop_page_unless_locked(page).await;
+            file.kernel().wait_for_tlb_flushes(file.inode).await;
+        }
+        invalidation.drop_pages().await;
+        if is_last_page {
+            file.wait_for_users().await;
+        }
+        invalidation
+    }
+
+    /// Runs the library's `operation`, which has no effect if it fails.
+    pub async fn apply_operation<T>(&mut self, operation: impl Future<Output = Result<T>>) -> Result<T> {
+        let was_inconsistent = std::mem::replace(&mut self.is_inconsistent, true);
+        operation.await.inspect_err(|_| self.is_inconsistent = was_inconsistent)
+    }
+
+    fn record_reply(&mut self, state: &mut FileState, effect: ReplyEffect, size_bytes: u64) {
+        state.size.record_reply(
+            UnappliedReply { effect, thread_id: self.thread_id, time: Instant::now() },
+            size_bytes,
+        );
+        self.is_inconsistent = false;
+    }
+
+    /// Called last for a write of `kernel_bytes`, which the file has at `true_offset`. The reply raises the kernel's size to
+    /// their end.
+    pub async fn finish_write(&mut self, kernel_bytes: Range<u64>, true_offset: u64, has_position: bool) {
+        let file = self.file().clone();
+        if true_offset == kernel_bytes.start {
+            return self.record_reply(&mut file.lock_state(), ReplyEffect::Extension, kernel_bytes.end);
+        }
+        if self.request.is_locked && file.lock_state().size.value() != KernelSize::Unbounded {
+            Box::pin(file.make_size_unbounded(self.get_locked_page())).await;
+        }
+        let mut state = file.lock_state();
+        let true_bytes = true_offset + (kernel_bytes.end - kernel_bytes.start);
+        let is_exact = !self.request.is_locked
+            && kernel_bytes.end < true_bytes
+            && file.try_raise_size(&mut state, true_bytes);
+        let effect =
+            ReplyEffect::DisplacedExtension { was_unbounded: is_unbounded_offset(kernel_bytes.start) };
+        self.record_reply(&mut state, effect, kernel_bytes.end);
+        if has_position && !is_exact {
+            file.schedule_assignment(self.thread_id);
+        }
+    }
+
+    /// Called last for a FALLOCATE after which the size is at least `min_bytes`.
+    pub fn finish_allocation(&mut self, min_bytes: u64) {
+        let file = self.file().clone();
+        let mut state = file.lock_state();
+        match state.size.get_known_bytes() {
+            // As after a truncation, the caller then locks and zeros pages, and the kernel accepts no size meanwhile.
+            Some(size_bytes) => {
+                self.record_reply(&mut state, ReplyEffect::Assignment, size_bytes.max(min_bytes))
+            }
+            None => self.record_reply(&mut state, ReplyEffect::Extension, min_bytes),
+        }
+    }
+
+    /// After the reply to a truncation, the kernel zeros its last page past `size_bytes`, although a reader that has the old size
+    /// may have yet to copy from it. So that page is dropped first.
+    pub async fn drop_truncated_page(&self, size_bytes: u64) {
+        let file = self.file();
+        let old_bytes = file.lock_state().size.value().get_max_bytes();
+        let page = round_to_pages(size_bytes.min(old_bytes)..size_bytes.min(old_bytes));
+        if old_bytes != size_bytes && file.lock_state().pages.may_be_cached(&(page.start..WHOLE_FILE.end)) {
+            if !page.is_empty() {
+                file.drop_page_unless_locked(page).await;
+            }
+            file.wait_for_users().await;
+        }
+    }
+
+    /// Whether a size that was read before this change started may be assigned.
+    pub fn accepts_earlier_size(&self, size_bytes: u64) -> bool {
+        !self.request.is_locked || self.file().lock_state().size.get_known_bytes() == Some(size_bytes)
+    }
+
+    /// Called last for a reply that assigns `size_bytes`. Returns `false` if a release has stopped waiting for this change.
+    pub fn try_finish_assignment(&mut self, size_bytes: u64) -> bool {
+        let file = self.file().clone();
+        let is_creation = self.kind == ChangeKind::Creation;
+        file.update_state(|state| {
+            let is_current = !self.request.is_locked || state.accepts_assignment(self.release_count);
+            if is_current {
+                self.record_reply(
+                    state,
+                    if is_creation { ReplyEffect::Creation } else { ReplyEffect::Assignment },
+                    size_bytes,
+                );
+            }
+            is_current
+        })
+    }
+
+    /// Called before a request fails because its offset may be an outdated size. The offset of its retry cannot be one.
+    pub async fn prepare_retry(&self) {
+        let file = self.file();
+        if !self.request.is_locked || file.lock_state().size.get_known_bytes().is_none() {
+            file.make_size_unbounded(self.get_locked_page()).await;
+        }
+        file.lock_state().size.clear_earlier_sizes();
+    }
+}

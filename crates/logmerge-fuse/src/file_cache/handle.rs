@@ -1,0 +1,198 @@
+//! What an open handle does to the kernel's copy of its file.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Instant;
+
+use logmerge_fs::{Error, LockMode, Result};
+use rangemap::RangeSet;
+use tokio::time::timeout;
+
+use super::admission::RequestGuard;
+use super::pages::round_to_pages;
+use super::state::{Access, FileState, HandleKind};
+use super::table::CachedFile;
+use crate::linux::notifications::invalidate_attributes;
+use crate::watchdog::WatchedFile;
+
+/// Counts one handle until it is dropped. The library's `File` must outlive it.
+pub struct CacheHandle {
+    pub file: CachedFile,
+    pub kind: HandleKind,
+    opener_id: u32,
+    watch: Option<Arc<WatchedFile>>,
+}
+
+impl Drop for CacheHandle {
+    fn drop(&mut self) {
+        self.file.update_state(|state| state.remove_handle(self.kind));
+        self.file.users.remove_opener(self.opener_id);
+    }
+}
+
+/// A READ that fills pages.
+pub struct PageRead {
+    access: Access,
+    thread_id: u32,
+    /// That of the size when the READ was last admitted.
+    size_version: u64,
+}
+
+impl CacheHandle {
+    pub async fn register(file: CachedFile, kind: HandleKind, opener_id: u32) -> Result<Self> {
+        let mut watch = None;
+        if kind.is_readable {
+            let mut shared_watch = file.watch.lock();
+            let create_watch = || file.kernel().watchdog.watch_file(file.inode).map(Arc::new);
+            let current =
+                shared_watch.upgrade().or_else(create_watch).ok_or(Error::from_errno(libc::ENFILE))?;
+            *shared_watch = Arc::downgrade(watch.insert(current));
+        }
+        let try_add =
+            |state: &mut FileState| (!state.needs_lock_to_add(kind)).then(|| state.add_handle(kind));
+        if try_add(&mut file.lock_state()).is_none() {
+            let _request = Box::pin(file.admit_request(&Access::Lock(LockMode::Exclusive))).await?;
+            file.lock_state().add_handle(kind);
+        }
+        file.users.add_opener(opener_id);
+        Ok(Self { file, kind, opener_id, watch })
+    }
+
+    fn mark_pages_cached(&self, is_modifiable: bool) {
+        self.watch.iter().for_each(|watch| watch.mark_pages_cached(is_modifiable));
+    }
+
+    /// Gives the kernel the true size, which has just been `size_bytes`. Returns whether it may keep its pages.
+    pub async fn finish_open(&self, size_bytes: u64) -> Result<bool> {
+        let file = &self.file;
+        let is_current =
+            |state: &FileState| !state.is_protected() && state.size.get_known_bytes() == Some(size_bytes);
+        // The watchdog cannot cancel the reply, so it is told of the pages before the lease is checked.
+        if self.kind.is_buffered_writer || self.kind.is_readable && file.lock_state().pages.may_keep_pages() {
+            self.mark_pages_cached(false);
+        }
+        let needs_size = !is_current(&file.lock_state());
+        let _request =
+            if needs_size { Some(file.admit_with_true_size(self.opener_id, None).await?) } else { None };
+        let mut state = file.lock_state();
+        if state.handles().writable == i32::from(self.kind.is_writable) {
+            state.size.clear_earlier_sizes();
+        }
+        if self.kind.is_readable {
+            state.has_reachable_pages = true;
+            state.adopt_untracked_pages(file.kernel().file_system.fence_count());
+        }
+        // A write-only handle reaches no page.
+        Ok(state.pages.is_tracked() || !self.kind.is_readable)
+    }
+
+    /// Whether this node has the file open for writing.
+    pub fn has_local_writer(&self) -> bool {
+        self.file.lock_state().handles().writable > 0
+    }
+
+    /// Whether another node has recently taken the file's lock from a reader on this one.
+    pub fn is_contended(&self) -> bool {
+        self.file.lock_state().size.is_contended(Instant::now(), self.file.kernel().lease)
+    }
+
+    /// Called for a GETATTR whose sender then uses the kernel's size instead of the reply's. Keep the result until the reply.
+    pub async fn prepare_size_read(&self, thread_id: u32) -> Result<RequestGuard> {
+        self.file.users.add_caller(thread_id);
+        self.file.admit_with_true_size(thread_id, None).await
+    }
+
+    pub fn start_page_read(&self, bytes: Range<u64>, thread_id: u32) -> PageRead {
+        let mut state = self.file.lock_state();
+        state.has_had_page_read = true;
+        let arrival_pass_count = state.pages.started_pass_count();
+        PageRead {
+            access: Access::Read { range: round_to_pages(bytes), arrival_pass_count },
+            thread_id,
+            size_version: 0,
+        }
+    }
+
+    /// Returns the lock under which to read. From now on an invalidation waits for the READ, through its locked pages.
+    pub async fn admit_page_read(&self, read: &mut PageRead) -> Result<LockMode> {
+        let (file, kernel) = (&self.file, self.file.kernel());
+        loop {
+            let _request = file.admit_with_true_size(read.thread_id, Some(&read.access)).await?;
+            let mut state = file.lock_state();
+            let had_pages = state.pages.has_pages();
+            if state.try_add_read(&read.access, kernel.file_system.fence_count()) {
+                self.mark_pages_cached(state.has_modifiable_pages());
+                if !had_pages && state.has_modifiable_pages() {
+                    // The cached `st_blocks` omits these pages.
+                    invalidate_attributes(kernel.device(), file.inode);
+                }
+                read.size_version = state.size.version();
+                return Ok(state.get_page_lock_mode());
+            }
+        }
+    }
+
+    /// Called if the file ends at or before `end_offset`, within the pages of `read`. The kernel pads them with zeros. Returns
+    /// `false` if it may take those for data, because its size may be larger. The read must then be repeated.
+    pub async fn accepts_padding(&self, read: &PageRead, end_offset: u64) -> bool {
+        let file = &self.file;
+        file.users.add_caller(read.thread_id);
+        let is_accepted = |state: &FileState| state.size.get_max_bytes() <= end_offset;
+        if is_accepted(&file.lock_state()) {
+            return true;
+        }
+        let is_stable = |state: &FileState| state.change_count == 0 && state.size.previous_bytes().is_none();
+        let may_retry = |state: &FileState| {
+            is_accepted(state) || is_stable(state) || state.size.version() != read.size_version
+        };
+        Box::pin(file.wait_for_kernel_size(read.thread_id, may_retry)).await;
+        let mut state = file.lock_state();
+        if is_stable(&state) && !is_accepted(&state) && state.size.version() == read.size_version {
+            // A truncation was aborted.
+            state.size.forget_value();
+        }
+        false
+    }
+
+    /// The ranges in which a mapping may have stored data that the file does not have yet.
+    pub fn list_modifiable_ranges(&self) -> RangeSet<u64> {
+        self.file.lock_state().list_modifiable_ranges()
+    }
+
+    /// Has the kernel write back what mappings have stored in `bytes`.
+    pub async fn flush_modified_pages(&self, bytes: Range<u64>) {
+        if self.list_modifiable_ranges().overlaps(&bytes) {
+            self.file.start_invalidation(round_to_pages(bytes), |_| true).await.drop_pages().await;
+        }
+    }
+
+    /// The client's fence count when the oldest cached page was read.
+    pub fn get_page_fence_count(&self) -> Option<u64> {
+        self.file.lock_state().pages.fence_count()
+    }
+
+    /// The pages keep the data of a failed writeback, and cannot be dropped before its reply.
+    pub fn handle_failed_writeback(&self) {
+        if !self.file.lock_state().is_releasing() {
+            self.file.release_in_background();
+        }
+    }
+}
+
+impl CachedFile {
+    /// Called for a GETXATTR of the file's capabilities, which is the only request of a write through the page cache before it
+    /// locks and zeros pages. From then on the kernel accepts no smaller size, so a release waits for the whole system call.
+    pub async fn prepare_buffered_write(&self, thread_id: u32) -> Result<()> {
+        if self.lock_state().handles().buffered_writers > 0 {
+            let _request =
+                self.admit_with_true_size(thread_id, Some(&Access::Lock(LockMode::Exclusive))).await?;
+            let _ = timeout(
+                self.kernel().get_caller_timeout(),
+                self.wait_until(|state| state.restoration.is_none()),
+            )
+            .await;
+            self.update_state(|state| state.has_buffered_write = true);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,172 @@
+//! Drops pages and makes the size unbounded, before a release or a local change.
+
+use std::ops::Range;
+use std::time::Instant;
+
+use logmerge_fs::LockMode;
+use tokio::time::{timeout, timeout_at};
+
+use super::grace_period::{wait_for_all_threads, wait_for_threads};
+use super::kernel::run_blocking;
+use super::pages::WHOLE_FILE;
+use super::size::KernelSize;
+use super::state::FileState;
+use super::table::CachedFile;
+use crate::linux::notifications::{
+    UNBOUNDED_BYTES, drop_pages, invalidate_attributes, raise_size, run_until_blocked,
+};
+
+/// How long a release waits for the inode's kernel lock if that only saves an `EINTR`: 250 ms by default.
+const OPTIONAL_WAITS_PER_LEASE: u32 = 40;
+
+/// Holds back the fills of a range until it is dropped.
+pub struct Invalidation(CachedFile);
+
+impl Drop for Invalidation {
+    fn drop(&mut self) {
+        self.0.update_state(|state| state.pages.finish_invalidation());
+    }
+}
+
+impl Invalidation {
+    /// Writes back and drops the range's pages.
+    pub(super) async fn drop_pages(&self) {
+        let mut has_dropped_pages = false;
+        while let Some(Range { start, end }) = self.0.update_state(|state| state.pages.start_pass()) {
+            let file = self.0.clone();
+            // The task finishes the pass even if the request is aborted.
+            let pass = tokio::spawn(run_blocking(move || {
+                drop_pages(file.kernel().device(), file.inode, start, (end - start).min(i64::MAX as u64));
+                file.update_state(|state| state.pages.finish_pass());
+            }));
+            self.0.kernel().pass_counter.inc();
+            has_dropped_pages = pass.await.is_ok();
+        }
+        if has_dropped_pages {
+            self.0.kernel().wait_for_tlb_flushes(self.0.inode).await;
+        }
+    }
+
+    /// Requires that the file has no pages.
+    async fn make_size_unbounded(&self) {
+        let old_size = self.0.lock_state().size.value();
+        if old_size == KernelSize::Unbounded {
+            return;
+        }
+        self.0.wait_for_users().await;
+        let file = self.0.clone();
+        file.update_state(|state| state.size.set_value(KernelSize::Unbounded));
+        // `FIONREAD` returns only the low 32 bits.
+        let size_bytes = UNBOUNDED_BYTES + u64::from(old_size.get_max_bytes() as u32);
+        run_until_blocked(move || raise_size(file.kernel().device(), file.inode, size_bytes)).await;
+    }
+}
+
+impl CachedFile {
+    pub(super) async fn start_invalidation(
+        &self,
+        range: Range<u64>,
+        condition: impl Fn(&FileState) -> bool,
+    ) -> Invalidation {
+        self.wait_until(|state| condition(state) && state.pages.try_start_invalidation(&range)).await;
+        Invalidation(self.clone())
+    }
+
+    /// Drops a page that a request may have locked while it waits for the current one. It is then dropped when it is unlocked.
+    pub(super) async fn drop_page_unless_locked(&self, Range { start, end }: Range<u64>) {
+        let (kernel, inode) = (self.kernel().clone(), self.inode);
+        run_until_blocked(move || drop_pages(kernel.device(), inode, start, end - start)).await;
+    }
+
+    /// A grace period for the threads that use the file through a descriptor.
+    pub(super) async fn wait_for_users(&self) {
+        let file = self.clone();
+        wait_for_threads(self.kernel(), move || file.users.list_threads()).await;
+    }
+
+    async fn stop_caching_attributes(&self) {
+        if self.lock_state().size.record_contention(Instant::now(), self.kernel().lease) {
+            invalidate_attributes(self.kernel().device(), self.inode);
+            tokio::select! {
+                () = wait_for_all_threads(self.kernel()) => self.lock_state().size.finish_attribute_grace_period(),
+                () = self.wait_until(|state| state.handles().total == 0) => {}
+            }
+        }
+    }
+
+    /// Called for a request that holds the inode's kernel lock. It may have locked `locked_page` too.
+    pub(super) async fn make_size_unbounded(&self, locked_page: Option<Range<u64>>) {
+        let file = self.clone();
+        // An aborted request must not end the invalidation before the raise.
+        let task = tokio::spawn(async move {
+            file.stop_caching_attributes().await;
+            let invalidation = file.start_invalidation(WHOLE_FILE, |_| true).await;
+            if let Some(page) = locked_page {
+                file.lock_state().pages.remove_pages(page.clone());
+                file.drop_page_unless_locked(page).await;
+            }
+            invalidation.drop_pages().await;
+            invalidation.make_size_unbounded().await;
+        });
+        let _ = task.await;
+    }
+
+    /// Returns when the kernel's copy needs no stronger lock than `retained`.
+    pub async fn release_lock(&self, retained: Option<LockMode>) {
+        let needs_raise = |state: &FileState| retained.is_none() && state.has_lock(LockMode::Shared);
+        if needs_raise(&self.lock_state()) {
+            self.stop_caching_attributes().await;
+        }
+        self.wait_until(|state| state.try_start_release(retained)).await;
+        let invalidation = self.stop_requests_and_drop_pages(retained).await;
+        if needs_raise(&self.lock_state()) {
+            // The file may have been closed and opened again.
+            self.stop_caching_attributes().await;
+            invalidation.make_size_unbounded().await;
+            if self.lock_state().has_ambiguous_direct_writes() {
+                let kernel = self.kernel();
+                let barrier = timeout(
+                    kernel.lease / OPTIONAL_WAITS_PER_LEASE,
+                    kernel.lock_and_unlock_inode(self.inode),
+                );
+                tokio::select! {
+                    _ = barrier => {}
+                    () = self.wait_until(|state| !state.has_ambiguous_direct_writes()) => {}
+                }
+            }
+        }
+        self.lock_state().finish_release();
+    }
+
+    async fn stop_requests_and_drop_pages(&self, retained: Option<LockMode>) -> Invalidation {
+        let is_idle = |state: &FileState| state.is_quiescent() && !state.has_locked_requests();
+        loop {
+            // Only a stop of this process delays such a reply. A change that waits for credit does no harm after the release.
+            self.wait_until(|state| !state.has_unsent_assignment()).await;
+            let deadline = Instant::now() + self.kernel().get_caller_timeout();
+            let start_when_idle = async {
+                loop {
+                    self.wait_for_callers(FileState::is_quiescent).await;
+                    tokio::select! {
+                        biased;
+                        invalidation = self.start_invalidation(WHOLE_FILE, is_idle) => return invalidation,
+                        () = self.wait_until(|state| !state.is_quiescent()) => {}
+                    }
+                }
+            };
+            let (invalidation, has_timed_out) = match timeout_at(deadline.into(), start_when_idle).await {
+                Ok(invalidation) => (invalidation, false),
+                Err(_) => {
+                    tracing::warn!(inode = %self.inode, "a request or its caller has delayed the release of a file");
+                    (self.start_invalidation(WHOLE_FILE, |state| !state.has_unsent_assignment()).await, true)
+                }
+            };
+            if retained.is_none() || self.lock_state().has_modifiable_pages() {
+                invalidation.drop_pages().await;
+            }
+            if self.lock_state().try_finalize_release(has_timed_out) {
+                return invalidation;
+            }
+        }
+    }
+}

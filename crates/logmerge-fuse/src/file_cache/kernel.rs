@@ -1,0 +1,138 @@
+//! The notifications, and the system calls on its own mount, by which this process reads and changes the kernel's copies.
+
+use std::io;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, IntoRawFd};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use futures::future::BoxFuture;
+use logmerge_fs::{Error, FileSystem, InodeNumber, Result};
+use logmerge_runtime::Counter;
+use rustix::fs::{AtFlags, StatxFlags};
+use tokio::time::timeout;
+
+use crate::own_mount::{InodeUse, read_status};
+use crate::watchdog::Watchdog;
+
+/// The kernel checks no permission for this namespace, and no inode can have such an xattr.
+pub const LOCK_XATTR_NAME: &str = "system.logmerge.lock";
+
+pub type InodeCall = Box<dyn FnOnce(BorrowedFd<'_>) -> io::Result<u64> + Send>;
+/// Makes a call on a new thread. The number is the id of a thread that is using the inode, or 0.
+pub type InodeCaller =
+    Box<dyn Fn(InodeUse, u32, InodeCall) -> BoxFuture<'static, io::Result<u64>> + Send + Sync>;
+
+/// Shared by all files.
+pub struct KernelAccess {
+    pub file_system: FileSystem,
+    pub watchdog: Arc<Watchdog>,
+    pub inode_caller: OnceLock<InodeCaller>,
+    pub lease: Duration,
+    pub is_closing: AtomicBool,
+    /// When the last grace period for all threads of the host started. Locked during one.
+    pub host_grace_period_time: tokio::sync::Mutex<Option<Instant>>,
+    pub pass_counter: Counter,
+    pub restoration_counter: Counter,
+}
+
+pub fn read_size(descriptor: BorrowedFd<'_>, sync_flag: AtFlags) -> io::Result<u64> {
+    Ok(read_status(descriptor, sync_flag, StatxFlags::SIZE)?.stx_size)
+}
+
+fn get_reopening_path(descriptor: BorrowedFd<'_>) -> String {
+    format!("/proc/thread-self/fd/{}", descriptor.as_raw_fd())
+}
+
+/// Calls `function` on a thread that may block.
+pub async fn run_blocking(function: impl FnOnce() + Send + 'static) {
+    // Leaves the FUSE thread, whose scheduling policy a new thread would inherit.
+    tokio::task::yield_now().await;
+    let _ = tokio::task::spawn_blocking(function).await;
+}
+
+impl KernelAccess {
+    pub fn new(file_system: FileSystem, watchdog: Arc<Watchdog>) -> Self {
+        let metrics = &file_system.environment().metrics;
+        Self {
+            watchdog,
+            inode_caller: OnceLock::new(),
+            lease: file_system.environment().settings.lease,
+            is_closing: AtomicBool::new(false),
+            host_grace_period_time: Default::default(),
+            pass_counter: metrics
+                .register_metric("fuse_page_invalidations", "Invalidations of one file's kernel pages"),
+            restoration_counter: metrics.register_metric(
+                "fuse_size_restorations",
+                "Attempts to give the kernel the true size of a file",
+            ),
+            file_system,
+        }
+    }
+
+    pub fn device(&self) -> BorrowedFd<'_> {
+        self.watchdog.device().as_fd()
+    }
+
+    /// The time within which a thread that has got a reply runs (`docs/guarantees.md`).
+    pub fn get_caller_timeout(&self) -> Duration {
+        self.lease / 8
+    }
+
+    /// Rises whenever the watchdog, or another node after a fence, may have changed a size.
+    pub fn count_outages(&self) -> u64 {
+        self.watchdog.get_phase() + self.file_system.fence_count()
+    }
+
+    pub fn check_not_closing(&self) -> Result<()> {
+        if self.is_closing.load(Ordering::SeqCst) { Err(Error::from_errno(libc::ENOTCONN)) } else { Ok(()) }
+    }
+
+    pub async fn call_with_inode(
+        &self,
+        usage: InodeUse,
+        caller_id: u32,
+        call: impl FnOnce(BorrowedFd<'_>) -> io::Result<u64> + Send + 'static,
+    ) -> io::Result<u64> {
+        self.inode_caller.get().ok_or(io::ErrorKind::NotConnected)?(usage, caller_id, Box::new(call)).await
+    }
+
+    pub async fn read_cached_size(&self, inode: InodeNumber, caller_id: u32) -> io::Result<u64> {
+        let read = |descriptor: BorrowedFd<'_>| read_size(descriptor, AtFlags::STATX_DONT_SYNC);
+        self.call_with_inode(InodeUse { inode, is_refresh: false }, caller_id, read).await
+    }
+
+    /// Sends a REMOVEXATTR of [`LOCK_XATTR_NAME`], which shows that the earlier holders of the inode's kernel lock have left.
+    pub async fn lock_and_unlock_inode(&self, inode: InodeNumber) -> io::Result<()> {
+        let remove_xattr = |descriptor: BorrowedFd<'_>| {
+            let _ = rustix::fs::removexattr(get_reopening_path(descriptor), LOCK_XATTR_NAME);
+            Ok(0)
+        };
+        self.call_with_inode(InodeUse { inode, is_refresh: false }, 0, remove_xattr).await.map(drop)
+    }
+
+    /// Sends a SETATTR that changes nothing. Its reply sets the size between two writes.
+    pub async fn request_assignment(&self, inode: InodeNumber, caller_id: u32) -> io::Result<()> {
+        let change_nothing = |descriptor: BorrowedFd<'_>| {
+            Ok(rustix::fs::chownat(descriptor, "", None, None, AtFlags::EMPTY_PATH).map(|()| 0)?)
+        };
+        self.call_with_inode(InodeUse { inode, is_refresh: false }, caller_id, change_nothing).await.map(drop)
+    }
+
+    /// Waits until no TLB refers to a page that has been dropped.
+    ///
+    /// A thread that unmaps a file's pages flushes TLBs last. An invalidation that finds a page already unmapped drops it without
+    /// waiting for that thread. The thread holds the kernel's lock of the file's mappings, which a new mapping takes exclusively.
+    pub async fn wait_for_tlb_flushes(&self, inode: InodeNumber) {
+        let map_and_unmap = |descriptor: BorrowedFd<'_>| {
+            let file = std::fs::File::open(get_reopening_path(descriptor))?;
+            // The thread's exit closes the file. Before Linux 5.16 that waits for the inode's lock, which a write holds.
+            memmap2::MmapOptions::new().len(1).map_raw_read_only(file.into_raw_fd()).map(|_| 0)
+        };
+        let barrier = self.call_with_inode(InodeUse { inode, is_refresh: false }, 0, map_and_unmap);
+        let result = timeout(self.get_caller_timeout(), barrier).await;
+        if !matches!(result, Ok(Ok(_))) {
+            tracing::debug!(%inode, ?result, "TLB barrier failed");
+        }
+    }
+}

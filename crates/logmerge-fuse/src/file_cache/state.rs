@@ -1,0 +1,474 @@
+//! The rules that combine one file's lock, size and pages. No I/O.
+
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use logmerge_fs::{Attributes, LockMode, Timestamp};
+use rangemap::RangeSet;
+
+use super::pages::{Conflict, PageState, WHOLE_FILE, get_page_bytes};
+use super::size::{KernelSize, ReplyEffect, SizeState};
+use crate::linux::notifications::UNBOUNDED_BYTES;
+
+/// What a descriptor lets the kernel do without a request.
+#[derive(Clone, Copy, Default)]
+pub struct HandleKind {
+    pub is_readable: bool,
+    pub is_writable: bool,
+    /// It is writable and has `O_DIRECT`, so `io_uring` can write through it during an unrelated system call.
+    pub is_direct_writer: bool,
+    /// Its writes go through the page cache.
+    pub is_buffered_writer: bool,
+}
+
+impl HandleKind {
+    /// Whether it allows a shared writable mapping.
+    pub fn is_mappable(self) -> bool {
+        self.is_readable && self.is_writable
+    }
+}
+
+#[derive(Default)]
+pub struct HandleCounts {
+    pub total: i32,
+    pub readable: i32,
+    pub writable: i32,
+    pub mappable: i32,
+    pub direct_writers: i32,
+    pub buffered_writers: i32,
+}
+
+impl HandleCounts {
+    fn add_handles(&mut self, kind: HandleKind, count: i32) {
+        self.total += count;
+        self.readable += count * i32::from(kind.is_readable);
+        self.writable += count * i32::from(kind.is_writable);
+        self.mappable += count * i32::from(kind.is_mappable());
+        self.direct_writers += count * i32::from(kind.is_direct_writer);
+        self.buffered_writers += count * i32::from(kind.is_buffered_writer);
+    }
+}
+
+/// What a request needs before it may change the kernel's copy, or let its caller rely on it.
+#[derive(Clone, Debug)]
+pub enum Access {
+    Lock(LockMode),
+    /// The exclusive lock, for a request that a pass may be waiting for. A truncation holds back writebacks, and a WRITE
+    /// through the page cache locks a page.
+    BlockingChange,
+    /// The lock for a READ of `range`, which arrived after `arrival_pass_count` passes had started.
+    Read {
+        range: Range<u64>,
+        arrival_pass_count: u64,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Admission {
+    /// The request counts as running until [`FileState::finish_request`].
+    Admitted {
+        is_locked: bool,
+    },
+    NeedsLock(LockMode),
+    /// The request is admitted if the pass with this number outlasts a delay.
+    Delayed(u64),
+    Blocked,
+}
+
+/// A lock whose release the client announces.
+#[derive(Clone, Copy)]
+struct HeldLock {
+    mode: LockMode,
+    /// The file's when the lock was taken.
+    ctime: Timestamp,
+}
+
+/// Threads of this process are giving the kernel the true size.
+#[derive(Clone, Copy, Default)]
+pub struct Restoration {
+    /// The size in the last reply to them, and the version of the kernel's size at that time.
+    offer: Option<(u64, u64)>,
+    /// Whether that reply came after the start of the last thread.
+    is_offer_new: bool,
+}
+
+pub struct FileState {
+    pub size: SizeState,
+    pub pages: PageState,
+    handles: HandleCounts,
+    lock: Option<HeldLock>,
+    /// The mode that the running release keeps.
+    release: Option<Option<LockMode>>,
+    /// Whether that release waits for no more requests.
+    is_release_final: bool,
+    finished_release_count: u64,
+    /// Running requests that were admitted while the file was not protected, and under its lock.
+    request_counts: [u32; 2],
+    /// Those of them that may change the size.
+    pub change_count: u32,
+    /// Whether the last of them is a truncation or an allocation.
+    pub is_resizing: bool,
+    /// Such requests that have not been admitted yet.
+    pub waiting_change_count: u32,
+    pub restoration: Option<Restoration>,
+    /// A thread may be within a write through the page cache.
+    pub has_buffered_write: bool,
+    /// Whether an OPEN for reading has been answered, so that requests can lock pages.
+    pub has_reachable_pages: bool,
+    pub has_had_page_read: bool,
+    /// Whether pages may have data that no writeback has stored.
+    has_been_mappable: bool,
+    /// That of the last attributes that the kernel was allowed to apply.
+    cached_mtime: Option<Timestamp>,
+}
+
+impl FileState {
+    pub fn new(size: SizeState, pages: PageState) -> Self {
+        Self {
+            size,
+            pages,
+            handles: HandleCounts::default(),
+            lock: None,
+            release: None,
+            is_release_final: false,
+            finished_release_count: 0,
+            request_counts: [0; 2],
+            change_count: 0,
+            is_resizing: false,
+            waiting_change_count: 0,
+            restoration: None,
+            has_buffered_write: false,
+            has_reachable_pages: false,
+            has_had_page_read: false,
+            has_been_mappable: false,
+            cached_mtime: None,
+        }
+    }
+
+    pub fn handles(&self) -> &HandleCounts {
+        &self.handles
+    }
+
+    /// Whether the kernel's size must never be too small.
+    pub fn is_protected(&self) -> bool {
+        self.handles.readable + self.handles.direct_writers > 0
+    }
+
+    pub fn has_lock(&self, mode: LockMode) -> bool {
+        self.lock.is_some_and(|lock| lock.mode.includes(mode))
+    }
+
+    /// The lock under which pages are cached. A writeback during a release could not wait for a stronger one.
+    pub fn get_page_lock_mode(&self) -> LockMode {
+        if self.handles.mappable > 0 { LockMode::Exclusive } else { LockMode::Shared }
+    }
+
+    pub fn has_modifiable_pages(&self) -> bool {
+        self.handles.mappable > 0 && self.pages.has_pages()
+    }
+
+    pub fn list_modifiable_ranges(&self) -> RangeSet<u64> {
+        if self.has_modifiable_pages() { self.pages.list_cached_ranges() } else { RangeSet::new() }
+    }
+
+    /// Counts the pages that a mapping may have modified, so that no program takes the file for a hole.
+    pub fn estimate_allocated_bytes(
+        &self,
+        &Attributes { allocated_bytes, size_bytes, .. }: &Attributes,
+    ) -> u64 {
+        let modifiable_bytes: u64 =
+            self.list_modifiable_ranges().iter().map(|range| range.end - range.start).sum();
+        allocated_bytes
+            .max((allocated_bytes + modifiable_bytes).min(size_bytes.next_multiple_of(get_page_bytes())))
+    }
+
+    /// Whether a handle of `kind` may be added only by a request that has the exclusive lock.
+    pub fn needs_lock_to_add(&self, kind: HandleKind) -> bool {
+        kind.is_mappable()
+            && self.handles.mappable == 0
+            && (self.pages.has_pages() || self.restoration.is_some())
+    }
+
+    pub fn add_handle(&mut self, kind: HandleKind) {
+        self.handles.add_handles(kind, 1);
+        self.has_been_mappable |= kind.is_mappable();
+    }
+
+    pub fn remove_handle(&mut self, kind: HandleKind) {
+        self.handles.add_handles(kind, -1);
+        self.has_buffered_write &= self.handles.buffered_writers > 0;
+        if self.handles.readable == 0 {
+            let is_current = !std::mem::take(&mut self.has_been_mappable) && self.change_count == 0;
+            self.pages.stop_tracking(self.lock.filter(|_| is_current).map(|lock| lock.ctime));
+            self.has_reachable_pages = false;
+        }
+        if !self.is_protected() {
+            self.lock = None;
+        }
+    }
+
+    /// Called before the reply to an OPEN for reading, which has the lock.
+    pub fn adopt_untracked_pages(&mut self, fence_count: u64) {
+        if let Some((lock, size_bytes)) = self.lock.zip(self.size.get_known_bytes())
+            && self.handles.mappable == 0
+            && !self.pages.is_invalidating_file()
+        {
+            self.pages.adopt_untracked_pages(lock.ctime, size_bytes, fence_count);
+        }
+    }
+
+    /// Called for a request whose sender holds the inode's kernel lock, and is not writing through the page cache.
+    pub fn confirm_earlier_requests(&mut self) {
+        self.size.confirm_reply_if(|reply| reply.effect != ReplyEffect::Creation);
+        self.has_buffered_write = false;
+    }
+
+    /// Whether no thread is in kernel code that the running release would break.
+    pub fn is_quiescent(&self) -> bool {
+        let is_downgrade = matches!(self.release, Some(Some(_)));
+        !self.has_buffered_write
+            && self.size.unapplied_reply().is_none_or(|reply| match reply.effect {
+                ReplyEffect::Assignment | ReplyEffect::Creation => false,
+                // Another node must not see a size before this one's kernel has it. An unbounded size includes it.
+                _ => !is_downgrade || self.size.previous_bytes().is_none(),
+            })
+    }
+
+    /// `overdue_pass` is one that has outlasted the request's delay.
+    pub fn admit_request(&mut self, access: &Access, overdue_pass: Option<u64>) -> Admission {
+        let is_invalidating = self.pages.is_invalidating_file();
+        // Until then, the thread for which the release waits may need more replies.
+        let is_closed = is_invalidating || self.release.is_some() && self.is_quiescent();
+        let (mode, conflict) = match access {
+            Access::Read { range, arrival_pass_count } => match self.pages.find_conflict(range) {
+                Conflict::Pass(number) if number > *arrival_pass_count => {
+                    (self.get_page_lock_mode(), Conflict::None)
+                }
+                conflict => (self.get_page_lock_mode(), conflict),
+            },
+            Access::BlockingChange if is_invalidating => {
+                (LockMode::Exclusive, self.pages.find_conflict(&WHOLE_FILE))
+            }
+            _ if is_closed => return Admission::Blocked,
+            Access::BlockingChange => (LockMode::Exclusive, Conflict::None),
+            Access::Lock(mode) => (*mode, Conflict::None),
+        };
+        let is_locked = self.is_protected();
+        match conflict {
+            Conflict::Invalidation => Admission::Blocked,
+            // Such a request may be waiting for the lock, so no holder of the lock may wait for it.
+            _ if is_locked && self.request_counts[0] > 0 => Admission::Blocked,
+            _ if is_locked && !self.has_lock(mode) && self.accepts_lock() => Admission::NeedsLock(mode),
+            _ if is_locked && !self.has_lock(mode) => Admission::Blocked,
+            Conflict::Pass(number) if overdue_pass != Some(number) => Admission::Delayed(number),
+            _ => {
+                self.request_counts[usize::from(is_locked)] += 1;
+                Admission::Admitted { is_locked }
+            }
+        }
+    }
+
+    fn accepts_lock(&self) -> bool {
+        self.is_protected() && self.release.is_none() && !self.pages.is_invalidating_file()
+    }
+
+    /// Records a lock under which the file has `attributes`. Returns whether the request that took it is admitted.
+    pub fn record_lock(&mut self, mode: LockMode, attributes: &Attributes) -> bool {
+        if !self.accepts_lock() {
+            return false;
+        }
+        if let (None, Some(kernel_bytes)) = (self.lock, self.size.get_known_bytes())
+            && kernel_bytes != attributes.size_bytes
+        {
+            self.size.set_value(KernelSize::AtMost(kernel_bytes));
+        }
+        let lock = self.lock.get_or_insert(HeldLock { mode, ctime: attributes.ctime });
+        lock.mode = lock.mode.union(mode);
+        self.request_counts[1] += 1;
+        true
+    }
+
+    /// Counts work that an admitted request starts, and that may outlast it.
+    pub fn duplicate_request(&mut self, is_locked: bool) {
+        self.request_counts[usize::from(is_locked)] += 1;
+    }
+
+    pub fn finish_request(&mut self, is_locked: bool) {
+        self.request_counts[usize::from(is_locked)] -= 1;
+    }
+
+    pub fn has_locked_requests(&self) -> bool {
+        self.request_counts[1] > 0
+    }
+
+    /// Returns `false` if the READ of an admitted `access` must be admitted again.
+    pub fn try_add_read(&mut self, access: &Access, fence_count: u64) -> bool {
+        let Access::Read { range, arrival_pass_count } = access else { return false };
+        self.has_lock(self.get_page_lock_mode())
+            && self.size.get_known_bytes().is_some()
+            && self.pages.try_add_read(range.clone(), *arrival_pass_count, fence_count)
+    }
+
+    /// Records the pages of a WRITE through the page cache. Returns whether that request must drop them.
+    pub fn add_buffered_write(&mut self, range: Range<u64>, fence_count: u64) -> bool {
+        let may_be_outdated = self.pages.take_recent_reads(&range) || self.size.get_known_bytes().is_none();
+        self.pages.add_pages(range, fence_count);
+        may_be_outdated && !self.pages.is_invalidating_file()
+    }
+
+    /// Returns the argument of [`Self::accepts_assignment`].
+    pub fn start_change(&mut self) -> u64 {
+        self.change_count += 1;
+        self.size.confirm_reply();
+        self.pages.take_untracked_ctime();
+        self.finished_release_count
+    }
+
+    /// Whether the next release is certain to wait for an assignment.
+    pub fn accepts_assignment(&self, release_count: u64) -> bool {
+        self.finished_release_count == release_count && !self.is_release_final
+    }
+
+    pub fn has_unapplied_assignment(&self) -> bool {
+        let effect = self.size.unapplied_reply().map(|reply| reply.effect);
+        matches!(effect, Some(ReplyEffect::Assignment | ReplyEffect::Creation))
+    }
+
+    pub fn has_unsent_assignment(&self) -> bool {
+        self.change_count > 0 && self.has_unapplied_assignment()
+    }
+
+    /// Whether the next `O_DIRECT` write could be taken for an append at an earlier size, although none is in progress.
+    pub fn has_ambiguous_direct_writes(&self) -> bool {
+        self.handles.direct_writers > 0 && self.size.has_earlier_sizes() && self.waiting_change_count == 0
+    }
+
+    /// A restoring thread waits for the READ requests, so they must need no stronger lock.
+    pub fn get_restoration_lock_mode(&self) -> LockMode {
+        let may_wait_for_reads = self.has_had_page_read && self.size.get_known_bytes().is_none();
+        if may_wait_for_reads { self.get_page_lock_mode() } else { LockMode::Shared }
+    }
+
+    /// The version of the size, if a raise would wait for no page and no reply could undo it.
+    pub fn get_raisable_version(&self) -> Option<u64> {
+        let is_idle =
+            self.change_count == 0 && self.restoration.is_none() && !self.has_unapplied_assignment();
+        (is_idle && !self.has_reachable_pages && self.size.get_max_bytes() < u64::MAX)
+            .then_some(self.size.version())
+    }
+
+    pub fn try_start_restoration(&mut self, is_locked: bool) -> bool {
+        let is_possible =
+            self.restoration.is_none() && (!is_locked || self.has_lock(self.get_restoration_lock_mode()));
+        if is_possible {
+            self.restoration = Some(Restoration::default());
+        }
+        is_possible
+    }
+
+    pub fn has_restoring_thread(&self) -> bool {
+        self.restoration.is_some() && self.size.value() == KernelSize::UNKNOWN
+    }
+
+    pub fn needs_another_restoring_thread(&mut self) -> bool {
+        self.has_restoring_thread()
+            && self
+                .restoration
+                .as_mut()
+                .is_some_and(|restoration| std::mem::take(&mut restoration.is_offer_new))
+    }
+
+    /// Returns the size for a reply that the kernel applies for a thread of this process.
+    pub fn choose_refreshed_size(&mut self, true_bytes: u64) -> u64 {
+        match self.size.value() {
+            KernelSize::Known(kernel_bytes) => return kernel_bytes,
+            KernelSize::Unbounded => return UNBOUNDED_BYTES,
+            _ if self.has_restoring_thread() => {
+                self.restoration =
+                    Some(Restoration { offer: Some((true_bytes, self.size.version())), is_offer_new: true })
+            }
+            KernelSize::AtMost(max_bytes) => {
+                self.size.set_value(KernelSize::AtMost(max_bytes.max(true_bytes)))
+            }
+        }
+        self.size.add_earlier_size(true_bytes);
+        true_bytes
+    }
+
+    /// Returns whether `kernel_bytes`, which a restoring thread has read, shows that it has succeeded.
+    pub fn record_restored_size(&mut self, kernel_bytes: u64) -> bool {
+        let is_restored = self
+            .restoration
+            .is_some_and(|restoration| restoration.offer == Some((kernel_bytes, self.size.version())));
+        if is_restored {
+            self.size.set_value(KernelSize::Known(kernel_bytes));
+            self.size.record_observation(self.size.version(), kernel_bytes);
+        }
+        is_restored
+    }
+
+    pub fn is_releasing(&self) -> bool {
+        self.release.is_some()
+    }
+
+    /// Called after the passes of a release. Returns `false` if they have had to admit a request that needs another round.
+    pub fn try_finalize_release(&mut self, has_timed_out: bool) -> bool {
+        let has_pages =
+            if self.release == Some(None) { self.pages.has_pages() } else { self.has_modifiable_pages() };
+        let is_undisturbed =
+            self.is_quiescent() && self.change_count == 0 && self.restoration.is_none() && !has_pages;
+        self.is_release_final = has_timed_out || is_undisturbed;
+        self.is_release_final
+    }
+
+    /// Returns `false` during another release.
+    pub fn try_start_release(&mut self, retained: Option<LockMode>) -> bool {
+        let is_first = self.release.is_none();
+        self.release.get_or_insert(retained);
+        is_first
+    }
+
+    pub fn finish_release(&mut self) {
+        let retained = self.release.take().expect("a release is running");
+        self.is_release_final = false;
+        self.lock = self.lock.zip(retained).map(|(lock, mode)| HeldLock { mode, ..lock });
+        self.finished_release_count += 1;
+    }
+
+    /// Returns whether the kernel may apply and cache `attributes`.
+    ///
+    /// A thread that applies a new size then zeros the last page past it, even if the file has grown by then. One that applies a
+    /// new mtime drops every page, which a file that is being written through a mapping would have to read again.
+    pub fn try_cache_attributes(&mut self, attributes: &Attributes, now: Instant, lease: Duration) -> bool {
+        let drops_pages = self.handles.writable > 0
+            && self.pages.has_pages()
+            && self.cached_mtime != Some(attributes.mtime);
+        let has_same_size = self.size.value() == KernelSize::Known(attributes.size_bytes)
+            && self.size.previous_bytes().is_none();
+        let is_cacheable = !self.size.is_contended(now, lease)
+            && (self.handles.total == 0 || has_same_size && !drops_pages && !self.has_modifiable_pages());
+        if is_cacheable {
+            self.size.record_cached_reply(attributes.size_bytes, now);
+            self.cached_mtime = Some(attributes.mtime);
+        }
+        is_cacheable
+    }
+
+    /// While a truncation or `fallocate` runs, Linux 7.3 shows the kernel's size in `stat` instead of the reply's `size_bytes`.
+    pub fn needs_true_size_for_stat(&self, size_bytes: u64) -> bool {
+        let is_outdated =
+            self.size.get_known_bytes() != Some(size_bytes) && (self.change_count == 0 || self.is_resizing);
+        self.is_protected() || self.handles.total > 0 && is_outdated
+    }
+
+    /// Whether a caller that is shown `size_bytes` can then fault in the last page.
+    pub fn is_size_visible(&self, size_bytes: u64) -> bool {
+        self.size.get_known_bytes().filter(|_| self.has_reachable_pages).is_none_or(|kernel_bytes| {
+            (kernel_bytes >= size_bytes || self.change_count == 0)
+                && self
+                    .size
+                    .previous_bytes()
+                    .is_none_or(|previous_bytes| previous_bytes >= size_bytes.min(kernel_bytes))
+        })
+    }
+}

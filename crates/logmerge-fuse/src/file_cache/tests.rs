@@ -1,0 +1,251 @@
+//! The cache rules, without a kernel.
+
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use logmerge_fs::LockMode::{self, Exclusive, Shared};
+use logmerge_fs::{Attributes, FileType, InodeNumber, Timestamp};
+
+use super::pages::{PageState, WHOLE_FILE, get_page_bytes};
+use super::size::{KernelSize, ReplyEffect, SizeState, UnappliedReply};
+use super::state::{Access, Admission, FileState, HandleKind};
+use crate::linux::notifications::UNBOUNDED_BYTES;
+
+const LEASE: Duration = Duration::from_secs(10);
+const ADMITTED: Admission = Admission::Admitted { is_locked: true };
+const READER: HandleKind =
+    HandleKind { is_readable: true, is_writable: false, is_direct_writer: false, is_buffered_writer: false };
+const WRITER: HandleKind = HandleKind { is_readable: false, is_writable: true, ..READER };
+const MAPPABLE: HandleKind = HandleKind { is_writable: true, ..READER };
+const SIZE_BYTES: u64 = 100 << 20;
+
+fn build_attributes(size_bytes: u64, time: u64) -> Attributes {
+    let time = Timestamp::from(time);
+    Attributes {
+        inode: InodeNumber(70_000),
+        file_type: FileType::Regular,
+        permissions: 0o644,
+        uid: 0,
+        gid: 0,
+        link_count: 1,
+        size_bytes,
+        allocated_bytes: 0,
+        device: 0,
+        atime: time,
+        mtime: time,
+        ctime: time,
+    }
+}
+
+fn open_file(kind: HandleKind) -> FileState {
+    let mut state =
+        FileState::new(SizeState::new(KernelSize::Known(SIZE_BYTES), Instant::now()), PageState::default());
+    state.add_handle(kind);
+    state
+}
+
+fn take_lock(state: &mut FileState, mode: LockMode, attributes: Attributes) {
+    assert!(state.record_lock(mode, &attributes));
+    state.finish_request(true);
+}
+
+fn open_locked_file(kind: HandleKind, mode: LockMode) -> FileState {
+    let mut state = open_file(kind);
+    take_lock(&mut state, mode, build_attributes(SIZE_BYTES, 1));
+    state.has_reachable_pages = true;
+    state
+}
+
+fn get_page(index: u64) -> Range<u64> {
+    index * get_page_bytes()..(index + 1) * get_page_bytes()
+}
+
+fn start_read(state: &FileState, range: Range<u64>) -> Access {
+    Access::Read { range, arrival_pass_count: state.pages.started_pass_count() }
+}
+
+fn fill_pages(state: &mut FileState, range: Range<u64>) {
+    assert!(state.try_add_read(&start_read(state, range), 0));
+}
+
+fn record_reply(state: &mut FileState, effect: ReplyEffect, size_bytes: u64) {
+    state.size.record_reply(UnappliedReply { effect, thread_id: 1, time: Instant::now() }, size_bytes);
+}
+
+#[test]
+fn only_a_protected_file_needs_a_lock_and_a_mappable_one_needs_it_exclusively() {
+    let admit = |kind, access| open_file(kind).admit_request(&access, None);
+    let read = start_read(&open_file(READER), get_page(0));
+    assert_eq!(admit(WRITER, Access::Lock(Exclusive)), Admission::Admitted { is_locked: false });
+    assert_eq!(
+        admit(HandleKind { is_direct_writer: true, ..WRITER }, Access::Lock(Exclusive)),
+        Admission::NeedsLock(Exclusive)
+    );
+    assert_eq!(admit(READER, read.clone()), Admission::NeedsLock(Shared));
+    assert_eq!(admit(MAPPABLE, read), Admission::NeedsLock(Exclusive));
+}
+
+#[test]
+fn pages_under_a_shared_lock_never_become_modifiable() {
+    let mut state = open_locked_file(READER, Shared);
+    state.add_handle(MAPPABLE);
+    assert!(!state.try_add_read(&start_read(&state, get_page(0)), 0));
+    state.remove_handle(MAPPABLE);
+    fill_pages(&mut state, get_page(0));
+    assert_eq!([WRITER, MAPPABLE].map(|kind| state.needs_lock_to_add(kind)), [false, true]);
+}
+
+#[test]
+fn no_page_is_filled_until_the_kernel_is_seen_to_have_the_offered_size() {
+    let mut state = open_file(READER);
+    take_lock(&mut state, Shared, build_attributes(10, 2));
+    let read = start_read(&state, get_page(0));
+    assert!(state.try_start_restoration(true));
+    state.size.set_value(KernelSize::UNKNOWN);
+    assert_eq!(state.choose_refreshed_size(10), 10);
+    assert!(!state.record_restored_size(SIZE_BYTES));
+    // An outage begins while that thread waits for a page.
+    state.size.forget_value();
+    assert!(!state.record_restored_size(10) && !state.try_add_read(&read, 0));
+    assert_eq!([(); 2].map(|()| state.needs_another_restoring_thread()), [true, false]);
+    assert_eq!(state.choose_refreshed_size(20), 20);
+    assert!(state.record_restored_size(20) && state.try_add_read(&read, 0));
+}
+
+#[test]
+fn invalidation_ends_although_a_thread_keeps_faulting() {
+    let mut state = open_locked_file(READER, Shared);
+    fill_pages(&mut state, 0..get_page(1).end);
+    assert!(state.try_start_release(None) && state.pages.try_start_invalidation(&WHOLE_FILE));
+    assert_eq!(state.pages.start_pass(), Some(0..get_page(1).end));
+    let late_read = start_read(&state, get_page(0));
+    assert_eq!(state.admit_request(&start_read(&state, get_page(2)), None), Admission::Blocked);
+    assert_eq!(state.admit_request(&late_read, None), Admission::Delayed(1));
+    assert!(state.admit_request(&late_read, Some(1)) == ADMITTED && state.try_add_read(&late_read, 0));
+    state.pages.finish_pass();
+    assert!(!state.try_finalize_release(false));
+
+    let early_read = start_read(&state, get_page(0));
+    assert_eq!(state.admit_request(&early_read, None), Admission::Blocked);
+    assert_eq!(state.pages.start_pass(), Some(get_page(0)));
+    assert!(state.admit_request(&early_read, None) == ADMITTED && state.try_add_read(&early_read, 0));
+    state.pages.finish_pass();
+    assert!(state.pages.start_pass().is_none() && state.try_finalize_release(false));
+}
+
+#[test]
+fn passes_cover_a_sparse_file_backward_in_a_bounded_number() {
+    let mut state = open_locked_file(READER, Shared);
+    (0..1000).for_each(|index| fill_pages(&mut state, get_page(index << 36)));
+    let mut remaining = state.pages.list_cached_ranges();
+    assert!(remaining.len() == 64 && state.pages.try_start_invalidation(&WHOLE_FILE));
+    while let Some(range) = state.pages.start_pass() {
+        assert_eq!(range.end, remaining.last().unwrap().end);
+        remaining.remove(range);
+    }
+    assert!(remaining.is_empty() && state.pages.started_pass_count() < 2000);
+}
+
+#[test]
+fn release_waits_for_an_assignment_and_only_a_downgrade_for_an_extension() {
+    let cases = [
+        (ReplyEffect::Assignment, None, false),
+        (ReplyEffect::Extension, None, true),
+        (ReplyEffect::Extension, Some(Shared), false),
+    ];
+    for (effect, retained, expected) in cases {
+        let mut state = open_locked_file(MAPPABLE, Exclusive);
+        record_reply(&mut state, effect, SIZE_BYTES + 1);
+        assert!(state.try_start_release(retained));
+        assert_eq!(state.is_quiescent(), expected, "effect={effect:?}, retained={retained:?}");
+        state.confirm_earlier_requests();
+        assert_eq!(state.admit_request(&Access::Lock(Exclusive), None), Admission::Blocked);
+        state.finish_release();
+        assert_eq!(state.admit_request(&Access::Lock(Exclusive), None), Admission::NeedsLock(Exclusive));
+        assert!(!state.accepts_assignment(0));
+    }
+}
+
+/// Such a write would otherwise wait for the lock while it keeps the kernel from accepting a size.
+#[test]
+fn release_admits_every_part_of_a_write_through_the_page_cache() {
+    let mut state = open_locked_file(HandleKind { is_buffered_writer: true, ..MAPPABLE }, Exclusive);
+    state.has_buffered_write = true;
+    assert!(state.try_start_release(None) && !state.is_quiescent());
+    assert_eq!(state.admit_request(&Access::BlockingChange, None), ADMITTED);
+}
+
+#[test]
+fn kernel_applies_no_attributes_that_change_the_size_of_an_open_file() {
+    let (mut state, now) = (open_locked_file(READER, Shared), Instant::now());
+    let [same, other] = [SIZE_BYTES, 10].map(|size_bytes| build_attributes(size_bytes, 2));
+    assert!(state.try_cache_attributes(&same, now, LEASE) && !state.try_cache_attributes(&other, now, LEASE));
+    assert!(state.size.record_contention(now, LEASE));
+    assert!(
+        !state.try_cache_attributes(&same, now, LEASE)
+            && state.try_cache_attributes(&same, now + LEASE, LEASE)
+    );
+    state.size.set_value(KernelSize::Unbounded);
+    assert!(!state.try_cache_attributes(&same, now + LEASE, LEASE));
+    assert_eq!(state.choose_refreshed_size(10), UNBOUNDED_BYTES);
+    state.remove_handle(READER);
+    assert!(state.try_cache_attributes(&other, now + LEASE, LEASE));
+    assert_eq!(state.size.value(), KernelSize::UNKNOWN);
+}
+
+#[test]
+fn stat_shows_a_new_size_only_once_the_kernel_has_it() {
+    let mut state = open_locked_file(MAPPABLE, Exclusive);
+    let get_visibility =
+        |state: &FileState| [SIZE_BYTES, SIZE_BYTES + 1].map(|size_bytes| state.is_size_visible(size_bytes));
+    state.start_change();
+    assert_eq!(get_visibility(&state), [true, false]);
+    record_reply(&mut state, ReplyEffect::Extension, SIZE_BYTES + 1);
+    assert_eq!(get_visibility(&state), [true, false]);
+    state.size.record_observation(state.size.version(), SIZE_BYTES + 1);
+    assert_eq!(get_visibility(&state), [true, true]);
+}
+
+#[test]
+fn next_open_keeps_pages_only_if_nothing_can_have_changed_them() {
+    for (kind, ctime, has_change, expected) in [
+        (READER, 1, false, true),
+        (READER, 2, false, false),
+        (READER, 1, true, false),
+        (MAPPABLE, 1, false, false),
+    ] {
+        let mut state = open_locked_file(kind, Exclusive);
+        fill_pages(&mut state, get_page(0));
+        state.remove_handle(kind);
+        if has_change {
+            state.start_change();
+        }
+        state.add_handle(READER);
+        take_lock(&mut state, Shared, build_attributes(SIZE_BYTES, ctime));
+        state.adopt_untracked_pages(0);
+        assert_eq!(
+            [state.pages.is_tracked(), state.pages.may_be_cached(&get_page(9))],
+            [expected; 2],
+            "ctime={ctime}"
+        );
+    }
+}
+
+#[test]
+fn append_may_have_any_size_since_the_last_write() {
+    let mut state = open_file(WRITER);
+    let offsets = [SIZE_BYTES, 10, 20, UNBOUNDED_BYTES + 5];
+    state.size.set_value(KernelSize::Known(10));
+    assert_eq!(offsets.map(|offset| state.size.may_be_append_offset(offset)), [true, true, false, true]);
+    record_reply(&mut state, ReplyEffect::Extension, 20);
+    assert_eq!(offsets.map(|offset| state.size.may_be_append_offset(offset)), [false, false, true, true]);
+}
+
+#[test]
+fn only_modifiable_pages_count_as_allocated() {
+    for (kind, expected_bytes) in [(READER, 0), (MAPPABLE, get_page_bytes())] {
+        let mut state = open_locked_file(kind, Exclusive);
+        fill_pages(&mut state, get_page(3));
+        assert_eq!(state.estimate_allocated_bytes(&build_attributes(SIZE_BYTES, 1)), expected_bytes);
+    }
+}

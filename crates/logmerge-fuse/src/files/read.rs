@@ -1,0 +1,115 @@
+//! READ and LSEEK, and the GETATTR that precedes a use of the kernel's size.
+
+use std::sync::Arc;
+
+use fuser::{FileHandle, RequestId, Whence};
+use logmerge_fs::{Bytes, Error, FileSystem, LockMode, Result};
+
+use super::OpenFiles;
+use crate::file_cache::RequestGuard;
+use crate::metadata_cache::EncodedReply;
+
+impl OpenFiles {
+    /// Runs a READ that bypasses the page cache.
+    pub async fn read_file(
+        &self,
+        file_system: &FileSystem,
+        handle: FileHandle,
+        offset: u64,
+        length: usize,
+    ) -> Result<Vec<Bytes>> {
+        // A newer kernel has done this.
+        if !self.has_direct_io_mmap() {
+            let open_file = self.handles.inspect(handle, Arc::clone)?;
+            Box::pin(open_file.cache.flush_modified_pages(offset..offset + length as u64)).await;
+        }
+        self.get_current_file(file_system, handle)
+            .await?
+            .1
+            .read_slices(offset, length, LockMode::Shared)
+            .await
+    }
+
+    /// Answers a READ that fills pages, unless it fails.
+    pub async fn fill_pages(
+        &self,
+        file_system: &FileSystem,
+        request_id: RequestId,
+        handle: FileHandle,
+        offset: u64,
+        length: usize,
+    ) -> Result<()> {
+        let fill = async {
+            let open_file = self.handles.inspect(handle, Arc::clone)?;
+            let mut read =
+                open_file.cache.start_page_read(offset..offset + length as u64, file_system.caller().id);
+            loop {
+                let phase = self.watchdog.get_phase();
+                let mode = open_file.cache.admit_page_read(&mut read).await?;
+                let slices = self
+                    .get_current_file(file_system, handle)
+                    .await?
+                    .1
+                    .read_slices(offset, length, mode)
+                    .await?;
+                let read_length: usize = slices.iter().map(Bytes::len).sum();
+                if (read_length == length
+                    || open_file.cache.accepts_padding(&read, offset + read_length as u64).await)
+                    && self.try_send_reply(phase, EncodedReply::for_fields(request_id, &[]), &slices)
+                {
+                    return Ok(());
+                }
+            }
+        };
+        if length <= rustix::param::page_size() {
+            return fill.await;
+        }
+        // Each locked page blocks a thread of the watchdog. After a failed readahead, the kernel requests one page.
+        self.watchdog.run_until_expiry(fill).await.unwrap_or(Err(Error::from_errno(libc::ETIMEDOUT)))
+    }
+
+    /// Called for a GETATTR with a handle. Its sender is `lseek` or a cached read, and uses the kernel's size instead of the
+    /// reply's. Keep the result until the reply has been written.
+    pub async fn prepare_size_read(&self, handle: FileHandle, thread_id: u32) -> Result<RequestGuard> {
+        let open_file = self.handles.inspect(handle, Arc::clone)?;
+        if !open_file.uses_page_cache {
+            // `lseek` holds the inode's kernel lock.
+            self.caches.confirm_earlier_requests(open_file.file.inode());
+        }
+        open_file.file.check_usable()?;
+        open_file.cache.prepare_size_read(thread_id).await
+    }
+
+    /// `SEEK_DATA` and `SEEK_HOLE`. The kernel writes no page back first, so each page that a mapping can modify counts as data.
+    pub async fn seek_file(
+        &self,
+        file_system: &FileSystem,
+        handle: FileHandle,
+        offset: u64,
+        whence: Whence,
+    ) -> Result<u64> {
+        // A page that is dropped after this has been written back.
+        let modifiable_ranges =
+            self.handles.inspect(handle, |open_file| open_file.cache.list_modifiable_ranges())?;
+        let (_, file) = self.get_current_file(file_system, handle).await?;
+        let size_bytes = if modifiable_ranges.is_empty() { u64::MAX } else { file.get_size().await? };
+        if whence == Whence::Data {
+            let first_range = modifiable_ranges.overlapping(offset..u64::MAX).next();
+            let page_offset =
+                first_range.map(|range| range.start.max(offset)).filter(|start| *start < size_bytes);
+            return match (file.seek_data(offset).await, page_offset) {
+                (Ok(data_offset), Some(page_offset)) => Ok(data_offset.min(page_offset)),
+                (Err(error), Some(page_offset)) if error.errno() == libc::ENXIO => Ok(page_offset),
+                (result, _) => result,
+            };
+        }
+        let mut hole_offset = file.seek_hole(offset).await?;
+        while let Some(range) = modifiable_ranges.get(&hole_offset) {
+            if range.end >= size_bytes {
+                return Ok(size_bytes);
+            }
+            hole_offset = file.seek_hole(range.end).await?;
+        }
+        Ok(hole_offset)
+    }
+}

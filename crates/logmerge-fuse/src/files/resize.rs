@@ -1,0 +1,155 @@
+//! Truncations, FALLOCATE, and the other replies that assign the kernel's size.
+
+use fuser::{FallocateFlags, FileHandle};
+use logmerge_fs::{AttributeChanges, Attributes, Error, File, FileSystem, InodeNumber, Result, TimeChange};
+
+use super::OpenFiles;
+use super::senders::Sender;
+use crate::file_cache::{ChangeKind, FileChange};
+use crate::metadata_cache::EncodedReply;
+
+/// Attributes that the kernel applies whenever the caller next runs, even over a later size. Must be dropped after the reply has
+/// been written.
+pub struct Assignment {
+    pub attributes: Attributes,
+    pub(super) change: FileChange,
+    /// The watchdog's, before `attributes` were read.
+    phase: u64,
+}
+
+impl OpenFiles {
+    /// Runs an `operation` whose SETATTR or LINK reply has its result.
+    pub async fn run_assignment(
+        &self,
+        file_system: &FileSystem,
+        operation: impl Future<Output = Result<Attributes>>,
+    ) -> Result<Assignment> {
+        let phase = self.watchdog.get_phase();
+        // It may wait for other nodes, so no release may wait for it.
+        let attributes = operation.await?;
+        self.prepare_assignment(file_system, attributes, ChangeKind::Assignment, phase).await
+    }
+
+    pub(super) async fn prepare_assignment(
+        &self,
+        file_system: &FileSystem,
+        mut attributes: Attributes,
+        kind: ChangeKind,
+        phase: u64,
+    ) -> Result<Assignment> {
+        let cached_file = self.caches.get_file(attributes.inode);
+        loop {
+            let mut change = cached_file.start_change(kind.clone(), file_system.caller().id).await?;
+            if !change.accepts_earlier_size(attributes.size_bytes) {
+                attributes = Box::pin(file_system.get_attributes(attributes.inode)).await?;
+            }
+            if change.try_finish_assignment(attributes.size_bytes) {
+                return Ok(Assignment { attributes, change, phase });
+            }
+        }
+    }
+
+    /// Writes `reply` if the watchdog may have to cancel it. Returns whether that has succeeded, or `None` for any other reply.
+    pub fn try_send_assignment(
+        &self,
+        assignment: &Assignment,
+        encode_reply: impl FnOnce(&Attributes) -> EncodedReply<'static>,
+    ) -> Option<bool> {
+        assignment
+            .change
+            .is_protected()
+            .then(|| self.try_send_reply(assignment.phase, encode_reply(&assignment.attributes), &[]))
+    }
+
+    pub async fn change_attributes(
+        &self,
+        file_system: &FileSystem,
+        inode: InodeNumber,
+        handle: Option<FileHandle>,
+        changes: AttributeChanges,
+    ) -> Result<Assignment> {
+        self.writebacks.wait_for_deferred_writes(inode).await;
+        let file = handle.map(|handle| self.get_file(file_system, handle)).transpose()?;
+        match changes.size_bytes {
+            Some(size_bytes) => {
+                Box::pin(self.truncate_file(file_system, inode, file, changes, size_bytes)).await
+            }
+            None => self.run_assignment(file_system, set_attributes(file_system, inode, file, changes)).await,
+        }
+    }
+
+    async fn truncate_file(
+        &self,
+        file_system: &FileSystem,
+        inode: InodeNumber,
+        file: Option<File>,
+        mut changes: AttributeChanges,
+        size_bytes: u64,
+    ) -> Result<Assignment> {
+        let phase = self.watchdog.get_phase();
+        let mut change =
+            self.caches.get_file(inode).start_change(ChangeKind::Truncation, file_system.caller().id).await?;
+        changes.clear_setid |= self.must_clear_setid(file_system, inode).await?;
+        // After an extending asynchronous write fails, the kernel truncates the file to its own size. That rollback has the fields
+        // of an `ftruncate`, and must not undo another node's change. The kernel ignores its error.
+        if let Some(file) = &file
+            && change.may_be_append_offset(size_bytes)
+            && !Sender::new(file_system, &self.watchdog, inode).is_explicit_truncation(size_bytes).await
+        {
+            if file.get_size().await? != size_bytes {
+                change.prepare_retry().await;
+                return Err(Error::from_errno(libc::EINTR));
+            }
+            // Another node may change the size before `changes` are applied.
+            (changes.size_bytes, changes.mtime) = (None, changes.mtime.or(Some(TimeChange::Now)));
+        }
+        let file = file.or_else(|| self.take_truncating_file(file_system, inode).filter(|_| size_bytes == 0));
+        let attributes = change.apply_operation(set_attributes(file_system, inode, file, changes)).await?;
+        change.drop_truncated_page(attributes.size_bytes).await;
+        if change.try_finish_assignment(attributes.size_bytes) {
+            return Ok(Assignment { attributes, change, phase });
+        }
+        drop(change);
+        self.prepare_assignment(file_system, attributes, ChangeKind::Assignment, phase).await
+    }
+
+    /// Runs a FALLOCATE. Keep the result until the reply has been written.
+    pub async fn allocate_range(
+        &self,
+        file_system: &FileSystem,
+        handle: FileHandle,
+        offset: u64,
+        length: u64,
+        mode: FallocateFlags,
+    ) -> Result<FileChange> {
+        if !FallocateFlags::all().contains(mode) {
+            return Err(Error::from_errno(libc::EOPNOTSUPP));
+        }
+        let (open_file, file) = self.get_current_file(file_system, handle).await?;
+        let mut change =
+            open_file.cache.file.start_change(ChangeKind::Allocation, file_system.caller().id).await?;
+        if mode.intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE) {
+            change.apply_operation(file.punch_hole(offset, length)).await?;
+        }
+        let mut min_bytes = 0;
+        if !mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE) {
+            min_bytes = offset.saturating_add(length);
+            let _invalidation = change.invalidate_pages(None, 0).await;
+            change.apply_operation(file.extend_to(min_bytes)).await?;
+        }
+        change.finish_allocation(min_bytes);
+        Ok(change)
+    }
+}
+
+async fn set_attributes(
+    file_system: &FileSystem,
+    inode: InodeNumber,
+    file: Option<File>,
+    changes: AttributeChanges,
+) -> Result<Attributes> {
+    match file {
+        Some(file) => file.set_attributes(changes).await,
+        None => file_system.set_attributes(inode, changes).await,
+    }
+}

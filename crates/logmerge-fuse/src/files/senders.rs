@@ -1,0 +1,119 @@
+//! Finds the system call that sent a WRITE or a truncation, for what the request omits.
+//!
+//! A thread's current call is the sender, with one exception: `io_uring` runs a write to an `O_DIRECT` descriptor **inline**, on
+//! the submitting thread, possibly at the end of an unrelated call. So such a write counts as that call's only if the kernel
+//! stack shows that the call is still running.
+
+use logmerge_fs::{FileSystem, InodeNumber};
+use rustix::fs::CWD;
+
+use crate::linux::process::{KernelFunctions, SystemCall, ThreadStatistics, WriteArguments};
+use crate::own_mount::{identify_file, run_without_descriptors};
+use crate::watchdog::Watchdog;
+
+/// Parts of the names of kernel functions that have returned by the end of a system call.
+const WRITE_CALL_FUNCTIONS: &[&str] =
+    &["sys_write", "sys_pwrite", "vfs_write", "io_submit_one", "sys_io_submit", "splice"];
+const IO_URING_FUNCTIONS: &[&str] = &["io_issue_sqe", "task_work_run"];
+const TRUNCATION_FUNCTIONS: &[&str] = &["notify_change"];
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum WriteOrigin {
+    Append,
+    /// A write at an offset that the caller has given.
+    Offset,
+    /// A write at the file position.
+    Position,
+    InlineIoUring,
+    /// This process lacks the privileges to find out.
+    Untraceable,
+    /// A worker of `io_uring`, or one of several possible senders.
+    Unknown,
+}
+
+fn classify_write(
+    open_flags: i32,
+    WriteArguments { has_offset, append_flags, .. }: WriteArguments,
+) -> WriteOrigin {
+    let is_append = append_flags & libc::RWF_APPEND != 0
+        || open_flags & libc::O_APPEND != 0 && append_flags & libc::RWF_NOAPPEND == 0;
+    match (is_append, has_offset) {
+        (true, _) => WriteOrigin::Append,
+        (false, true) => WriteOrigin::Offset,
+        (false, false) => WriteOrigin::Position,
+    }
+}
+
+/// A thread that waits for the reply to its request for a file.
+#[derive(Clone, Copy)]
+pub struct Sender {
+    thread_id: u32,
+    file_identity: ((u32, u32), InodeNumber),
+}
+
+impl Sender {
+    pub fn new(file_system: &FileSystem, watchdog: &Watchdog, inode: InodeNumber) -> Self {
+        Self { thread_id: file_system.caller().id, file_identity: (watchdog.memory.get_device(), inode) }
+    }
+
+    fn is_descriptor_of_file(self, descriptor: u32) -> bool {
+        identify_file(CWD, format!("/proc/{}/fd/{descriptor}", self.thread_id)) == Some(self.file_identity)
+    }
+
+    /// Whether the sender is known to have asked for the truncation to `size_bytes`.
+    pub async fn is_explicit_truncation(self, size_bytes: u64) -> bool {
+        let is_matching_call = matches!(SystemCall::read(self.thread_id).await,
+            Ok(SystemCall::Truncate { descriptor, size_bytes: argument }) if argument == size_bytes && self.is_descriptor_of_file(descriptor));
+        // A worker of `io_uring` shows the call during which it was created.
+        is_matching_call && !ThreadStatistics::read(self.thread_id).has_flag(libc::PF_IO_WORKER)
+            || KernelFunctions::read_request_stack(self.thread_id)
+                .is_some_and(|stack| stack.contains_any(TRUNCATION_FUNCTIONS))
+    }
+
+    pub async fn identify_write(self, open_flags: i32) -> WriteOrigin {
+        let plain_write =
+            classify_write(open_flags, WriteArguments { descriptor: 0, has_offset: false, append_flags: 0 });
+        let statistics = ThreadStatistics::read(self.thread_id);
+        if statistics.has_flag(libc::PF_IO_WORKER) {
+            return WriteOrigin::Unknown;
+        } else if statistics.has_flag(libc::PF_KTHREAD) {
+            return plain_write;
+        }
+        let Ok(call) = SystemCall::read(self.thread_id).await else { return WriteOrigin::Untraceable };
+        if open_flags & libc::O_DIRECT != 0 {
+            match (call, KernelFunctions::read_request_stack(self.thread_id)) {
+                (SystemCall::EnterIoUring, _) => return WriteOrigin::InlineIoUring,
+                (_, Some(stack)) if stack.contains_any(IO_URING_FUNCTIONS) => {
+                    return WriteOrigin::InlineIoUring;
+                }
+                (_, Some(stack)) if stack.contains_any(WRITE_CALL_FUNCTIONS) => {}
+                (SystemCall::Write(WriteArguments { append_flags: 0, .. }), None) => {
+                    return WriteOrigin::Untraceable;
+                }
+                _ => return WriteOrigin::Unknown,
+            }
+        }
+        match call {
+            SystemCall::Transfer => plain_write,
+            // A stacked file system, such as overlayfs, forwards a write to another descriptor.
+            SystemCall::Write(write)
+                if write.append_flags == 0 || self.is_descriptor_of_file(write.descriptor) =>
+            {
+                classify_write(open_flags, write)
+            }
+            SystemCall::SubmitAio(requests) => {
+                let find_common_origin = move || {
+                    let writes = requests.list_writes(self.thread_id)?.into_iter();
+                    let mut origins = writes
+                        .filter(|write| self.is_descriptor_of_file(write.descriptor))
+                        .map(|write| classify_write(open_flags, write));
+                    origins.next().filter(|first| origins.all(|origin| origin == *first))
+                };
+                let origin = tokio::spawn(run_without_descriptors(find_common_origin)).await;
+                origin.ok().flatten().flatten().unwrap_or(WriteOrigin::Unknown)
+            }
+            SystemCall::Other => WriteOrigin::Untraceable,
+            _ => WriteOrigin::Unknown,
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! A WRITE, from the request to the reply.
+//!
+//! The kernel takes an append's offset from its copy of the size, which may be outdated or unbounded. A WRITE carries the
+//! descriptor's flags, but not `RWF_APPEND` or `RWF_NOAPPEND`. Neither matters if the offset is the true size, or cannot be the
+//! kernel's. Otherwise the sender's system call decides, and if that is unknown, the write fails without effect.
+
+use std::sync::Arc;
+
+use fuser::{FileHandle, WriteFlags};
+use logmerge_fs::{Bytes, Error, FileSystem, InodeNumber, Result, WriteMode, WritePosition};
+
+use super::OpenFiles;
+use super::senders::{Sender, WriteOrigin};
+use super::writebacks::Writeback;
+use crate::file_cache::{ChangeKind, FileChange, is_unbounded_offset};
+
+pub struct WriteRequest {
+    pub handle: FileHandle,
+    pub offset: u64,
+    pub data: Bytes,
+    pub open_flags: i32,
+    pub write_flags: WriteFlags,
+}
+
+impl WriteRequest {
+    fn has_flag(&self, flag: i32) -> bool {
+        self.open_flags & flag != 0
+    }
+
+    /// Only a write that bypasses the page cache names a lock owner.
+    fn is_buffered(&self) -> bool {
+        !self.write_flags.contains(WriteFlags::FUSE_WRITE_LOCKOWNER)
+    }
+
+    fn may_have_append_offset(&self, change: &FileChange) -> bool {
+        // The kernel sends the rest of a short direct write through the page cache, from the offset that was rejected.
+        self.has_flag(libc::O_DIRECT) && self.is_buffered() || change.may_be_append_offset(self.offset)
+    }
+}
+
+impl OpenFiles {
+    /// Called for a GETXATTR of the capabilities of `inode`, with which a write through the page cache starts.
+    pub async fn prepare_buffered_write(&self, inode: InodeNumber, thread_id: u32) -> Result<()> {
+        match (!self.has_direct_io_mmap()).then(|| self.caches.find_open_file(inode)).flatten() {
+            Some(file) => Box::pin(file.prepare_buffered_write(thread_id)).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Runs a WRITE other than a writeback. Keep the result until the reply has been written.
+    pub async fn write_file(&self, file_system: &FileSystem, request: WriteRequest) -> Result<FileChange> {
+        let (open_file, file) = self.get_current_file(file_system, request.handle).await?;
+        let (inode, length) = (file.inode(), request.data.len() as u64);
+        let bytes = request.offset..request.offset + length;
+        let kind =
+            if request.is_buffered() { ChangeKind::Buffered(bytes.clone()) } else { ChangeKind::Direct };
+        let mut change = open_file.cache.file.start_change(kind, file_system.caller().id).await?;
+        let clear_setid = request.write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID)
+            || request.is_buffered() && Box::pin(self.must_clear_setid(file_system, inode)).await?;
+
+        let mut position = match request.has_flag(libc::O_APPEND) {
+            // Another node has probably appended, and the library need not take the lock to append after it.
+            true if !file_system.has_exclusive_lock(inode) => None,
+            false if !request.may_have_append_offset(&change) => Some(WritePosition::Offset(request.offset)),
+            _ => Some(WritePosition::EndAt(request.offset)),
+        };
+        let mut is_outdated = false;
+        let true_offset = loop {
+            let position = match position.take() {
+                Some(position) => position,
+                None => {
+                    Box::pin(self.resolve_position(file_system, inode, &request, &change, is_outdated))
+                        .await?
+                }
+            };
+            let _invalidation = change
+                .invalidate_pages((position != WritePosition::End).then_some(request.offset), length)
+                .await;
+            let write = file.write_bytes(request.data.clone(), WriteMode::Direct(position), clear_setid);
+            match change.apply_operation(write).await {
+                Err(error)
+                    if error.errno() == libc::EAGAIN && position == WritePosition::EndAt(request.offset) =>
+                {
+                    is_outdated = true
+                }
+                result => break result?,
+            }
+        };
+
+        // The kernel sends no FSYNC for a direct write. `O_SYNC` includes the bit of `O_DSYNC`.
+        if request.has_flag(libc::O_DSYNC) {
+            self.report_process_loss(file_system, Box::pin(file.sync()).await)?;
+        }
+        change.finish_write(bytes, true_offset, request.has_flag(libc::O_APPEND)).await;
+        Ok(change)
+    }
+
+    /// Returns the position of a WRITE that may be an append. `is_outdated` is set if its offset is known not to be the true size.
+    async fn resolve_position(
+        &self,
+        file_system: &FileSystem,
+        inode: InodeNumber,
+        request: &WriteRequest,
+        change: &FileChange,
+        is_outdated: bool,
+    ) -> Result<WritePosition> {
+        let (offset, is_appending) = (request.offset, request.has_flag(libc::O_APPEND));
+        if is_appending && is_unbounded_offset(offset) {
+            return Ok(WritePosition::End);
+        }
+        let sender = Sender::new(file_system, &self.watchdog, inode);
+        match sender.identify_write(request.open_flags).await {
+            WriteOrigin::Offset => Ok(WritePosition::Offset(offset)),
+            WriteOrigin::Append => Ok(WritePosition::End),
+            // That includes the file position after such an append.
+            _ if is_unbounded_offset(offset) => Ok(WritePosition::End),
+            WriteOrigin::Position => Ok(WritePosition::Offset(offset)),
+            _ if !request.may_have_append_offset(change) && !change.is_kernel_size_unknown() => {
+                Ok(WritePosition::Offset(offset))
+            }
+            // Otherwise each plain append to a shared log could fail, and C stdio does not retry.
+            WriteOrigin::Untraceable if is_appending => Ok(WritePosition::End),
+            _ if !is_outdated => Ok(WritePosition::EndAt(offset)),
+            origin => {
+                change.prepare_retry().await;
+                // `io_uring` itself retries an inline write after `EAGAIN`.
+                let is_retried = origin == WriteOrigin::InlineIoUring && !request.has_flag(libc::O_NONBLOCK);
+                Err(Error::from_errno(if is_retried { libc::EAGAIN } else { libc::EINTR }))
+            }
+        }
+    }
+
+    /// Runs a WRITE of pages that a mapping has modified.
+    pub async fn write_pages_back(&self, file_system: &FileSystem, request: WriteRequest) -> Result<()> {
+        let open_file = self.handles.inspect(request.handle, Arc::clone)?;
+        let fence_count = open_file.cache.get_page_fence_count().unwrap_or(file_system.fence_count());
+        let writeback = Writeback {
+            file: open_file.file.with_caller(file_system.caller()),
+            data: request.data,
+            mode: WriteMode::Writeback { offset: request.offset, fence_count },
+        };
+        self.writebacks.write_or_defer(writeback).await.or_else(|error| {
+            open_file.cache.handle_failed_writeback();
+            // The kernel reports an error to any descriptor of the file, and the failed ones report it themselves.
+            if open_file.file.has_only_failed_page_writers() { Ok(()) } else { Err(error) }
+        })
+    }
+}

@@ -1,0 +1,107 @@
+//! Pages that outlast a descriptor, and pages that a mapping has modified.
+
+use std::fs::{self, File};
+use std::os::unix::fs::{FileExt, MetadataExt};
+
+use rustix::fs::{AtFlags, SeekFrom, StatxFlags, seek};
+use rustix::io::Errno;
+
+use super::mappings::Mapping;
+use super::sizes::read_with_sendfile;
+use super::{open_read_write, run_in_each_kernel_mode};
+use crate::fixture::{Cluster, generate_contents, wait_until};
+
+const FILE_BYTES: usize = 4 << 20;
+
+/// Sends no request, and fills no page.
+fn count_cached_pages(file: &File) -> usize {
+    let mapping = memmap2::MmapOptions::new().len(FILE_BYTES).map_raw_read_only(file).unwrap();
+    let mut flags = [0u8; FILE_BYTES / 4096];
+    // SAFETY: `flags` has one byte for each page of the mapping.
+    assert_eq!(unsafe { libc::mincore(mapping.as_mut_ptr().cast(), FILE_BYTES, flags.as_mut_ptr()) }, 0);
+    flags.iter().filter(|flag| *flag & 1 == 1).count()
+}
+
+/// The kernel sends RELEASE in the background, and a lock is free only after it.
+fn close_and_wait(cluster: &Cluster, file: File) {
+    file.lock().unwrap();
+    drop(file);
+    let probe = File::open(cluster.get_path("mnt/2/file")).unwrap();
+    wait_until(|| probe.try_lock().is_ok());
+}
+
+#[test]
+fn pages_of_an_unchanged_file_stay_across_opens_and_mappings() {
+    run_in_each_kernel_mode("", |cluster, [first, second, _]| {
+        let contents = generate_contents(1, FILE_BYTES);
+        fs::write(first.join("file"), &contents).unwrap();
+        assert!(fs::read(second.join("file")).unwrap() == contents);
+        for round in 0..3 {
+            let file = File::open(second.join("file")).unwrap();
+            assert_eq!([&file, &file].map(count_cached_pages), [FILE_BYTES / 4096; 2], "round={round}");
+            close_and_wait(cluster, file);
+        }
+    });
+}
+
+#[test]
+fn pages_of_a_closed_file_are_dropped_after_a_change_that_keeps_its_size_and_mtime() {
+    run_in_each_kernel_mode("", |cluster, [first, second, _]| {
+        fs::write(first.join("file"), [0; 10_000]).unwrap();
+        let mtime = fs::metadata(first.join("file")).unwrap().modified().unwrap();
+        let mut expected = [0; 10_000];
+        for (index, mount) in [first, second].repeat(3).into_iter().enumerate() {
+            let open_writer = || File::options().write(true).open(mount.join("file")).unwrap();
+            let early_writer = (index >= 4).then(open_writer);
+            let reader = File::open(second.join("file")).unwrap();
+            assert_eq!(Mapping::new_read_only(&reader, 10_000).try_read_byte(5000), Some(expected[5000]));
+            close_and_wait(cluster, reader);
+            let writer = early_writer.unwrap_or_else(open_writer);
+            expected[5000] += 1;
+            writer.write_all_at(&expected[5000..5001], 5000).unwrap();
+            writer.set_modified(mtime).unwrap();
+        }
+        assert!(fs::read(second.join("file")).unwrap() == expected);
+    });
+}
+
+#[test]
+fn every_call_sees_a_store_through_a_mapping_before_its_writeback() {
+    const OFFSET: u64 = 2 << 20;
+    run_in_each_kernel_mode("", |cluster, [mount, ..]| {
+        let checks: [&dyn Fn(&File); 7] = [
+            &|file| assert!(matches!(seek(file, SeekFrom::Data(0)), Ok(1..=OFFSET))),
+            &|file| assert!(seek(file, SeekFrom::Hole(OFFSET)).unwrap() > OFFSET),
+            &|file| assert!(file.metadata().unwrap().blocks() >= 8),
+            &|file| {
+                assert!(
+                    rustix::fs::statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::BLOCKS).unwrap().stx_blocks
+                        >= 8
+                )
+            },
+            &|file| assert_eq!(read_with_sendfile(file, OFFSET, 1).unwrap(), [7]),
+            &|file| {
+                let mut byte = [0];
+                file.read_exact_at(&mut byte, OFFSET).unwrap();
+                assert_eq!(byte, [7]);
+            },
+            &|_| {
+                cluster.run_script("cp mnt/0/6 copy; cmp mnt/0/6 copy");
+            },
+        ];
+        for (index, check) in checks.into_iter().enumerate() {
+            let path = mount.join(index.to_string());
+            let file = open_read_write(path.clone());
+            file.set_len(FILE_BYTES as u64).unwrap();
+            // In both kernel modes, this descriptor bypasses the page cache.
+            let reader = File::options().read(true).append(true).open(path).unwrap();
+            let mapping = Mapping::new(&file);
+            assert_eq!(
+                (seek(&reader, SeekFrom::Data(0)), reader.metadata().unwrap().blocks()),
+                (Err(Errno::NXIO), 0)
+            );
+            mapping.write_byte(OFFSET as usize, 7);
+            check(&reader);
+        }
+    });
+}
