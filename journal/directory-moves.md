@@ -1,6 +1,7 @@
 # Directory moves across mounts
 
-Linux 7.3, three mounts on a 32-core host with a load average of 140 to 450, so rates are rough.
+Linux 7.3, three mounts on a 32-core host with a load average of 140 to 450, so rates are rough. The current design is in [Users by inode](#users-by-inode). The sections before it
+describe the leader's move locks, whose last commit is 5523b82. Their findings about the kernel still hold.
 
 ## The problem
 
@@ -104,3 +105,41 @@ and detaches mounts in every server outage. `..` also follows `d_parent`. This c
 `fuse_do_setattr` calls `setattr_prepare` before it sends a request, and skips that check only without `default_permissions`. `ceph_setattr` calls it first as well.
 From memory, NFS leaves the check to the server. This one is not impossible: the caller holds the inode's lock, so the watchdog could make it wait, as it does for appends.
 That needs a blocked thread for each open file and cached directory, and was not built.
+
+## Users by inode
+
+### The problem
+
+`scripts/measure-independence` on 5523b82, at a load average of 30 to 100:
+
+- A mount that had run `du` and was killed stopped all renames for 11.1 s. It had used the inode groups, and each waiting rename held its mount's rename mutex.
+- 4 and 16 mounts published 21 and 25 directories a second, against 306 and 800 without the rename. Nearly every rename was refused, and retried under the one `Retry` lock.
+- A rename into a million entries took 1.7 s, because the notified mount listed them to find the name.
+
+### Who is a user
+
+| Option | Outcome |
+|---|---|
+| A Bloom filter of inodes for each client | Rejected on paper: with 1,000 clients a rename meets a false positive unless the rate is near 1e-5, and nothing can be removed |
+| Only directories found in `/proc` | Rejected: it misses descriptors in transit, bind mounts in other namespaces and, without privileges, other users' processes |
+| **Each directory from its lookup to its FORGET**, reported when its lock is released | Exact, and free for a directory whose lock stays. Reports and withdrawals share the packets of releases and renewals |
+
+The kernel forgets nothing by itself. `FUSE_NOTIFY_PRUNE` drops only dentries without references, and each cached child is one, so the mount remembers the last 64 children
+that lookups found. A negative dentry is a reference too and has no node id. `inval_entry` would drop it, but it races with a create of that name, whose open file
+would then show as deleted. On the directory itself, `inval_entry` breaks `getcwd` and detaches mounts. So `inval_entry` is not used.
+
+### Move locks without a cluster-wide lock
+
+The cycle check needed every client's pending renames in one place, which lock shards do not have. Now each user accepts a move, in the order of hybrid times.
+
+| Option | Outcome |
+|---|---|
+| Users refuse younger moves (wait-die) | Rejected on paper: with continuous renames, half of them would spend their one retry although nobody waits for them |
+| **Users defer younger moves, and the renamer restarts only if it blocks a dentry move** or has waited 0.2 s | No refusal in the protocol. A rename that waits for a dead user also frees its mount's rename mutex |
+| The `Retry` lock by inode at the server | Rejected: a call that failed in a LOOKUP has not yet told the mount which directories it will rename |
+| **The retry lock is local**: the mount accepts no move meanwhile | No message. Retries of one mount take turns, since otherwise one queues in the kernel behind another that waits for a mount in the same state |
+
+One case got weaker. Two mounts may both be in a retry caused by a third rename, and each may then rename a directory that the other's processes refer to. Neither can restart,
+and one must return first. The younger mount then answers before its dentry has moved, so its `getcwd` is old until its own rename returns. Only a lock over all retries avoids that.
+
+A move with a user now takes four round trips instead of three, and one without takes one instead of two.

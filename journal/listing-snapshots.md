@@ -22,3 +22,17 @@ linearizable: it can show a later create and miss an earlier one. Taking the loc
 
 Simulated CPU is free. The lister's time to decode several hundred thousand items, and the leader's for 600 releases of the whole directory, are not in these figures.
 Those releases later stalled the leader ([lock-partitions.md](lock-partitions.md)).
+
+## One lock for each stream
+
+A snapshot had at most 8,192 names, and each further one took the lock again. A listing of 100,000 names thus made every writer commit 13 times. Keeping the first view
+does not work, because merges free its blocks within seconds. But `readdir` promises only the names that do not change during the listing, and after the first lock those are in every
+later view or among the lister's own uncommitted changes. So the stream continues without the lock.
+
+`scripts/measure-independence BINARY --scenarios listers`, creates a second of 4,000 offered, on a host with a load average of 30 to 100:
+
+| Listers | 5523b82 | 8b0c5dd |
+|---|---|---|
+| 0 | 3,561 | 3,964 |
+| 4 | 1,493 | 3,545 |
+| 16 | 212 | 2,001 |
