@@ -13,10 +13,10 @@ use crate::state::State;
 /// The pause after which a commit starts. It is the granularity of the timer.
 const IDLE_INTERVAL: Duration = Duration::from_millis(1);
 /// Other clients must take one in this many new inodes.
-const INODES_PER_HANDED_INODE: u64 = 3;
+const INODES_PER_HANDED_INODE: u64 = 2;
 
 /// That share means nothing among fewer inodes than this.
-const MIN_INODE_COUNT: u64 = 16;
+const MIN_INODE_COUNT: u64 = 12;
 
 /// The counts are halved in each period.
 #[derive(Default)]

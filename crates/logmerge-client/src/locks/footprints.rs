@@ -15,14 +15,11 @@ const MAX_MISS_COUNT: u32 = 32;
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum MissContext {
     /// The `shape` `None` counts the misses on names whose own shape is new.
-    Name {
-        shape: Option<u64>,
-        mode: LockMode,
-        is_present: bool,
-    },
-    Listing {
-        is_repeated: bool,
-    },
+    Name { shape: Option<u64>, mode: LockMode, is_present: bool },
+    /// This `shape` and the next are of the directory's own name, which may be unknown and so empty.
+    Listing { shape: u64, is_repeated: bool },
+    /// The `stat` of a directory.
+    Time { shape: u64 },
 }
 
 #[derive(Clone, Copy)]
@@ -53,16 +50,19 @@ impl Counts {
 
     fn to_footprint(&self) -> Footprint {
         let is_likely = |event| self.get_likelihood(event) == Likelihood::High;
-        let predict_mode = |use_event, change_event| {
-            is_likely(use_event)
+        // A needless shared lock costs little, so it is predicted if one in `divisor` misses has needed it.
+        let is_frequent =
+            |event: Event, divisor| self.event_counts[event as usize] * divisor >= self.miss_count;
+        let predict_mode = |use_event, change_event, divisor| {
+            is_frequent(use_event, divisor)
                 .then(|| if is_likely(change_event) { LockMode::Exclusive } else { LockMode::Shared })
         };
         Footprint {
             change: self.get_likelihood(Event::Change),
             changes_name: self.get_likelihood(Event::NameChange) > Likelihood::Low,
-            siblings: predict_mode(Event::SiblingUse, Event::SiblingChange),
-            children: predict_mode(Event::ChildUse, Event::ChildChange),
-            is_recursive: is_likely(Event::Listing),
+            siblings: predict_mode(Event::SiblingUse, Event::SiblingChange, 2),
+            children: predict_mode(Event::ChildUse, Event::ChildChange, 4),
+            is_recursive: is_frequent(Event::Listing, 4),
         }
     }
 }
@@ -135,7 +135,7 @@ mod tests {
 
     #[test]
     fn prediction_follows_a_change_of_the_workload() {
-        let (mut table, context) = (FootprintTable::default(), MissContext::Listing { is_repeated: false });
+        let (mut table, context) = (FootprintTable::default(), MissContext::Time { shape: 0 });
         for _ in 0..1000 {
             table.count_miss(context);
             table.count_event(context, Event::Change);

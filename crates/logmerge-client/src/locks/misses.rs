@@ -244,10 +244,29 @@ impl MissHistory {
         prefetch
     }
 
-    pub(super) fn record_listing_miss(&self, directory: InodeNumber) -> Prefetch {
+    fn find_name_shape(&self, inode: InodeNumber) -> u64 {
+        compute_name_shape(self.find_inode(inode).name.parse_fields().map_or(&[], |fields| fields.suffix))
+    }
+
+    pub(super) fn record_time_miss(&self, directory: InodeNumber) -> Prefetch {
+        let context = MissContext::Time { shape: self.find_name_shape(directory) };
         let history = &mut *self.history.lock();
-        let context =
-            MissContext::Listing { is_repeated: self.watch_inode(&mut history.watches, directory).is_listed };
+        let prefetch = Prefetch { absent: None, present: history.footprints.predict_footprint(context) };
+        let number = history.add_miss(Some(Key::for_directory_time(directory)), context, prefetch);
+        if let Some(miss) = history.misses.back_mut() {
+            (miss.pending_context, miss.contexts) = (None, history.footprints.count_miss(context));
+        }
+        self.watch_inode(&mut history.watches, directory).add_observer(number, true, u32::MAX);
+        prefetch
+    }
+
+    pub(super) fn record_listing_miss(&self, directory: InodeNumber) -> Prefetch {
+        let shape = self.find_name_shape(directory);
+        let history = &mut *self.history.lock();
+        let context = MissContext::Listing {
+            shape,
+            is_repeated: self.watch_inode(&mut history.watches, directory).is_listed,
+        };
         let default = Footprint { siblings: Some(LockMode::Shared), ..Footprint::default() };
         let footprint = history.footprints.predict_footprint(context).unwrap_or(default);
         let prefetch =

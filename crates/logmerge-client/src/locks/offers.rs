@@ -55,6 +55,8 @@ impl OfferHistory {
 struct OfferBuilder<'a> {
     state: &'a mut State,
     required: &'a KeyRange,
+    /// The requester lists directories.
+    is_recursive: bool,
     offers: Vec<Offer>,
 }
 
@@ -75,11 +77,8 @@ impl PrefetchSource for OfferBuilder<'_> {
         Vec::new()
     }
 
-    fn find_only_subdirectory(&mut self, directory: InodeNumber) -> Option<Key> {
-        match &self.state.list_cached_entries(directory, &KeyRange::for_directory(directory), 2)[..] {
-            [(name, entry)] if entry.is_directory() => Some(name.clone()),
-            _ => None,
-        }
+    fn list_entries(&mut self, directory: InodeNumber, limit: usize) -> Vec<(Key, EntryValue)> {
+        self.state.list_cached_entries(directory, &KeyRange::for_directory(directory), limit)
     }
 }
 
@@ -92,13 +91,15 @@ impl OfferBuilder<'_> {
         if !is_first && !state.locks.exceeds_mode(range, retained) {
             return true;
         }
-        // Cached attributes, unlike cached names, are invalidated at once and without side effects.
         if let Some(cache) = state.get_affected_cache(retained)
-            && let Some(KeyFields { inode, kind: KeyKind::Inode | KeyKind::DirectoryTime, .. }) =
-                range.start.parse_fields()
+            && let Some(KeyFields { inode, .. }) = range.start.parse_fields()
         {
-            let end = KeyRange::for_kind(inode, KeyKind::DirectoryTime).end.min(range.end.clone());
-            cache.invalidate_items(&KeyRange::new(range.start.clone(), end));
+            // Cached attributes are invalidated at once. Names take longer, and can be offered at the next revocation.
+            let attributes =
+                KeyRange::new(Key::for_inode(inode), KeyRange::for_kind(inode, KeyKind::DirectoryTime).end);
+            range
+                .intersect(if self.is_recursive { range } else { &attributes })
+                .map(|cached| cache.invalidate_items(&cached));
         }
         let is_releasable = state.is_releasable(range, retained);
         self.offers.extend(is_releasable.then(|| (range.clone(), mode)));
@@ -261,7 +262,8 @@ impl State {
     /// Chooses what to release together with the required range of `revocation`.
     pub(super) fn choose_offers(&mut self, revocation: &Revocation) -> Vec<Offer> {
         let Revocation { required, requester, .. } = revocation;
-        let mut builder = OfferBuilder { state: self, required, offers: Vec::new() };
+        let is_recursive = revocation.prefetch.select_footprint(true).is_recursive;
+        let mut builder = OfferBuilder { state: self, required, is_recursive, offers: Vec::new() };
         match required.start.parse_fields() {
             Some(fields) if required.is_single_name() => builder.add_name_offers(fields.inode, revocation),
             Some(KeyFields { inode, kind: KeyKind::DirectoryEntry, .. }) if requester.is_some() => {
@@ -269,6 +271,10 @@ impl State {
             }
             Some(KeyFields { inode, kind: KeyKind::Inode, .. }) => {
                 builder.add_inode_offers(inode, revocation)
+            }
+            Some(KeyFields { inode, kind: KeyKind::DirectoryTime, .. }) if requester.is_some() => {
+                let footprint = revocation.prefetch.present.filter(|footprint| footprint.children.is_some());
+                footprint.inspect(|footprint| footprint.follow_directory(&mut builder, inode));
             }
             _ => {}
         }

@@ -124,6 +124,7 @@ impl State {
                 misses.record_name_miss(&required.start, mode)
             }
             KeyKind::DirectoryEntry => misses.record_listing_miss(inode),
+            KeyKind::DirectoryTime if mode == LockMode::Shared => misses.record_time_miss(inode),
             KeyKind::Inode => {
                 let mut found = misses.find_inode(inode);
                 traversed_name_count = found.traversed_name_count;

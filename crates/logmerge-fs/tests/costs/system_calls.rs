@@ -97,6 +97,8 @@ async fn count_steps(
 #[tokio::test(start_paused = true)]
 async fn system_calls_stay_within_their_round_trips() {
     let (harness, mut exceeded) = (&Harness::start([]).await, Vec::new());
+    // A merge would free blocks, and add the round trips of a new view to some call.
+    harness.cluster.set_merge_paused(true).await;
     for (call, limits) in STEP_LIMITS {
         let mut report = format!("{call:8}");
         for state in [LockState::Unlocked, LockState::Committed, LockState::Uncommitted] {

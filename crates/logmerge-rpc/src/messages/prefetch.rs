@@ -2,7 +2,7 @@
 //!
 //! 1. A name moves with its inode. For a directory that is only its attributes, which are all that a path walk reads.
 //! 2. The other names of the directory, or the names below it, move if the [`Footprint`] has them.
-//! 3. A directory that has one entry, a subdirectory, moves with that entry.
+//! 3. A small directory moves with the names of its few subdirectories, through one of which a path walk continues.
 //!
 //! Only available locks move, so nothing here affects correctness.
 
@@ -15,6 +15,10 @@ use super::LockMode;
 
 /// The most inodes that move with the names of one directory and its descendants.
 pub const MAX_PREFETCHED_INODES: usize = 256;
+/// The limits of rule 3: on the directories that it examines, and on the entries and subdirectories of each.
+const MAX_WALKED_DIRECTORIES: usize = 6;
+const MAX_WALKED_ENTRIES: usize = 8;
+const MAX_WALKED_SUBDIRECTORIES: usize = 3;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Likelihood {
@@ -58,8 +62,8 @@ pub trait PrefetchSource {
     /// Moves the available parts of `range` to the requester, and returns their known entries.
     fn take_range(&mut self, range: &KeyRange, mode: LockMode) -> Vec<EntryValue>;
 
-    /// The key of the only entry of `directory`, if that is a subdirectory.
-    fn find_only_subdirectory(&mut self, directory: InodeNumber) -> Option<Key>;
+    /// The first `limit` known entries of `directory`.
+    fn list_entries(&mut self, directory: InodeNumber, limit: usize) -> Vec<(Key, EntryValue)>;
 }
 
 impl Footprint {
@@ -103,8 +107,7 @@ impl Footprint {
             let entries = source.take_range(&KeyRange::for_directory(directory), mode);
             self.follow_entries(source, entries, mode);
         } else {
-            let entries = take_only_subdirectory(source, directory);
-            Self::default().follow_entries(source, entries, LockMode::Shared);
+            take_subdirectories(source, directory);
         }
     }
 
@@ -116,7 +119,7 @@ impl Footprint {
             let child = InodeNumber(entry.inode);
             if entry.is_directory() && !self.is_recursive {
                 source.take_range(&KeyRange::for_attributes(child), LockMode::Shared);
-                entries.extend(take_only_subdirectory(source, child));
+                take_subdirectories(source, child);
             } else {
                 entries.extend(source.take_range(&KeyRange::for_inodes(child, child), mode));
             }
@@ -124,9 +127,21 @@ impl Footprint {
     }
 }
 
-fn take_only_subdirectory(source: &mut impl PrefetchSource, directory: InodeNumber) -> Vec<EntryValue> {
-    let name = source.find_only_subdirectory(directory);
-    name.map_or_else(Vec::new, |name| source.take_range(&KeyRange::for_key(name), LockMode::Shared))
+/// Applies rule 3, breadth first.
+fn take_subdirectories(source: &mut impl PrefetchSource, directory: InodeNumber) {
+    let mut directories = vec![directory];
+    for index in 0..MAX_WALKED_DIRECTORIES {
+        let Some(&directory) = directories.get(index) else { return };
+        let mut entries = source.list_entries(directory, MAX_WALKED_ENTRIES + 1);
+        let is_small = entries.len() <= MAX_WALKED_ENTRIES;
+        entries.retain(|(_, entry)| is_small && entry.is_directory());
+        for (name, _) in entries.iter().filter(|_| entries.len() <= MAX_WALKED_SUBDIRECTORIES) {
+            for entry in source.take_range(&KeyRange::for_key(name.clone()), LockMode::Shared) {
+                source.take_range(&get_child_range(&entry, LockMode::Shared), LockMode::Shared);
+                directories.push(InodeNumber(entry.inode));
+            }
+        }
+    }
 }
 
 /// The range that moves with `entry`.

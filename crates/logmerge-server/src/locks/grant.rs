@@ -141,6 +141,9 @@ impl<'a, 'b> GrantBuilder<'a, 'b> {
         }
         match (kind, footprint.siblings) {
             (KeyKind::DirectoryEntry, Some(mode)) => footprint.follow_entries(self, entries, mode),
+            (KeyKind::DirectoryTime, _) if footprint.children.is_some() => {
+                footprint.follow_directory(self, inode)
+            }
             (KeyKind::Inode, _) if history.is_some() => footprint.follow_directory(self, inode),
             _ => {}
         }
@@ -264,11 +267,11 @@ impl PrefetchSource for GrantBuilder<'_, '_> {
         entries
     }
 
-    fn find_only_subdirectory(&mut self, directory: InodeNumber) -> Option<Key> {
-        self.partitions
-            .try_add_range(&KeyRange::for_directory(directory))?
-            .item_cache
-            .find_only_subdirectory(directory)
+    fn list_entries(&mut self, directory: InodeNumber, limit: usize) -> Vec<(Key, EntryValue)> {
+        let partition = self.partitions.try_add_range(&KeyRange::for_directory(directory));
+        let entries = partition.map(|partition| partition.item_cache.list_entries(directory, limit));
+        // A guess among several entries must come back.
+        entries.filter(|entries| self.grant.is_loan || entries.len() == 1).unwrap_or_default()
     }
 }
 

@@ -113,12 +113,13 @@ impl ItemCache {
         self.ranges.contains_key(name).then(|| EntryValue::decode(self.items.get(name)?).ok())
     }
 
-    /// The only cached entry of `directory`, if that is a subdirectory.
-    pub fn find_only_subdirectory(&self, directory: InodeNumber) -> Option<Key> {
-        let mut entries =
-            self.items.range(KeyRange::for_kind(directory, KeyKind::DirectoryEntry).to_std_range());
-        let (name, value) = entries.next().filter(|_| entries.next().is_none())?;
-        EntryValue::decode(value).ok()?.is_directory().then(|| name.clone())
+    /// The first `limit` cached entries of `directory`.
+    pub fn list_entries(&self, directory: InodeNumber, limit: usize) -> Vec<(Key, EntryValue)> {
+        let items = self
+            .items
+            .range(KeyRange::for_kind(directory, KeyKind::DirectoryEntry).to_std_range())
+            .take(limit);
+        items.filter_map(|(name, value)| Some((name.clone(), EntryValue::decode(value).ok()?))).collect()
     }
 
     /// Counts a grant of `keys`, up to `max_grant_count`, and returns the earlier history of their first key.
