@@ -24,7 +24,8 @@ A store pays one request and at most one sector write with `fdatasync` every 500
 
 ## Checks
 
-`restart_model.rs` now has `recover` with any set of servers, and any number of empty disks. Ignoring the disk count, ignoring the stores
+`restart_model.rs` now has `recover` with any set of servers, and any number of empty disks: 1,462,843 states with two faults.
+Ignoring the disk count, ignoring the stores
 and admitting a rolled-back disk each give a counterexample.
 
 The model found a mistake in the first rule, in 16 steps. After a rollback to one server, that server commits alone until it has

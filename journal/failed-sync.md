@@ -23,5 +23,8 @@ A block that the scrubber found corrupt is read from the disk until it is repair
 A failed sync also drops the file's cached pages at once. `ext4_end_io_end` of recent kernels leaves the extent of a failed write
 unwritten, and we did not want a store's retry of that range to depend on the mapping in the cached page. That loss was not reproduced.
 
+A dm-flakey test of one store, with and without a restart after the error, passed on Linux 6.1 with the old code too, and was dropped. So
+the store's loss is shown only on the simulated disk.
+
 Two smaller holes were found by reading. A server killed between the write and the sync of a segment's end frame never synced that
 segment. A process killed between a rename and the directory's sync never synced the directory. Each start now does both.

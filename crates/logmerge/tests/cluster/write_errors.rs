@@ -72,25 +72,16 @@ fn synced_files_survive_a_failed_sync_on_each_server_and_a_remount_of_the_disks(
 
 #[test]
 #[ignore = "needs dm-flakey; scripts/test-old-kernel runs it in a guest"]
-fn synced_files_survive_a_failed_sync_on_the_only_store_with_and_without_a_restart() {
-    let cluster = Cluster::start("--mounts 1 --stores 1 --store-capacity 128MiB");
-    let run_script = |script: &str| cluster.run_script(&format!("{LOAD_TABLE}\n{script}"));
+fn scrubber_finds_and_repairs_corruption_behind_the_page_cache() {
+    let cluster =
+        Cluster::start("--mounts 1 --servers 1 --stores 2 --store-capacity 128MiB --set scrub_interval=1s");
     move_to_devices(&cluster, "store-0");
-    for is_restarted in [false, true] {
-        run_script("truncate -s 0 store-0/log; load_table store-0 flakey 0 1000 1 error_writes");
-        std::thread::scope(|scope| {
-            scope.spawn(|| {
-                run_script(&format!("seq 100000 > mnt/0/{is_restarted}; sync mnt/0/{is_restarted}"))
-            });
-            wait_until(|| run_script("cat store-0/log").contains("write blocks failed"));
-            if is_restarted {
-                run_script("kill -KILL $(cat store-0/pid); flock store-0/pid true");
-            }
-            run_script("load_table store-0 linear");
-            cluster.restart_nodes(&[]);
-        });
-    }
-    remount_devices(&cluster, "store-0");
-    run_script("for name in false true; do seq 100000 | cmp - mnt/0/$name; done");
+    cluster.run_script(
+        "{ head -c 50000 /dev/urandom; echo MARKER; } > mnt/0/file; sync mnt/0/file
+        offset=$(grep --text --byte-offset --only-matching MARKER store-0.img | cut -d: -f1)
+        echo marker | dd of=store-0.img bs=1 seek=$offset conv=notrunc",
+    );
+    wait_until(|| cluster.run_script("grep --count --text MARKER store-0.img || true") != "0\n");
+    assert!(cluster.run_script("cat store-0/log").contains("checksum mismatch"));
     check_and_remove_devices(&cluster, "store-0");
 }
