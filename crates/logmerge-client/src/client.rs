@@ -20,9 +20,9 @@ use crate::data::DataCache;
 use crate::loader::ReadRetries;
 use crate::metrics::ClientMetrics;
 use crate::runner::Runner;
+use crate::shards::ShardRequest;
 use crate::state::{Lifecycle, Signals, State};
 use crate::state_lock::StateLock;
-use crate::stream::PendingRequest;
 use crate::{ClientError, ClientListener, Operation, listener, session};
 
 /// Writes no longer count as progress after this many retries of commits, since every attempt may fail.
@@ -241,7 +241,7 @@ impl Client {
         }
         let mut state = self.shared.state.lock();
         if state.open_inodes.close_inode(inode) {
-            state.send(ClientLockMessage::CloseInodes(vec![inode]));
+            state.send_to_shard(&Key::for_inode(inode), ClientLockMessage::CloseInodes(vec![inode]));
         }
     }
 
@@ -284,6 +284,6 @@ impl Client {
 impl Shared {
     pub async fn check_open_elsewhere(&self, inode: InodeNumber) -> Result<bool, ClientError> {
         let create_message = |request_id| ClientLockMessage::CheckOpenElsewhere { request_id, inode };
-        self.call_leader(PendingRequest::OpenElsewhere, create_message).await
+        self.call_shard(&Key::for_inode(inode), ShardRequest::OpenElsewhere, create_message).await
     }
 }

@@ -490,6 +490,7 @@ impl Committer {
         let (outcome_sender, outcome) = oneshot::channel();
         let mut state = shared.state.lock();
         state.queue_message(&message, false);
+        state.notify_directory_shards(&items);
         state.pending_records.push(PendingRecord {
             message,
             transaction_number,

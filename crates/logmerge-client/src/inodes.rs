@@ -220,7 +220,11 @@ impl State {
         self.free_inodes.group_starts.push_back(InodeNumber::new(group, 0));
         self.inode_uses.record_new_group(group);
         if is_prefetched {
-            self.request_locks(None, None, vec![(KeyRange::for_group(group), LockMode::Exclusive)]);
+            self.request_locks(
+                None,
+                &Default::default(),
+                vec![(KeyRange::for_group(group), LockMode::Exclusive)],
+            );
         }
         self.signals.state_changed.notify_waiters();
     }

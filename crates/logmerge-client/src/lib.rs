@@ -29,6 +29,7 @@ mod pages;
 mod rejoin;
 mod runner;
 mod session;
+mod shards;
 mod snapshot;
 mod state;
 mod state_lock;

@@ -18,8 +18,8 @@ use crate::data::BlockPart;
 use crate::items::{Change, ViewSlot, choose_newer_time};
 use crate::locks::{get_required_range, get_required_scan_range, get_view_bounds};
 use crate::runner::{OperationId, UnlockedTime};
+use crate::shards::ShardRequest;
 use crate::state::State;
-use crate::stream::PendingRequest;
 use crate::{ClientError, ViewReader};
 
 /// Loads of one operation that run concurrently.
@@ -45,7 +45,7 @@ pub(crate) enum Load {
     Block(BlockPart),
     UnlockedTime {
         directory: InodeNumber,
-        view: Arc<View>,
+        view: Option<Arc<View>>,
         written: Option<Change>,
     },
     OpenElsewhere(InodeNumber),
@@ -78,7 +78,7 @@ impl Shared {
     pub async fn fetch_view(&self, range: &KeyRange) -> Result<Arc<View>, ClientError> {
         self.metrics.view_requests.inc();
         let create_message = |request_id| ClientLockMessage::GetView { request_id, range: range.clone() };
-        Ok(self.call_leader(PendingRequest::View, create_message).await?.into())
+        Ok(self.call_shard(&range.start, ShardRequest::View, create_message).await?.into())
     }
 
     pub async fn read_range(
@@ -172,6 +172,10 @@ impl Shared {
                 }
             }
             Load::UnlockedTime { directory, view, written } => {
+                let view = match view {
+                    Some(view) => view,
+                    None => self.fetch_view(&KeyRange::for_kind(directory, KeyKind::DirectoryTime)).await?,
+                };
                 let result = self.read_value(&self.nodes, &view, &Key::for_directory_time(directory)).await;
                 if let Some(context) = self.state.lock().operations.get_mut(&operation_id) {
                     // After an error the operation requests the time again, and gets a new view.

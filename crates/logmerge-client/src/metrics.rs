@@ -23,6 +23,8 @@ pub(crate) struct ClientMetrics {
     pub committed_items: Counter,
     pub commit_retries: Counter,
     pub streams: Counter,
+    pub shard_streams: Counter,
+    pub pinned_lock_requests: Counter,
     pub fences: Counter,
 }
 
@@ -73,6 +75,11 @@ impl ClientMetrics {
             committed_items: register("client_committed_items", "Items committed, delete markers included"),
             commit_retries: register("client_commit_retries", "Commit attempts that failed or were refused"),
             streams: register("client_streams", "Session streams opened"),
+            shard_streams: register("client_shard_streams", "Streams opened to lock shards"),
+            pinned_lock_requests: register(
+                "client_pinned_lock_requests",
+                "Lock requests that pinned locks of one shard while waiting for another",
+            ),
             fences: register("client_fences", "Times that the client was fenced"),
         }
     }

@@ -2,7 +2,8 @@
 //!
 //! An operation **pins** its locks from their grant, or from the start of a load, and revocations wait for pins.
 //!
-//! - No deadlock: an operation holds no pin while it waits for a lock, for credit or for a commit.
+//! - No deadlock: an operation holds no pin while it waits for credit or for a commit, or for a lock except as
+//!   `shards/lock_requests.rs` describes.
 //! - No starvation: after [`SHORT_REQUEST_COUNT`] requests, each lists every lock that the operation has needed so far, and
 //!   is sent under its first ticket before the pins end. From then on the oldest operation loses nothing that it is granted.
 //!   An operation also keeps the credit that it has waited for while it obtains its locks again.
@@ -11,7 +12,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use logmerge_format::{BlockError, InodeNumber, KeyRange};
-use logmerge_rpc::messages::{Credit, CreditKind, CreditRefusal, LockMode, Ticket, View};
+use logmerge_rpc::messages::{Credit, CreditKind, CreditRefusal, LockMode, View};
 use logmerge_runtime::{HashMap, HashSet};
 use tokio::sync::futures::Notified;
 use tokio::sync::oneshot;
@@ -21,6 +22,7 @@ use crate::data::PartId;
 use crate::items::{Change, ShardLocks};
 use crate::loader::{Load, ReadRetries};
 use crate::operation::{Misses, StateAccess};
+use crate::shards::RequestHistory;
 use crate::state::{Lifecycle, State};
 use crate::{BacklogPolicy, ClientError, Operation};
 
@@ -43,7 +45,8 @@ type Body<'a> = dyn FnMut(&mut Operation<'_>) -> bool + 'a;
 pub(crate) enum UnlockedTime {
     /// `written` is this client's uncommitted time at the moment of the view. It may commit before the read.
     Unread {
-        view: Arc<View>,
+        /// `None` if that of the grant lacks a commit of this client.
+        view: Option<Arc<View>>,
         written: Option<Change>,
     },
     Read(Option<Bytes>),
@@ -62,7 +65,7 @@ pub(crate) struct OperationContext {
     pub new_locks: HashSet<(KeyRange, LockMode)>,
     /// The tick since which `locks` are pinned.
     pub pinned_tick: Option<u64>,
-    pub ticket: Option<Ticket>,
+    pub requests: RequestHistory,
     pub grant_count: usize,
     /// The credit that a revocation leaves to the operation.
     pub reserved_credit: Credit,
@@ -243,6 +246,7 @@ impl<'a> Runner<'a> {
             // Earlier calls may have needed locks that the operation no longer does.
             context.locks.clear();
         }
+        let has_new_locks = !context.new_locks.is_empty();
         context.locks.extend(context.new_locks.drain());
         let misses = match blocker {
             Blocker::Lease | Blocker::SharedState | Blocker::FullTransaction => return None,
@@ -265,19 +269,23 @@ impl<'a> Runner<'a> {
         // The leader lets requests pass one whose revocation is overdue. New grants would then keep that range
         // dirty, so only an operation that may be older than a recent revocation competes with it.
         if let Some(received_time) = misses.revocation_time
-            && (context.ticket.is_none()
+            && (!context.requests.has_ticket()
                 || state.get_monotonic_time() > received_time + self.shared.settings().lease / 40)
         {
             return None;
         }
+        context.requests.loss_count += u32::from(!has_new_locks && context.requests.has_ticket());
         let mut locks = Vec::from_iter(context.locks.iter().cloned());
-        if context.ticket.is_none() || locks.len() > MAX_REQUEST_LOCKS {
+        if !context.requests.has_ticket() || locks.len() > MAX_REQUEST_LOCKS {
             locks.retain(|(range, mode)| !state.locks.is_held(range, *mode));
             locks.truncate(MAX_REQUEST_LOCKS);
-        } else if context.grant_count < SHORT_REQUEST_COUNT && misses.revocation_time.is_none() {
+        } else if context.grant_count < SHORT_REQUEST_COUNT
+            && misses.revocation_time.is_none()
+            && !context.requests.is_starving()
+        {
             locks.retain(|(range, mode)| *mode != LockMode::Shared || !state.locks.is_held(range, *mode));
         }
-        state.request_locks(Some(operation_id), context.ticket, locks).map(Wait::Grant)
+        state.request_locks(Some(operation_id), &context.requests, locks).map(Wait::Grant)
     }
 
     async fn wait_for_loads(&self, operation_id: OperationId, loads: Vec<Load>) -> Result<(), ClientError> {

@@ -11,12 +11,14 @@ use std::time::Duration;
 use futures::future::{self, BoxFuture, FutureExt, OptionFuture};
 use logmerge_rpc::messages::{ClientMessage, ServerMessage};
 use logmerge_rpc::{Receiver, RpcError, Sender, Service};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::client::Shared;
 use crate::commit::run_commits;
-use crate::state::Lifecycle;
+use crate::shards::maintain_connections;
+use crate::state::{Lifecycle, State};
 
 const RELAY_CHECKS_PER_LEASE: u32 = 64;
 /// Checks without a message after which the client looks for another route. That is over two heartbeat gaps.
@@ -26,10 +28,14 @@ const SILENT_RELAY_CHECKS: u32 = 4;
 pub(crate) struct LeaderConnection {
     server_index: usize,
     needs_relay: bool,
-    is_relayed: bool,
+    /// The server that passes the session on.
+    relay_index: Option<usize>,
     sender: Sender<ClientMessage>,
     receiver: Receiver<ServerMessage>,
 }
+
+/// The server index of the last new leader that a shard host has announced.
+type LeaderHints = watch::Receiver<Option<u32>>;
 
 enum StreamEnd {
     Disconnected,
@@ -48,8 +54,8 @@ async fn connect_session(
     let answer = timeout(shared.settings().lease / 2, receiver.receive()).await;
     let needs_relay = matches!(answer, Ok(Ok(ServerMessage::ReadyForRelay)));
     let is_ready = needs_relay || matches!(answer, Ok(Ok(ServerMessage::Ready)));
-    let is_relayed = service == Service::RelayedSession;
-    Ok(is_ready.then_some(LeaderConnection { server_index, needs_relay, is_relayed, sender, receiver }))
+    let relay_index = (service == Service::RelayedSession).then_some(server_index);
+    Ok(is_ready.then_some(LeaderConnection { server_index, needs_relay, relay_index, sender, receiver }))
 }
 
 /// Connects to one server repeatedly until it is the leader. Fails only if it refuses the handshake.
@@ -72,15 +78,31 @@ fn choose_delay(shared: &Shared, max_delay: Duration) -> Duration {
     max_delay.mul_f64(random as f64 / u64::MAX as f64)
 }
 
+/// A follower that has a shard was neither slow nor down when the map was written, and is preferred as a relay.
+fn has_shard(state: &State, server_index: usize) -> bool {
+    state
+        .shards
+        .map()
+        .shards
+        .iter()
+        .any(|shard| shard.host.id.server_id.voter_index() == Some(server_index as u32))
+}
+
 /// Connects to the leader through a random follower, or through the next one if that does not answer promptly.
-async fn connect_through_relay(shared: &Shared, leader_index: usize) -> Option<LeaderConnection> {
-    let server_count = shared.transport.server_addresses().len();
-    let random = shared.transport.environment().random.generate_u64() as u32;
+async fn connect_through_relay(
+    shared: &Shared,
+    leader_index: usize,
+    is_preferred: impl Fn(&State, usize) -> bool,
+) -> Option<LeaderConnection> {
+    let mut relays =
+        Vec::from_iter((0..shared.transport.server_addresses().len()).filter(|index| *index != leader_index));
+    let random = &shared.transport.environment().random;
+    relays.sort_by_cached_key(|index| (!is_preferred(&shared.state.read(), *index), random.generate_u64()));
     let attempts = [0, 1].map(|attempt_index| {
+        let relay_index = relays.get(attempt_index as usize).copied();
         Box::pin(async move {
-            let offset = (random as usize + attempt_index as usize).checked_rem(server_count - 1).ok_or(())?;
+            let relay_index = relay_index.ok_or(())?;
             sleep(shared.settings().lease / 100 * attempt_index).await;
-            let relay_index = (leader_index + 1 + offset) % server_count;
             connect_session(shared, relay_index, Service::RelayedSession).await.ok().flatten().ok_or(())
         })
     });
@@ -88,11 +110,11 @@ async fn connect_through_relay(shared: &Shared, leader_index: usize) -> Option<L
     Some(LeaderConnection { server_index: leader_index, ..relayed })
 }
 
-/// Each move costs the leader a report, so the clients spread theirs over a lease.
+/// The clients spread their moves over a quarter of a lease.
 async fn find_relay(shared: &Shared, leader_index: usize) -> LeaderConnection {
     loop {
-        sleep(choose_delay(shared, shared.settings().lease)).await;
-        if let Some(relayed) = connect_through_relay(shared, leader_index).await {
+        sleep(choose_delay(shared, shared.settings().lease / 4)).await;
+        if let Some(relayed) = connect_through_relay(shared, leader_index, has_shard).await {
             return relayed;
         }
     }
@@ -100,10 +122,12 @@ async fn find_relay(shared: &Shared, leader_index: usize) -> LeaderConnection {
 
 /// If the leader asks for it, replaces `direct` by a connection through a follower, if one answers promptly.
 async fn choose_route(shared: &Shared, direct: LeaderConnection) -> LeaderConnection {
-    if !direct.needs_relay || direct.is_relayed {
+    if !direct.needs_relay || direct.relay_index.is_some() {
         return direct;
     }
-    timeout(shared.settings().lease / 10, connect_through_relay(shared, direct.server_index))
+    // An only shard was probably on the previous leader.
+    let is_preferred = |state: &State, index| state.shards.map().shards.len() > 1 && has_shard(state, index);
+    timeout(shared.settings().lease / 10, connect_through_relay(shared, direct.server_index, is_preferred))
         .await
         .ok()
         .flatten()
@@ -138,9 +162,11 @@ async fn find_leader(shared: &Shared, get_delay: impl Fn(usize) -> Option<Durati
 pub(crate) async fn run_session(shared: Arc<Shared>, mut connection: LeaderConnection) {
     loop {
         let mut committer = AbortOnDropHandle::new(tokio::spawn(run_commits(shared.clone())));
+        let (hint_sender, leader_hints) = watch::channel(None);
         let last_applied_transaction = tokio::select! {
             biased;
-            last_applied_transaction = run_registration(&shared, connection) => last_applied_transaction,
+            last_applied_transaction = run_registration(&shared, connection, leader_hints) => last_applied_transaction,
+            never = maintain_connections(&shared, &hint_sender) => match never {},
             // Without renewals the client is fenced, so its locks do not block the cluster.
             result = &mut committer => panic!("commit task ended (result={result:?})"),
         };
@@ -174,11 +200,16 @@ pub(crate) async fn run_session(shared: Arc<Shared>, mut connection: LeaderConne
 }
 
 /// Runs the streams of one client id. Returns its last applied transaction when it is fenced.
-async fn run_registration(shared: &Shared, mut connection: LeaderConnection) -> u64 {
+async fn run_registration(
+    shared: &Shared,
+    mut connection: LeaderConnection,
+    mut leader_hints: LeaderHints,
+) -> u64 {
     let mut failure_count = 0;
     loop {
         let start_time = Instant::now();
-        let end = run_stream(shared, Box::pin(choose_route(shared, connection)).await).await;
+        let end =
+            run_stream(shared, Box::pin(choose_route(shared, connection)).await, &mut leader_hints).await;
         shared.state.lock().close_stream();
         connection = match end {
             StreamEnd::Fenced { last_applied_transaction } => return last_applied_transaction,
@@ -193,8 +224,13 @@ async fn run_registration(shared: &Shared, mut connection: LeaderConnection) -> 
     }
 }
 
-async fn run_stream(shared: &Shared, connection: LeaderConnection) -> StreamEnd {
-    let LeaderConnection { server_index, is_relayed, sender, mut receiver, .. } = connection;
+async fn run_stream(
+    shared: &Shared,
+    connection: LeaderConnection,
+    leader_hints: &mut LeaderHints,
+) -> StreamEnd {
+    let LeaderConnection { server_index, relay_index, sender, mut receiver, .. } = connection;
+    let is_relayed = relay_index.is_some();
     shared.transport.leader_index().store(server_index, Ordering::Relaxed);
     let clock = &shared.transport.environment().clock;
     let open_time = clock.get_monotonic_time();
@@ -230,6 +266,7 @@ async fn run_stream(shared: &Shared, connection: LeaderConnection) -> StreamEnd 
                     let previous_count = std::mem::replace(&mut progress_count, shared.blocks.get_write_progress_count());
                     state.extend_revocations(progress_count > previous_count);
                     state.log_overdue_revocation();
+                    state.finish_shard_period(unanswered_renewal_count == 1);
                     state.send(ClientMessage::RenewLease { sent_at: clock.get_monotonic_time() });
                 }
             }
@@ -240,10 +277,11 @@ async fn run_stream(shared: &Shared, connection: LeaderConnection) -> StreamEnd 
                 let mut state = shared.state.lock();
                 match message {
                     Ok(ServerMessage::RelayHeartbeat) => {}
-                    Ok(ServerMessage::Opened { client_id, leader_time }) => {
+                    Ok(ServerMessage::Opened { client_id, raft_index, leader_time }) => {
                         tracing::debug!(%client_id, server_index, "session opened");
                         (is_open, unanswered_renewal_count, search) = (true, 0, None);
                         state.client_id = Some(client_id);
+                        state.shards.observe_raft_index(raft_index);
                         state.renew_lease(open_time, leader_time);
                         // Renewals carry idle releases, which clients that connected together would send in bursts.
                         let delay = if is_relayed { choose_delay(shared, lease / 10) } else { lease / 10 };
@@ -252,6 +290,15 @@ async fn run_stream(shared: &Shared, connection: LeaderConnection) -> StreamEnd 
                     Ok(ServerMessage::LeaseRenewed { sent_at, leader_time }) => {
                         (unanswered_renewal_count, search) = (0, None);
                         state.renew_lease(sent_at, leader_time);
+                    }
+                    Ok(ServerMessage::ShardMap(map)) => {
+                        state.set_shard_map(map);
+                        let has_shard = |index| has_shard(&state, index);
+                        if relay_index.is_some_and(|index| !has_shard(index))
+                            && (0..shared.transport.server_addresses().len()).any(|index| index != server_index && has_shard(index))
+                        {
+                            relay_search.get_or_insert_with(|| find_relay(shared, server_index).boxed());
+                        }
                     }
                     Ok(ServerMessage::ReadyForRelay) => {
                         relay_search = (!is_relayed).then(|| find_relay(shared, server_index).boxed());
@@ -272,6 +319,11 @@ async fn run_stream(shared: &Shared, connection: LeaderConnection) -> StreamEnd 
                 silent_check_count += 1;
                 if silent_check_count == SILENT_RELAY_CHECKS {
                     relay_search = Some(find_leader(shared, |_| None).boxed());
+                }
+            }
+            Ok(()) = leader_hints.changed() => {
+                if leader_hints.borrow().is_some_and(|index| index as usize != server_index) {
+                    search = Some(find_leader(shared, move |index| (index == server_index).then_some(lease / 2)).boxed());
                 }
             }
             Some(connection) = OptionFuture::from(search.as_mut()) => return StreamEnd::Replaced(connection),

@@ -21,6 +21,7 @@ use crate::listener::{ClientListener, Invalidation};
 use crate::locks::{EarlyReleases, Loans, LockCache, LockUsage, OfferHistory, PendingRevocation, ScanLocks};
 use crate::metrics::ClientMetrics;
 use crate::runner::{OperationContext, OperationId};
+use crate::shards::Shards;
 use crate::stream::Stream;
 
 /// Wakes the tasks that wait for the state.
@@ -86,6 +87,7 @@ pub(crate) struct State {
     /// See [`Client::set_lease_observer`](crate::Client::set_lease_observer).
     pub lease_margin: Duration,
     pub lease_observer: Box<dyn Fn(Duration) + Send + Sync>,
+    pub shards: Shards,
     pub locks: LockCache,
     pub lock_usage: LockUsage,
     pub loans: Loans,
@@ -140,6 +142,7 @@ impl State {
             lease_expiry: Duration::ZERO,
             lease_margin: Duration::ZERO,
             lease_observer: Box::new(drop),
+            shards: Shards::default(),
             locks: LockCache::default(),
             lock_usage: LockUsage::default(),
             loans: Loans::default(),

@@ -2,17 +2,17 @@
 //!
 //! Messages are sent and applied under the state mutex, so the leader sees the client's state changes in order.
 
-use logmerge_format::{InodeNumber, KeyRange};
+use logmerge_format::InodeNumber;
 use logmerge_rpc::Sender;
 use logmerge_rpc::messages::{
-    AdvisoryAction, AdvisoryLock, ClientMessage, ClientReport, RequestId, ServerMessage,
+    AdvisoryAction, AdvisoryLock, ClientMessage, RequestId, ServerMessage, SessionReport,
 };
 use logmerge_runtime::HashMap;
 use tokio::sync::oneshot;
 
 use crate::ClientError;
 use crate::client::Shared;
-use crate::runner::OperationId;
+
 use crate::state::{Lifecycle, State};
 
 /// The leader ends a stream that has more requests outstanding.
@@ -20,10 +20,6 @@ const MAX_OUTSTANDING_REQUESTS: usize = 4096;
 
 /// A reply channel closes when its stream ends. The requester then sends the request again.
 pub(crate) enum PendingRequest {
-    /// Dropping the sender resumes the operation.
-    Locks(Option<(OperationId, oneshot::Sender<()>)>),
-    View(oneshot::Sender<Box<logmerge_rpc::messages::View>>),
-    OpenElsewhere(oneshot::Sender<bool>),
     Advisory(AdvisoryAction, AdvisoryLock, oneshot::Sender<Option<AdvisoryLock>>),
     Segments,
     InodeGroup,
@@ -31,43 +27,41 @@ pub(crate) enum PendingRequest {
 
 pub(crate) struct Stream {
     sender: Sender<ClientMessage>,
+
     pub requests: HashMap<RequestId, PendingRequest>,
-    pub grant_count: u64,
+
     /// The ids and inodes of unanswered `ConfirmAdvisoryLocks`, and whether their confirmation has started.
     pub confirmations: Vec<(u64, InodeNumber, bool)>,
-    /// The `grant_count` of the last release.
-    pub reported_grant_count: u64,
+}
+
+/// A failure ends the connection, and so wakes its receiver.
+pub(crate) fn queue_or_close<Message: serde::Serialize>(
+    sender: &Sender<Message>,
+    message: &Message,
+    is_deferred: bool,
+) {
+    let result = if is_deferred { sender.send_deferred(message) } else { sender.send(message) };
+    if let Err(error) = result {
+        tracing::debug!(%error, "send to a server failed");
+        sender.close();
+    }
 }
 
 impl State {
     /// Makes `sender` the current stream, and sends the report on it.
     pub fn open_stream(&mut self, sender: Sender<ClientMessage>, name: String) {
         self.metrics.streams.inc();
-        self.stream = Some(Stream {
-            sender,
-            requests: HashMap::default(),
-            grant_count: 0,
-            reported_grant_count: 0,
-            confirmations: Vec::new(),
-        });
-        let report = ClientReport {
-            locks: self.locks.iter_held(&KeyRange::for_all_keys()).collect(),
-            released: self.early_releases.list_released_locks(),
-            open_inodes: self.open_inodes.to_vec(),
-            used_inodes: self.list_used_inodes(),
-            advisory_locks: self.advisory_locks.clone(),
-            credit: self.compute_held_credit(),
-            time: self.hybrid_clock.get_latest_time(),
-        };
-        self.open_inodes.mark_reported(&report.open_inodes);
+        self.stream = Some(Stream { sender, requests: HashMap::default(), confirmations: Vec::new() });
+        let report =
+            SessionReport { advisory_locks: self.advisory_locks.clone(), credit: self.compute_held_credit() };
         let stream_number = self.advance_tick();
         let lease = self.environment.settings.lease;
         self.send(ClientMessage::Open { client_id: self.client_id, stream_number, name, lease, report });
-        self.repeat_change_requests(|_| true);
+
         for pending in &self.pending_records {
             self.queue_message(&pending.message, false);
         }
-        self.repeat_early_releases();
+
         if self.lifecycle == Lifecycle::Unregistering {
             self.send(ClientMessage::Close);
         }
@@ -76,9 +70,9 @@ impl State {
 
     pub fn close_stream(&mut self) {
         self.stream = None;
-        self.revocations.clear();
+
         self.credit.cancel_requests();
-        self.operations.values_mut().for_each(|context| context.ticket = None);
+
         self.signals.state_changed.notify_waiters();
         self.signals.advisory_locks_changed.notify_waiters();
     }
@@ -90,12 +84,8 @@ impl State {
 
     /// A deferred message shares the packet of the next other one, which is at the latest a lease renewal.
     pub fn queue_message(&self, message: &ClientMessage, is_deferred: bool) {
-        let Some(stream) = &self.stream else { return };
-        let result =
-            if is_deferred { stream.sender.send_deferred(message) } else { stream.sender.send(message) };
-        if let Err(error) = result {
-            tracing::debug!(%error, "send to the leader failed");
-            stream.sender.close();
+        if let Some(stream) = &self.stream {
+            queue_or_close(&stream.sender, message, is_deferred);
         }
     }
 
@@ -146,7 +136,8 @@ impl State {
                 self.remove_request(request_id);
                 self.add_inode_group(group);
             }
-            ServerMessage::Committed { transaction_number, outcome } => {
+            ServerMessage::Committed { transaction_number, outcome, raft_index } => {
+                self.shards.record_commit(raft_index);
                 self.apply_commit_outcome(transaction_number, outcome);
             }
             ServerMessage::TreesFinalized { last_tree_id } => {
@@ -155,9 +146,10 @@ impl State {
             ServerMessage::Credit { kind, result } => self.credit.apply_reply(kind, result),
             ServerMessage::RevokeCredit => self.return_all_credit(),
             ServerMessage::SweepOrphans => self.signals.sweep_requested.notify_one(),
-            ServerMessage::Lock(message) => self.apply_lock_message(message),
+
+            ServerMessage::CheckHost(host_id) => self.ping_host(host_id),
             ServerMessage::Advisory(message) => self.apply_advisory_message(message),
-            ServerMessage::Change(message) => self.apply_change_message(message),
+
             message => tracing::warn!(?message, "unexpected message from the leader"),
         }
     }

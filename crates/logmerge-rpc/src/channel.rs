@@ -231,8 +231,10 @@ impl<T> Sender<T> {
         self.append_message(message, false)
     }
 
-    pub(crate) fn flush_deferred(&self) {
-        self.guard.0.writer_wakeup.notify_one();
+    pub fn flush_deferred(&self) {
+        if !self.guard.0.queue.lock().is_empty() {
+            self.guard.0.writer_wakeup.notify_one();
+        }
     }
 
     pub(crate) fn append_message(&self, message: &impl Serialize, is_deferred: bool) -> Result<(), RpcError> {

@@ -124,7 +124,10 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::messages::{ClientMessage, ServerError, ServerMessage, ServerRequest, ServerResponse};
+    use crate::messages::{
+        ClientHostMessage, ClientMessage, ServerError, ServerHostMessage, ServerMessage, ServerRequest,
+        ServerResponse,
+    };
 
     /// Returns the messages before the first error, that error, and the buffer's capacity at that point.
     fn decode_stream<T: DeserializeOwned>(mut stream: &[u8]) -> (Vec<T>, RpcError, usize) {
@@ -155,6 +158,8 @@ mod tests {
     fn mutated_messages_cause_no_panic_or_large_allocation() {
         fuzz_message::<ClientMessage>();
         fuzz_message::<ServerMessage>();
+        fuzz_message::<ClientHostMessage>();
+        fuzz_message::<ServerHostMessage>();
         fuzz_message::<ServerRequest>();
         fuzz_message::<Result<ServerResponse, ServerError>>();
     }

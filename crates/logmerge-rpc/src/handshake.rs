@@ -42,6 +42,10 @@ pub enum Service {
     RelayedSession,
     /// The sessions that one follower passes on. Admits servers.
     Relay,
+    /// A client's streams to the lock shards of one server. Admits clients and administrators.
+    Shards,
+    /// The requests of one shard host to another, or to the leader. Admits servers.
+    ShardControl,
     /// The committed Raft entries, for a shard server. Admits servers.
     Feed,
 }
@@ -49,17 +53,24 @@ pub enum Service {
 impl Service {
     fn get_provider_role(self) -> Role {
         match self {
-            Self::Session | Self::RelayedSession | Self::Relay | Self::Server | Self::Raft | Self::Feed => {
-                Role::Server
-            }
+            Self::Shards
+            | Self::ShardControl
+            | Self::Session
+            | Self::RelayedSession
+            | Self::Relay
+            | Self::Server
+            | Self::Raft
+            | Self::Feed => Role::Server,
             Self::Store(_) | Self::Witness => Role::Store,
         }
     }
 
     fn admits_role(self, role: Role) -> bool {
         match self {
-            Self::Session | Self::RelayedSession => matches!(role, Role::Client | Role::Admin),
-            Self::Raft | Self::Relay | Self::Feed | Self::Witness => role == Role::Server,
+            Self::Shards | Self::Session | Self::RelayedSession => matches!(role, Role::Client | Role::Admin),
+            Self::Raft | Self::Relay | Self::ShardControl | Self::Feed | Self::Witness => {
+                role == Role::Server
+            }
             Self::Server | Self::Store(_) => true,
         }
     }

@@ -6,7 +6,6 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::task::{Poll, Wake, Waker};
 
 use futures::FutureExt;
 use logmerge_runtime::{Environment, HashMap};
@@ -27,29 +26,11 @@ pub enum StreamFrame<T> {
     Close { stream_id: u64 },
 }
 
-/// `Some` during a packet interval: the tasks to wake at its end.
-type DeferredWakers = Arc<Mutex<Option<Vec<Waker>>>>;
-
-struct PacedWaker {
-    deferred_wakers: DeferredWakers,
-    task_waker: Waker,
-}
-
-impl Wake for PacedWaker {
-    fn wake(self: Arc<Self>) {
-        if let Some(wakers) = &mut *self.deferred_wakers.lock() {
-            return wakers.push(self.task_waker.clone());
-        }
-        self.task_waker.wake_by_ref();
-    }
-}
-
 pub struct Multiplexer<Tx, Rx> {
     sender: Sender<StreamFrame<Tx>>,
     streams: Mutex<HashMap<u64, mpsc::Sender<Rx>>>,
     next_stream_id: AtomicU64,
     frame_queued: Notify,
-    deferred_wakers: DeferredWakers,
 }
 
 type StreamPair<Tx, Rx> = (StreamSender<Tx, Rx>, StreamReceiver<Rx>);
@@ -83,10 +64,8 @@ impl<Tx: Serialize, Rx> Multiplexer<Tx, Rx> {
             tokio::task::yield_now().await;
             self.frame_queued.notified().now_or_never();
             self.sender.flush_deferred();
-            *self.deferred_wakers.lock() = Some(Vec::new());
+
             timer.sleep(environment.settings.relay_packet_interval).await?;
-            let wakers = self.deferred_wakers.lock().take();
-            wakers.into_iter().flatten().for_each(Waker::wake);
         }
     }
 
@@ -105,15 +84,9 @@ pub struct MultiplexedConnection<Tx, Rx> {
 
 impl<Tx: Serialize, Rx: DeserializeOwned> MultiplexedConnection<Tx, Rx> {
     pub fn new((sender, receiver): (Sender<StreamFrame<Tx>>, Receiver<StreamFrame<Rx>>)) -> Self {
-        let (streams, next_stream_id, frame_queued, deferred_wakers) = Default::default();
+        let (streams, next_stream_id, frame_queued) = Default::default();
         Self {
-            multiplexer: Arc::new(Multiplexer {
-                sender,
-                streams,
-                next_stream_id,
-                frame_queued,
-                deferred_wakers,
-            }),
+            multiplexer: Arc::new(Multiplexer { sender, streams, next_stream_id, frame_queued }),
             receiver,
         }
     }
@@ -173,27 +146,6 @@ impl<Tx: Serialize, Rx> StreamSender<Tx, Rx> {
             Self::Multiplexed { ref multiplexer, stream_id } => {
                 multiplexer.send_frame(StreamFrame::Message { stream_id, message })
             }
-        }
-    }
-
-    /// Returns a waker of the current task, for events that only make it send a message. It defers a wake-up until the
-    /// next packet is due, when the connection's thread runs anyway.
-    pub async fn create_paced_waker(&self) -> Waker {
-        let task_waker = std::future::poll_fn(|context| Poll::Ready(context.waker().clone())).await;
-        match self {
-            Self::Direct(_) => task_waker,
-            Self::Multiplexed { multiplexer, .. } => {
-                Arc::new(PacedWaker { deferred_wakers: multiplexer.deferred_wakers.clone(), task_waker })
-                    .into()
-            }
-        }
-    }
-
-    /// See [`Sender::send_deferred`].
-    pub fn send_deferred(&self, message: &Tx) -> Result<(), RpcError> {
-        match self {
-            Self::Direct(sender) => sender.send_deferred(message),
-            Self::Multiplexed { .. } => self.send(message),
         }
     }
 }

@@ -73,7 +73,9 @@ pub struct Settings {
 
     /// A server takes a snapshot when its Raft log has grown by this size and by half of the last snapshot's.
     pub raft_log_size: ByteSize,
-    /// Clients from which further sessions are relayed. A relay adds a network hop to each message.
+    /// Lock messages per second on one server above which the leader splits and moves shards to even out their load.
+    pub rebalance_message_rate: u64,
+    /// Clients from which the locks leave the leader, and sessions are relayed.
     pub direct_session_limit: usize,
     /// Whether the followers pass sessions on to the leader in batches, which saves the leader packets and CPU.
     pub relay_sessions: bool,
@@ -125,6 +127,7 @@ impl Default for Settings {
             log_index_limit: ByteSize::gib(4),
 
             raft_log_size: ByteSize::mib(64),
+            rebalance_message_rate: 2000,
             direct_session_limit: 128,
             relay_sessions: true,
             session_threads: 6,

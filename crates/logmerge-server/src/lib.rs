@@ -6,6 +6,7 @@ mod merge;
 mod server;
 
 mod session;
+mod shards;
 
 pub mod state;
 

@@ -36,7 +36,9 @@ fn generate_settings(random: &mut Random) -> Settings {
         merge_interval: choose_millis(random, &[200, 500, 1500]),
         merge_window_size: choose_size(random, &[1 << 10, 16 << 10, 8 << 20]),
         merge_task_size: choose_size(random, &[1 << 10, 1 << 10, 16 << 10, 8 << 20]),
-        direct_session_limit: 0,
+        direct_session_limit: choose_value(random, &[0, 0, 0, 128]),
+        // At 0, the shards keep being split, moved and joined.
+        rebalance_message_rate: choose_value(random, &[0, 0, 2000]),
         relay_sessions: random.random_bool(0.3),
         mount_worker: random.random(),
         backlog_soft_trees: backlog_hard_trees / 2,

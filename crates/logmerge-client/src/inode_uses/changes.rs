@@ -122,7 +122,7 @@ impl Shared {
         if is_move_request {
             state.finish_move_preparation(id);
         } else if state.inode_uses.changes.notifications.remove(&id).is_some() {
-            state.send(ClientChangeMessage::ChangeHandled(id));
+            state.send_change_message(ClientChangeMessage::ChangeHandled(id));
             state.signals.state_changed.notify_waiters();
         }
     }
@@ -136,7 +136,11 @@ impl State {
         change: InodeChange,
     ) -> oneshot::Receiver<()> {
         let (request_id, (sender, receiver)) = (self.advance_tick(), oneshot::channel());
-        self.send(ClientChangeMessage::AnnounceChange { request_id, inode, change: change.clone() });
+        self.send_change_message(ClientChangeMessage::AnnounceChange {
+            request_id,
+            inode,
+            change: change.clone(),
+        });
         let announcement = Announcement { inode, change, _waiter: sender };
         self.inode_uses.changes.announcements.insert(request_id, announcement);
         receiver
@@ -149,7 +153,11 @@ impl State {
     pub(super) fn repeat_announcements(&mut self, is_reported: impl Fn(InodeNumber) -> bool) {
         for (&request_id, &Announcement { inode, ref change, .. }) in &self.inode_uses.changes.announcements {
             if is_reported(inode) {
-                self.send(ClientChangeMessage::AnnounceChange { request_id, inode, change: change.clone() });
+                self.send_change_message(ClientChangeMessage::AnnounceChange {
+                    request_id,
+                    inode,
+                    change: change.clone(),
+                });
             }
         }
         self.inode_uses.changes.queue_event(InodeEvent::Reconnected, None);

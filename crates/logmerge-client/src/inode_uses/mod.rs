@@ -122,14 +122,14 @@ impl State {
     fn report_started_uses(&self, inodes: RangeInclusive<InodeNumber>) {
         let started = self.inode_uses.table.lock().record_release(inodes);
         if !started.is_empty() {
-            self.queue_message(&ClientChangeMessage::StartUses(started).into(), true);
+            self.queue_change_message(ClientChangeMessage::StartUses(started), true);
         }
     }
 
     fn report_ended_uses(&self, is_deferred: bool) {
         let ended = self.inode_uses.table.lock().take_ended_uses();
         if !ended.is_empty() {
-            self.queue_message(&ClientChangeMessage::EndUses(ended).into(), is_deferred);
+            self.queue_change_message(ClientChangeMessage::EndUses(ended), is_deferred);
         }
     }
 

@@ -232,7 +232,7 @@ impl State {
         let request_id = self.advance_tick();
         let request = MoveRequest { time, directory, state: MoveLockState::Waiting };
         self.inode_uses.move_locks.requests.insert(request_id, request);
-        self.send(ClientChangeMessage::LockMove { request_id, inode: directory, time });
+        self.send_change_message(ClientChangeMessage::LockMove { request_id, inode: directory, time });
     }
 
     fn replace_move_requests(&mut self, time: HybridTime, directories: &[InodeNumber]) {
@@ -241,7 +241,10 @@ impl State {
         };
         let obsolete = Vec::from_iter(self.inode_uses.move_locks.requests.extract_if(.., is_obsolete));
         for (request_id, request) in obsolete {
-            self.send(ClientChangeMessage::UnlockMove { request_id, inode: request.directory });
+            self.send_change_message(ClientChangeMessage::UnlockMove {
+                request_id,
+                inode: request.directory,
+            });
         }
         for &directory in directories {
             if self.inode_uses.move_locks.get_state(time, directory).is_none() {
@@ -313,7 +316,7 @@ impl State {
             };
             accepted_ids.push(*id);
         }
-        accepted_ids.into_iter().for_each(|id| self.send(ClientChangeMessage::AcceptMove(id)));
+        accepted_ids.into_iter().for_each(|id| self.send_change_message(ClientChangeMessage::AcceptMove(id)));
     }
 
     pub(super) fn end_remote_move(&mut self, id: ChangeId, is_aborted: bool) {

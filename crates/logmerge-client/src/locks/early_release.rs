@@ -1,18 +1,18 @@
 //! An **early release** follows a commit record without waiting for its outcome, which saves a round trip.
 //!
-//! The leader holds it, and every later release, until the record's transaction has committed (I2). Until this client
+//! The shard holds it, and every later release, until the record's transaction has committed (I2). Until this client
 //! learns of that commit, it cannot tell whether the lock is still its own or already another client's. So:
 //!
 //! 1. No operation uses the range beyond the retained mode, even if a grant returns it. The frozen transaction would
 //!    hide the changes of later holders.
-//! 2. A report lists the released locks apart, and the leader restores them only if the transaction has not committed.
+//! 2. A report lists the released locks apart, and the shard restores them only if the transaction has not committed.
 //!    The release is then sent again.
 //! 3. After the commit, the cached items of the range are discarded unless it has remained readable.
 
 use std::time::Duration;
 
-use logmerge_format::{KeyRange, Sequence};
-use logmerge_rpc::messages::{LockMode, Release, ReleasedLocks};
+use logmerge_format::{InodeNumber, KeyRange, Sequence};
+use logmerge_rpc::messages::{LockMode, Release, ReleasedLocks, ShardKeys};
 use rangemap::RangeSet;
 
 use super::release::{Restriction, is_permitted};
@@ -27,6 +27,8 @@ struct TransactionReleases {
     restrictions: Vec<Restriction>,
     first_release_time: Duration,
     released: ReleasedLocks,
+    /// The inodes of `released` that other clients had open.
+    open_elsewhere: Vec<InodeNumber>,
 }
 
 /// Oldest transaction first.
@@ -48,6 +50,10 @@ impl EarlyReleases {
             |(released, retained): &Restriction| !is_permitted(mode, *retained) && released.overlaps(range);
         let blocking = self.0.iter().find(|releases| releases.restrictions.iter().any(is_blocking));
         blocking.map(|releases| releases.first_release_time)
+    }
+
+    pub fn iter_open_elsewhere(&self) -> impl Iterator<Item = &InodeNumber> {
+        self.0.iter().flat_map(|releases| &releases.open_elsewhere)
     }
 
     pub fn list_released_locks(&self) -> Vec<ReleasedLocks> {
@@ -73,9 +79,13 @@ impl State {
             restrictions: Vec::new(),
             first_release_time: self.get_monotonic_time(),
             released: ReleasedLocks::default(),
+            open_elsewhere: Vec::new(),
         });
         releases.restrictions.push(restriction.clone());
         releases.released.locks.extend(self.locks.iter_held(&restriction.0));
+        if let Some((first, last)) = restriction.0.get_locked_inodes() {
+            releases.open_elsewhere.extend(self.open_elsewhere.range(first..=last));
+        }
         releases.released.transaction_number = pending.transaction_number;
         self.early_releases.0.push(releases);
         pending.transaction_number
@@ -83,22 +93,28 @@ impl State {
 
     /// Call it after the report on a new stream. Every release waits for the last record, whose locks a later report
     /// may restore.
-    pub fn repeat_early_releases(&mut self) {
+    pub fn repeat_early_releases(&mut self, keys: &ShardKeys) {
         let Some(last) = self.early_releases.0.last() else { return };
         let awaited_transaction = last.released.transaction_number;
-        let ranges =
-            self.early_releases.0.iter().flat_map(|releases| releases.restrictions.clone()).collect();
-        self.send_release(Release { ranges, awaited_transaction, ..Release::default() });
-        // The leader keeps the retained mode of a restored lock, which a later release may have given up.
+        let restrictions = self.early_releases.0.iter().flat_map(|releases| &releases.restrictions);
+        let ranges = Vec::from_iter(
+            restrictions.filter_map(|(range, retained)| Some((keys.clip_range(range)?, *retained))),
+        );
+        if ranges.is_empty() {
+            return;
+        }
+        self.send_release(None, Release { ranges, awaited_transaction, ..Release::default() });
+        // The shard keeps the retained mode of a restored lock, which a later release may have given up.
         let mut ranges = Vec::new();
         for (range, _) in self.early_releases.0.iter().flat_map(|releases| &releases.released.locks) {
+            let Some(range) = &keys.clip_range(range) else { continue };
             let held = RangeSet::from_iter(self.locks.iter_held(range).map(|lock| lock.0.to_std_range()));
             ranges.extend(
                 held.gaps(&range.to_std_range()).map(|gap| (KeyRange::new(gap.start, gap.end), None)),
             );
         }
         if !ranges.is_empty() {
-            self.send_release(Release { ranges, awaited_transaction, ..Release::default() });
+            self.send_release(None, Release { ranges, awaited_transaction, ..Release::default() });
         }
     }
 
@@ -135,7 +151,7 @@ impl State {
 
 #[cfg(test)]
 mod tests {
-    use logmerge_format::{InodeNumber, Item, Key};
+    use logmerge_format::{Item, Key};
     use logmerge_runtime::{Environment, Settings};
 
     use super::*;
@@ -156,6 +172,7 @@ mod tests {
             restrictions: keys.iter().map(get_required_range).zip([None, Some(LockMode::Shared)]).collect(),
             first_release_time: Duration::ZERO,
             released: ReleasedLocks::default(),
+            open_elsewhere: Vec::new(),
         });
         for key in keys.clone() {
             state.items.insert_committed_item(&Item { key, sequence: 1, value: Some("value".into()) }, 0);

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 
 use logmerge_format::{InodeNumber, KeyFields, KeyKind, KeyRange};
-use logmerge_rpc::messages::{ClientLockMessage, LockMode, Transfer, get_child_range};
+use logmerge_rpc::messages::{LockMode, Transfer, get_child_range};
 
 use super::offers::Offer;
 use super::{get_spanned_inodes, is_single_name, join_ranges};
@@ -105,7 +105,7 @@ impl State {
         let mut ranges = self.loans.lent.pop_front().unwrap_or_default();
         ranges.retain(|range| !self.locks.is_held(range, LockMode::Exclusive) && self.should_reclaim(range));
         if !ranges.is_empty() {
-            self.queue_message(&ClientLockMessage::ReclaimLocks(ranges).into(), true);
+            self.reclaim_locks(&ranges);
         }
     }
 

@@ -207,7 +207,7 @@ impl State {
             *revoked_count += 1;
             // An operation that has repeated its request must keep the names that nobody has asked for.
             if *revoked_count >= ABSENT_NAME_THRESHOLD
-                && self.operations.values().all(|context| context.ticket.is_none())
+                && self.operations.values().all(|context| !context.requests.has_ticket())
             {
                 (revocation.required, revocation.retained) = (KeyRange::for_kind(inode, kind), None);
                 revocation.requester = None;
@@ -270,7 +270,6 @@ impl State {
         let names = std::mem::take(&mut self.lock_usage.single_names[0]);
         self.release_single_names(names);
         self.release_excess_locks(RELEASE_STEPS_PER_RANGE);
-        self.report_grant_count();
     }
 
     /// Keeps the names of inodes that this client holds exclusively. Their first reader must revoke a lock in any

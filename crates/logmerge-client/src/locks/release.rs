@@ -14,13 +14,12 @@
 use std::time::Duration;
 
 use logmerge_format::{InodeNumber, KeyKind, KeyRange};
-use logmerge_rpc::messages::{ClientLockMessage, LockMode, Release, Revocation, Transfer};
+use logmerge_rpc::messages::{LockMode, Release, Revocation, ShardId, Transfer};
 
 use super::is_single_name;
 use super::offers::get_retained_mode;
 use crate::runner::OperationContext;
 use crate::state::State;
-use crate::stream::PendingRequest;
 
 /// The most held parts by which a release replaces its revoked range.
 const MAX_LISTED_PARTS: usize = 4096;
@@ -29,6 +28,7 @@ const MAX_LISTED_PARTS: usize = 4096;
 pub(super) type Restriction = (KeyRange, Option<LockMode>);
 
 pub(crate) struct PendingRevocation {
+    pub shard_id: ShardId,
     pub revocation: Revocation,
     pub received_time: Duration,
     /// The required range before `widen_revocation`.
@@ -51,13 +51,14 @@ pub(super) fn needs_range(context: &OperationContext, range: &KeyRange, retained
 }
 
 impl State {
-    pub fn add_revocation(&mut self, mut revocation: Revocation) {
+    pub fn add_revocation(&mut self, shard_id: ShardId, mut revocation: Revocation) {
         self.metrics.revocations.inc();
         tracing::trace!(required = ?revocation.required, retained = ?revocation.retained, "lock revoked");
         self.release_scanned_group(&revocation);
         let original_range = revocation.required.clone();
         self.widen_revocation(&mut revocation);
         let mut pending = PendingRevocation {
+            shard_id,
             revocation,
             original_range,
             is_invalidating_metadata: false,
@@ -154,7 +155,10 @@ impl State {
         let restrictions = offers.into_iter().map(|(range, mode)| (range, get_retained_mode(mode)));
         let ranges = restrictions.chain(idle_region.map(|range| (range, retained))).collect();
         let revocation_id = Some(revocation_id);
-        self.release_locks(Release { revocation_id, ranges, transfers, ..Release::default() });
+        self.release_locks(
+            Some(pending.shard_id),
+            Release { revocation_id, ranges, transfers, ..Release::default() },
+        );
         true
     }
 
@@ -164,23 +168,18 @@ impl State {
         if self.invalidation_counts.is_empty() {
             return;
         }
-        let Some(mut stream) = self.stream.take() else { return };
-        let is_usable = |(range, mode): &(KeyRange, LockMode)| {
-            self.locks.is_held(range, *mode)
-                && self.find_blocking_revocation(range, *mode).is_none()
-                && self.early_releases.find_blocking_time(range, *mode).is_none()
-        };
-        for request in stream.requests.values_mut() {
-            if let PendingRequest::Locks(waiter) = request {
-                waiter.take_if(|(operation_id, _)| {
-                    self.operations.get(operation_id).is_some_and(|OperationContext { locks, .. }| {
-                        locks.iter().any(|(range, _)| self.is_invalidating(range))
-                            && locks.iter().all(is_usable)
-                    })
-                });
-            }
-        }
-        self.stream = Some(stream);
+        let satisfied = self.operations.iter().filter(|(_, OperationContext { locks, .. })| {
+            locks.iter().any(|(range, _)| self.is_invalidating(range))
+                && locks.iter().all(|(range, mode)| self.is_lock_usable(range, *mode))
+        });
+        let operation_ids = Vec::from_iter(satisfied.map(|(operation_id, _)| *operation_id));
+        self.shards.resume_operations(|operation_id| operation_ids.contains(&operation_id));
+    }
+
+    pub fn is_lock_usable(&self, range: &KeyRange, mode: LockMode) -> bool {
+        self.locks.is_held(range, mode)
+            && self.find_blocking_revocation(range, mode).is_none()
+            && self.early_releases.find_blocking_time(range, mode).is_none()
     }
 
     pub(super) fn needs_commit(&self, range: &KeyRange, retained: Option<LockMode>) -> bool {
@@ -198,13 +197,16 @@ impl State {
         self.operations
             .values()
             .any(|context| context.pinned_tick.is_some() && needs_range(context, range, retained))
+            || self
+                .iter_pinned_parts()
+                .any(|(pinned, mode)| !is_permitted(mode, retained) && pinned.overlaps(range))
     }
 
-    /// A grant omits the locks that the leader knows to be held. An operation that repeats its request would
+    /// A grant omits the locks that the shard knows to be held. An operation that repeats its request would
     /// therefore never finish if each of its releases gave up another of them unasked.
     fn is_pinned_or_requested_again(&self, range: &KeyRange, retained: Option<LockMode>) -> bool {
         self.operations.values().any(|context| {
-            (context.pinned_tick.is_some() || context.ticket.is_some())
+            (context.pinned_tick.is_some() || context.requests.has_ticket())
                 && needs_range(context, range, retained)
         })
     }
@@ -219,7 +221,7 @@ impl State {
             && !self.free_inodes.iter_ranges().any(|unallocated| unallocated.overlaps(range))
     }
 
-    /// Releases `ranges`, which must be releasable. The leader learns of it with the next message.
+    /// Releases `ranges`, which must be releasable. The shard learns of it with the next message.
     pub(super) fn release_voluntarily(&mut self, ranges: Vec<KeyRange>) {
         self.release_with_transfers(ranges, Vec::new());
     }
@@ -227,27 +229,20 @@ impl State {
     pub(super) fn release_with_transfers(&mut self, ranges: Vec<KeyRange>, transfers: Vec<Transfer>) {
         if !ranges.is_empty() {
             let ranges = ranges.into_iter().map(|range| (range, None)).collect();
-            self.release_locks(Release { ranges, transfers, ..Release::default() });
+            self.release_locks(None, Release { ranges, transfers, ..Release::default() });
         }
     }
 
-    /// Lets the leader forget the grants that have arrived.
-    pub(super) fn report_grant_count(&mut self) {
-        if self.stream.as_ref().is_some_and(|stream| stream.reported_grant_count < stream.grant_count) {
-            self.release_locks(Release::default());
-        }
-    }
-
-    fn release_locks(&mut self, mut release: Release) {
+    fn release_locks(&mut self, revoking_shard_id: Option<ShardId>, mut release: Release) {
         for restriction in &release.ranges {
             if self.releases_changes(&restriction.0, restriction.1) {
                 release.awaited_transaction = self.record_early_release(restriction);
             }
         }
-        self.send_release(release);
+        self.send_release(revoking_shard_id, release);
     }
 
-    /// The held parts that a revocation of many names restricts. The leader visits every client's locks in a released
+    /// The held parts that a revocation of many names restricts. The shard visits every client's locks in a released
     /// range, so answering a listing with the whole directory would cost it holders times names.
     ///
     /// `None` releases the whole range. That includes the case of no parts, so a repeated revocation always ends.
@@ -260,8 +255,8 @@ impl State {
         (1..=MAX_LISTED_PARTS).contains(&parts.len()).then_some(parts)
     }
 
-    /// Fills in `grant_count`, `open_inodes` and `time`, and restricts the locks.
-    pub(super) fn send_release(&mut self, mut release: Release) {
+    /// Fills in `open_inodes` and `time`, and restricts the locks.
+    pub(super) fn send_release(&mut self, revoking_shard_id: Option<ShardId>, mut release: Release) {
         tracing::trace!(ranges = ?release.ranges, revocation_id = release.revocation_id, "releasing locks");
         let ranges = release.ranges.clone();
         ranges.iter().for_each(|(range, retained)| self.prepare_inode_release(range, *retained));
@@ -271,17 +266,10 @@ impl State {
         let open_inodes =
             ranges.iter().flat_map(|(range, _)| self.open_inodes.iter_locked(range)).collect::<Vec<_>>();
         self.open_inodes.mark_reported(&open_inodes);
-        if let Some(stream) = &mut self.stream {
-            stream.reported_grant_count = stream.grant_count;
-            let is_deferred = release.revocation_id.is_none();
-            let release = Release {
-                grant_count: stream.grant_count,
-                open_inodes,
-                time: self.hybrid_clock.get_latest_time(),
-                ..release
-            };
-            self.queue_message(&ClientLockMessage::Release(release).into(), is_deferred);
-        }
+        self.queue_release(
+            Release { open_inodes, time: self.hybrid_clock.get_latest_time(), ..release },
+            revoking_shard_id,
+        );
         for (range, retained) in ranges {
             self.locks.restrict_locks(&range, retained);
             if !is_permitted(LockMode::Shared, retained) {

@@ -24,6 +24,13 @@ impl State {
             self.items.get_uncommitted(&key).is_some_and(|change| change.ctime > Some(window_start));
         // The commit record withdraws this answer, so it must follow it.
         let is_unsent = self.has_unsent_changes(&KeyRange::for_key(key));
-        self.send(ClientLockMessage::WriterProbed { directory, is_writing: is_recent && is_unsent });
+        let is_writing = is_recent && is_unsent;
+        if is_writing {
+            self.mark_active_writer(directory);
+        }
+        self.send_to_shard(
+            &Key::for_directory_time(directory),
+            ClientLockMessage::WriterProbed { directory, is_writing },
+        );
     }
 }

@@ -7,6 +7,7 @@ mod model;
 mod pipelined_commits;
 mod reads;
 mod sessions;
+mod shards;
 
 use std::time::Duration;
 

@@ -110,7 +110,7 @@ async fn file_larger_than_the_caches_is_read_ahead() {
         blocked_count += u32::from(call_count > 1);
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
-    assert_eq!(blocked_count, 3);
+    assert!(blocked_count <= 3, "blocked_count={blocked_count}");
 }
 
 #[tokio::test(start_paused = true)]

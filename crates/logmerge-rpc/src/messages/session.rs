@@ -1,19 +1,17 @@
 //! The session: one ordered message stream between a client and the leader.
 //!
-//! 1. The leader sends `Ready`, and the client then sends `Open` with everything that it holds. The leader
-//!    confirms its leadership with a quorum, replaces its soft state for that client by the report, and answers
-//!    `Opened`. `Ready` binds the stream to one term, and `stream_number` orders streams within a term, so a
-//!    delayed report never replaces a newer one.
-//! 2. Once the client has built a report it ignores all older streams. Unanswered requests and revocations end
-//!    with their stream: the client sends its requests again, and the leader its revocations.
-//! 3. A release of changed items follows the outcome of their commit, or names the record that the leader must
-//!    apply first.
-//! 4. A new leader accepts commits at once, but grants no lock until every registered client has reported or
-//!    been fenced.
+//! It carries the lease, commits, credit and advisory locks. Key-range locks have their own streams, to their shards.
+//!
+//! 1. The leader sends `Ready`, and the client then sends `Open` with its report. The leader confirms its leadership with a
+//!    quorum, replaces its soft state for that client by the report, and answers `Opened`. `Ready` binds the stream to one
+//!    term, and `stream_number` orders streams within a term, so a delayed report never replaces a newer one.
+//! 2. Once the client has built a report it ignores all older streams. It sends its unanswered requests again.
+//! 3. A new leader accepts commits at once, but grants no advisory lock until every registered client has reported or been fenced.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use logmerge_format::{ClientId, HybridTime, InodeGroup, InodeNumber, KeyRange, SegmentId, TreeId};
+use logmerge_format::{ClientId, HybridTime, InodeGroup, SegmentId, TreeId};
 use serde::{Deserialize, Serialize};
 
 use super::*;
@@ -44,17 +42,12 @@ pub enum CreditRefusal {
     NoSpace,
 }
 
-/// The soft state that a client holds.
+/// What a client holds at the leader.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct ClientReport {
-    pub locks: Vec<(KeyRange, LockMode)>,
-    pub released: Vec<ReleasedLocks>,
-    pub open_inodes: Vec<InodeNumber>,
-    pub used_inodes: Vec<super::UsedInodes>,
+pub struct SessionReport {
     pub advisory_locks: Vec<AdvisoryLock>,
     /// Credit received and not yet returned, whether it is spent or not.
     pub credit: Credit,
-    pub time: HybridTime,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -67,7 +60,7 @@ pub enum ClientMessage {
         name: String,
         /// The client's setting. It is stored at registration, and every leader uses it for this client.
         lease: Duration,
-        report: ClientReport,
+        report: SessionReport,
     },
     /// Unregisters the client after its last commit. Answered by `Fenced`.
     Close,
@@ -97,9 +90,9 @@ pub enum ClientMessage {
     ReturnCredit(Credit),
     /// Restarts the deadlines of the client's revocations of locks and credit, which wait for slow stores.
     ExtendRevocations,
-    Lock(ClientLockMessage),
+    /// The client has had no answer from this shard host during several lease renewals.
+    HostUnreachable(HostId),
     Advisory(ClientAdvisoryMessage),
-    Change(ClientChangeMessage),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -114,6 +107,8 @@ pub enum ServerMessage {
     /// Also a lease renewal, counted from the time at which `Open` was sent.
     Opened {
         client_id: ClientId,
+        /// Includes the registration.
+        raft_index: u64,
         leader_time: HybridTime,
     },
     /// Ends the stream. `leader` is a server index.
@@ -132,7 +127,13 @@ pub enum ServerMessage {
     Committed {
         transaction_number: u64,
         outcome: CommitOutcome,
+        /// Includes the record.
+        raft_index: u64,
     },
+    /// Follows `Opened` and each change of the map.
+    ShardMap(Arc<ShardMap>),
+    /// This host has been waiting for the client, so their connection may be broken.
+    CheckHost(HostId),
     /// A cut froze every tree with an id up to this one. A hint that saves a refused commit.
     TreesFinalized {
         last_tree_id: TreeId,
@@ -154,21 +155,8 @@ pub enum ServerMessage {
     RevokeCredit,
     /// Asks this client to delete the orphans that nobody has open.
     SweepOrphans,
-    Lock(ServerLockMessage),
     Advisory(ServerAdvisoryMessage),
-    Change(ServerChangeMessage),
 }
 
-impl ServerMessage {
-    /// Whether no request waits for this message, so that it may share the packet of a later one.
-    pub fn is_deferrable(&self) -> bool {
-        matches!(self, Self::Lock(ServerLockMessage::Grant(grant)) if grant.request_id == 0)
-    }
-}
-
-impl_from_variant!(ClientMessage::Lock(ClientLockMessage));
-impl_from_variant!(ServerMessage::Lock(ServerLockMessage));
 impl_from_variant!(ClientMessage::Advisory(ClientAdvisoryMessage));
 impl_from_variant!(ServerMessage::Advisory(ServerAdvisoryMessage));
-impl_from_variant!(ClientMessage::Change(ClientChangeMessage));
-impl_from_variant!(ServerMessage::Change(ServerChangeMessage));

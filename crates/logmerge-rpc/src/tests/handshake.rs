@@ -57,6 +57,8 @@ async fn each_service_admits_only_its_roles() {
         (Service::Session, Role::Server, &[Role::Client, Role::Admin]),
         (Service::RelayedSession, Role::Server, &[Role::Client, Role::Admin]),
         (Service::Relay, Role::Server, &[Role::Server]),
+        (Service::Shards, Role::Server, &[Role::Client, Role::Admin]),
+        (Service::ShardControl, Role::Server, &[Role::Server]),
         (Service::Server, Role::Server, &Role::ALL),
         (Service::Store(StoreId(0)), Role::Store, &Role::ALL),
     ] {

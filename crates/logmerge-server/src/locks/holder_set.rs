@@ -79,6 +79,10 @@ pub(super) struct LiveHolders<'a> {
 }
 
 impl LiveHolders<'_> {
+    pub fn iter_clients(self) -> impl Iterator<Item = ClientId> {
+        self.set.words.iter().flat_map(move |word| self.slots.iter_live_clients(*word))
+    }
+
     /// The holders, other than `client_id`, whose mode conflicts with `mode`.
     pub fn iter_conflicts(self, client_id: ClientId, mode: LockMode) -> impl Iterator<Item = ClientId> {
         let is_compatible = self.set.mode.is_some_and(|held| held.is_compatible(mode));

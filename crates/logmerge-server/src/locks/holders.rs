@@ -60,6 +60,16 @@ impl Holders {
         held_parts.map(|(keys, set)| (keys, LiveHolders { set, slots: &self.slots }))
     }
 
+    pub fn iter_locks(&self) -> impl Iterator<Item = (ClientId, Range<&Key>, LockMode)> {
+        let parts =
+            self.by_group.values().flat_map(|boundaries| boundaries.iter().zip(boundaries.keys().skip(1)));
+        parts.flat_map(|((start, set), end)| {
+            LiveHolders { set, slots: &self.slots }
+                .iter_clients()
+                .filter_map(move |id| Some((id, start..end, set.mode?)))
+        })
+    }
+
     pub fn has_conflict(&self, client_id: ClientId, range: &KeyRange, mode: LockMode) -> bool {
         self.iter_overlapping(range)
             .any(|(_, holders)| holders.iter_conflicts(client_id, mode).next().is_some())

@@ -134,12 +134,6 @@ impl InodeUserTable {
         for_locks.chain(for_announcements).map(|(client_id, start_time)| (*client_id, *start_time))
     }
 
-    pub fn restart_deadlines(&mut self, now: Duration, is_selected: impl Fn(ClientId) -> bool) {
-        let for_locks = self.move_locks.values_mut().flat_map(|lock| &mut lock.awaited);
-        let waits = for_locks.chain(self.announcements.values_mut().flat_map(|entry| &mut entry.awaited));
-        waits.filter(|(client_id, _)| is_selected(**client_id)).for_each(|(_, start_time)| *start_time = now);
-    }
-
     /// Removes the client's uses, requests and acceptances. Returns the move locks that it had been asked to accept, with
     /// the start of each running deadline. The caller must send their states.
     fn reset_client(&mut self, client_id: ClientId) -> Vec<(ChangeId, Option<Duration>)> {

@@ -1,4 +1,4 @@
-//! The leader's soft lock state. Nothing here does I/O; a new leader rebuilds it from the clients' reports.
+//! The lock tables of a shard, and the leader's advisory locks. Nothing here does I/O; all is rebuilt from the clients' reports.
 
 mod active_writers;
 mod advisory;
@@ -14,6 +14,7 @@ mod partition;
 mod policy;
 mod queue;
 mod reports;
+mod reservation;
 mod stream;
 mod table;
 #[cfg(test)]
@@ -22,5 +23,6 @@ mod tests;
 pub(crate) use advisory::{AdvisoryRequest, AdvisoryTable};
 pub(crate) use inode_users::InodeUserTable;
 pub(crate) use partition::PARTITION_COUNT;
+pub(crate) use reservation::UNREPORTED_CLIENTS;
 pub(crate) use stream::LockStream;
 pub(crate) use table::{LockRequest, LockStatus, LockTable};

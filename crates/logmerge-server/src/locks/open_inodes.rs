@@ -26,6 +26,11 @@ impl OpenInodes {
         }
     }
 
+    pub fn list_client_inodes(&self, client_id: ClientId) -> Vec<InodeNumber> {
+        let entries = self.by_client.range((client_id, InodeNumber(0))..=(client_id, InodeNumber(u64::MAX)));
+        entries.map(|(_, inode)| *inode).collect()
+    }
+
     pub fn remove_client(&mut self, client_id: ClientId) {
         let entries = (client_id, InodeNumber(0))..=(client_id, InodeNumber(u64::MAX));
         for (_, inode) in self.by_client.extract_if(entries, |_| true) {

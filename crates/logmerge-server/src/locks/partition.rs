@@ -7,7 +7,7 @@ use std::sync::Weak;
 use std::time::{Duration, Instant};
 
 use logmerge_format::{ClientId, InodeGroup, KeyRange};
-use logmerge_rpc::messages::{LockMode, WRITER_WINDOWS_PER_LEASE};
+use logmerge_rpc::messages::{LockMode, ShardKeys, WRITER_WINDOWS_PER_LEASE};
 use logmerge_runtime::{Counter, Metrics, Settings};
 use parking_lot::{Mutex, MutexGuard};
 use smallvec::SmallVec;
@@ -19,6 +19,7 @@ use super::item_cache::ItemCache;
 use super::policy::GrantPolicy;
 use super::queue::{Dependents, WaitQueue, Waiter};
 use super::reports::PendingReports;
+use super::reservation::Reservation;
 
 pub(crate) const PARTITION_COUNT: usize = u64::BITS as usize;
 /// About 100 µs in all. A partition is locked for a few microseconds, and waking a thread can take 50.
@@ -75,10 +76,17 @@ pub(super) struct PendingRevocation {
     pub is_awaited: bool,
 }
 
+impl PendingRevocation {
+    pub fn into_blocked_requests(self) -> impl Iterator<Item = Weak<Waiter>> {
+        self.dependents.into_iter().chain(self.is_awaited.then_some(self.requester))
+    }
+}
+
 pub(super) struct Partition {
     pub holders: Holders,
     pub item_cache: ItemCache,
     pub pending_reports: PendingReports,
+    pub reservation: Reservation,
     pub queue: WaitQueue,
     pub contention: Contention,
     pub active_writers: ActiveWriters,
@@ -106,17 +114,19 @@ impl Partition {
 }
 
 pub(super) struct Partitions {
+    keys: ShardKeys,
     mutexes: Box<[Mutex<Partition>]>,
     wait_nanos: Counter,
 }
 
 impl Partitions {
-    pub fn new(settings: &Settings, metrics: &Metrics, now: Duration) -> Self {
+    pub fn new(keys: ShardKeys, settings: &Settings, metrics: &Metrics, now: Duration) -> Self {
         let item_cache = ItemCache::default();
         let create_partition = |index| Partition {
             holders: Holders::default(),
             item_cache: item_cache.share_capacity(),
             pending_reports: PendingReports::default(),
+            reservation: Reservation::default(),
             queue: WaitQueue::default(),
             contention: Contention::new(settings.commit_interval),
             active_writers: ActiveWriters::new(settings.lease / WRITER_WINDOWS_PER_LEASE, now),
@@ -124,6 +134,7 @@ impl Partitions {
             last_revocation_id: index as u64,
         };
         Self {
+            keys,
             mutexes: (0..PARTITION_COUNT).map(create_partition).map(Mutex::new).collect(),
             wait_nanos: metrics.register_metric(
                 "lock_wait_nanoseconds",
@@ -186,16 +197,19 @@ impl LockedPartitions<'_> {
             let Some(mut guard) = self.partitions.lock_index(index, position == self.guards.len()) else {
                 return false;
             };
-            let Partition { pending_reports, holders, item_cache, .. } = &mut *guard;
-            pending_reports.apply_reports(holders, item_cache);
+            let Partition { pending_reports, holders, item_cache, reservation, .. } = &mut *guard;
+            pending_reports.apply_reports(holders, item_cache, reservation);
             self.guards.insert(position, guard);
             self.set.0 |= 1 << index;
         }
         true
     }
 
+    /// Also fails if `range` has a key of another shard.
     pub fn try_add_range(&mut self, range: &KeyRange) -> Option<&mut Partition> {
-        self.try_add_set(PartitionSet::for_group(range.start.group())).then(|| self.get_for_range(range))
+        (self.partitions.keys.contains_range(range)
+            && self.try_add_set(PartitionSet::for_group(range.start.group())))
+        .then(|| self.get_for_range(range))
     }
 
     /// Panics unless the partition is locked, as do the following functions.
@@ -205,7 +219,9 @@ impl LockedPartitions<'_> {
     }
 
     pub fn get_for_group(&mut self, group: InodeGroup) -> &mut Partition {
-        self.get_for_index(get_partition_index(group))
+        let partition = self.get_for_index(get_partition_index(group));
+        partition.reservation.reserve_group(&mut partition.holders, group);
+        partition
     }
 
     pub fn get_for_range(&mut self, range: &KeyRange) -> &mut Partition {

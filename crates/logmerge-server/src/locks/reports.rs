@@ -10,6 +10,7 @@ use logmerge_rpc::messages::LockMode;
 
 use super::holders::Holders;
 use super::item_cache::ItemCache;
+use super::reservation::Reservation;
 
 #[derive(Default)]
 pub(super) struct PendingReports {
@@ -19,7 +20,12 @@ pub(super) struct PendingReports {
 }
 
 impl PendingReports {
-    pub fn apply_reports(&mut self, holders: &mut Holders, item_cache: &mut ItemCache) {
+    pub fn apply_reports(
+        &mut self,
+        holders: &mut Holders,
+        item_cache: &mut ItemCache,
+        reservation: &mut Reservation,
+    ) {
         if self.locks.is_empty() {
             return;
         }
@@ -29,6 +35,7 @@ impl PendingReports {
         );
         locks.sort_by_key(|(_, (range, _))| &range.start);
         for (client_id, (range, mode)) in locks {
+            reservation.admit_lock(holders, range, *mode);
             if holders.has_conflict(client_id, range, *mode) {
                 self.conflicts.insert(client_id, range.clone());
             } else {

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use logmerge_format::{ClientId, InodeGroup, Key, KeyRange};
-use logmerge_rpc::messages::{Grant, ServerLockMessage, ServerMessage};
+use logmerge_rpc::messages::{Grant, ServerLockMessage, ServerShardMessage};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 use tokio::sync::mpsc::{UnboundedSender, WeakUnboundedSender};
@@ -18,8 +18,8 @@ struct GrantHistory {
 
 pub(crate) struct LockStream {
     pub client_id: ClientId,
-    /// Weak, since the session ends a stream by dropping its sender.
-    outgoing: WeakUnboundedSender<ServerMessage>,
+    /// Weak, since the shard ends a stream by dropping its sender.
+    outgoing: WeakUnboundedSender<ServerShardMessage>,
     is_closed: AtomicBool,
     pub(super) waiter_count: AtomicUsize,
     /// No other mutex is locked under this one.
@@ -27,7 +27,7 @@ pub(crate) struct LockStream {
 }
 
 impl LockStream {
-    pub fn new(client_id: ClientId, outgoing: &UnboundedSender<ServerMessage>) -> Self {
+    pub fn new(client_id: ClientId, outgoing: &UnboundedSender<ServerShardMessage>) -> Self {
         Self {
             client_id,
             outgoing: outgoing.downgrade(),
@@ -42,7 +42,7 @@ impl LockStream {
         self.is_closed.store(true, Ordering::SeqCst);
     }
 
-    pub(super) fn is_closed(&self) -> bool {
+    pub fn is_closed(&self) -> bool {
         self.is_closed.load(Ordering::SeqCst)
     }
 
@@ -51,7 +51,7 @@ impl LockStream {
     }
 
     /// Drops `message` if the stream has ended.
-    pub(super) fn send_message(&self, message: ServerLockMessage) {
+    pub fn send_message(&self, message: impl Into<ServerShardMessage>) {
         #[cfg(test)]
         super::tests::inject_delay();
         if let Some(outgoing) = self.outgoing.upgrade() {

@@ -11,7 +11,7 @@
 //!    checks that it is open after locking a partition, so nothing of an old stream follows the report of a new one.
 //! 4. No partition is locked under one of the table's other mutexes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -19,10 +19,10 @@ use std::time::Duration;
 use logmerge_format::{ClientId, InodeGroup, InodeNumber, KeyFields, KeyKind, KeyRange};
 use logmerge_rpc::messages::{
     ClientReport, ContendedDirectory, LockMode, LockSpec, MAX_CONTENDED_DIRECTORIES, Release, RequestId,
-    ServerLockMessage, Ticket, Transfer,
+    ServerLockMessage, ShardKeys, Ticket, Transfer,
 };
 use logmerge_runtime::{Counter, HashMap, Metrics, Settings};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
 use super::evaluation::{Evaluation, UnblockedRequests};
 use super::grant::GrantBuilder;
@@ -55,6 +55,8 @@ pub(crate) struct LockTable {
     pub(super) partitions: Partitions,
 
     pub(super) open_inodes: RwLock<OpenInodes>,
+    /// The clients whose opens have kept an inode from being deleted since the last `take_awaited_openers`.
+    awaited_openers: Mutex<BTreeSet<ClientId>>,
     /// Changes only while every partition is locked.
     streams: RwLock<HashMap<ClientId, Arc<LockStream>>>,
     /// The latest clock reading of any release or report.
@@ -83,11 +85,11 @@ fn extract_group(transfers: &mut Vec<Transfer>, group: InodeGroup) -> impl Itera
 }
 
 impl LockTable {
-    pub fn new(settings: &Settings, metrics: &Metrics, now: Duration) -> Self {
+    pub fn new(keys: ShardKeys, settings: &Settings, metrics: &Metrics, now: Duration) -> Self {
         Self {
-            partitions: Partitions::new(settings, metrics, now),
-
+            partitions: Partitions::new(keys, settings, metrics, now),
             open_inodes: RwLock::default(),
+            awaited_openers: Mutex::default(),
             streams: RwLock::default(),
             hybrid_time: AtomicU64::new(0),
             last_arrival_number: AtomicU64::new(0),
@@ -102,7 +104,7 @@ impl LockTable {
         }
     }
 
-    pub(super) fn get_time(&self) -> Duration {
+    pub fn get_time(&self) -> Duration {
         Duration::from_nanos(self.time_nanos.load(Ordering::Relaxed))
     }
 
@@ -148,12 +150,14 @@ impl LockTable {
         }
     }
 
-    /// Gives the holders that `is_selected` accepts their full time again for each revocation.
-    pub fn restart_revocation_deadlines(&self, now: Duration, is_selected: impl Fn(ClientId) -> bool) {
-        for mut partition in self.partitions.lock_each() {
-            let selected = partition.revocations.iter_mut().filter(|(key, _)| is_selected(key.0));
-            selected.for_each(|(_, pending)| pending.sent_at = now);
-        }
+    pub fn check_open_elsewhere(&self, stream: &LockStream, request_id: RequestId, inode: InodeNumber) {
+        let opener_id = self.list_other_openers(stream.client_id, inode).first().copied();
+        self.awaited_openers.lock().extend(opener_id);
+        stream.send_message(ServerLockMessage::OpenElsewhere { request_id, is_open: opener_id.is_some() });
+    }
+
+    pub fn take_awaited_openers(&self) -> BTreeSet<ClientId> {
+        std::mem::take(&mut self.awaited_openers.lock())
     }
 
     pub fn request_locks(
@@ -317,6 +321,11 @@ impl LockTable {
         }
     }
 
+    /// Like [`Self::replace_client`], for a client without a stream.
+    pub fn restore_client(&self, client_id: ClientId, report: ClientReport) {
+        self.reset_client(client_id, None, report);
+    }
+
     pub fn remove_client(&self, client_id: ClientId) {
         self.reset_client(client_id, None, ClientReport::default());
     }
@@ -353,8 +362,7 @@ impl LockTable {
                 partition.revocations.extract_if(get_revocation_keys(client_id), |_, _| true)
             {
                 revocation_times.extend((!revocation.dependents.is_empty()).then_some(revocation.sent_at));
-                dependents.extend(revocation.is_awaited.then_some(revocation.requester));
-                dependents.extend(revocation.dependents);
+                dependents.extend(revocation.into_blocked_requests());
             }
         }
         let mut unblocked = UnblockedRequests::default();

@@ -19,6 +19,7 @@ use super::store_probe::count_writable_groups;
 use super::{Node, Roster};
 use crate::merge::MergeScheduler;
 use crate::session::SessionService;
+use crate::shards::ShardCoordinator;
 use crate::state::{ClusterState, Command, StoreSpec};
 
 pub(super) struct Leader {
@@ -26,6 +27,7 @@ pub(super) struct Leader {
     pub server_index: u32,
     pub leadership: Leadership<ClusterState>,
     pub roster: Arc<Roster>,
+    pub shards: Arc<ShardCoordinator>,
     pub sessions: SessionService,
     pub merge_scheduler: MergeScheduler,
     pub merge_request: Arc<Notify>,
@@ -59,10 +61,12 @@ impl Leader {
         }
         let merge_request = Arc::new(Notify::new());
         let roster = Arc::new(Roster::new(node.context.clone(), leadership.clone()));
+        let shards = ShardCoordinator::new(node.shard_host.clone(), leadership.clone(), roster.clone());
         Ok(Self {
             sessions: SessionService::start(
-                transport.environment().clone(),
+                &node.context,
                 leadership.clone(),
+                shards.clone(),
                 merge_request.clone(),
             ),
             merge_scheduler: MergeScheduler::start(
@@ -75,6 +79,7 @@ impl Leader {
             server_index: node.server_index,
             leadership,
             roster,
+            shards,
             merge_request,
             oldest_commit: Mutex::default(),
             store_health: Mutex::default(),

@@ -33,6 +33,7 @@ pub(crate) use self::roster::{Member, Roster};
 pub use self::shard_server::ShardServer;
 use self::threads::ThreadPool;
 use crate::ClusterState;
+use crate::shards::ShardHost;
 
 /// Of one connection.
 const MAX_CONCURRENT_REQUESTS: usize = 256;
@@ -69,9 +70,10 @@ struct Node {
     server_index: u32,
     replica: Replica<ClusterState>,
     context: ServerContext,
+    shard_host: Arc<ShardHost>,
     leader: RwLock<Option<Arc<Leader>>>,
     leader_started: Notify,
-    /// Run the leader's side of relayed sessions, and the lock table for their messages.
+    /// Run the leader's side of relayed sessions.
     session_threads: ThreadPool<TaskThread>,
     /// Run the follower's side of relayed sessions, each with its own connection to the leader.
     relay_threads: ThreadPool<RelayThread>,
@@ -144,6 +146,7 @@ impl Server {
                 get_leader_index,
             );
             let node = Arc::new(Node {
+                shard_host: ShardHost::new(context.clone()),
                 context,
                 session_threads: ThreadPool::start(executor, "sessions", follower_count * relay_thread_count)
                     .map_err(ServerFailure::StartThread)?,
@@ -158,6 +161,7 @@ impl Server {
             let mut tasks = JoinSet::new();
             tasks.spawn(node.clone().serve_connections(listener));
             tasks.spawn(node.clone().lead_terms(disk));
+            tasks.spawn(node.shard_host.clone().run());
             tasks.spawn(node.clone().update_gauges());
             Ok(Self { node, tasks: tasks.into() })
         })
@@ -209,6 +213,7 @@ impl Node {
                 futures::try_join!(
                     leader.sweep_log_index(),
                     leader.roster.monitor_members(),
+                    leader.shards.maintain_map(),
                     leader.repair_placement(),
                     leader.monitor_server_lag(),
                     leader.monitor_quorum_round_trip(),
@@ -252,6 +257,8 @@ impl Node {
     async fn serve_connection(self: Arc<Self>, incoming: Incoming) {
         match incoming.service {
             Service::Raft => self.replica.serve_peer(incoming).await,
+            Service::Shards => self.shard_host.serve_client(incoming).await,
+            Service::ShardControl => self.shard_host.serve_server(incoming).await,
             Service::Feed => self.replica.feed_source().serve_subscriber(incoming).await,
             Service::Server => {
                 let role = incoming.role;

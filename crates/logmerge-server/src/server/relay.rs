@@ -96,12 +96,8 @@ impl Node {
                     if let Ok(ServerMessage::Committed { .. }) = message {
                         commit_seconds.record_duration(commit_time.elapsed());
                     }
-                    if message.as_ref().is_ok_and(ServerMessage::is_deferrable) {
-                        client_sender.send_deferred(&message?)?;
-                    } else {
-                        is_idle = false;
-                        client_sender.send(&message?)?;
-                    }
+                    is_idle = false;
+                    client_sender.send(&message?)?;
                 }
                 message = client_receiver.receive() => {
                     if let Ok(ClientMessage::Commit { .. }) = message {

@@ -17,10 +17,12 @@ use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::requests::authorize_request;
 use super::{MAX_CONCURRENT_REQUESTS, ServerContext, ServerFailure, accept_connections};
 use crate::ClusterState;
+use crate::shards::ShardHost;
 
 /// Stops when dropped.
 pub struct ShardServer {
@@ -42,6 +44,7 @@ struct Process {
 struct Registration {
     process: Arc<Process>,
     context: ServerContext,
+    shard_host: Arc<ShardHost>,
     replica: NonVotingReplica<ClusterState>,
     /// The term and the server index of the latest leader that has sent a probe.
     leader: Arc<Mutex<Option<(u64, u32)>>>,
@@ -129,8 +132,10 @@ impl Process {
             let registration = Arc::new(Registration::start(self.clone(), server_id)?);
             current_context.send_replace(Some(registration.context.clone()));
             let serve_connection = |incoming| registration.clone().serve_connection(incoming);
+            let shards = AbortOnDropHandle::new(tokio::spawn(registration.shard_host.clone().run()));
             server_id = tokio::select! {
                 biased;
+                Err(error) = shards => return Err(error.into()),
                 error = registration.replica.wait_for_failure() => return Err(error.into()),
                 new_id = registration.wait_for_new_id() => new_id?,
                 never = accept_connections(&mut listener, serve_connection) => match never {},
@@ -149,7 +154,14 @@ impl Registration {
             move || leader.lock().map(|(_, server_index)| server_index)
         };
         let context = ServerContext::new(transport, server_id, replica.state().clone(), get_leader_index);
-        Ok(Self { process, context, replica, leader, probe_received: Notify::new() })
+        Ok(Self {
+            shard_host: ShardHost::new(context.clone()),
+            process,
+            context,
+            replica,
+            leader,
+            probe_received: Notify::new(),
+        })
     }
 
     async fn wait_for_new_id(&self) -> Result<ServerId, ServerFailure> {
@@ -168,6 +180,8 @@ impl Registration {
 
     async fn serve_connection(self: Arc<Self>, incoming: Incoming) {
         match incoming.service {
+            Service::Shards => self.shard_host.serve_client(incoming).await,
+            Service::ShardControl => self.shard_host.serve_server(incoming).await,
             Service::Feed => self.replica.feed_source().serve_subscriber(incoming).await,
             Service::Server => {
                 let role = incoming.role;

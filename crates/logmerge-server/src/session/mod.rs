@@ -1,28 +1,25 @@
-//! Client sessions for one term as leader: leases, lock recovery, locks and credit.
+//! Client sessions for one term as leader: leases, commits, credit and advisory locks.
 
 mod admission;
-mod held_releases;
 mod lease;
-mod metrics;
-mod recovery;
 mod soft_state;
 mod stream;
 mod validation;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use logmerge_format::ClientId;
-use logmerge_raft::{Leadership, NotLeader};
+use logmerge_raft::{Leadership, NotLeader, StateReader};
 use logmerge_rpc::messages::{
     BlockingClient, ClientMessage, ContendedDirectory, CreditKind, MAX_BLOCKING_CLIENTS, ServerMessage,
 };
 use logmerge_rpc::{StreamReceiver, StreamSender};
-use logmerge_runtime::{Environment, HashMap};
+use logmerge_runtime::{Counter, DurationHistogram, Environment, HashMap};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -31,10 +28,9 @@ use tokio_util::task::AbortOnDropHandle;
 use self::admission::ClusterLoad;
 pub(crate) use self::admission::{compute_cut_limit, compute_merge_reserve};
 use self::lease::{Lease, SharedLease};
-use self::metrics::SessionMetrics;
-use self::recovery::{RecoveryPhase, apply_reports};
 use self::soft_state::SoftState;
-use crate::locks::{LockStatus, LockTable};
+use crate::server::ServerContext;
+use crate::shards::ShardCoordinator;
 use crate::state::{ClusterState, Command, Output};
 
 const TIMER_TICKS_PER_LEASE: u32 = 100;
@@ -43,11 +39,8 @@ struct Context {
     environment: Environment,
     leadership: Leadership<ClusterState>,
     state: Mutex<SoftState>,
-    locks: Arc<LockTable>,
-    /// Cleared after the deferred messages are applied. Until then, lock messages go through `state`.
-    is_recovering: AtomicBool,
-    /// Notified when lock recovery has all reports.
-    reports_complete: Notify,
+    cluster_state: StateReader<ClusterState>,
+    shards: Arc<ShardCoordinator>,
     /// Of the registered clients. Streams renew them without waiting for `state`.
     leases: Mutex<HashMap<ClientId, SharedLease>>,
     /// Each stream holds a clone.
@@ -58,7 +51,8 @@ struct Context {
     space_request_time: Mutex<Option<Instant>>,
     /// Copied from admission at each tick.
     throttled_count: AtomicU64,
-    metrics: SessionMetrics,
+    message_count: Counter,
+    commit_seconds: DurationHistogram,
 }
 
 impl Context {
@@ -67,14 +61,7 @@ impl Context {
         let mut state = self.state.lock();
         let output = update(&mut state);
         state.dispatch_messages();
-        if state.recovery.as_ref().is_some_and(|recovery| recovery.unreported.is_empty()) {
-            self.reports_complete.notify_one();
-        }
         output
-    }
-
-    fn is_recovering(&self) -> bool {
-        self.is_recovering.load(Ordering::Acquire)
     }
 
     fn get_time(&self) -> Duration {
@@ -103,24 +90,18 @@ impl Context {
         self.leases.lock().get(&client_id).cloned()
     }
 
-    /// Does nothing if the client has a lease.
     fn add_client(&self, client_id: ClientId, lease_duration: Duration) {
-        self.update_state(|state| {
-            if self.get_lease(client_id).is_none() {
-                let lease = Arc::new(Mutex::new(Lease::new(lease_duration, self.get_time())));
-                self.leases.lock().insert(client_id, lease.clone());
-                state.add_client(client_id, lease);
-            }
-        });
+        let lease = Arc::new(Mutex::new(Lease::new(lease_duration, self.get_time())));
+        self.leases.lock().insert(client_id, lease.clone());
+        self.update_state(|state| state.add_client(client_id, lease));
     }
 
-    /// Adds the clients whose stream ended while their registration was being applied.
-    fn add_abandoned_clients(&self) {
-        let lease_count = self.leases.lock().len();
-        if self.leadership.read(|state| state.get_clients().len()) > lease_count {
-            let registered = self.leadership.read(|state| Vec::from_iter(state.get_client_leases()));
-            registered.into_iter().for_each(|(client_id, lease)| self.add_client(client_id, lease));
+    async fn register_client(&self, name: String, lease: Duration) -> Result<Output, NotLeader> {
+        let output = self.leadership.propose(Command::RegisterClient { name, lease }).await?;
+        if let Output::Registered(client_id) = output {
+            self.add_client(client_id, lease);
         }
+        Ok(output)
     }
 
     /// The client's locks are freed only after the fence applies, since its last commit may precede the fence.
@@ -129,36 +110,26 @@ impl Context {
         let Output::Fenced { last_applied_transaction } = output else {
             unreachable!("FenceClient returned {output:?}")
         };
+        self.shards.notify_fence();
         self.leases.lock().remove(&client_id);
         self.update_state(|state| state.remove_client(client_id, last_applied_transaction));
         Ok(())
     }
 
     /// Returns the clients whose fence is due.
-    async fn run_tick(&self, merge_request: &Notify) -> Vec<ClientId> {
-        let phase = self.state.lock().recovery.as_mut().map(|recovery| recovery.advance_phase());
-        if let Some(RecoveryPhase::Waiting | RecoveryPhase::Complete) = phase {
-            apply_reports(&self.locks).await;
+    fn run_tick(&self, merge_request: &Notify) -> Vec<ClientId> {
+        for lease in
+            self.shards.list_evicted_clients().into_iter().filter_map(|client_id| self.get_lease(client_id))
+        {
+            lease.lock().stop_renewals();
         }
-        self.add_abandoned_clients();
+
         let load = self.leadership.read(self.create_load_reader());
         let tree_id = self.leadership.read(ClusterState::last_finalized_tree_id);
-        let now = self.get_time();
-        self.state.lock().start_tick(now);
-        let status = match phase {
-            Some(RecoveryPhase::Collecting) => LockStatus::default(),
-            _ => self.locks.advance_time(now),
-        };
-        self.metrics.range_count.set(status.range_count as i64);
-        self.metrics.waiter_count.set(status.waiter_count as i64);
+        let (now, awaited_clients) = (self.get_time(), self.shards.list_awaited_clients());
         self.update_state(|state| {
-            let due_ids = state.finish_tick(&status, &load, tree_id);
-            if phase == Some(RecoveryPhase::Complete) {
-                state.finish_recovery();
-                self.is_recovering.store(false, Ordering::Release);
-                let client_count = self.leases.lock().len();
-                tracing::info!(client_count, range_count = status.range_count, "lock recovery finished");
-            }
+            state.start_tick(now);
+            let due_ids = state.finish_tick(&awaited_clients, &load, tree_id);
             self.throttled_count.store(state.admission.throttled_count, Ordering::Relaxed);
             *self.space_request_time.lock() = state.admission.space_request_time;
             if std::mem::take(&mut state.admission.is_merge_requested) {
@@ -171,13 +142,15 @@ impl Context {
     async fn run_timers(self: Arc<Self>, merge_request: Arc<Notify>) {
         let mut interval = tokio::time::interval(self.environment.settings.lease / TIMER_TICKS_PER_LEASE);
         interval.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-        let mut fences = FuturesUnordered::new();
+        let (mut fences, mut map_changes) = (FuturesUnordered::new(), self.shards.subscribe_to_map());
         loop {
             tokio::select! {
                 biased;
                 Some(_) = fences.next() => continue,
                 _ = interval.tick() => {}
-                () = self.reports_complete.notified() => {}
+                Ok(()) = map_changes.changed() => {
+                    self.state.lock().broadcast_message(&ServerMessage::ShardMap(self.shards.get_map()));
+                }
             }
             // With relayed sessions, unpaced Raft entries would be 40% of the leader's packets.
             if self.needs_relays() {
@@ -185,7 +158,7 @@ impl Context {
             } else {
                 self.leadership.set_batch_interval(Duration::ZERO);
             }
-            for client_id in self.run_tick(&merge_request).await {
+            for client_id in self.run_tick(&merge_request) {
                 tracing::warn!(client_id = client_id.0, "fencing a client whose lease expired");
                 fences.push(self.fence_client(client_id));
             }
@@ -201,26 +174,30 @@ pub(crate) struct SessionService {
 impl SessionService {
     /// `merge_request` is notified when admission needs an immediate merge round.
     pub fn start(
-        environment: Environment,
+        server: &ServerContext,
         leadership: Leadership<ClusterState>,
+        shards: Arc<ShardCoordinator>,
         merge_request: Arc<Notify>,
     ) -> Self {
+        let environment = server.transport.environment().clone();
         let registered: BTreeMap<_, _> = leadership.read(|state| state.get_client_leases().collect());
         let now = environment.clock.get_monotonic_time();
-        let locks = Arc::new(LockTable::new(&environment.settings, &environment.metrics, now));
-        let state =
-            SoftState::new(&environment.settings, locks.clone(), registered.keys().copied().collect(), now);
+        let state = SoftState::new(&environment.settings, registered.keys().copied().collect(), now);
         let context = Arc::new(Context {
-            is_recovering: AtomicBool::new(state.recovery.is_some()),
-            reports_complete: Notify::new(),
             state: Mutex::new(state),
-            locks,
+            cluster_state: server.state.clone(),
+            shards,
             leases: Mutex::default(),
             stream_counter: Arc::default(),
             stored_bytes: AtomicU64::new(0),
             space_request_time: Mutex::default(),
             throttled_count: AtomicU64::new(0),
-            metrics: SessionMetrics::register(&environment.metrics),
+            message_count: environment
+                .metrics
+                .register_metric("session_messages", "Messages received from clients"),
+            commit_seconds: environment
+                .metrics
+                .register_histogram("commit_seconds", "Time from a commit to its outcome, at the leader"),
             environment,
             leadership,
         });
@@ -277,7 +254,7 @@ impl SessionService {
     }
 
     pub fn list_contended_directories(&self) -> Vec<ContendedDirectory> {
-        self.context.locks.list_contended_directories()
+        self.context.shards.list_contended_directories()
     }
 
     pub fn get_throttled_count(&self) -> u64 {

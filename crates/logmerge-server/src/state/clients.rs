@@ -30,6 +30,9 @@ struct Client {
     /// The transaction number and outcome of the last record, applied or refused.
     last_outcome: Option<(u64, CommitOutcome)>,
     last_applied_transaction: u64,
+    /// The consecutive records up to `last_applied_transaction` that are known to have applied. Servers need not agree on it.
+    #[serde(skip)]
+    applied_run_length: u64,
     /// The client's segments below this id are sealed.
     sealed_end_id: SegmentId,
 }
@@ -92,6 +95,19 @@ impl ClusterState {
         }
     }
 
+    /// Returns numbers of the client's records that have all applied, up to the last that has.
+    pub fn get_applied_transactions(&self, client_id: ClientId) -> std::ops::RangeInclusive<u64> {
+        let last_number = self.get_last_applied_transaction(client_id);
+        let run_length =
+            self.clients.registered.get(&client_id).map_or(0, |client| client.applied_run_length);
+        last_number + 1 - run_length.max(1)..=last_number
+    }
+
+    /// Changes with each registration and fence.
+    pub fn get_registration_version(&self) -> (ClientId, usize) {
+        (self.clients.last_client_id, self.clients.registered.len())
+    }
+
     pub fn max_sequence(&self) -> Sequence {
         self.clients.max_sequence
     }
@@ -124,6 +140,7 @@ impl ClusterState {
             active_tree: None,
             last_outcome: None,
             last_applied_transaction: 0,
+            applied_run_length: 0,
             sealed_end_id: SegmentId(0),
         };
         self.clients.registered.insert(client_id, client);
@@ -294,6 +311,8 @@ impl ClusterState {
         clients.commit_count += 1;
         let client = &mut clients.registered[&client_id];
         client.active_tree = Some(tree_id);
+        let is_consecutive = record.transaction_number == client.last_applied_transaction + 1;
+        client.applied_run_length = if is_consecutive { client.applied_run_length + 1 } else { 1 };
         client.last_applied_transaction = record.transaction_number;
         tracing::debug!(
             target: EVENT_TARGET,

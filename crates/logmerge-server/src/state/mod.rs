@@ -12,6 +12,7 @@ mod ledger;
 mod log_index;
 mod placement;
 mod recovery;
+mod shard_map;
 mod shard_servers;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -24,7 +25,7 @@ use std::time::Duration;
 use logmerge_format::{ClientId, InodeGroup, KeyRange, NodeRef, SegmentId, StoreId};
 use logmerge_raft::StateMachine;
 use logmerge_rpc::messages::{
-    ClusterMap, CommitOutcome, CommitRecord, SegmentBatch, ServerId, StoreMembership, View,
+    ClusterMap, CommitOutcome, CommitRecord, SegmentBatch, ServerId, ShardMap, StoreMembership, View,
 };
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +33,9 @@ pub use self::ledger::{BATCH_SEGMENTS, Ledger, SegmentKind, WriteError, Writer};
 use self::placement::{FailureDomains, Placement};
 pub use self::placement::{PlacementChange, StoreSpec};
 pub(crate) use self::placement::{PlacementPlanner, ReconciledEpochs};
+pub use self::shard_map::ShardLayout;
+#[cfg(test)]
+pub(crate) use self::shard_map::build_next_map;
 pub use self::trees::{Cut, LogTree, MergeInput, TreeTotals};
 use crate::merge::{self, MergeCommand, MergeOutput, RoundState};
 
@@ -104,6 +108,8 @@ pub enum Command {
     },
     /// Adds the store if it is new, and raises the epoch of its groups. Output: `Done`.
     RegisterStore(StoreSpec),
+    /// Replaces the shard map. Output: `Done`.
+    SetShardLayout(ShardLayout),
 }
 
 #[derive(Debug, PartialEq)]
@@ -139,6 +145,7 @@ pub struct ClusterState {
     pub ledger: Ledger,
     pub main_root: Option<NodeRef>,
     pub(crate) round: RoundState,
+    shard_map: Arc<ShardMap>,
     shard_servers: shard_servers::ShardServers,
 }
 
@@ -213,6 +220,7 @@ impl ClusterState {
                 return self.shard_servers.register_server(&address, process_nonce).map(Output::ServerId);
             }
             Command::RemoveShardServer(server_id) => self.shard_servers.remove_server(server_id),
+            Command::SetShardLayout(layout) => self.set_shard_layout(layout)?,
             Command::SetMergePaused(is_paused) => self.is_merge_paused = is_paused,
             Command::SweepLogIndex => self.log_index.sweep_dead_rows(),
         }

@@ -8,7 +8,7 @@ use logmerge_format::{ClientId, EntryValue, FixedValue, InodeNumber, Key, KeyKin
 use logmerge_rpc::messages::LockMode::{ConcurrentWrite, Exclusive, Shared};
 use logmerge_rpc::messages::{
     AdvisoryAction, AdvisoryLock, ClientReport, Footprint, Grant, ItemRange, Likelihood, LockMode, LockSpec,
-    Prefetch, Release, Revocation, ServerAdvisoryMessage, ServerLockMessage, ServerMessage, Transfer,
+    Prefetch, Release, Revocation, ServerAdvisoryMessage, ServerLockMessage, ServerShardMessage, Transfer,
 };
 use logmerge_runtime::{Metrics, Settings};
 use tokio::sync::mpsc;
@@ -22,8 +22,8 @@ const FILE: InodeNumber = InodeNumber(2 << 16);
 
 struct TestStream {
     lock_stream: Arc<LockStream>,
-    receiver: mpsc::UnboundedReceiver<ServerMessage>,
-    _sender: mpsc::UnboundedSender<ServerMessage>,
+    receiver: mpsc::UnboundedReceiver<ServerShardMessage>,
+    _sender: mpsc::UnboundedSender<ServerShardMessage>,
 }
 
 impl TestStream {
@@ -56,7 +56,7 @@ impl TestTable {
 
 /// The clients 0 to 99 are connected.
 fn create_table() -> TestTable {
-    let locks = LockTable::new(&Settings::default(), &Metrics::default(), Duration::ZERO);
+    let locks = LockTable::new(Default::default(), &Settings::default(), &Metrics::default(), Duration::ZERO);
     let mut table = TestTable { locks, streams: BTreeMap::new() };
     (0..100).for_each(|client| table.replace_client(client, ClientReport::default()));
     table
@@ -100,9 +100,13 @@ fn take_events(table: &mut TestTable) -> Events {
     for (&client, stream) in &mut table.streams {
         while let Ok(message) = stream.receiver.try_recv() {
             match message {
-                ServerMessage::Lock(ServerLockMessage::Grant(grant)) => events.grants.push((client, grant)),
-                ServerMessage::Lock(ServerLockMessage::ProbeWriter(_)) => events.probed_clients.push(client),
-                ServerMessage::Lock(ServerLockMessage::Revoke(revocation)) => {
+                ServerShardMessage::Lock(ServerLockMessage::Grant(grant)) => {
+                    events.grants.push((client, grant))
+                }
+                ServerShardMessage::Lock(ServerLockMessage::ProbeWriter(_)) => {
+                    events.probed_clients.push(client)
+                }
+                ServerShardMessage::Lock(ServerLockMessage::Revoke(revocation)) => {
                     events.revocations.push((client, revocation))
                 }
                 _ => {}

@@ -11,7 +11,7 @@ use logmerge_format::{ClientId, InodeGroup, InodeNumber, KeyRange};
 use logmerge_rpc::messages::LockMode::{ConcurrentWrite, Exclusive, Shared};
 use logmerge_rpc::messages::{
     ClientReport, Footprint, Grant, ItemRange, Likelihood, LockMode, LockSpec, Prefetch, Release, Revocation,
-    ServerLockMessage, ServerMessage, Transfer,
+    ServerLockMessage, ServerShardMessage, Transfer,
 };
 use logmerge_runtime::simulated::list_test_seeds;
 use logmerge_runtime::{Metrics, Settings};
@@ -98,7 +98,12 @@ impl Model {
     fn new(seed: u64) -> Self {
         Self {
             seed,
-            table: LockTable::new(&Settings::default(), &Metrics::default(), Duration::ZERO),
+            table: LockTable::new(
+                Default::default(),
+                &Settings::default(),
+                &Metrics::default(),
+                Duration::ZERO,
+            ),
             cells: Default::default(),
             stale_messages: Mutex::default(),
             time_millis: 0.into(),
@@ -232,8 +237,8 @@ impl Client<'_> {
 
     fn receive_message(&mut self) {
         match self.stream.receiver.try_recv() {
-            Ok(ServerMessage::Lock(ServerLockMessage::Grant(grant))) => self.apply_grant(*grant),
-            Ok(ServerMessage::Lock(ServerLockMessage::Revoke(revocation))) => {
+            Ok(ServerShardMessage::Lock(ServerLockMessage::Grant(grant))) => self.apply_grant(*grant),
+            Ok(ServerShardMessage::Lock(ServerLockMessage::Revoke(revocation))) => {
                 self.answer_revocation(revocation)
             }
             _ => {}

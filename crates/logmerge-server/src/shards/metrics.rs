@@ -1,9 +1,9 @@
-//! The leader's session metrics. The histograms show where the time of a lock's transfer goes.
+//! A shard host's metrics. The histograms show where the time of a lock's transfer goes.
 
 use logmerge_runtime::{Counter, DurationHistogram, Gauge, Metrics};
 use tokio::time::Instant;
 
-pub(super) struct SessionMetrics {
+pub(super) struct ShardMetrics {
     pub message_count: Counter,
     pub grant_count: Counter,
     pub revocation_count: Counter,
@@ -13,10 +13,13 @@ pub(super) struct SessionMetrics {
     pub view_nanos: Counter,
     pub grant_seconds: DurationHistogram,
     pub revocation_seconds: DurationHistogram,
-    pub commit_seconds: DurationHistogram,
+    pub log_wait_nanos: Counter,
+    pub map_change_count: Counter,
+    pub handover_count: Counter,
+    pub partial_recovery_count: Counter,
 }
 
-impl SessionMetrics {
+impl ShardMetrics {
     pub fn register(metrics: &Metrics) -> Self {
         Self {
             message_count: metrics.register_metric("session_messages", "Messages received from clients"),
@@ -38,8 +41,20 @@ impl SessionMetrics {
                 "lock_revocation_seconds",
                 "Time from a revocation to its release, sampled",
             ),
-            commit_seconds: metrics
-                .register_histogram("commit_seconds", "Time from a commit to its outcome, at the leader"),
+            log_wait_nanos: metrics.register_metric(
+                "lock_log_wait_nanoseconds",
+                "Time that all lock messages together waited for this server to apply the Raft log",
+            ),
+            map_change_count: metrics
+                .register_metric("shard_map_changes", "Shard maps that this server has written as leader"),
+            handover_count: metrics.register_metric(
+                "shard_handovers",
+                "New shards that got the locks of silent clients from their predecessors",
+            ),
+            partial_recovery_count: metrics.register_metric(
+                "shard_partial_recoveries",
+                "New shards that started to grant locks without every client's report",
+            ),
         }
     }
 }

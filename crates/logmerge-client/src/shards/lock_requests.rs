@@ -1,0 +1,214 @@
+//! Requests an operation's locks from their shards. Each shard grants its **part** whole, and the last grant pins all parts.
+//!
+//! Until then another client may revoke a granted part. An operation that keeps losing locks therefore requests its parts one
+//! after another, in the order of the map, and pins each while it waits for the next. That order has no cycle. The pins still
+//! time out, so that a wait for a dead client does not spread, and since a kernel can make a revocation wait for an operation.
+
+use std::time::Duration;
+
+use logmerge_format::KeyRange;
+use logmerge_rpc::messages::{ClientLockMessage, LockMode, LockSpec, RequestId, ShardId, Ticket};
+use smallvec::SmallVec;
+use tokio::sync::oneshot;
+
+use super::{ShardRequest, Shards};
+use crate::runner::OperationId;
+use crate::state::State;
+
+/// Requests without progress after which an operation pins its parts.
+const MAX_UNPINNED_LOSSES: u32 = 2;
+
+pub(crate) type WaitId = u64;
+
+/// What one operation keeps from its earlier lock requests.
+#[derive(Default)]
+pub(crate) struct RequestHistory {
+    tickets: SmallVec<[(ShardId, Ticket); 2]>,
+    /// The requests that were needed only because the operation had lost a lock.
+    pub loss_count: u32,
+}
+
+impl RequestHistory {
+    pub fn has_ticket(&self) -> bool {
+        !self.tickets.is_empty()
+    }
+
+    pub fn is_starving(&self) -> bool {
+        self.loss_count >= MAX_UNPINNED_LOSSES
+    }
+
+    fn get_ticket(&self, shard_id: ShardId) -> Option<Ticket> {
+        self.tickets.iter().find(|ticket| ticket.0 == shard_id).map(|ticket| ticket.1)
+    }
+}
+
+struct Part {
+    shard_id: ShardId,
+    ticket: Option<Ticket>,
+    /// Emptied when they are sent, unless they are to be pinned.
+    locks: Vec<LockSpec>,
+    is_granted: bool,
+}
+
+pub(super) struct LockWait {
+    /// Dropping the sender resumes the operation.
+    operation: Option<(OperationId, oneshot::Sender<()>)>,
+    parts: SmallVec<[Part; 1]>,
+    is_sequential: bool,
+    /// `None` if granted parts are not pinned, or no longer.
+    pin_timeout: Option<Duration>,
+    first_grant_time: Option<Duration>,
+}
+
+impl LockWait {
+    pub fn awaits_shard(&self, shard_id: ShardId) -> bool {
+        self.parts.iter().any(|part| part.shard_id == shard_id && !part.is_granted)
+    }
+}
+
+/// The operation that a grant is for.
+pub(crate) struct GrantedPart {
+    pub operation_id: OperationId,
+    /// Set for the last part. Dropping it resumes the operation.
+    pub completion: Option<oneshot::Sender<()>>,
+}
+
+impl Shards {
+    /// Resumes the waiting operations that `is_satisfied` accepts.
+    pub fn resume_operations(&mut self, is_satisfied: impl Fn(OperationId) -> bool) {
+        self.lock_waits
+            .retain(|_, wait| !wait.operation.as_ref().is_some_and(|operation| is_satisfied(operation.0)));
+    }
+}
+
+impl State {
+    /// Sends `locks` to their shards. The receiver completes after the last grant, or when one of their streams ends. Returns
+    /// `None` if they cannot be sent until the state changes.
+    pub fn send_lock_requests(
+        &mut self,
+        operation_id: Option<OperationId>,
+        history: &RequestHistory,
+        locks: Vec<LockSpec>,
+    ) -> Option<oneshot::Receiver<()>> {
+        let lock_count = locks.len();
+        let mut parts = self.split_locks(history, locks);
+        // Each attempt at a lock that spans shards revokes all writers of a busy directory, so the first must succeed.
+        let has_split_lock = parts.iter().map(|part| part.locks.len()).sum::<usize>() > lock_count;
+        let is_pinning = parts.len() > 1 && (history.is_starving() || has_split_lock);
+        let is_needed =
+            |part: &Part| part.locks.iter().any(|lock| !self.is_lock_usable(&lock.required, lock.mode));
+        if parts.len() > 1 && !is_pinning && parts.iter().any(is_needed) {
+            parts.retain(|part| is_needed(part));
+        }
+        if parts.is_empty() || !parts.iter().all(|part| self.shards.accepts_request(part.shard_id)) {
+            return None;
+        }
+        self.metrics.pinned_lock_requests.inc_by(is_pinning.into());
+        let ((sender, receiver), wait_id) = (oneshot::channel(), self.advance_tick());
+        let sent_count = if history.is_starving() { 1 } else { parts.len() };
+        let pin_timeout =
+            is_pinning.then(|| self.environment.settings.lease / 20 * history.loss_count.clamp(1, 4));
+        let operation = operation_id.map(|operation_id| (operation_id, sender));
+        let wait = LockWait {
+            operation,
+            parts,
+            is_sequential: history.is_starving(),
+            pin_timeout,
+            first_grant_time: None,
+        };
+        self.shards.lock_waits.insert(wait_id, wait);
+        (0..sent_count).for_each(|part_index| self.send_part(wait_id, part_index));
+        Some(receiver)
+    }
+
+    /// Returns the parts in the order of the map.
+    fn split_locks(&self, history: &RequestHistory, locks: Vec<LockSpec>) -> SmallVec<[Part; 1]> {
+        let (map, mut parts) = (&self.shards.map, SmallVec::<[Part; 1]>::new());
+        for lock in locks {
+            for (shard_id, desired) in map.split_range(&lock.desired) {
+                let Some(required) = lock.required.intersect(&desired) else { continue };
+                let lock = LockSpec { required, desired, ..lock };
+                match parts.iter_mut().find(|part| part.shard_id == shard_id) {
+                    Some(part) => part.locks.push(lock),
+                    None => parts.push(Part {
+                        shard_id,
+                        ticket: history.get_ticket(shard_id),
+                        locks: vec![lock],
+                        is_granted: false,
+                    }),
+                }
+            }
+        }
+        parts.sort_by_key(|part| map.shards.iter().position(|shard| shard.id == part.shard_id));
+        parts
+    }
+
+    fn send_part(&mut self, wait_id: WaitId, part_index: usize) {
+        let wait = self.shards.lock_waits.get_mut(&wait_id).expect("the caller has the wait");
+        let &mut Part { shard_id, ticket, ref mut locks, .. } = &mut wait.parts[part_index];
+        let locks = if wait.pin_timeout.is_some() { locks.clone() } else { std::mem::take(locks) };
+        locks.iter().for_each(|lock| self.record_write_request(lock));
+        self.metrics.lock_requests.inc();
+        self.send_shard_request(shard_id, ShardRequest::Locks(wait_id), |request_id| {
+            ClientLockMessage::RequestLocks { request_id, ticket, locks }
+        });
+    }
+
+    /// Call it for each grant, before applying it.
+    pub fn record_grant(
+        &mut self,
+        shard_id: ShardId,
+        request_id: RequestId,
+        ticket: Ticket,
+    ) -> Option<GrantedPart> {
+        self.shards.streams.get_mut(&shard_id)?.grant_count += 1;
+        let ShardRequest::Locks(wait_id) = self.remove_shard_request(shard_id, request_id)? else {
+            return None;
+        };
+        let mut wait = self.shards.lock_waits.remove(&wait_id)?;
+        let operation_id = wait.operation.as_ref()?.0;
+        let history = &mut self.operations.get_mut(&operation_id)?.requests;
+        history.tickets.retain(|(id, _)| *id != shard_id && self.shards.streams.contains_key(id));
+        history.tickets.push((shard_id, ticket));
+        wait.parts.iter_mut().for_each(|part| part.is_granted |= part.shard_id == shard_id);
+        let Some(next_index) = wait.parts.iter().position(|part| !part.is_granted) else {
+            return Some(GrantedPart {
+                operation_id,
+                completion: wait.operation.map(|operation| operation.1),
+            });
+        };
+        if wait.pin_timeout.is_some() {
+            wait.first_grant_time.get_or_insert(self.get_monotonic_time());
+            self.shards.maintenance_due.notify_one();
+        }
+        let is_sequential = wait.is_sequential;
+        self.shards.lock_waits.insert(wait_id, wait);
+        if is_sequential {
+            self.send_part(wait_id, next_index);
+        }
+        Some(GrantedPart { operation_id, completion: None })
+    }
+
+    /// The granted parts that are pinned while their operations wait for other parts.
+    pub fn iter_pinned_parts(&self) -> impl Iterator<Item = (&KeyRange, LockMode)> {
+        let waits = self.shards.lock_waits.values().filter(|wait| {
+            wait.pin_timeout.is_some()
+                && wait.operation.as_ref().is_some_and(|operation| self.operations.contains_key(&operation.0))
+        });
+        let parts = waits.flat_map(|wait| &wait.parts).filter(|part| part.is_granted);
+        parts.flat_map(|part| &part.locks).map(|lock| (&lock.required, lock.mode))
+    }
+
+    /// Returns the time until the next pin of a part is overdue.
+    pub(super) fn end_overdue_pins(&mut self) -> Option<Duration> {
+        let (now, mut next_expiry) = (self.get_monotonic_time(), None::<Duration>);
+        for wait in self.shards.lock_waits.values_mut() {
+            match wait.first_grant_time.zip(wait.pin_timeout).map(|(time, timeout)| time + timeout) {
+                Some(expiry) if expiry <= now => wait.pin_timeout = None,
+                expiry => next_expiry = next_expiry.into_iter().chain(expiry).min(),
+            }
+        }
+        self.answer_revocations();
+        next_expiry.map(|expiry| expiry - now)
+    }
+}

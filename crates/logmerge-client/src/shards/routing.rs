@@ -1,0 +1,185 @@
+//! Sends each part of a message to the shard of its keys.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use logmerge_format::{InodeNumber, Item, Key, KeyKind, KeyRange};
+use logmerge_rpc::messages::{
+    ClientChangeMessage, ClientLockMessage, ClientShardMessage, LockMode, LockSpec, Release, ShardId,
+    Transfer, UsedInodes, WRITER_WINDOWS_PER_LEASE,
+};
+use logmerge_runtime::{HashMap, HashSet};
+
+use super::Shards;
+use crate::state::State;
+
+/// A shard remembers each grant until a release counts it. This many cause an empty release.
+const MAX_UNREPORTED_GRANTS: u64 = 32;
+
+/// Limits the `DirectoryCommitted` messages.
+#[derive(Default)]
+pub(super) struct DirectoryNotices {
+    /// The directories of which a shard may count this client as an active writer, and until when. It must hear of a commit at once.
+    active: HashMap<InodeNumber, Duration>,
+    /// The directories whose shards have recently heard of a commit, which keeps them contended.
+    notified: HashSet<InodeNumber>,
+    reset_time: Duration,
+}
+
+impl Shards {
+    /// Sends each shard one message with its `parts`.
+    fn queue_parts<Part, Message: Into<ClientShardMessage>>(
+        &self,
+        parts: impl IntoIterator<Item = (ShardId, Part)>,
+        create_message: impl Fn(Vec<Part>) -> Message,
+        is_deferred: bool,
+    ) {
+        let mut by_shard = BTreeMap::<ShardId, Vec<Part>>::new();
+        parts.into_iter().for_each(|(shard_id, part)| by_shard.entry(shard_id).or_default().push(part));
+        for (shard_id, parts) in by_shard {
+            self.queue_message(shard_id, create_message(parts), is_deferred);
+        }
+    }
+
+    fn split_uses<'a>(&'a self, uses: &'a [UsedInodes]) -> impl Iterator<Item = (ShardId, UsedInodes)> {
+        uses.iter().flat_map(|inodes| {
+            Vec::from_iter(self.map.split_range(&inodes.to_lock_range()).map(|part| (part.0, *inodes)))
+        })
+    }
+}
+
+impl State {
+    /// Sends `message` to the shard of `key`.
+    pub fn send_to_shard(&self, key: &Key, message: ClientLockMessage) {
+        self.shards.queue_message(self.shards.map.find_shard(key), message, false);
+    }
+
+    pub fn send_change_message(&self, message: ClientChangeMessage) {
+        self.queue_change_message(message, false);
+    }
+
+    /// A deferred message shares the next packet to its host, which leaves at the latest with the next lease renewal.
+    pub fn queue_change_message(&self, message: ClientChangeMessage, is_deferred: bool) {
+        use ClientChangeMessage::{EndUses, StartUses};
+        let shards = &self.shards;
+        match &message {
+            StartUses(uses) => shards.queue_parts(shards.split_uses(uses), StartUses, is_deferred),
+            EndUses(uses) => shards.queue_parts(shards.split_uses(uses), EndUses, is_deferred),
+            _ => {
+                let key = Key::for_inode(message.get_inode().expect("the other messages have one inode"));
+                shards.queue_message(shards.map.find_shard(&key), message, is_deferred);
+            }
+        }
+    }
+
+    /// The message is deferred.
+    pub fn reclaim_locks(&self, ranges: &[KeyRange]) {
+        let parts = ranges.iter().flat_map(|range| self.shards.map.split_range(range));
+        self.shards.queue_parts(parts, ClientLockMessage::ReclaimLocks, true);
+    }
+
+    /// Fills in `grant_count`. Only the part for `revoking_shard_id` answers the revocation, but all parts of an answer are sent
+    /// at once, since its requester asks their shards next. A voluntary release is deferred.
+    pub fn queue_release(&mut self, release: Release, revoking_shard_id: Option<ShardId>) {
+        let Release {
+            revocation_id,
+            ranges,
+            transfers,
+            open_inodes,
+            time,
+            awaited_transaction,
+            grant_count: _,
+        } = release;
+        let (map, mut parts) = (&self.shards.map, BTreeMap::<ShardId, Release>::new());
+        parts.extend(
+            revoking_shard_id.map(|shard_id| (shard_id, Release { revocation_id, ..Release::default() })),
+        );
+        for (range, retained) in &ranges {
+            for (shard_id, range) in map.split_range(range) {
+                parts.entry(shard_id).or_default().ranges.push((range, *retained));
+            }
+        }
+        for Transfer { range: whole_range, mode, mut contents } in transfers {
+            for (shard_id, range) in map.split_range(&whole_range) {
+                // Contents travel only with their own lock. Another shard would not learn of their next change.
+                let contents = if range == whole_range { std::mem::take(&mut contents) } else { Vec::new() };
+                parts.entry(shard_id).or_default().transfers.push(Transfer { range, mode, contents });
+            }
+        }
+        for inode in open_inodes {
+            parts.entry(map.find_shard(&Key::for_inode(inode))).or_default().open_inodes.push(inode);
+        }
+        for (shard_id, part) in parts {
+            let Some(stream) = self.shards.streams.get_mut(&shard_id) else { continue };
+            stream.reported_grant_count = stream.grant_count;
+            let part = Release { grant_count: stream.grant_count, time, awaited_transaction, ..part };
+            let is_deferred = revocation_id.is_none() && awaited_transaction == 0;
+            self.shards.queue_message(shard_id, ClientLockMessage::Release(part), is_deferred);
+        }
+    }
+
+    pub(super) fn report_grant_counts(&mut self) {
+        let streams = self.shards.streams.iter();
+        let due = streams
+            .filter(|(_, stream)| stream.grant_count >= stream.reported_grant_count + MAX_UNREPORTED_GRANTS);
+        for shard_id in Vec::from_iter(due.map(|(shard_id, _)| *shard_id)) {
+            self.queue_release(Release::default(), Some(shard_id));
+        }
+    }
+
+    fn get_directory_notices(&mut self) -> &mut DirectoryNotices {
+        let (now, notices) = (self.get_monotonic_time(), &mut self.shards.directory_notices);
+        if now >= notices.reset_time {
+            notices.notified = HashSet::default();
+            notices.active.retain(|_, expiry| now < *expiry);
+            notices.reset_time = now + self.environment.settings.commit_interval / 2;
+        }
+        notices
+    }
+
+    pub(super) fn record_write_request(&mut self, LockSpec { required, mode, .. }: &LockSpec) {
+        if let Some(fields) = required.start.parse_fields()
+            && matches!(
+                (fields.kind, mode),
+                (KeyKind::DirectoryTime, LockMode::ConcurrentWrite)
+                    | (KeyKind::DirectoryEntry, LockMode::Exclusive)
+            )
+        {
+            self.mark_active_writer(fields.inode);
+        }
+    }
+
+    /// Call it when a shard may start to count this client as an active writer of `directory`.
+    pub fn mark_active_writer(&mut self, directory: InodeNumber) {
+        let expiry =
+            self.get_monotonic_time() + self.environment.settings.lease / WRITER_WINDOWS_PER_LEASE * 2;
+        self.get_directory_notices().active.insert(directory, expiry);
+    }
+
+    /// Call it with the items of each commit record that is sent.
+    pub fn notify_directory_shards(&mut self, items: &[Item]) {
+        for key in items.iter().map(|item| &item.key).filter(|key| key.kind() == Some(KeyKind::DirectoryTime))
+        {
+            let is_shared = self.locks.get_mode(key) == Some(LockMode::ConcurrentWrite);
+            let Some(directory) = key.parse_fields().filter(|_| is_shared).map(|fields| fields.inode) else {
+                continue;
+            };
+            let (now, notices) = (self.get_monotonic_time(), self.get_directory_notices());
+            let is_active = notices.active.remove(&directory).is_some_and(|expiry| now < expiry);
+            let is_due = notices.notified.insert(directory);
+            // The first part has the directory's time.
+            for (index, (shard_id, _)) in
+                self.shards.map.split_range(&KeyRange::for_inodes(directory, directory)).enumerate()
+            {
+                let is_urgent = is_active && index == 0;
+                if is_due || is_urgent {
+                    self.shards.queue_message(
+                        shard_id,
+                        ClientShardMessage::DirectoryCommitted(directory),
+                        !is_urgent,
+                    );
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,352 @@
+//! Lock shards under moves and faults.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use futures::future::join_all;
+use logmerge_format::{InodeGroup, KeyKind, KeyRange};
+use logmerge_rpc::messages::ShardMap;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+const HOST: NodeId = NodeId::ShardServer(0);
+const OTHER_HOST: NodeId = NodeId::ShardServer(1);
+
+async fn get_map(cluster: &TestCluster) -> Arc<ShardMap> {
+    cluster.get_leader_state().await.shard_map().clone()
+}
+
+fn list_hosts(map: &ShardMap) -> BTreeSet<String> {
+    map.shards.iter().map(|shard| shard.host.address.clone()).collect()
+}
+
+async fn wait_for_map(cluster: &TestCluster, condition: impl Fn(&ShardMap) -> bool) {
+    let poll_map = async {
+        while !condition(&*get_map(cluster).await) {
+            sleep(SECOND / 20).await;
+        }
+    };
+    timeout(OPERATION_TIMEOUT, poll_map).await.expect("the shard map did not change as expected");
+}
+
+async fn wait_for_move(cluster: &TestCluster, host: NodeId) {
+    wait_for_map(cluster, |map| !list_hosts(map).contains(&host.to_address())).await;
+}
+
+/// Two followers and three shard servers have shards. Clients commit only on demand.
+async fn start_with_settings<const N: usize>(settings: Settings) -> (TestCluster, [Client; N]) {
+    let options = ClusterOptions { settings, shard_server_count: 3, ..ClusterOptions::default() };
+    let (cluster, clients) = start_with_options(options).await;
+    wait_for_map(&cluster, |map| list_hosts(map).len() == 5).await;
+    sleep(SECOND * 3).await;
+    (cluster, clients)
+}
+
+async fn start_sharded_cluster<const N: usize>() -> (TestCluster, [Client; N]) {
+    start_with_settings(Settings { commit_interval: SECOND * 3600, ..Settings::default() }).await
+}
+
+/// Returns inodes of unallocated groups, each of another one, whose shards are on `host`.
+async fn find_inodes<const N: usize>(cluster: &TestCluster, host: NodeId) -> [InodeNumber; N] {
+    let map = get_map(cluster).await;
+    let mut inodes = (1000..10_000).map(|group| InodeNumber::new(InodeGroup(group), 0)).filter(|inode| {
+        map.get_shard(map.find_shard(&Key::for_inode(*inode))).unwrap().host.address == host.to_address()
+    });
+    std::array::from_fn(|_| inodes.next().unwrap())
+}
+
+async fn find_keys<const N: usize>(cluster: &TestCluster, host: NodeId) -> [Key; N] {
+    find_inodes(cluster, host).await.map(Key::for_inode)
+}
+
+fn sum_counter(cluster: &TestCluster, name: &str) -> u64 {
+    cluster.sum_counters()[name]
+}
+
+async fn increment_items(client: &Client, keys: &[Key]) {
+    run_operation(client, |operation| {
+        keys.iter().for_each(|key| operation.declare_lock(key, LockMode::Exclusive));
+        keys.iter().try_for_each(|key| {
+            let value = operation.get(key, LockMode::Exclusive)?.unwrap_or_default();
+            operation.put(key.clone(), vec![0; value.len() + 1].into())
+        })
+    })
+    .await
+}
+
+/// Keeps `HOST` from applying the log for half a second, which is too short for its shards to move.
+async fn run_with_lagging_host<T>(cluster: &TestCluster, future: impl Future<Output = T>) -> T {
+    for server in cluster.list_nodes() {
+        cluster.network().partition_one_way(&server.to_host(), &HOST.to_host());
+    }
+    let heal = async {
+        sleep(SECOND / 2).await;
+        cluster.network().heal_partitions();
+    };
+    tokio::join!(future, heal).0
+}
+
+#[tokio::test(start_paused = true)]
+async fn locks_leave_the_leader_only_from_the_client_limit() {
+    let (cluster, [first, _second]) =
+        start_cluster(Settings { direct_session_limit: 3, ..Settings::default() }).await;
+    let leader = cluster.wait_for_leader().await;
+    put_item(&first, &create_name(0), "value").await;
+    sleep(SECOND * 20).await;
+    assert_eq!(list_hosts(&*get_map(&cluster).await), [leader.to_address()].into());
+    let third = connect_client(&cluster, BacklogPolicy::Block).await;
+    wait_for_move(&cluster, leader).await;
+    assert_eq!(list_hosts(&*get_map(&cluster).await).len(), 2);
+    assert_eq!(get_item(&third, &create_name(0)).await.unwrap(), "value");
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_client_sends_nothing_to_the_shards() {
+    let (cluster, [client]) = start_sharded_cluster().await;
+    increment_items(&client, &find_keys::<2>(&cluster, HOST).await).await;
+    sleep(SECOND * 30).await;
+    let batch_count = get_counter(&client, "rpc_sent_batches");
+    sleep(SECOND * 20).await;
+    assert_eq!(get_counter(&client, "rpc_sent_batches") - batch_count, 20, "one renewal a second");
+}
+
+#[tokio::test(start_paused = true)]
+async fn loss_of_the_leader_and_a_client_stalls_only_the_locks_of_that_client() {
+    let (cluster, [lost, writer, reader]) = start_sharded_cluster().await;
+    let keys =
+        Vec::from_iter((1000..1020).map(|group| Key::for_inode(InodeNumber::new(InodeGroup(group), 0))));
+    put_item(&lost, &create_name(0), "lost").await;
+    cluster.network().isolate_host(&cluster.wait_for_leader().await.to_host());
+    cluster.network().isolate_host("client-0");
+    // The rounds span the move of the new leader's shards.
+    for round in 1..=30 {
+        let hand_off = async {
+            increment_items(&writer, &keys).await;
+            for value in join_all(keys.iter().map(|key| get_item(&reader, key))).await {
+                assert_eq!(value.unwrap().len(), round);
+            }
+        };
+        timeout(if round == 1 { SECOND * 3 } else { SECOND / 2 }, hand_off).await.unwrap();
+        sleep(SECOND / 10).await;
+    }
+    assert!(sum_counter(&cluster, "shard_handovers") > 0);
+    assert_eq!(sum_counter(&cluster, "shard_partial_recoveries"), 0);
+    assert_eq!(get_item(&reader, &create_name(0)).await, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn uncommitted_change_survives_the_loss_or_restart_of_its_host() {
+    for (is_voter, restarts) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (cluster, [writer, reader]) = start_sharded_cluster().await;
+        let leader = cluster.wait_for_leader().await;
+        let host = (0..3).map(NodeId::Server).find(|server| is_voter && *server != leader).unwrap_or(HOST);
+        let [key] = find_keys(&cluster, host).await;
+        put_item(&writer, &key, "value").await;
+        match restarts {
+            true => cluster.restart_node(host).await,
+            false => cluster.network().isolate_host(&host.to_host()),
+        }
+        assert_eq!(timeout(SECOND * 2, get_item(&reader, &key)).await.unwrap().unwrap(), "value");
+        assert_eq!(sum_counter(&cluster, "client_fences"), 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_host_loses_its_shards_and_gets_some_back() {
+    let (cluster, [_client]) = start_sharded_cluster().await;
+    cluster.network().set_send_delay(&HOST.to_host(), SECOND / 10);
+    timeout(SECOND * 3, wait_for_move(&cluster, HOST)).await.unwrap();
+    let map = get_map(&cluster).await;
+    sleep(SECOND * 30).await;
+    assert_eq!(get_map(&cluster).await, map);
+    cluster.network().set_send_delay(&HOST.to_host(), Duration::ZERO);
+    wait_for_map(&cluster, |map| list_hosts(map).contains(&HOST.to_address())).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn planned_move_waits_for_no_client_and_keeps_the_locks_of_a_silent_one() {
+    let (cluster, [silent, other]) = start_sharded_cluster().await;
+    let inodes @ [_, _, open_inode] = find_inodes(&cluster, HOST).await;
+    let [held_key, free_key, open_key] = inodes.map(Key::for_inode);
+    put_item(&silent, &held_key, "value").await;
+    run_operation(&silent, |operation| operation.open_inode(open_inode)).await;
+    put_item(&other, &open_key, "value").await;
+    cluster.network().isolate_host("client-0");
+    cluster.drain_shard_server(0).await;
+
+    timeout(SECOND / 10, put_item(&other, &free_key, "value")).await.unwrap();
+    assert!(other.check_open_elsewhere(open_inode).await.unwrap());
+    assert!(timeout(SECOND, get_item(&other, &held_key)).await.is_err());
+    cluster.network().heal_partitions();
+    assert_eq!(get_item(&other, &held_key).await.unwrap(), "value");
+    assert_eq!(sum_counter(&cluster, "client_fences"), 0);
+}
+
+/// The old host does not learn of its move, and keeps serving the client that is cut off with it.
+#[tokio::test(start_paused = true)]
+async fn successor_grants_only_reported_locks_while_a_client_is_unreported() {
+    let (cluster, [cut_off, holder, other]) = start_sharded_cluster().await;
+    let inodes @ [_, _, open_inode] = find_inodes(&cluster, HOST).await;
+    let [reported_key, free_key, open_key] = inodes.map(Key::for_inode);
+    put_item(&cut_off, &create_name(0), "takes credit").await;
+    run_operation(&cut_off, |operation| operation.open_inode(open_inode)).await;
+    increment_items(&holder, &[reported_key.clone(), open_key]).await;
+    let others = cluster.list_nodes().into_iter().filter(|node| *node != HOST).map(NodeId::to_host);
+    for other_host in others.chain(["client-1".into(), "client-2".into()]) {
+        cluster.network().partition_hosts(&other_host, &HOST.to_host());
+        cluster.network().partition_hosts(&other_host, "client-0");
+    }
+    wait_for_move(&cluster, HOST).await;
+
+    put_item(&cut_off, &free_key, "value").await;
+    assert_eq!(timeout(SECOND * 2, get_item(&other, &reported_key)).await.unwrap().unwrap().len(), 1);
+    assert!(run_operation(&other, |operation| operation.is_open_elsewhere(open_inode)).await);
+    assert!(timeout(SECOND, get_item(&other, &free_key)).await.is_err());
+    cluster.network().heal_partitions();
+    assert_eq!(get_item(&other, &free_key).await.unwrap(), "value");
+    assert_eq!(sum_counter(&cluster, "client_fences"), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn host_that_several_clients_cannot_reach_gets_none_of_them_fenced() {
+    let (cluster, [first, second, reader]) = start_sharded_cluster().await;
+    let keys = find_keys::<2>(&cluster, HOST).await;
+    for (index, client) in [&first, &second].into_iter().enumerate() {
+        put_item(client, &keys[index], "value").await;
+        cluster.network().partition_hosts(&format!("client-{index}"), &HOST.to_host());
+    }
+    for value in join_all(keys.iter().map(|key| get_item(&reader, key))).await {
+        assert_eq!(value.unwrap(), "value");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn lagging_host_passes_a_lock_on_only_with_the_commit_of_its_holder() {
+    for is_release_early in [false, true] {
+        let (cluster, [writer, reader]) = start_sharded_cluster().await;
+        let [directory] = find_inodes(&cluster, HOST).await;
+        // They exceed what a release carries, so the reader needs its view.
+        let keys = Vec::from_iter((0..100).map(|index| Key::for_xattr(directory, &[index + 1])));
+        let write = |operation: &mut Operation<'_>| {
+            keys.iter().try_for_each(|key| operation.put(key.clone(), vec![1; 4000].into()))
+        };
+        run_operation(&writer, write).await;
+        let read = async {
+            if !is_release_early {
+                writer.commit().await.unwrap();
+            }
+            get_item(&reader, &keys[99]).await
+        };
+        assert!(run_with_lagging_host(&cluster, read).await.is_some(), "is_release_early={is_release_early}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn unlocked_directory_time_from_a_lagging_host_includes_every_commit() {
+    let (cluster, [reader, writers @ ..]) = start_sharded_cluster::<25>().await;
+    let [directory] = find_inodes(&cluster, HOST).await;
+    let touch =
+        |operation: &mut Operation<'_>| operation.touch_directory(directory).map(|()| operation.read_clock());
+    for writer in &writers {
+        run_operation(writer, touch).await;
+    }
+    let revocation_count = sum_counter(&cluster, "client_revocations");
+    let read = async {
+        let committed_time = run_operation(&writers[0], touch).await;
+        writers[0].commit().await.unwrap();
+        join_all(writers[1..].iter().map(|writer| run_operation(writer, touch))).await;
+        let time = run_operation(&reader, |operation| operation.get_directory_time(directory)).await;
+        assert_eq!(time.map(|time| time.ctime), Some(committed_time));
+    };
+    run_with_lagging_host(&cluster, read).await;
+    assert_eq!(
+        sum_counter(&cluster, "client_revocations"),
+        revocation_count,
+        "the time was read without a lock"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn grant_that_arrives_after_a_later_commit_does_not_hide_it() {
+    let (cluster, [client, other]) = start_sharded_cluster().await;
+    let [directory] = find_inodes(&cluster, HOST).await;
+    let touch =
+        |operation: &mut Operation<'_>| operation.touch_directory(directory).map(|()| operation.read_clock());
+    run_operation(&other, touch).await;
+    let expected = run_operation(&client, touch).await;
+    other.close().await.unwrap();
+    sleep(SECOND).await;
+    cluster.network().set_send_delay(&HOST.to_host(), SECOND / 2);
+    let read = run_operation(&client, |operation| operation.get_directory_time(directory));
+    let (time, _) = tokio::join!(read, client.commit());
+    assert_eq!(time.map(|time| time.ctime), Some(expected));
+}
+
+#[tokio::test(start_paused = true)]
+async fn operation_on_two_contended_shards_finishes() {
+    let (cluster, [client, competitors @ ..]) = start_sharded_cluster::<7>().await;
+    let keys = [find_keys::<1>(&cluster, HOST).await, find_keys(&cluster, OTHER_HOST).await].concat();
+    cluster.network().set_send_delay(&HOST.to_host(), SECOND / 50);
+    let compete = join_all(competitors.iter().enumerate().map(async |(index, competitor)| {
+        loop {
+            put_item(competitor, &keys[index % 2], "value").await;
+            sleep(SECOND / 1000).await;
+        }
+    }));
+    let operate = async {
+        for _ in 0..20 {
+            sleep(SECOND / 5).await;
+            let request_count = get_counter(&client, "client_lock_requests");
+            increment_items(&client, &keys).await;
+            assert!(get_counter(&client, "client_lock_requests") <= request_count + 8);
+        }
+    };
+    tokio::select! {
+        _ = compete => {}
+        () = operate => {}
+    }
+    assert!(get_counter(&client, "client_pinned_lock_requests") > 0);
+}
+
+/// Each writer creates names until `duration` has passed. Returns the number of names.
+async fn create_names(writers: &[Client], directory: InodeNumber, duration: Duration) -> usize {
+    let end_time = Instant::now() + duration;
+    let counts = join_all(writers.iter().enumerate().map(async |(writer_index, writer)| {
+        let mut count = 0;
+        while Instant::now() < end_time {
+            let hash = ((count * writers.len() + writer_index) as u32).wrapping_mul(0x9e37_79b9);
+            let key = Key::for_entry(directory, format!("{hash:08x}").as_bytes());
+            run_operation(writer, |operation| {
+                operation.put(key.clone(), "value".into()).and(operation.touch_directory(directory))
+            })
+            .await;
+            count += 1;
+            sleep(SECOND / 50).await;
+        }
+        count
+    }));
+    counts.await.into_iter().sum()
+}
+
+#[tokio::test(start_paused = true)]
+async fn hot_directory_is_split_by_name_and_a_stalled_listing_pins_no_other_part() {
+    let settings = Settings { rebalance_message_rate: 50, ..Settings::default() };
+    let (cluster, [lost, lister, writers @ ..]) = start_with_settings::<10>(settings).await;
+    let [directory] = find_inodes(&cluster, HOST).await;
+    let name_count = create_names(&writers, directory, SECOND * 12).await;
+    let names = KeyRange::for_kind(directory, KeyKind::DirectoryEntry);
+    assert!(get_map(&cluster).await.split_range(&names).count() >= 4);
+    let list = || run_operation(&lister, |operation| operation.scan(&names, LockMode::Shared, 1 << 20));
+    assert_eq!(list().await.len(), name_count);
+
+    sleep(SECOND * 10).await;
+    put_item(&lost, &Key::for_entry(directory, b"0"), "lost").await;
+    cluster.network().isolate_host("client-0");
+    let write = async {
+        sleep(SECOND / 10).await;
+        timeout(SECOND, put_item(&writers[0], &Key::for_entry(directory, b"z"), "value")).await.unwrap();
+    };
+    assert_eq!(tokio::join!(list(), write).0.len(), name_count + 1);
+}

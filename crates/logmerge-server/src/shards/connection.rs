@@ -1,0 +1,274 @@
+//! The task that serves one client's connection to a host. It adds to the shards' messages what needs the replicated state.
+
+use std::convert::Infallible;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::Poll;
+
+use futures::StreamExt;
+use logmerge_format::{KeyKind, KeyRange};
+use logmerge_rpc::messages::{
+    ClientHostMessage, ClientLockMessage, ClientShardMessage, Grant, Release, ServerHostMessage,
+    ServerLockMessage, ServerShardMessage, ShardId, StreamStart,
+};
+use logmerge_rpc::{Incoming, Receiver, RpcError, Sender};
+use tokio::sync::mpsc;
+use tokio::time::error::Elapsed;
+use tokio::time::{Instant, timeout};
+
+use super::held_releases::HeldReleases;
+use super::host::ShardHost;
+use super::metrics::LatencySampler;
+use super::shard::Shard;
+use super::validation::{validate_message, validate_report};
+use crate::ClusterState;
+use crate::locks::LockStream;
+
+#[derive(Debug, thiserror::Error)]
+enum ConnectionError {
+    #[error(transparent)]
+    Connection(#[from] RpcError),
+    #[error("timed out waiting for the leader or the Raft log")]
+    TimedOut(#[from] Elapsed),
+    #[error("a shard refused the stream")]
+    Refused,
+    #[error("protocol violation: {0}")]
+    Protocol(String),
+}
+
+struct ShardStream {
+    shard: Arc<Shard>,
+    lock_stream: Arc<LockStream>,
+    outgoing: mpsc::UnboundedReceiver<ServerShardMessage>,
+    held_releases: HeldReleases,
+    revocation_sampler: LatencySampler,
+}
+
+impl ShardStream {
+    fn check_protocol(&self, result: Result<(), String>) -> Result<(), ConnectionError> {
+        result.inspect_err(|_| self.shard.evict_client(&self.lock_stream)).map_err(ConnectionError::Protocol)
+    }
+
+    fn apply_message(&self, host: &ShardHost, message: ClientShardMessage) -> Result<(), ConnectionError> {
+        let start_time = Instant::now();
+        let result = self.shard.handle_message(&self.lock_stream, message);
+        host.metrics.busy_nanos.inc_by(start_time.elapsed().as_nanos() as u64);
+        self.check_protocol(result)
+    }
+}
+
+struct Connection<'a> {
+    host: &'a ShardHost,
+    sender: Sender<ServerHostMessage>,
+    streams: Vec<ShardStream>,
+    /// No held release may take effect in the states below this index.
+    next_outcome_index: u64,
+    grant_sampler: LatencySampler,
+}
+
+pub(super) async fn serve_client(host: &ShardHost, incoming: Incoming) {
+    host.context.load.client_count.inc();
+    let _count_guard = scopeguard::guard((), |()| _ = host.context.load.client_count.dec());
+    let peer_address = incoming.peer_address.clone();
+    let (sender, receiver) = incoming.into_channel();
+    let mut connection = Connection {
+        host,
+        sender,
+        streams: Vec::new(),
+        next_outcome_index: 0,
+        grant_sampler: LatencySampler::default(),
+    };
+    match connection.exchange_messages(receiver).await {
+        Err(ConnectionError::Protocol(reason)) => {
+            tracing::error!(peer_address, reason, "a client violated the protocol")
+        }
+        Err(error) => tracing::debug!(peer_address, %error, "shard connection ended"),
+    }
+}
+
+/// Adds what a grant needs from the replicated state.
+fn complete_grant(grant: &mut Grant, state: &ClusterState, max_name_count: usize) {
+    let times =
+        grant.unlocked_times.iter().map(|directory| KeyRange::for_kind(*directory, KeyKind::DirectoryTime));
+    let ranges: Vec<_> = grant.locks.iter().map(|(range, _)| range.clone()).chain(times).collect();
+    grant.view = state.build_view(&ranges, max_name_count);
+    grant.max_sequence = state.max_sequence();
+    grant.time = grant.time.max(state.max_time());
+}
+
+/// Returns a stream's index and its next message, which is `None` at its end.
+async fn receive_outgoing(streams: &mut [ShardStream]) -> (usize, Option<ServerShardMessage>) {
+    poll_fn(|context| {
+        let poll_stream = |(index, stream): (usize, &mut ShardStream)| {
+            stream.outgoing.poll_recv(context).map(|message| (index, message))
+        };
+        streams.iter_mut().enumerate().map(poll_stream).find(Poll::is_ready).unwrap_or(Poll::Pending)
+    })
+    .await
+}
+
+/// The timeout ends the connections of a server that has lost the leader, whose clients have long left.
+async fn read_state_at<T: Send + 'static>(
+    host: &ShardHost,
+    raft_index: u64,
+    reader: impl FnOnce(&ClusterState) -> T + Send + 'static,
+) -> Result<T, Elapsed> {
+    timeout(host.environment().settings.lease, host.context.state.read_at(raft_index, reader)).await
+}
+
+impl Connection<'_> {
+    async fn exchange_messages(
+        &mut self,
+        mut receiver: Receiver<ClientHostMessage>,
+    ) -> Result<Infallible, ConnectionError> {
+        let host = self.host;
+        let mut leader_changes =
+            pin!(futures::stream::unfold(host.leader.leader_index.subscribe(), |mut changes| async {
+                changes.changed().await.ok()?;
+                let leader_index = *changes.borrow_and_update();
+                Some((leader_index, changes))
+            }));
+        loop {
+            let awaits_outcome = self.streams.iter().any(|stream| !stream.held_releases.is_empty());
+            tokio::select! {
+                biased;
+                () = host.context.state.wait_for_index(self.next_outcome_index), if awaits_outcome => {
+                    self.apply_held_releases().await?;
+                }
+                (index, message) = receive_outgoing(&mut self.streams) => match message {
+                    Some(message) => self.send_message(index, message).await?,
+                    None => drop(self.streams.remove(index)),
+                },
+                message = receiver.receive() => match message? {
+                    ClientHostMessage::Open { shard_id, raft_index, start } => {
+                        timeout(host.environment().settings.lease, host.wait_for_map(raft_index)).await?;
+                        self.open_stream(shard_id, raft_index, *start)?;
+                    }
+                    ClientHostMessage::Shard { shard_id, raft_index, message } => {
+                        self.handle_message(shard_id, raft_index, message).await?;
+                    }
+                    ClientHostMessage::Ping => self.sender.send(&ServerHostMessage::Pong)?,
+                },
+                Some(Some(server_index)) = leader_changes.next() => {
+                    self.sender.send(&ServerHostMessage::LeaderChanged { server_index })?;
+                }
+            }
+        }
+    }
+
+    fn open_stream(
+        &mut self,
+        shard_id: ShardId,
+        raft_index: u64,
+        start: StreamStart,
+    ) -> Result<(), ConnectionError> {
+        let host = self.host;
+        let Some(shard) = host.get_shard(shard_id) else { return Ok(()) };
+        validate_report(&shard.keys, &start.report).map_err(ConnectionError::Protocol)?;
+        self.streams.retain(|stream| stream.shard.id != shard_id);
+        shard.raise_min_view_index(raft_index);
+        let (sender, outgoing) = mpsc::unbounded_channel();
+        let lock_stream = shard.open_stream(start, sender, || host.context.state.read(ClusterState::clone));
+        let (lock_stream, (held_releases, revocation_sampler)) =
+            (lock_stream.ok_or(ConnectionError::Refused)?, Default::default());
+        self.streams.push(ShardStream { shard, lock_stream, outgoing, held_releases, revocation_sampler });
+        Ok(())
+    }
+
+    async fn handle_message(
+        &mut self,
+        shard_id: ShardId,
+        raft_index: u64,
+        message: ClientShardMessage,
+    ) -> Result<(), ConnectionError> {
+        let host = self.host;
+        let Some(stream) = self.streams.iter_mut().find(|stream| stream.shard.id == shard_id) else {
+            return Ok(());
+        };
+        host.context.load.message_count.inc();
+        host.metrics.message_count.inc();
+        stream.check_protocol(validate_message(&stream.shard.keys, &message))?;
+        if host.context.state.applied_index() < raft_index {
+            let start_time = Instant::now();
+            timeout(host.environment().settings.lease, host.context.state.wait_for_index(raft_index)).await?;
+            host.metrics.log_wait_nanos.inc_by(start_time.elapsed().as_nanos() as u64);
+        }
+        stream.shard.raise_min_view_index(raft_index);
+        let ClientShardMessage::Lock(message) = message else { return stream.apply_message(host, message) };
+        match message {
+            ClientLockMessage::GetView { request_id, range } => {
+                let max_name_count = host.environment().settings.view_names;
+                let build_view =
+                    move |state: &ClusterState| Box::new(state.build_view(&[range], max_name_count));
+                let view = read_state_at(host, stream.shard.get_min_view_index(), build_view).await?;
+                let message = ServerLockMessage::View { request_id, view }.into();
+                return Ok(self.sender.send(&ServerHostMessage::Shard { shard_id, message })?);
+            }
+            ClientLockMessage::RequestLocks { request_id, .. } => {
+                self.grant_sampler.record_request(request_id)
+            }
+            ClientLockMessage::Release(Release { revocation_id: Some(revocation_id), .. }) => {
+                stream.revocation_sampler.record_answer(revocation_id, &host.metrics.revocation_seconds)
+            }
+            _ => {}
+        }
+        if !stream.held_releases.must_hold(&message) {
+            return stream.apply_message(host, message.into());
+        }
+        self.next_outcome_index = 0;
+        let result = stream.held_releases.hold_message(message);
+        stream.check_protocol(result)
+    }
+
+    async fn apply_held_releases(&mut self) -> Result<(), ConnectionError> {
+        let applied_index = self.host.context.state.applied_index();
+        self.next_outcome_index = applied_index + 1;
+        for stream in self.streams.iter_mut().filter(|stream| !stream.held_releases.is_empty()) {
+            let (shard_id, client_id) = (stream.shard.id, stream.lock_stream.client_id);
+            let read_outcomes = move |state: &ClusterState| {
+                let outcomes = (state.applied_index(), state.get_applied_transactions(client_id));
+                state.shard_map().get_shard(shard_id).map(|_| outcomes)
+            };
+            let outcomes = read_state_at(self.host, applied_index, read_outcomes).await?;
+            let Some((raft_index, applied_numbers)) = outcomes else { continue };
+            stream.shard.raise_min_view_index(raft_index);
+            while let Some(message) = stream.held_releases.pop_message(&applied_numbers) {
+                stream.apply_message(self.host, message.into())?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn send_message(
+        &mut self,
+        stream_index: usize,
+        mut message: ServerShardMessage,
+    ) -> Result<(), ConnectionError> {
+        let (host, stream) = (self.host, &mut self.streams[stream_index]);
+        if let ServerShardMessage::Lock(ServerLockMessage::Revoke(revocation)) = &message {
+            host.metrics.revocation_count.inc();
+            stream.revocation_sampler.record_request(revocation.revocation_id);
+        } else if let ServerShardMessage::Lock(ServerLockMessage::Grant(mut grant)) = message {
+            let (settings, request_id, start_time) =
+                (&host.environment().settings, grant.request_id, Instant::now());
+            let (mut view_index, max_name_count) = (stream.shard.get_min_view_index(), settings.view_names);
+            if !grant.unlocked_times.is_empty() {
+                // No release has told this shard of the commits of their writers.
+                view_index =
+                    view_index.max(timeout(settings.lease, Box::pin(host.leader.fetch_read_index())).await?);
+            }
+            let build_message = move |state: &ClusterState| {
+                complete_grant(&mut grant, state, max_name_count);
+                ServerLockMessage::Grant(grant).into()
+            };
+            message = read_state_at(host, view_index, build_message).await?;
+            host.metrics.view_nanos.inc_by(start_time.elapsed().as_nanos() as u64);
+            if request_id != 0 {
+                host.metrics.grant_count.inc();
+                self.grant_sampler.record_answer(request_id, &host.metrics.grant_seconds);
+            }
+        }
+        Ok(self.sender.send(&ServerHostMessage::Shard { shard_id: stream.shard.id, message })?)
+    }
+}

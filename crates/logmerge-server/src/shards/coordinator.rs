@@ -1,0 +1,312 @@
+//! The leader's side of the shards: it chooses their hosts, writes the map, and learns which clients they wait for.
+//!
+//! Only the leader stops a client's renewals. It first moves the shards off a host that several clients cannot reach, and a
+//! new shard's waits start anew, so a half-connected host gets no healthy client fenced.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use logmerge_format::ClientId;
+use logmerge_raft::{Leadership, NotLeader};
+use logmerge_rpc::messages::{
+    ContendedDirectory, HostId, HostSpec, MAX_CONTENDED_DIRECTORIES, ServerCondition, ServerId, ShardId,
+    ShardMap,
+};
+use logmerge_runtime::{HashMap, Settings};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use super::control::{ControlResponse, LeaderRequest, REPORTS_PER_LEASE, ShardReport};
+use super::host::ShardHost;
+use super::load::LoadWindow;
+use super::planner::plan_shards;
+use crate::server::Roster;
+use crate::state::{ClusterState, Command, ShardLayout};
+
+const MIN_COMPLAINING_CLIENTS: usize = 2;
+
+/// A client that a shard waits for.
+#[derive(Clone, Copy)]
+pub(crate) struct AwaitedClient {
+    pub start_time: Duration,
+    pub host_id: HostId,
+}
+
+struct HostState {
+    id: HostId,
+    report_time: Duration,
+    /// The host gets no shard before this time.
+    usable_time: Duration,
+    /// When each client last said that it cannot reach the host.
+    complaint_times: BTreeMap<ClientId, Duration>,
+    /// Until this time the host has no shard because of such complaints.
+    exclusion_end_time: Duration,
+}
+
+#[derive(Default)]
+struct ShardState {
+    report_time: Duration,
+    is_recovering: bool,
+    load: LoadWindow,
+    awaited_clients: Vec<(ClientId, AwaitedClient)>,
+    evicted_ids: Vec<ClientId>,
+    contended_directories: Vec<ContendedDirectory>,
+}
+
+#[derive(Default)]
+struct Reports {
+    hosts: BTreeMap<ServerId, HostState>,
+    /// Only of the current map.
+    shards: BTreeMap<ShardId, ShardState>,
+}
+
+pub(crate) struct ShardCoordinator {
+    host: Arc<ShardHost>,
+    leadership: Leadership<ClusterState>,
+    roster: Arc<Roster>,
+    map: watch::Sender<Arc<ShardMap>>,
+    reports: Mutex<Reports>,
+}
+
+impl ShardCoordinator {
+    pub fn new(host: Arc<ShardHost>, leadership: Leadership<ClusterState>, roster: Arc<Roster>) -> Arc<Self> {
+        let map = watch::Sender::new(leadership.read(|state| state.shard_map().clone()));
+        let coordinator = Arc::new(Self { host, leadership, roster, map, reports: Mutex::default() });
+        *coordinator.host.leader.local_coordinator.lock() = Arc::downgrade(&coordinator);
+        coordinator
+    }
+
+    fn settings(&self) -> &Settings {
+        &self.host.environment().settings
+    }
+
+    fn get_time(&self) -> Duration {
+        self.host.environment().clock.get_monotonic_time()
+    }
+
+    pub(super) fn has_ended(&self) -> bool {
+        self.leadership.has_ended()
+    }
+
+    pub fn get_map(&self) -> Arc<ShardMap> {
+        self.map.borrow().clone()
+    }
+
+    /// The current map counts as a change.
+    pub fn subscribe_to_map(&self) -> watch::Receiver<Arc<ShardMap>> {
+        let mut changes = self.map.subscribe();
+        changes.mark_changed();
+        changes
+    }
+
+    pub(super) async fn handle_request(&self, request: LeaderRequest) -> ControlResponse {
+        match request {
+            LeaderRequest::Report { host_id, shards } => {
+                self.record_report(host_id, shards);
+                ControlResponse::Done
+            }
+            LeaderRequest::GetReadIndex => match self.leadership.check_leader_lease().await {
+                Ok(()) => ControlResponse::ReadIndex(self.host.context.state.applied_index()),
+                Err(NotLeader) => ControlResponse::Unavailable,
+            },
+        }
+    }
+
+    fn record_report(&self, host_id: HostId, shards: Vec<ShardReport>) {
+        let (now, map, reports) = (self.get_time(), self.get_map(), &mut *self.reports.lock());
+        let host = reports.hosts.entry(host_id.server_id).or_insert_with(|| HostState {
+            id: host_id,
+            report_time: now,
+            usable_time: now + self.settings().lease / 10,
+            complaint_times: BTreeMap::new(),
+            exclusion_end_time: Duration::ZERO,
+        });
+        (host.id, host.report_time) = (host_id, now);
+        for report in shards.into_iter().filter(|report| map.get_shard(report.shard_id).is_some()) {
+            let shard = reports.shards.entry(report.shard_id).or_default();
+            let to_awaited = |(client_id, age)| {
+                (client_id, AwaitedClient { start_time: now.saturating_sub(age), host_id })
+            };
+            shard.awaited_clients = report.awaited_clients.into_iter().map(to_awaited).collect();
+            shard.load.add_report(report.load);
+            (shard.report_time, shard.is_recovering) = (now, report.is_recovering);
+            (shard.evicted_ids, shard.contended_directories) =
+                (report.evicted_ids, report.contended_directories);
+        }
+    }
+
+    /// Call it when a fence has applied.
+    pub fn notify_fence(&self) {
+        self.host.state_change_awaited.notify_one();
+    }
+
+    pub fn record_unreachable_host(&self, client_id: ClientId, host_id: HostId) {
+        if let Some(host) =
+            self.reports.lock().hosts.get_mut(&host_id.server_id).filter(|host| host.id == host_id)
+        {
+            host.complaint_times.insert(client_id, self.get_time());
+        }
+    }
+
+    /// The oldest wait for each client, in the shards that are still reporting.
+    pub fn list_awaited_clients(&self) -> HashMap<ClientId, AwaitedClient> {
+        let (now, mut oldest_waits) = (self.get_time(), HashMap::<ClientId, AwaitedClient>::default());
+        for shard in self
+            .reports
+            .lock()
+            .shards
+            .values()
+            .filter(|shard| now < shard.report_time + self.settings().lease / 5)
+        {
+            for &(client_id, wait) in &shard.awaited_clients {
+                let oldest = oldest_waits.entry(client_id).or_insert(wait);
+                *oldest = std::cmp::min_by_key(*oldest, wait, |wait| wait.start_time);
+            }
+        }
+        oldest_waits
+    }
+
+    pub fn list_evicted_clients(&self) -> Vec<ClientId> {
+        self.reports.lock().shards.values().flat_map(|shard| &shard.evicted_ids).copied().collect()
+    }
+
+    pub fn list_contended_directories(&self) -> Vec<ContendedDirectory> {
+        let reports = self.reports.lock();
+        let mut directories =
+            Vec::from_iter(reports.shards.values().flat_map(|shard| &shard.contended_directories).cloned());
+        // Each shard that has names of a directory lists it.
+        directories.sort_by_key(|directory| (directory.inode, std::cmp::Reverse(directory.writer_changes)));
+        directories.dedup_by_key(|directory| directory.inode);
+        directories.sort_by_key(|directory| std::cmp::Reverse(directory.writer_changes));
+        directories.truncate(MAX_CONTENDED_DIRECTORIES);
+        directories
+    }
+
+    /// Keeps the shards on usable hosts, and their load even, until the term ends.
+    pub async fn maintain_map(&self) -> Result<(), NotLeader> {
+        let lease = self.settings().lease;
+        let [mut tick_time, mut resume_time, mut change_time] = [self.get_time(); 3];
+        loop {
+            let (now, map) = (self.get_time(), self.get_map());
+            if now > std::mem::replace(&mut tick_time, now) + lease / 20 {
+                resume_time = now;
+            }
+            if map.shards.iter().any(|shard| shard.host.id != self.host.id) {
+                self.leadership.enable_prompt_commit_notices();
+            }
+            // The hosts need time to find a new leader, and a leader that was paused to read their reports.
+            let hosts =
+                self.choose_hosts(&map, now < resume_time + lease / 5, now >= change_time + lease / 5);
+            let has_same_hosts =
+                map.shards.iter().all(|shard| hosts.iter().any(|host| host.id == shard.host.id))
+                    && hosts.iter().all(|host| map.shards.iter().any(|shard| shard.host.id == host.id));
+            if (!has_same_hosts || now >= change_time + lease / 2)
+                && let Some(layout) = self.plan_layout(&map, &hosts)
+            {
+                self.leadership.propose(Command::SetShardLayout(layout)).await?;
+                let map = self.leadership.read_async(|state| state.shard_map().clone()).await;
+                let server_ids = Vec::from_iter(map.shards.iter().map(|shard| shard.host.id.server_id.0));
+                tracing::info!(raft_index = map.raft_index, ?server_ids, "changed the shard map");
+                self.host.metrics.map_change_count.inc();
+                self.map.send_replace(map.clone());
+                self.reports.lock().shards.retain(|shard_id, _| map.get_shard(*shard_id).is_some());
+                change_time = self.get_time();
+            } else if has_same_hosts {
+                // The load is examined again after a tenth of a lease.
+                change_time = if now >= change_time + lease / 2 { now - lease * 2 / 5 } else { change_time };
+            }
+            tokio::time::sleep(lease / 100).await;
+        }
+    }
+
+    /// The hosts that are to have shards. A small cluster has one shard, on the leader, which learns of commits first.
+    fn choose_hosts(&self, map: &ShardMap, tolerates_silence: bool, may_add_hosts: bool) -> Vec<HostSpec> {
+        let (now, Settings { lease, direct_session_limit, .. }) = (self.get_time(), self.settings());
+        let (members, client_count) =
+            (self.roster.list_members(), self.leadership.read(|state| state.get_clients().len()));
+        let hosts = &mut self.reports.lock().hosts;
+        hosts.retain(|server_id, _| members.iter().any(|member| member.id == *server_id));
+        exclude_unreachable_host(hosts, now, *lease);
+
+        let (mut current, mut candidates) = (Vec::new(), Vec::new());
+        for member in members.iter().filter(|member| member.id != self.host.id.server_id) {
+            let assigned =
+                map.shards.iter().map(|shard| &shard.host).find(|host| host.id.server_id == member.id);
+            let Some(host) = hosts.get_mut(&member.id) else {
+                // An only shard was probably on the previous leader.
+                let may_be_usable =
+                    tolerates_silence && map.shards.len() > 1 && member.condition == ServerCondition::Ready;
+                current.extend(assigned.filter(|_| may_be_usable).cloned());
+                continue;
+            };
+            let is_silent = now > host.report_time + *lease / 10;
+            if member.condition != ServerCondition::Ready
+                || now < host.exclusion_end_time
+                || is_silent && !tolerates_silence
+            {
+                host.usable_time = now + *lease / 2;
+            } else if let Some(assigned) = assigned.filter(|assigned| assigned.id == host.id) {
+                current.push(assigned.clone());
+            } else if now >= host.usable_time && !is_silent && may_add_hosts {
+                candidates.push(HostSpec { id: host.id, address: member.address.clone() });
+            }
+        }
+        let client_limit =
+            if map.shards.len() > 1 { direct_session_limit / 2 } else { *direct_session_limit };
+        current.append(&mut candidates);
+        let has_shard_server = current.iter().any(|host| host.id.server_id.voter_index().is_none());
+        if current.is_empty() || client_count < client_limit && !has_shard_server {
+            let own = members.into_iter().find(|member| member.id == self.host.id.server_id);
+            return vec![HostSpec {
+                id: self.host.id,
+                address: own.expect("the leader is a member").address,
+            }];
+        }
+        current
+    }
+
+    /// Returns `None` if the map is to stay.
+    fn plan_layout(&self, map: &ShardMap, hosts: &[HostSpec]) -> Option<ShardLayout> {
+        let (settings, shards) = (self.settings(), &self.reports.lock().shards);
+        let mut host_rates = BTreeMap::<HostId, f64>::new();
+        let is_measured = map.shards.iter().all(|spec| {
+            let shard = shards.get(&spec.id).filter(|shard| !shard.is_recovering);
+            let rate = shard.and_then(|shard| shard.load.compute_rate(settings.lease / REPORTS_PER_LEASE));
+            rate.inspect(|rate| *host_rates.entry(spec.host.id).or_default() += rate).is_some()
+        });
+        let is_busy =
+            is_measured && host_rates.values().any(|rate| *rate > settings.rebalance_message_rate as f64);
+        let get_samples = |shard_id| shards[&shard_id].load.list_samples();
+        let host_ids = Vec::from_iter(hosts.iter().map(|host| host.id));
+        let plan = plan_shards(map, &host_ids, is_busy.then_some(&get_samples));
+        if plan
+            .iter()
+            .map(|(start, id)| (start, id))
+            .eq(map.shards.iter().map(|shard| (&shard.start, &shard.host.id)))
+        {
+            return None;
+        }
+        plan.into_iter()
+            .map(|(start, id)| Some((start, hosts.iter().find(|host| host.id == id)?.clone())))
+            .collect()
+    }
+}
+
+/// At most a third of the hosts are excluded at once, since the complaining clients may be at fault.
+fn exclude_unreachable_host(hosts: &mut BTreeMap<ServerId, HostState>, now: Duration, lease: Duration) {
+    hosts.values_mut().for_each(|host| host.complaint_times.retain(|_, time| now < *time + lease / 2));
+    let excluded_count = hosts.values().filter(|host| now < host.exclusion_end_time).count();
+    if excluded_count < hosts.len().div_ceil(3)
+        && let Some(host) = hosts.values_mut().max_by_key(|host| host.complaint_times.len())
+        && host.complaint_times.len() >= MIN_COMPLAINING_CLIENTS
+    {
+        let client_ids = Vec::from_iter(std::mem::take(&mut host.complaint_times).into_keys());
+        tracing::warn!(
+            server_id = host.id.server_id.0,
+            ?client_ids,
+            "moving the shards off a server that clients cannot reach"
+        );
+        host.exclusion_end_time = now + lease * 30;
+    }
+}

@@ -1,0 +1,18 @@
+//! Lock shards. Every server is a [`ShardHost`], and the leader's [`ShardCoordinator`] assigns the shards to them. See
+//! `journal/lock-shards.md`, and `tests/shard_model.rs` for a model of the rules.
+
+mod connection;
+mod control;
+mod coordinator;
+mod held_releases;
+mod host;
+mod load;
+mod metrics;
+mod planner;
+mod recovery;
+mod shard;
+mod validation;
+
+pub(crate) use self::coordinator::{AwaitedClient, ShardCoordinator};
+pub(crate) use self::host::ShardHost;
+pub(crate) use self::validation::check_request_count;
