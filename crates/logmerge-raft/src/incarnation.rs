@@ -293,7 +293,9 @@ impl<S: StateMachine> Incarnation<S> {
             {
                 let _ = node.raft.trigger().purge_log(log_id.index).await;
             }
-            if new_bytes >= limit_bytes || is_unreadable {
+            let next_index = self.shared.applied.recent_entries.get_last_log_id().next_index();
+            let uncommitted_bytes = node.log.count_bytes_from(next_index);
+            if new_bytes >= limit_bytes + uncommitted_bytes || is_unreadable {
                 let _ = node.raft.trigger().snapshot().await;
             }
         }

@@ -4,6 +4,7 @@
 //! request and one timer per poll timeout, and a new task wakes one worker.
 
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use logmerge_format::{AttemptId, SegmentId};
@@ -11,8 +12,8 @@ use logmerge_merge::check_task_output;
 use logmerge_raft::{Leadership, NotLeader};
 use logmerge_rpc::messages::{Assignment, AttemptReport, AttemptResult, MergeTarget, WorkerResponse};
 use logmerge_runtime::{Counter, Environment};
-use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, Interval, MissedTickBehavior, interval, timeout};
+use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::time::{Instant, Interval, MissedTickBehavior, interval, sleep_until, timeout};
 
 use super::policy::{MAX_TASK_FAILURES, Timeouts, compute_space_budget};
 use super::round_state::{WorkTotals, format_node};
@@ -40,6 +41,7 @@ struct Report {
 
 enum Event {
     Tick,
+    MergeRequested,
     Report(Report),
     Poll { poll: TaskPoll, task_index: usize },
 }
@@ -93,6 +95,7 @@ pub(super) struct Dispatcher {
     leadership: Leadership<ClusterState>,
     timeouts: Timeouts,
     ticks: Interval,
+    merge_request: Arc<Notify>,
     dedicated_polls: mpsc::Receiver<TaskPoll>,
     mount_polls: mpsc::Receiver<TaskPoll>,
     reports: mpsc::Receiver<Report>,
@@ -102,7 +105,11 @@ pub(super) struct Dispatcher {
 }
 
 impl Dispatcher {
-    pub fn new(leadership: Leadership<ClusterState>, environment: &Environment) -> (Self, DispatcherHandle) {
+    pub fn new(
+        leadership: Leadership<ClusterState>,
+        environment: &Environment,
+        merge_request: Arc<Notify>,
+    ) -> (Self, DispatcherHandle) {
         let timeouts = Timeouts { lease: environment.settings.lease };
         let mut ticks = interval(timeouts.get_tick_interval());
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -117,6 +124,7 @@ impl Dispatcher {
             leadership,
             timeouts,
             ticks,
+            merge_request,
             dedicated_polls,
             mount_polls,
             reports,
@@ -190,6 +198,9 @@ impl Dispatcher {
         let task_index = self.table.select_task(self.get_budget_bytes()).filter(|_| !is_paused);
         let receive_poll = async {
             let task_index = task_index?;
+            if let Some(start_time) = self.table.get_start_time(task_index, Instant::now()) {
+                sleep_until(start_time).await;
+            }
             let (mut preferred_polls, mut other_polls) = (&mut self.dedicated_polls, &mut self.mount_polls);
             if !self.table.prefers_dedicated_worker(task_index) {
                 std::mem::swap(&mut preferred_polls, &mut other_polls);
@@ -205,6 +216,7 @@ impl Dispatcher {
             biased;
             _ = self.ticks.tick() => Event::Tick,
             Some(report) = self.reports.recv() => Event::Report(report),
+            () = self.merge_request.notified(), if self.table.pacing.is_some() => Event::MergeRequested,
             Some(event) = receive_poll => event,
         }
     }
@@ -212,6 +224,11 @@ impl Dispatcher {
     async fn handle_event(&mut self, event: Event) -> Result<(), RoundError> {
         match event {
             Event::Tick => self.table.handle_tick(Instant::now(), self.timeouts),
+            Event::MergeRequested => {
+                self.table.pacing = None;
+                // The request is also for the trees after this round's cut.
+                self.merge_request.notify_one();
+            }
             Event::Report(report) => self.handle_report(report)?,
             Event::Poll { poll, .. } if poll.reply.is_closed() => {}
             Event::Poll { poll, task_index } => self.assign_task(poll, task_index).await?,

@@ -45,7 +45,8 @@ impl MergeScheduler {
         merge_request: Arc<Notify>,
         disk: Arc<dyn Disk>,
     ) -> Self {
-        let (dispatcher, handle) = Dispatcher::new(leadership.clone(), transport.environment());
+        let (dispatcher, handle) =
+            Dispatcher::new(leadership.clone(), transport.environment(), merge_request.clone());
         let runner = RoundRunner::new(transport, leadership.clone(), dispatcher, disk.clone());
         let last_error = runner.last_error.clone();
         let _runner = AbortOnDropHandle::new(tokio::spawn(runner.run_rounds(merge_request)));

@@ -58,6 +58,16 @@ pub(super) fn plan_retirement(state: &ClusterState, cut_number: u64) -> Vec<u64>
     cut_numbers
 }
 
+/// Returns the time between the task starts of a round that nothing waits for.
+///
+/// A cluster has about as many workers as a round has tasks. Started at once, they would saturate the stores for seconds,
+/// and delay every commit meanwhile. Spread over most of `merge_interval`, they still end before the next cut.
+pub(super) fn compute_task_interval(merge_interval: Duration, task_count: usize) -> Duration {
+    /// So that a round of few tasks, which are no burden, ends soon.
+    const MAX_TASK_INTERVAL: Duration = Duration::from_millis(100);
+    (merge_interval * 3 / 4).div_f64(task_count.max(1) as f64).min(MAX_TASK_INTERVAL)
+}
+
 pub(super) fn is_reserve_in_use(state: &ClusterState) -> bool {
     compute_free_bytes(state) < compute_merge_reserve(state.get_capacity_bytes())
 }

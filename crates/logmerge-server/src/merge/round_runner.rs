@@ -18,15 +18,22 @@ use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::dispatcher::Dispatcher;
-use super::policy::{Timeouts, is_reserve_in_use, plan_retirement, select_round};
+use super::policy::{Timeouts, compute_task_interval, is_reserve_in_use, plan_retirement, select_round};
 use super::round_state::InputCount;
 use super::splicer::Splicer;
-use super::task_table::TaskTable;
+use super::task_table::{Pacing, TaskTable};
 use super::{MergeCommand, MergeOutput, RoundError, propose_command};
 use crate::{ClusterState, Command};
 
 /// Holds the levels above the last-level parents of a tree of billions of items, and the recent parents.
 const NODE_CACHE_BYTES: usize = 32 << 20;
+
+struct Round {
+    /// Of its last cut.
+    cut_number: u64,
+    /// It starts only because `merge_interval` has passed, and there is no backlog or lack of space.
+    is_routine: bool,
+}
 
 pub(super) struct RoundRunner {
     leadership: Leadership<ClusterState>,
@@ -75,8 +82,15 @@ impl RoundRunner {
         self.apply_command(MergeCommand::CloseAllAttempts).await?;
         loop {
             self.dispatcher.reset_round();
-            let cut_number = self.wait_for_round(merge_request).await?;
+            let Round { cut_number, is_routine } = self.wait_for_round(merge_request).await?;
+            let start_time = Instant::now();
             self.dispatcher.table = self.plan_tasks(cut_number).await?;
+            if is_routine {
+                let table = &mut self.dispatcher.table;
+                let task_interval =
+                    compute_task_interval(self.settings.merge_interval, table.count_queued_tasks());
+                table.pacing = Some(Pacing { start_time, task_interval });
+            }
             while !self.dispatcher.table.is_finished() {
                 self.splice_next_batch().await?;
             }
@@ -110,11 +124,11 @@ impl RoundRunner {
         }
     }
 
-    /// Makes cuts as they are due until there is a round to run, and returns the number of its last cut. No cut is
+    /// Makes cuts as they are due until there is a round to run. No cut is
     /// made during a round or a pause: it could not be merged, and would only add trees.
-    async fn wait_for_round(&mut self, merge_request: &Notify) -> Result<u64, RoundError> {
+    async fn wait_for_round(&mut self, merge_request: &Notify) -> Result<Round, RoundError> {
         let tick_interval = Timeouts { lease: self.settings.lease }.get_tick_interval();
-        let mut is_requested = false;
+        let (mut is_requested, mut was_paused) = (false, false);
         loop {
             self.prune_main_tree().await?;
             let (can_cut, has_cuts) = self.leadership.read(|state| {
@@ -127,8 +141,11 @@ impl RoundRunner {
                 }
             }
             if let Some(cut_number) = self.leadership.read(select_round) {
-                return Ok(cut_number);
+                let is_routine =
+                    !is_requested && !has_cuts && !was_paused && !self.leadership.read(is_reserve_in_use);
+                return Ok(Round { cut_number, is_routine });
             }
+            was_paused |= self.leadership.read(ClusterState::is_merge_paused);
             self.last_error.lock().take();
             let deadline = self.next_cut_time.min(Instant::now() + tick_interval);
             is_requested =

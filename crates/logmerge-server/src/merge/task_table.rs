@@ -77,6 +77,14 @@ pub(super) struct TaskTable {
     charged_bytes: u64,
     longest_duration: Option<Duration>,
     abandoned_attempts: Vec<(AttemptId, &'static str)>,
+    /// `None` if each task starts as soon as a worker is idle.
+    pub pacing: Option<Pacing>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Pacing {
+    pub start_time: Instant,
+    pub task_interval: Duration,
 }
 
 impl TaskTable {
@@ -139,6 +147,12 @@ impl TaskTable {
         let queued_index =
             self.queued_tasks.first().copied().filter(|index| self.charged_bytes == 0 || fits_budget(index));
         queued_index.or_else(|| self.slow_tasks.first().copied().filter(fits_budget))
+    }
+
+    /// Returns the time at which the task is due, if that is after `now`.
+    pub fn get_start_time(&self, task_index: usize, now: Instant) -> Option<Instant> {
+        let Pacing { start_time, task_interval } = self.pacing?;
+        Some(start_time + task_interval * task_index as u32).filter(|time| *time > now)
     }
 
     /// Every second attempt prefers a mount's worker, because all workers of one kind may share a fault.

@@ -296,3 +296,27 @@ async fn rounds_converge_while_random_nodes_restart() {
         fixture.merge_and_verify().await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn routine_round_spreads_its_tasks_until_a_merge_is_requested() {
+    let mut options = create_options();
+    options.settings.merge_interval = LEASE * 3;
+    let mut fixture = Fixture::start_with_items(options).await;
+    fixture.commit_items(0..1_000, Some(80)).await.unwrap();
+    fixture.cluster.start_node(NodeId::Worker(0)).await;
+    let count_attempts = || fixture.cluster.sum_counters()["merge_started_attempts"];
+    let initial_count = count_attempts();
+    let status = fixture.cluster.wait_for_status(|status| status.merge.progress.round.is_some()).await;
+    let task_count = status.merge.progress.round.unwrap().planned_tasks;
+    tokio::time::sleep(LEASE / 20).await;
+    let started_count = count_attempts() - initial_count;
+    assert!(
+        (6..=7).contains(&started_count) && task_count > 10,
+        "started_count={started_count}, task_count={task_count}"
+    );
+
+    fixture.cluster.finalize_trees().await;
+    tokio::time::sleep(LEASE / 100).await;
+    assert_eq!(count_attempts() - initial_count, task_count);
+    fixture.merge_and_verify().await;
+}
