@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use logmerge_btree::NodeReader;
 use logmerge_format::{BlockError, Child, Key, KeyRange, NodeRef, Parent, SAMPLE_INTERVAL_BYTES};
-use logmerge_rpc::messages::{MergeTarget, MergeTask};
+use logmerge_rpc::messages::{MergeTarget, MergeTask, RewritePolicy};
 use logmerge_runtime::{Disk, run_blocking};
 use roaring::RoaringBitmap;
 
@@ -47,6 +47,7 @@ impl PlannedTask {
             input_range: self.input_range.clone(),
             target: self.target.clone(),
             discarded_ids: Vec::new(),
+            rewrite_policy: RewritePolicy::default(),
         }
     }
 }

@@ -19,11 +19,9 @@ use logmerge_format::{
     BlockError, BlockWriter, Child, ItemRef, KEY_PREFIX_BYTES, Key, KeyKind, KeyRange, Leaf, LeafEdit, Node,
     Parent, compare_keys,
 };
+use logmerge_rpc::messages::RewritePolicy;
 
 use crate::{MAX_CONCURRENT_READS, MergeOptions};
-
-/// A delta removes at most one part in this many of its leaf's item bytes, which bounds the space that is not freed.
-const REMOVED_BYTES_DIVISOR: usize = 8;
 
 /// The old leaf to which input is being applied.
 struct OpenLeaf {
@@ -37,7 +35,7 @@ struct OpenLeaf {
 
 impl OpenLeaf {
     /// Applies `item` to the delta, and returns `None` if that is not possible.
-    fn edit_delta(&mut self, item: ItemRef<'_>, max_edit_count: usize) -> Option<()> {
+    fn edit_delta(&mut self, item: ItemRef<'_>, max_edit_count: usize, policy: RewritePolicy) -> Option<()> {
         let (leaf, child) = (&self.leaf, self.kept_child.as_mut()?);
         let index = leaf.find_index(item.key);
         match index
@@ -52,7 +50,7 @@ impl OpenLeaf {
         let removed_bytes: usize =
             delta.iter_removed_indexes().map(|index| leaf.get_item(index).size_bytes()).sum();
         let is_small = delta.edits().len() <= max_edit_count
-            && removed_bytes <= leaf.item_bytes() / REMOVED_BYTES_DIVISOR;
+            && removed_bytes <= policy.get_max_removed_bytes(leaf.item_bytes());
         is_small.then(|| child.delta = delta)
     }
 
@@ -73,6 +71,7 @@ pub(crate) struct LeafRewriter<'a> {
     range: &'a KeyRange,
     readahead_count: usize,
     max_edit_count: usize,
+    policy: RewritePolicy,
     /// The children that overlap `range` and follow `open_leaf`.
     unvisited_indexes: Range<usize>,
     open_leaf: OpenLeaf,
@@ -85,6 +84,7 @@ impl<'a> LeafRewriter<'a> {
         parent: &'a Parent,
         range: &'a KeyRange,
         options: &MergeOptions,
+        policy: RewritePolicy,
     ) -> Self {
         let leaf_size_bytes = options.main_tree.leaf_size_bytes.max(1);
         Self {
@@ -96,6 +96,7 @@ impl<'a> LeafRewriter<'a> {
             readahead_count: (options.window_size_bytes / 16 / leaf_size_bytes)
                 .clamp(1, MAX_CONCURRENT_READS),
             max_edit_count: options.leaf_delta_edits,
+            policy,
             unvisited_indexes: parent.find_overlapping_children(range),
             open_leaf: OpenLeaf { leaf: Arc::default(), remaining_indexes: 0..0, kept_child: None },
         }
@@ -146,8 +147,9 @@ impl<'a> LeafRewriter<'a> {
     }
 
     async fn apply_items(&mut self, batch: &Leaf, mut item_indexes: Range<usize>) -> Result<(), BlockError> {
-        let needs_rewrite =
-            |&index: &usize| self.open_leaf.edit_delta(batch.get_item(index), self.max_edit_count).is_none();
+        let needs_rewrite = |&index: &usize| {
+            self.open_leaf.edit_delta(batch.get_item(index), self.max_edit_count, self.policy).is_none()
+        };
         let Some(first_index) = item_indexes.clone().find(needs_rewrite) else { return Ok(()) };
         item_indexes.start = first_index;
         self.open_leaf.start_rewrite(self.range);

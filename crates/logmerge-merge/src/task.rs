@@ -23,7 +23,8 @@ pub async fn execute_task(
         MergeTarget::MainTree { parent, leaf_range } => {
             let (parent, mut next_batch) =
                 tokio::try_join!(read_leaf_list(reader, *parent), window.read_batch())?;
-            let mut rewriter = LeafRewriter::new(reader, writer, &parent, leaf_range, options);
+            let mut rewriter =
+                LeafRewriter::new(reader, writer, &parent, leaf_range, options, task.rewrite_policy);
             while let Some(batch) = next_batch {
                 rewriter.apply_batch(&batch).await?;
                 drop(batch);

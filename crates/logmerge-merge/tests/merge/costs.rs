@@ -3,6 +3,7 @@
 use logmerge_btree::TreeOptions;
 use logmerge_format::Item;
 use logmerge_merge::{MergeOptions, plan_intermediate_trees};
+use logmerge_rpc::messages::RewritePolicy;
 use logmerge_runtime::Settings;
 use rand::prelude::*;
 
@@ -53,6 +54,17 @@ async fn untouched_leaves_are_neither_read_nor_written() {
 async fn delete_is_a_delta_until_an_eighth_of_the_leaf_is_removed() {
     let mut fixture = create_fixture().await;
     for expected_edit_count in [1, 0] {
+        fixture.add_log_tree(&create_items([44 + 2 * expected_edit_count], 2, None)).await;
+        fixture.run_round().await;
+        assert_eq!(fixture.list_edits().await.len() as u64, expected_edit_count);
+    }
+}
+
+#[tokio::test]
+async fn delete_that_saves_writes_is_a_delta_until_half_of_the_leaf_is_removed() {
+    let mut fixture = create_fixture().await;
+    fixture.rewrite_policy = RewritePolicy::SaveWrites;
+    for expected_edit_count in [1, 2, 3, 4, 5, 0] {
         fixture.add_log_tree(&create_items([44 + 2 * expected_edit_count], 2, None)).await;
         fixture.run_round().await;
         assert_eq!(fixture.list_edits().await.len() as u64, expected_edit_count);

@@ -12,6 +12,7 @@ use logmerge_merge::{
     MergeOptions, ParentPlan, Plan, PlanInput, PlannedTask, Replacement, check_task_output, combine_inputs,
     execute_task, plan_intermediate_trees, plan_round, splice_parents,
 };
+use logmerge_rpc::messages::RewritePolicy;
 use logmerge_runtime::simulated::SimulatedDisk;
 
 pub fn create_key(number: u64) -> Key {
@@ -34,6 +35,7 @@ pub fn create_items(
 pub struct Fixture {
     pub store: MemoryBlockStore,
     pub options: MergeOptions,
+    pub rewrite_policy: RewritePolicy,
     pub root: Option<NodeRef>,
     pub inputs: Vec<PlanInput>,
     /// The highest version of each key.
@@ -51,6 +53,7 @@ impl Fixture {
         Self {
             store,
             options,
+            rewrite_policy: RewritePolicy::default(),
             root: None,
             inputs: Vec::new(),
             model: BTreeMap::new(),
@@ -99,7 +102,8 @@ impl Fixture {
     }
 
     pub async fn run_task(&mut self, task: &PlannedTask) -> Vec<Child> {
-        let task = task.to_merge_task(&self.inputs.iter().map(|input| input.root).collect::<Vec<_>>());
+        let mut task = task.to_merge_task(&self.inputs.iter().map(|input| input.root).collect::<Vec<_>>());
+        task.rewrite_policy = self.rewrite_policy;
         let result = execute_task(&self.reader, &mut self.store, &task, &self.options).await.unwrap();
         check_task_output(&task.target, &result.nodes).unwrap();
         self.consumed_item_count += result.input_item_count;

@@ -45,6 +45,26 @@ pub struct MergeTask {
     pub target: MergeTarget,
     /// Lost nodes of `inputs` that count as empty.
     pub discarded_ids: Vec<BlockId>,
+    pub rewrite_policy: RewritePolicy,
+}
+
+/// How much of a leaf its delta may remove before the leaf is rewritten, which frees that space.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum RewritePolicy {
+    /// An eighth of its item bytes.
+    #[default]
+    SaveSpace,
+    /// Half of them.
+    SaveWrites,
+}
+
+impl RewritePolicy {
+    pub fn get_max_removed_bytes(self, leaf_item_bytes: usize) -> usize {
+        match self {
+            Self::SaveSpace => leaf_item_bytes / 8,
+            Self::SaveWrites => leaf_item_bytes / 2,
+        }
+    }
 }
 
 /// A tree node that no replica has intact.

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use logmerge_rpc::messages::RewritePolicy;
+
 use crate::ClusterState;
 use crate::session::compute_merge_reserve;
 
@@ -66,6 +68,20 @@ pub(super) fn compute_task_interval(merge_interval: Duration, task_count: usize)
     /// So that a round of few tasks, which are no burden, ends soon.
     const MAX_TASK_INTERVAL: Duration = Duration::from_millis(100);
     (merge_interval * 3 / 4).div_f64(task_count.max(1) as f64).min(MAX_TASK_INTERVAL)
+}
+
+/// Trades space for writes only while the stores are busy and at most half full.
+pub(super) fn select_rewrite_policy(state: &ClusterState, merge_interval: Duration) -> RewritePolicy {
+    /// For each byte of items, the stores transfer about 20 bytes on `churn`.
+    const BUSY_STORE_ITEM_BYTES_PER_SECOND: f64 = 1e6;
+    let store_seconds = state.cluster_map().store_addresses.len() as f64 * merge_interval.as_secs_f64();
+    let is_busy =
+        state.unmerged_totals().stored_bytes as f64 >= store_seconds * BUSY_STORE_ITEM_BYTES_PER_SECOND;
+    if is_busy && state.get_used_bytes() <= state.get_capacity_bytes() / 2 {
+        RewritePolicy::SaveWrites
+    } else {
+        RewritePolicy::SaveSpace
+    }
 }
 
 pub(super) fn is_reserve_in_use(state: &ClusterState) -> bool {

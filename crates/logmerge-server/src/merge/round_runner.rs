@@ -18,7 +18,9 @@ use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::dispatcher::Dispatcher;
-use super::policy::{Timeouts, compute_task_interval, is_reserve_in_use, plan_retirement, select_round};
+use super::policy::{
+    Timeouts, compute_task_interval, is_reserve_in_use, plan_retirement, select_rewrite_policy, select_round,
+};
 use super::round_state::InputCount;
 use super::splicer::Splicer;
 use super::task_table::{Pacing, TaskTable};
@@ -85,8 +87,10 @@ impl RoundRunner {
             let Round { cut_number, is_routine } = self.wait_for_round(merge_request).await?;
             let start_time = Instant::now();
             self.dispatcher.table = self.plan_tasks(cut_number).await?;
+            let table = &mut self.dispatcher.table;
+            table.rewrite_policy =
+                self.leadership.read(|state| select_rewrite_policy(state, self.settings.merge_interval));
             if is_routine {
-                let table = &mut self.dispatcher.table;
                 let task_interval =
                     compute_task_interval(self.settings.merge_interval, table.count_queued_tasks());
                 table.pacing = Some(Pacing { start_time, task_interval });

@@ -12,7 +12,7 @@ use std::time::Duration;
 use imbl::OrdSet;
 use logmerge_format::{AttemptId, BlockId, KeyRange, NodeRef};
 use logmerge_merge::{ParentPlan, PlannedTask};
-use logmerge_rpc::messages::{AttemptResult, MergeTarget, MergeTask};
+use logmerge_rpc::messages::{AttemptResult, MergeTarget, MergeTask, RewritePolicy};
 use tokio::time::Instant;
 
 use super::policy::{MAX_SPLICE_PARENTS, Timeouts};
@@ -79,6 +79,7 @@ pub(super) struct TaskTable {
     abandoned_attempts: Vec<(AttemptId, &'static str)>,
     /// `None` if each task starts as soon as a worker is idle.
     pub pacing: Option<Pacing>,
+    pub rewrite_policy: RewritePolicy,
 }
 
 #[derive(Clone, Copy)]
@@ -172,7 +173,7 @@ impl TaskTable {
         let charged_bytes = if was_parent_started { charge_bytes } else { 0 };
         let attempt = RunningAttempt { task_index, start_time: now, report_time: now, charged_bytes };
         self.running_attempts.insert(attempt_id, attempt);
-        task.planned.to_merge_task(&self.input_roots)
+        MergeTask { rewrite_policy: self.rewrite_policy, ..task.planned.to_merge_task(&self.input_roots) }
     }
 
     /// Renews the attempt's lease and returns its target, or returns `None` if it is not running.
