@@ -81,3 +81,29 @@ samples, and nothing was throttled. The test is `large_commits_keep_the_index_bo
 - A retirement is O(trees), at 3 to 6 µs a tree under the lock, in [up to eight steps](merge-rounds.md#time-on-the-apply-path).
 - The view of a key lists every tree that wrote it, so a file that all clients append to has a view of O(trees).
 - The view of a directory with more than 4,096 unmerged names scans 4,096 rows and then lists all its trees.
+
+## Tails and runs
+
+On 600 machines the apply thread was 60 to 98% busy at 40,000 files/s, and 120,000 need up to 18,000 commits a second. The measurements above had missed why:
+their commits create 200 adjacent files, while one of `churn` creates seven and deletes seven scattered ones. That is 46 rows in about 30 chunks, each found and
+copied, and 10 map entries for directory times. `measure_apply` has that shape. The last commit with chunks is 0917f96.
+
+| Option | |
+|---|---|
+| Indexer threads by key range, as planned | Not built. It spreads 1.6 cores of work over a shard server that has two, and views, planning and snapshots would each wait for a position |
+| Each server indexes only its shards' ranges | Not built. A moved shard must first rebuild its rows, and the planner needs all of them |
+| **Partitions of up to 16,384 rows, each an unsorted tail and a few sorted runs** | Chosen. A commit appends to about ten tails. The index stays in the state, so nothing waits for it |
+
+`cargo run --release -p logmerge-server --example measure_apply`, thread CPU time on a loaded host, one run each. The first two rows had no cross-unit inlining.
+
+| Design | Commit, decoding included | Its share of ledger reads | Record | View of a name and an inode | Index |
+|---|---|---|---|---|---|
+| Chunks | 89.8 µs | 9.5 µs | 584 B | 5.6 µs | 91 MB |
+| Tails and runs, times as rows, delta-coded summaries | 22.0 | 4.0 | 241 | 14.1 | 75 |
+| Also: binary searches of all runs in turns; ledger reads keep no clone of the index; default inlining | 16.2 | 2.8 | 241 | 8.5 | 75 |
+
+- Directory times were most of a record: each had its key, and the same time three times.
+- Each store's ledger read held a clone of the whole state, which made the commits meanwhile copy every node that they changed.
+- A view costs half as much again, since it scans a tail and searches about five runs. That work is divided among the shards; applying is not.
+- In `measure_log_index` at 3,000 trees, a commit fell from 40 to 19 µs in private directories and from 543 to 104 µs in a shared one. The index grew from 14.5 to 16.3, and from 9.8 to 13.4, bytes a file.
+- A snapshot of this state has 75 MB and takes 0.17 s of CPU time, every 15 s. The voters' thresholds now differ by 3% each, so that they seldom write one together.
