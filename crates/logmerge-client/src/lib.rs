@@ -26,6 +26,7 @@ mod metadata_cache;
 mod metrics;
 mod operation;
 mod pages;
+mod parallel_attempt;
 mod rejoin;
 mod runner;
 mod session;

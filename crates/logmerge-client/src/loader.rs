@@ -1,4 +1,4 @@
-//! Reads what a blocked operation lacks, outside the state mutex and under the operation's pins.
+//! Reads what a blocked operation lacks, outside the state lock.
 
 use std::sync::Arc;
 
@@ -14,8 +14,8 @@ use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
 use crate::client::Shared;
-use crate::data::BlockPart;
-use crate::items::{Change, ViewSlot, choose_newer_time};
+use crate::data::{BlockPart, LoadedBlocks};
+use crate::items::{CacheGrowth, Change, Shard, ViewSlot, choose_newer_time};
 use crate::locks::{get_required_range, get_required_scan_range, get_view_bounds};
 use crate::runner::{OperationId, UnlockedTime};
 use crate::shards::ShardRequest;
@@ -125,8 +125,9 @@ impl Shared {
     /// Runs every load to its end, so that one restart replaces all stale views. Returns the first error.
     pub async fn run_loads(
         &self,
-        operation_id: OperationId,
+        operation_id: Option<OperationId>,
         mut loads: Vec<Load>,
+        blocks: &LoadedBlocks,
     ) -> Result<(), ClientError> {
         // A needed load must not be taken for the duplicate of one whose error is ignored.
         loads.sort_by_key(|load| matches!(load, Load::Sibling { .. }));
@@ -138,14 +139,19 @@ impl Shared {
             Load::Block(part) => block_ids.insert(part.to_key()),
             Load::Range(..) | Load::View(_) | Load::OpenElsewhere(_) => true,
         });
-        let results = stream::iter(loads).map(|load| self.run_load(operation_id, load));
+        let results = stream::iter(loads).map(|load| self.run_load(operation_id, load, blocks));
         results
             .buffer_unordered(LOAD_CONCURRENCY)
             .fold(Ok(()), |first, next| std::future::ready(first.and(next)))
             .await
     }
 
-    async fn run_load(&self, operation_id: OperationId, load: Load) -> Result<(), ClientError> {
+    async fn run_load(
+        &self,
+        operation_id: Option<OperationId>,
+        load: Load,
+        blocks: &LoadedBlocks,
+    ) -> Result<(), ClientError> {
         match load {
             Load::Item(key, slot) => drop(self.load_and_cache_item(key, &slot).await?),
             Load::Sibling { key, slot, reads_blocks } => {
@@ -157,19 +163,17 @@ impl Shared {
             }
             Load::Range(mut range, limit, slot) => {
                 let result = self.load_range(&range, limit, &slot).await;
-                self.cache_result(&get_required_scan_range(&range), &slot, result, |state, items| {
+                self.cache_result(&get_required_scan_range(&range), &slot, result, |shard, items, tick| {
                     if let Some((last_key, _)) = items.get(limit - 1) {
                         range.end = last_key.to_successor();
                     }
-                    state.items.insert_loaded_range(&range, items, state.tick);
+                    shard.insert_loaded_range(&range, items, tick)
                 })?;
             }
             Load::View(slot) => drop(self.get_slot_view(&slot).await?),
             Load::Block(part) => {
                 let parts = self.data.read_part(part).await?;
-                if let Some(context) = self.state.lock().operations.get_mut(&operation_id) {
-                    context.blocks.extend(parts);
-                }
+                blocks.lock().extend(parts);
             }
             Load::UnlockedTime { directory, view, written } => {
                 let view = match view {
@@ -177,7 +181,9 @@ impl Shared {
                     None => self.fetch_view(&KeyRange::for_kind(directory, KeyKind::DirectoryTime)).await?,
                 };
                 let result = self.read_value(&self.nodes, &view, &Key::for_directory_time(directory)).await;
-                if let Some(context) = self.state.lock().operations.get_mut(&operation_id) {
+                if let Some(operation_id) = operation_id
+                    && let Some(context) = self.state.lock().operations.get_mut(&operation_id)
+                {
                     // After an error the operation requests the time again, and gets a new view.
                     context.unlocked_times.remove(&directory);
                     let value =
@@ -189,7 +195,9 @@ impl Shared {
                 let is_open = self.check_open_elsewhere(inode).await?;
                 let state = &mut *self.state.lock();
                 // While its exclusive lock is pinned, nobody has opened the inode since.
-                match state.operations.get_mut(&operation_id).filter(|context| context.pinned_tick.is_some())
+                match operation_id
+                    .and_then(|id| state.operations.get_mut(&id))
+                    .filter(|context| context.pinned_tick.is_some())
                 {
                     Some(context) if is_open => context.confirmed_open_inodes.push(inode),
                     Some(_) => drop(state.open_elsewhere.remove(&inode)),
@@ -203,7 +211,7 @@ impl Shared {
     async fn get_slot_view<'a>(&self, slot: &'a ViewSlot) -> Result<&'a Arc<View>, ClientError> {
         let fetch_view = || async {
             let view = self.fetch_view(&slot.range).await?;
-            self.state.lock().items.views.add_view_size(&view);
+            self.state.read().items.views.add_view_size(&view);
             Ok(view)
         };
         slot.view.get_or_try_init(fetch_view).await
@@ -216,8 +224,8 @@ impl Shared {
     ) -> Result<Option<Bytes>, ClientError> {
         let result = self.load_item(&key, slot).await;
         let value = result.as_ref().ok().cloned().flatten();
-        self.cache_result(&get_required_range(&key), slot, result, |state, value| {
-            state.items.insert_loaded_item(key, value, state.tick);
+        self.cache_result(&get_required_range(&key), slot, result, |shard, value, tick| {
+            shard.insert_loaded_item(key, value, tick)
         })?;
         Ok(value)
     }
@@ -248,27 +256,28 @@ impl Shared {
         required: &KeyRange,
         slot: &Arc<ViewSlot>,
         result: Result<T, ClientError>,
-        insert: impl FnOnce(&mut State, T),
+        insert: impl FnOnce(&mut Shard, T, u64) -> CacheGrowth,
     ) -> Result<(), ClientError> {
         let loaded = result.inspect_err(|_| {
             self.state.lock().items.views.remove_older_slots(required, slot.created_tick + 1)
         })?;
-        self.cache_loaded(required, slot, |state| insert(state, loaded));
+        self.cache_loaded(required, slot, |shard, tick| insert(shard, loaded, tick));
         Ok(())
     }
 
     /// Caches what was read through `slot`. Returns `false` if the slot has left the lock range `required` meanwhile.
+    /// `insert` gets the shard of that range's inode, and the tick.
     pub fn cache_loaded(
         &self,
         required: &KeyRange,
         slot: &Arc<ViewSlot>,
-        insert: impl FnOnce(&mut State),
+        insert: impl FnOnce(&mut Shard, u64) -> CacheGrowth,
     ) -> bool {
-        let state = &mut *self.state.lock();
+        let state = self.state.read();
+        let mut shard = state.items.lock_shard(crate::locks::parse_item_key(&required.start).inode);
         let is_current = state.items.views.get(required) == Some(slot);
         if is_current {
-            insert(state);
-            state.evict_cache_entries();
+            state.items.record_cache_growth(insert(&mut shard, state.tick));
         }
         is_current
     }

@@ -1,6 +1,7 @@
 //! One call of an operation's closure. It changes no item until [`Operation::apply_effects`].
 
 use std::ops::Deref;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,10 +14,11 @@ use smallvec::SmallVec;
 
 use crate::client::Shared;
 use crate::credit::add_credit;
+use crate::data::LoadedBlocks;
 use crate::inodes::get_group_tail;
 use crate::items::{
-    CacheGrowth, Change, Changes, Shard, ShardLocks, ShardMode, TransactionGrowth, Value, choose_newer_time,
-    decode_directory_time,
+    CacheGrowth, Change, Changes, Shard, ShardLocks, ShardMode, TransactionGrowth, Value, ViewSlot,
+    choose_newer_time, decode_directory_time,
 };
 use crate::loader::Load;
 use crate::locks::{get_required_range, get_required_scan_range, iter_protected_ranges, parse_item_key};
@@ -34,8 +36,12 @@ const MIN_SCAN_LOAD_COUNT: usize = 256;
 /// What a call of the closure lacked.
 #[derive(Default)]
 pub(crate) struct Misses {
-    /// Whether anything was missing. The other fields are complete only if the operation has a context.
+    /// Whether anything was missing.
     pub is_blocked: bool,
+    /// The call lacked something that only an operation with a context records.
+    pub needs_context: bool,
+    /// An item or a block was missing.
+    pub needs_loads: bool,
     /// The call needs to change the state, which was shared.
     pub needs_exclusive_state: bool,
     /// Another operation was using a shard, or has written a later time there.
@@ -91,8 +97,11 @@ impl StateAccess<'_> {
 pub struct Operation<'a> {
     pub(crate) shared: &'a Shared,
     pub(crate) state: StateAccess<'a>,
-    /// Absent in the first call, which records no locks and no loads because it usually misses nothing.
+    /// Absent in the first call, and until the operation lacks more than items and blocks.
     pub(crate) context: Option<&'a mut OperationContext>,
+    pub(crate) blocks: &'a LoadedBlocks,
+    /// An earlier call has lacked an item or a block.
+    pub(crate) has_missed: bool,
     pub(crate) misses: Misses,
     pub(crate) writes: Changes,
     /// A caller id, an inode and the key of its entry.
@@ -225,7 +234,7 @@ impl Operation<'_> {
             .any(|key| shard.get_committed(key, tick).is_none())
         {
             for keys in iter_protected_ranges(&get_group_tail(inode)) {
-                let growth = self.state.get_shard_mut(inode).insert_empty_range(&keys, tick);
+                let growth = self.state.get_shard_mut(inode).insert_loaded_range(&keys, Vec::new(), tick);
                 self.record_cache_growth(growth);
             }
         }
@@ -278,11 +287,14 @@ impl<'a> Operation<'a> {
         shared: &'a Shared,
         state: StateAccess<'a>,
         context: Option<&'a mut OperationContext>,
+        blocks: &'a LoadedBlocks,
     ) -> Self {
         Self {
             shared,
             state,
             context,
+            blocks,
+            has_missed: false,
             misses: Misses::default(),
             writes: Changes::new(),
             offered_file: None,
@@ -296,14 +308,36 @@ impl<'a> Operation<'a> {
 
     /// Declarations only batch the misses of an operation that is blocked anyway, so the first call skips them.
     pub(crate) fn accepts_declarations(&self) -> bool {
-        self.context
-            .as_ref()
-            .is_some_and(|context| context.locks.len() + context.new_locks.len() < MAX_REQUEST_LOCKS * 3 / 4)
+        self.context.as_ref().map_or(self.has_missed && !self.misses.needs_context, |context| {
+            context.locks.len() + context.new_locks.len() < MAX_REQUEST_LOCKS * 3 / 4
+        })
     }
 
     pub(crate) fn mark_blocked(&mut self) -> Blocked {
-        self.misses.is_blocked = true;
+        (self.misses.is_blocked, self.misses.needs_context) = (true, true);
         Blocked
+    }
+
+    /// Like `request_load`, for a load that needs no context.
+    pub(crate) fn add_load(&mut self, load: Load) -> Blocked {
+        (self.misses.is_blocked, self.misses.needs_loads) = (true, true);
+        self.misses.loads.push(load);
+        Blocked
+    }
+
+    /// Adds a load through the view of the lock range `required`.
+    fn add_view_load(
+        &mut self,
+        required: &KeyRange,
+        create_load: impl FnOnce(Arc<ViewSlot>) -> Load,
+    ) -> Blocked {
+        self.misses.needs_loads = true;
+        let slot = match self.state.items.views.get(required) {
+            _ if self.misses.needs_locks => return Blocked,
+            Some(slot) => Ok(slot.clone()),
+            None => self.get_exclusive_state().map(|state| state.get_view_slot(required)),
+        };
+        slot.map_or(Blocked, |slot| self.add_load(create_load(slot)))
     }
 
     pub(crate) fn request_load(&mut self, create_load: impl FnOnce(&mut State) -> Load) -> Blocked {
@@ -332,8 +366,8 @@ impl<'a> Operation<'a> {
         match self.state.lock_shard(inode, mode) {
             Some(shard) if self.time.is_none_or(|time| time > shard.get_write_time()) => Ok(()),
             _ => {
-                self.misses.has_conflict = true;
-                Err(self.mark_blocked())
+                (self.misses.is_blocked, self.misses.has_conflict) = (true, true);
+                Err(Blocked)
             }
         }
     }
@@ -353,7 +387,7 @@ impl<'a> Operation<'a> {
         self.has_grown_cache = true;
     }
 
-    fn lock_key(&mut self, key: &Key, mode: LockMode) -> Result<(), Blocked> {
+    pub(crate) fn lock_key(&mut self, key: &Key, mode: LockMode) -> Result<(), Blocked> {
         if self.context.is_some()
             || !self.state.revocations.is_empty()
             || !self.state.early_releases.is_empty()
@@ -409,7 +443,7 @@ impl<'a> Operation<'a> {
         if let Some(value) = self.get_cached_value(key, mode)? {
             return Ok(value);
         }
-        if let Some(names) = self.find_names_to_load(key) {
+        if let Some(names) = self.find_names_to_load(key)? {
             return Err(self.request_range_load(names, NAME_LOAD_COUNT));
         }
         Ok(self.load_item(key)?.map(Value::from_committed))
@@ -420,7 +454,7 @@ impl<'a> Operation<'a> {
         let (inode, tick) = (parse_item_key(key).inode, self.state.tick);
         self.lock_shard(inode, ShardMode::Write)?;
         let value = self.shared.load_from_cached_nodes(&self.state, key).ok_or_else(|| {
-            self.request_load(|state| Load::Item(key.clone(), state.get_view_slot(&get_required_range(key))))
+            self.add_view_load(&get_required_range(key), |slot| Load::Item(key.clone(), slot))
         })?;
         let growth = self.state.get_shard_mut(inode).insert_loaded_item(key.clone(), value.clone(), tick);
         self.record_cache_growth(growth);
@@ -428,20 +462,24 @@ impl<'a> Operation<'a> {
     }
 
     /// The names from `key` to the end of a prefix in use, if each of them would otherwise need a request for its view.
-    fn find_names_to_load(&mut self, key: &Key) -> Option<KeyRange> {
-        self.context.as_ref().filter(|_| key.kind() == Some(KeyKind::DirectoryEntry))?;
-        let StateAccess::Exclusive(State { items, locks, lock_usage, .. }) = &mut self.state else {
-            return None;
-        };
-        let reader =
-            ViewReader::new(&self.shared.nodes, items.views.get(&get_required_range(key))?.view.get()?);
-        if !reader.needs_name_view(key)
-            || reader.has_name_trees(parse_item_key(key).inode, NAME_LOAD_TREE_LIMIT)
-        {
-            return None;
+    fn find_names_to_load(&mut self, key: &Key) -> Result<Option<KeyRange>, Blocked> {
+        if key.kind() != Some(KeyKind::DirectoryEntry) {
+            return Ok(None);
         }
-        let prefix_end = lock_usage.missed_names.record_miss(key)?.end;
-        Some(locks.extend_readable_range(&get_required_range(key), &KeyRange::new(key.clone(), prefix_end)))
+        let required = get_required_range(key);
+        let needs_name_view =
+            self.state.items.views.get(&required).and_then(|slot| slot.view.get()).is_some_and(|view| {
+                let reader = ViewReader::new(&self.shared.nodes, view);
+                reader.needs_name_view(key)
+                    && !reader.has_name_trees(parse_item_key(key).inode, NAME_LOAD_TREE_LIMIT)
+            });
+        if !needs_name_view {
+            return Ok(None);
+        }
+        let State { locks, lock_usage, .. } = self.get_exclusive_state()?;
+        let prefix = lock_usage.missed_names.record_miss(key);
+        Ok(prefix
+            .map(|prefix| locks.extend_readable_range(&required, &KeyRange::new(key.clone(), prefix.end))))
     }
 
     pub(crate) fn scan_values(
@@ -470,10 +508,7 @@ impl<'a> Operation<'a> {
         {
             return Blocked;
         }
-        self.request_load(|state| {
-            let slot = state.get_view_slot(&get_required_scan_range(&keys));
-            Load::Range(keys, limit, slot)
-        })
+        self.add_view_load(&get_required_scan_range(&keys), |slot| Load::Range(keys, limit, slot))
     }
 
     fn read_directory_time(

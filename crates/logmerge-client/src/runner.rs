@@ -18,10 +18,11 @@ use tokio::sync::futures::Notified;
 use tokio::sync::oneshot;
 
 use crate::client::Shared;
-use crate::data::PartId;
-use crate::items::{Change, ShardLocks};
+use crate::data::LoadedBlocks;
+use crate::items::Change;
 use crate::loader::{Load, ReadRetries};
 use crate::operation::{Misses, StateAccess};
+use crate::parallel_attempt::ParallelOutcome;
 use crate::shards::RequestHistory;
 use crate::state::{Lifecycle, State};
 use crate::{BacklogPolicy, ClientError, Operation};
@@ -32,13 +33,13 @@ pub(crate) const MAX_REQUEST_LOCKS: usize = 4096;
 /// A load is slow after `lease / SLOW_LOAD_DIVISOR`: 100 ms by default.
 const SLOW_LOAD_DIVISOR: u32 = 100;
 
-/// After this many conflicts an operation takes the state exclusively.
-const MAX_CONFLICT_COUNT: usize = 6;
+/// After this many rounds of loads, an operation pins its locks and items.
+const MAX_UNPINNED_ROUNDS: usize = 8;
 
 pub(crate) type OperationId = u64;
 
 /// Calls the operation's closure, and returns whether it succeeded.
-type Body<'a> = dyn FnMut(&mut Operation<'_>) -> bool + 'a;
+pub(crate) type Body<'a> = dyn FnMut(&mut Operation<'_>) -> bool + 'a;
 
 /// The time of a directory with several writers, which one operation reads without a lock.
 #[derive(Clone)]
@@ -71,12 +72,10 @@ pub(crate) struct OperationContext {
     pub reserved_credit: Credit,
     pub unlocked_times: HashMap<InodeNumber, UnlockedTime>,
     pub confirmed_open_inodes: Vec<InodeNumber>,
-    /// Loaded data blocks, which the data cache may evict at any time.
-    pub blocks: HashMap<PartId, Bytes>,
 }
 
 /// Why a call of the closure did not finish the operation.
-enum Blocker {
+pub(crate) enum Blocker {
     Lease,
     SharedState,
     Misses(Misses),
@@ -85,18 +84,12 @@ enum Blocker {
     Credit(CreditKind, Credit),
 }
 
-enum SharedOutcome {
-    Finished,
-    /// Nothing is known to be missing.
-    NeedsExclusiveState,
-    Blocked,
-}
-
 pub(crate) enum Wait<'a> {
     StateChange(Notified<'a>),
     Grant(oneshot::Receiver<()>),
     Credit(oneshot::Receiver<CreditRefusal>),
-    Loads(OperationId, Vec<Load>),
+    /// Without an id if the operation has no context.
+    Loads(Option<OperationId>, Vec<Load>),
 }
 
 pub(crate) struct Runner<'a> {
@@ -104,22 +97,33 @@ pub(crate) struct Runner<'a> {
     /// Set while the state may hold a context for the operation.
     operation_id: Option<OperationId>,
     read_retries: ReadRetries,
+    blocks: LoadedBlocks,
+    unpinned_round_count: usize,
 }
 
 impl<'a> Runner<'a> {
     pub fn new(shared: &'a Shared) -> Self {
-        Self { shared, operation_id: None, read_retries: ReadRetries::default() }
+        Self {
+            shared,
+            operation_id: None,
+            read_retries: ReadRetries::default(),
+            blocks: LoadedBlocks::default(),
+            unpinned_round_count: 0,
+        }
     }
 
     /// Returns `None` if the operation has finished, with the result of the last call of `body`.
     pub fn attempt_operation(&mut self, body: &mut Body<'_>) -> Result<Option<Wait<'a>>, ClientError> {
-        let mut needs_context = true;
-        if self.operation_id.is_none() {
-            match self.attempt_shared(body) {
-                SharedOutcome::Finished => return Ok(None),
-                SharedOutcome::NeedsExclusiveState => needs_context = false,
-                SharedOutcome::Blocked => {}
+        let outcome = match self.operation_id {
+            None if self.unpinned_round_count < MAX_UNPINNED_ROUNDS => {
+                self.shared.attempt_in_parallel(body, &self.blocks, self.unpinned_round_count > 0)
             }
+            _ => ParallelOutcome::NeedsContext,
+        };
+        match outcome {
+            ParallelOutcome::Finished => return Ok(None),
+            ParallelOutcome::Loads(loads) => return Ok(Some(self.start_unpinned_loads(loads))),
+            _ => {}
         }
         self.shared.metrics.exclusive_calls.inc();
         let state = &mut *self.shared.state.lock();
@@ -127,14 +131,28 @@ impl<'a> Runner<'a> {
             return Err(ClientError::Closed);
         }
         let start_tick = state.advance_tick();
-        if !needs_context && self.call_exclusively(state, None, body).is_ok() {
-            state.evict_cache_entries();
-            return Ok(None);
+        if let ParallelOutcome::NeedsExclusiveState { has_missed } = outcome {
+            let result = {
+                let mut operation = self.create_operation(state, None);
+                operation.has_missed = has_missed;
+                operation.call_body(body)
+            };
+            match result {
+                Ok(()) => {
+                    state.evict_cache_entries();
+                    return Ok(None);
+                }
+                Err(Blocker::Misses(misses)) if !misses.needs_context => {
+                    return Ok(Some(self.start_unpinned_loads(misses.loads)));
+                }
+                Err(_) => {}
+            }
         }
 
         let operation_id = *self.operation_id.get_or_insert(start_tick);
         let mut context = state.operations.remove(&operation_id).unwrap_or_default();
-        let wait = match self.call_exclusively(state, Some(&mut context), body) {
+        let result = self.create_operation(state, Some(&mut context)).call_body(body);
+        let wait = match result {
             Ok(()) => {
                 self.operation_id = None;
                 state.end_credit_reservation(context.reserved_credit);
@@ -153,84 +171,17 @@ impl<'a> Runner<'a> {
         Ok(wait)
     }
 
-    /// Runs the operation in parallel with others.
-    fn attempt_shared(&self, body: &mut Body<'_>) -> SharedOutcome {
-        let state = &*self.shared.state.read();
-        if state.lifecycle != Lifecycle::Running {
-            return SharedOutcome::Blocked;
-        }
-        let access = StateAccess::Shared(state, ShardLocks::new(&state.items));
-        let mut operation = Operation::new(self.shared, access, None);
-        let (mut conflict_count, mut has_grown_cache) = (0, false);
-        let outcome = loop {
-            let result = self.call_body(&mut operation, body);
-            operation.return_inodes();
-            has_grown_cache |= operation.has_grown_cache;
-            match result {
-                Ok(()) => break SharedOutcome::Finished,
-                Err(Blocker::Misses(Misses { has_conflict: true, .. }))
-                    if conflict_count < MAX_CONFLICT_COUNT => {}
-                Err(
-                    Blocker::SharedState
-                    | Blocker::Misses(
-                        Misses { has_conflict: true, .. } | Misses { needs_exclusive_state: true, .. },
-                    ),
-                ) => {
-                    break SharedOutcome::NeedsExclusiveState;
-                }
-                Err(_) => break SharedOutcome::Blocked,
-            }
-            conflict_count += 1;
-            if let StateAccess::Shared(_, locks) = &mut operation.state {
-                locks.resolve_conflict();
-            }
-            operation = Operation::new(self.shared, operation.state, None);
-        };
-        drop(operation);
-        if has_grown_cache {
-            state.evict_committed_items();
-        }
-        outcome
+    fn create_operation<'b>(
+        &'b self,
+        state: &'b mut State,
+        context: Option<&'b mut OperationContext>,
+    ) -> Operation<'b> {
+        Operation::new(self.shared, StateAccess::Exclusive(state), context, &self.blocks)
     }
 
-    fn call_exclusively(
-        &self,
-        state: &mut State,
-        context: Option<&mut OperationContext>,
-        body: &mut Body<'_>,
-    ) -> Result<(), Blocker> {
-        let mut operation = Operation::new(self.shared, StateAccess::Exclusive(state), context);
-        let result = self.call_body(&mut operation, body);
-        operation.return_inodes();
-        result
-    }
-
-    fn call_body(&self, operation: &mut Operation<'_>, body: &mut Body<'_>) -> Result<(), Blocker> {
-        // No lock is released while the state is locked, so the operation takes effect within the lease (I10).
-        let time = operation.state.get_monotonic_time();
-        if time >= operation.state.lease_expiry {
-            return Err(Blocker::Lease);
-        }
-        let is_successful = body(operation);
-        if operation.misses.is_blocked {
-            return Err(Blocker::Misses(std::mem::take(&mut operation.misses)));
-        }
-        if is_successful {
-            let cost = operation.compute_cost();
-            if let StateAccess::Exclusive(state) = &operation.state {
-                if !operation.writes.is_empty() && state.items.open.is_full(self.shared.settings()) {
-                    return Err(Blocker::FullTransaction);
-                }
-                if let Some(kind) = state.credit.find_shortage(cost) {
-                    return Err(Blocker::Credit(kind, cost));
-                }
-            }
-            if !operation.reserve_cost(cost) {
-                return Err(Blocker::SharedState);
-            }
-            operation.apply_effects(cost, time);
-        }
-        Ok(())
+    fn start_unpinned_loads(&mut self, loads: Vec<Load>) -> Wait<'a> {
+        self.unpinned_round_count += 1;
+        Wait::Loads(None, loads)
     }
 
     /// Requests what the operation lacks. Returns `None` if it can only wait for the state to change.
@@ -264,7 +215,7 @@ impl<'a> Runner<'a> {
             state.prefetch_inode_group(allocated_count);
         }
         if !misses.needs_locks {
-            return (!misses.loads.is_empty()).then_some(Wait::Loads(operation_id, misses.loads));
+            return (!misses.loads.is_empty()).then_some(Wait::Loads(Some(operation_id), misses.loads));
         }
         // The leader lets requests pass one whose revocation is overdue. New grants would then keep that range
         // dirty, so only an operation that may be older than a recent revocation competes with it.
@@ -288,8 +239,12 @@ impl<'a> Runner<'a> {
         state.request_locks(Some(operation_id), &context.requests, locks).map(Wait::Grant)
     }
 
-    async fn wait_for_loads(&self, operation_id: OperationId, loads: Vec<Load>) -> Result<(), ClientError> {
-        let mut loads = std::pin::pin!(self.shared.run_loads(operation_id, loads));
+    async fn wait_for_loads(
+        &self,
+        operation_id: Option<OperationId>,
+        loads: Vec<Load>,
+    ) -> Result<(), ClientError> {
+        let mut loads = std::pin::pin!(self.shared.run_loads(operation_id, loads, &self.blocks));
         loop {
             match tokio::time::timeout(self.shared.settings().lease / SLOW_LOAD_DIVISOR, &mut loads).await {
                 Ok(result) => return result,
@@ -314,7 +269,7 @@ impl<'a> Runner<'a> {
                     if !self.read_retries.is_stale_view(&error) {
                         // Other clients may reach the stores that this one cannot.
                         let mut state = self.shared.state.lock();
-                        state.operations.entry(operation_id).and_modify(|context| context.pinned_tick = None);
+                        state.unpin_operation(operation_id);
                         if matches!(error, BlockError::Unavailable(_)) {
                             state.load_failure_time = Some(state.get_monotonic_time());
                         }
@@ -324,6 +279,51 @@ impl<'a> Runner<'a> {
                 }
                 result => result?,
             },
+        }
+        Ok(())
+    }
+}
+
+impl State {
+    pub fn unpin_operation(&mut self, operation_id: Option<OperationId>) {
+        if let Some(context) = operation_id.and_then(|id| self.operations.get_mut(&id)) {
+            context.pinned_tick = None;
+        }
+    }
+}
+
+impl Operation<'_> {
+    /// Calls `body` once, and applies its effects if it succeeds and lacks nothing.
+    pub(crate) fn call_body(&mut self, body: &mut Body<'_>) -> Result<(), Blocker> {
+        let result = self.try_body(body);
+        self.return_inodes();
+        result
+    }
+
+    fn try_body(&mut self, body: &mut Body<'_>) -> Result<(), Blocker> {
+        // No lock is released while the state is locked, so the operation takes effect within the lease (I10).
+        let time = self.state.get_monotonic_time();
+        if time >= self.state.lease_expiry {
+            return Err(Blocker::Lease);
+        }
+        let is_successful = body(self);
+        if self.misses.is_blocked {
+            return Err(Blocker::Misses(std::mem::take(&mut self.misses)));
+        }
+        if is_successful {
+            let cost = self.compute_cost();
+            if let StateAccess::Exclusive(state) = &self.state {
+                if !self.writes.is_empty() && state.items.open.is_full(self.shared.settings()) {
+                    return Err(Blocker::FullTransaction);
+                }
+                if let Some(kind) = state.credit.find_shortage(cost) {
+                    return Err(Blocker::Credit(kind, cost));
+                }
+            }
+            if !self.reserve_cost(cost) {
+                return Err(Blocker::SharedState);
+            }
+            self.apply_effects(cost, time);
         }
         Ok(())
     }

@@ -170,8 +170,8 @@ impl Client {
             range.end = last_key.to_successor();
         }
         let is_cached = slot.is_some_and(|slot| {
-            self.shared.cache_loaded(&range, &slot, |state| {
-                state.items.insert_loaded_range(&range, items.clone(), state.tick);
+            self.shared.cache_loaded(&range, &slot, |shard, tick| {
+                shard.insert_loaded_range(&range, items.clone(), tick)
             })
         });
         changes.split_off(&range.end);

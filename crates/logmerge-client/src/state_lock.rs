@@ -6,29 +6,52 @@
 
 use std::ops::{Deref, DerefMut};
 use std::sync::PoisonError;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
+use crossbeam_utils::CachePadded;
 use crossbeam_utils::sync::{ShardedLock, ShardedLockReadGuard, ShardedLockWriteGuard};
 
 use crate::state::State;
 
+/// Most holds are shorter than this. A thread that sleeps takes longer to wake, and every exclusive access would put all of
+/// them to sleep.
+const SPIN_DURATION: Duration = Duration::from_micros(25);
+
+fn spin_until<T>(mut try_acquire: impl FnMut() -> Option<T>) -> Option<T> {
+    try_acquire().or_else(|| {
+        let start_time = Instant::now();
+        let attempts = std::iter::repeat_with(|| (0..8).for_each(|_| std::hint::spin_loop()));
+        attempts.take_while(|()| start_time.elapsed() < SPIN_DURATION).find_map(|()| try_acquire())
+    })
+}
+
 /// Not reentrant, in either mode.
-pub(crate) struct StateLock(ShardedLock<State>);
+pub(crate) struct StateLock {
+    state: ShardedLock<State>,
+    /// Readers let these go first, for up to `SPIN_DURATION`.
+    waiting_writer_count: CachePadded<AtomicUsize>,
+}
 
 pub(crate) struct StateGuard<'a>(ShardedLockWriteGuard<'a, State>);
 
 impl StateLock {
     pub fn new(mut state: State) -> Self {
         state.items.set_shared(true);
-        Self(ShardedLock::new(state))
+        Self { state: ShardedLock::new(state), waiting_writer_count: CachePadded::default() }
     }
 
     pub fn read(&self) -> ShardedLockReadGuard<'_, State> {
-        self.0.read().unwrap_or_else(PoisonError::into_inner)
+        spin_until(|| (self.waiting_writer_count.load(Relaxed) == 0).then(|| self.state.try_read().ok())?)
+            .unwrap_or_else(|| self.state.read().unwrap_or_else(PoisonError::into_inner))
     }
 
     /// Stops every operation of the client until the guard is dropped.
     pub fn lock(&self) -> StateGuard<'_> {
-        let mut state = self.0.write().unwrap_or_else(PoisonError::into_inner);
+        self.waiting_writer_count.fetch_add(1, Relaxed);
+        let mut state = spin_until(|| self.state.try_write().ok())
+            .unwrap_or_else(|| self.state.write().unwrap_or_else(PoisonError::into_inner));
+        self.waiting_writer_count.fetch_sub(1, Relaxed);
         state.items.set_shared(false);
         state.collect_operation_totals();
         StateGuard(state)

@@ -94,6 +94,8 @@ impl InodeValue {
     pub const DELETION_PENDING: u32 = 4;
     /// An `O_TMPFILE` inode that has never had a name. No other orphan can be linked.
     pub const LINKABLE: u32 = 8;
+    /// The file has only its first chunk, which references no block. Deleting it therefore needs no read.
+    pub const HAS_ONLY_INLINE_DATA: u32 = 16;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]

@@ -45,7 +45,7 @@ impl Inode {
                 (Key::for_data(self.number, chunk_index), Extent::Inline(data.split_to(range.len())));
             let new_length = operation.splice_chunk(key, range.start, extent, CHUNK_BYTES)?;
             self.value.size_bytes = (chunk_index * CHUNK_SIZE + new_length as u64).max(self.value.size_bytes);
-            self.record_chunk_length(old_length, new_length);
+            self.record_chunk_length(operation, chunk_index, old_length, new_length);
         }
         Ok(())
     }
@@ -53,6 +53,13 @@ impl Inode {
     /// Deallocates `bytes` in at most [`CHUNK_BATCH_COUNT`] stored chunks. Returns the offset at which to resume.
     pub fn zero_range(&mut self, operation: &mut Operation<'_>, bytes: Range<u64>) -> Result<Option<u64>> {
         if self.value.allocated_bytes == 0 || bytes.is_empty() {
+            return Ok(None);
+        }
+        let allocated_bytes = self.value.allocated_bytes;
+        if self.has_flag(InodeValue::HAS_ONLY_INLINE_DATA) && bytes.start == 0 && bytes.end >= allocated_bytes
+        {
+            operation.delete_inline_chunk(Key::for_data(self.number, 0))?;
+            self.record_chunk_length(operation, 0, allocated_bytes as usize, 0);
             return Ok(None);
         }
         let chunk_indexes = compute_chunk_indexes(&bytes);
@@ -78,7 +85,7 @@ impl Inode {
                 0 => operation.delete(key).map(|()| 0)?,
                 offset => operation.splice_chunk(key, offset, Extent::Zeros(0), offset)?,
             };
-            self.record_chunk_length(old_length, new_length);
+            self.record_chunk_length(operation, chunk_index, old_length, new_length);
         }
         Ok(resume_offset)
     }
@@ -102,7 +109,18 @@ impl Inode {
         Ok(())
     }
 
-    fn record_chunk_length(&mut self, old_length: usize, new_length: usize) {
+    fn record_chunk_length(
+        &mut self,
+        operation: &Operation<'_>,
+        chunk_index: u64,
+        old_length: usize,
+        new_length: usize,
+    ) {
+        if chunk_index > 0 || new_length == 0 || !operation.fits_inline(new_length) {
+            self.value.flags &= !InodeValue::HAS_ONLY_INLINE_DATA;
+        } else if self.value.allocated_bytes == 0 {
+            self.value.flags |= InodeValue::HAS_ONLY_INLINE_DATA;
+        }
         self.value.allocated_bytes =
             (self.value.allocated_bytes + new_length as u64).saturating_sub(old_length as u64);
     }

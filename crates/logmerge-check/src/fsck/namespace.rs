@@ -47,6 +47,7 @@ struct Contents {
     file_type: u8,
     size_bytes: u64,
     is_truncation_pending: bool,
+    has_only_inline_data: bool,
     expected_bytes: u64,
     actual_bytes: u64,
 }
@@ -164,7 +165,7 @@ impl<'a> NamespaceChecker<'a> {
             KeyKind::Data => {
                 let chunk = Chunk::decode(&bytes::Bytes::copy_from_slice(value))?;
                 blocks.extend(chunk.list_blocks().into_iter().cloned());
-                self.check_chunk(inode, parse_numeric_suffix(fields)?, chunk.length_bytes() as u64)
+                self.check_chunk(inode, parse_numeric_suffix(fields)?, &chunk)
             }
         }
     }
@@ -201,6 +202,7 @@ impl<'a> NamespaceChecker<'a> {
                     file_type,
                     size_bytes,
                     is_truncation_pending,
+                    has_only_inline_data: value.flags & InodeValue::HAS_ONLY_INLINE_DATA != 0,
                     expected_bytes,
                     actual_bytes: 0,
                 });
@@ -213,10 +215,13 @@ impl<'a> NamespaceChecker<'a> {
         )
     }
 
-    fn check_chunk(&mut self, inode: InodeNumber, chunk_index: u64, length_bytes: u64) -> CheckResult {
+    fn check_chunk(&mut self, inode: InodeNumber, chunk_index: u64, chunk: &Chunk) -> CheckResult {
+        let length_bytes = chunk.length_bytes() as u64;
         self.result.totals.data_bytes += length_bytes;
         let file = self.find_contents(inode, DT_REG)?;
         file.actual_bytes += length_bytes;
+        let is_inline = chunk_index == 0 && chunk.list_blocks().is_empty();
+        ensure_valid(is_inline || !file.has_only_inline_data, "chunk contradicts HAS_ONLY_INLINE_DATA")?;
         let start_offset = chunk_index.saturating_mul(CHUNK_BYTES as u64);
         let awaits_deletion = file.is_truncation_pending && start_offset >= file.size_bytes;
         if start_offset.saturating_add(length_bytes) > file.size_bytes && !awaits_deletion {

@@ -29,6 +29,9 @@ const MAX_QUEUED_READAHEAD_BLOCKS: usize = 512;
 /// A block, and the index of one of its sections or `None` for all of it.
 pub(crate) type PartId = (BlockId, Option<u8>);
 
+/// What one operation has loaded. The cache may evict it at any time.
+pub(crate) type LoadedBlocks = Mutex<logmerge_runtime::HashMap<PartId, Bytes>>;
+
 /// What one read fetches of a block.
 pub(crate) struct BlockPart {
     block: DataBlock,

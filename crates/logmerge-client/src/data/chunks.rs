@@ -123,6 +123,18 @@ impl Operation<'_> {
         Ok(length)
     }
 
+    /// Whether a chunk of `length` bytes that references no block is committed without one.
+    pub fn fits_inline(&self, length: usize) -> bool {
+        length as u64 <= self.shared.settings().inline_data_limit.as_u64()
+    }
+
+    /// Deletes the chunk `key`, which references no block, without reading it.
+    pub fn delete_inline_chunk(&mut self, key: Key) -> Result<(), Blocked> {
+        self.lock_key(&key, LockMode::Exclusive)?;
+        self.buffer_change(key, Change::default());
+        Ok(())
+    }
+
     /// Call it before each change of the chunk `key`.
     pub(crate) fn lock_chunk(&mut self, key: &Key) -> Result<Option<Chunk>, Blocked> {
         self.get_chunk(key, LockMode::Exclusive, CHUNK_LOAD_COUNT)
@@ -172,12 +184,12 @@ impl Operation<'_> {
         slices: &mut Vec<Bytes>,
     ) -> Result<(), Blocked> {
         let get_part = |part_id| {
-            let loaded = self.context.as_ref().and_then(|context| context.blocks.get(&part_id).cloned());
+            let loaded = self.blocks.lock().get(&part_id).cloned();
             loaded.or_else(|| self.shared.data.get_part(part_id))
         };
         match BlockPart::find_slices(block, range, reads_whole_block, get_part) {
             Ok(block_slices) => slices.extend(block_slices),
-            Err(part) => return Err(self.request_load(|_| Load::Block(part))),
+            Err(part) => return Err(self.add_load(Load::Block(part))),
         }
         Ok(())
     }

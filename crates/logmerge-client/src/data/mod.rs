@@ -6,5 +6,5 @@ mod readahead;
 mod sibling_readahead;
 mod splice;
 
-pub(crate) use cache::{BlockPart, DataCache, PartId};
+pub(crate) use cache::{BlockPart, DataCache, LoadedBlocks};
 pub use chunks::{clip_to_chunk, split_into_chunks};

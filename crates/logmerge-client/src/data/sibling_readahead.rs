@@ -11,7 +11,6 @@ use crate::Operation;
 use crate::items::Changes;
 use crate::loader::Load;
 use crate::locks::parse_item_key;
-use crate::operation::StateAccess;
 
 const MAX_SIBLING_COUNT: usize = 63;
 
@@ -29,11 +28,14 @@ impl Operation<'_> {
     pub(crate) fn read_siblings_ahead(&mut self, key: &Key, reads_blocks: bool) {
         let fields = parse_item_key(key);
         let is_first_chunk = fields.kind == KeyKind::Data && fields.parse_numeric_suffix() == Some(0);
-        let StateAccess::Exclusive(state) = &mut self.state else { return };
         if self.misses.loads.is_empty() || fields.kind != KeyKind::Inode && !is_first_chunk {
             return;
         }
-        let Some(name) = state.lock_usage.misses.record_load(fields.inode, is_first_chunk) else { return };
+        let Some(name) = self.state.lock_usage.misses.record_load(fields.inode, is_first_chunk) else {
+            return;
+        };
+        let Ok(state) = self.get_exclusive_state() else { return };
+        let (mut loads, mut cached_chunks) = (Vec::new(), Vec::new());
         let directory = parse_item_key(&name).inode;
         let KeyRange { start, end } = KeyRange::for_kind(directory, KeyKind::DirectoryEntry);
         let mut entries =
@@ -47,15 +49,14 @@ impl Operation<'_> {
             let (key, lock_range) =
                 (Key::new(sibling, fields.kind, fields.suffix), KeyRange::for_attributes(sibling));
             match state.items.get(&Changes::new(), &key, state.tick) {
-                None if state.locks.is_held(&lock_range, LockMode::Shared) => self
-                    .misses
-                    .loads
-                    .push(Load::Sibling { key, slot: state.get_view_slot(&lock_range), reads_blocks }),
-                Some(Some(value)) if reads_blocks => {
-                    self.shared.data.start_file_readahead(&value.into_chunk())
+                None if state.locks.is_held(&lock_range, LockMode::Shared) => {
+                    loads.push(Load::Sibling { key, slot: state.get_view_slot(&lock_range), reads_blocks })
                 }
+                Some(Some(value)) if reads_blocks => cached_chunks.push(value.into_chunk()),
                 _ => {}
             }
         }
+        self.misses.loads.extend(loads);
+        cached_chunks.iter().for_each(|chunk| self.shared.data.start_file_readahead(chunk));
     }
 }

@@ -12,7 +12,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
-use logmerge_format::{Key, KeyRange};
+use logmerge_format::{Key, KeyKind, KeyRange};
 
 /// Memory of an entry beyond its key and value bytes, in a map whose nodes are half full.
 const ENTRY_OVERHEAD_BYTES: usize = 2 * size_of::<(Key, Entry)>();
@@ -59,6 +59,31 @@ struct Entry {
 impl Entry {
     fn get_value_length(&self) -> usize {
         self.value.iter().flatten().map(Bytes::len).sum()
+    }
+}
+
+/// Eviction takes the entries that were last used before these ticks.
+#[derive(Clone, Copy, Default)]
+pub(super) struct EvictionTicks {
+    metadata: u64,
+    inline_data: u64,
+}
+
+impl EvictionTicks {
+    /// Inline data is most of a small file's size, and is needed again less often, so metadata stays several times as long.
+    pub fn advance_toward(&mut self, tick: u64) {
+        self.metadata += tick.saturating_sub(self.metadata).div_ceil(8);
+        self.inline_data += tick.saturating_sub(self.inline_data).div_ceil(2);
+    }
+
+    pub fn limit_to(self, tick: u64) -> Self {
+        Self { metadata: self.metadata.min(tick), inline_data: self.inline_data.min(tick) }
+    }
+
+    fn is_evicted(self, key: &Key, entry: &Entry) -> bool {
+        let is_inline_data =
+            key.kind() == Some(KeyKind::Data) && entry.get_value_length() > ENTRY_OVERHEAD_BYTES;
+        entry.last_used_tick.get() < if is_inline_data { self.inline_data } else { self.metadata }
     }
 }
 
@@ -170,11 +195,11 @@ impl CommittedCache {
         self.end_gap_at(&range.start);
     }
 
-    /// Continues the pass that evicts entries last used before `eviction_tick`, until `excess_bytes` are free. Reports the
+    /// Continues the pass that evicts entries last used before `ticks`, until `excess_bytes` are free. Reports the
     /// ranges in which older views are no longer usable. Returns the number of visited entries.
     pub fn evict_entries(
         &mut self,
-        eviction_tick: u64,
+        ticks: EvictionTicks,
         max_step_count: usize,
         excess_bytes: isize,
         mut report_written_range: impl FnMut(KeyRange),
@@ -183,14 +208,13 @@ impl CommittedCache {
         while step_count < max_step_count && self.growth.size_bytes > target_bytes {
             let start = self.eviction_position.take().map_or(Unbounded, Excluded);
             let mut following = self.entries.range((start, Unbounded));
-            let is_old = |entry: &Entry| entry.last_used_tick.get() < eviction_tick;
-            let next = following.find(|(_, entry)| {
+            let next = following.find(|(key, entry)| {
                 step_count += 1;
-                step_count == max_step_count || is_old(entry)
+                step_count == max_step_count || ticks.is_evicted(key, entry)
             });
             let Some((key, entry)) = next else { break };
             let key = key.clone();
-            if is_old(entry) {
+            if ticks.is_evicted(&key, entry) {
                 if entry.is_locally_written {
                     let gap_end = following.next().filter(|_| entry.is_gap_empty);
                     let end = gap_end.map_or_else(|| key.to_successor(), |(end, _)| end.clone());

@@ -1,6 +1,6 @@
 //! Keeps the committed items of all shards together within one capacity.
 //!
-//! A **pass** visits the shards in turn, and evicts the entries last used before its tick. Each pass halves that age. Several
+//! A **pass** visits the shards in turn, and evicts the entries last used before its tick. Each pass lowers that age. Several
 //! threads may evict at once, in different shards.
 
 use std::sync::atomic::{AtomicIsize, AtomicUsize, Ordering::Relaxed};
@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicIsize, AtomicUsize, Ordering::Relaxed};
 use parking_lot::Mutex;
 
 use super::Items;
-use super::committed::CacheGrowth;
+use super::committed::{CacheGrowth, EvictionTicks};
 use crate::locks::to_lock_range;
 
 /// Entries that eviction may visit for each insertion. It bounds the time that one call takes.
@@ -16,9 +16,12 @@ const STEPS_PER_INSERTION: usize = 32;
 /// Entries visited in one hold of a shard's lock.
 const MAX_LOCKED_STEPS: usize = 128;
 
+/// Insertions after which the tick advances, even if nothing else happens.
+const TICK_INSERTION_COUNT: usize = 1024;
+
 #[derive(Default)]
 struct Pass {
-    eviction_tick: u64,
+    ticks: EvictionTicks,
     /// The shards that the pass has not finished and that no thread is visiting.
     shard_indexes: Vec<usize>,
 }
@@ -29,6 +32,8 @@ pub(super) struct Eviction {
     size_bytes: AtomicIsize,
     /// Since the last eviction.
     insertion_count: AtomicUsize,
+    /// Since the last tick request.
+    tick_insertion_count: AtomicUsize,
     pass: Mutex<Pass>,
 }
 
@@ -50,27 +55,35 @@ impl Items {
         }
     }
 
+    /// Whether the caller is to advance the tick, so that eviction can tell recent uses from earlier ones.
+    pub fn take_tick_request(&self) -> bool {
+        let count = &self.eviction.tick_insertion_count;
+        count.try_update(Relaxed, Relaxed, |count| (count >= TICK_INSERTION_COUNT).then_some(0)).is_ok()
+    }
+
     /// Shrinks the cache toward its capacity. What was used at or after the protected tick stays. The caller holds no shard.
     pub fn evict_committed_items(&self, get_protected_tick: impl FnOnce() -> u64) {
         let eviction = &self.eviction;
-        let mut step_budget = eviction.insertion_count.swap(0, Relaxed) * STEPS_PER_INSERTION;
+        let insertion_count = eviction.insertion_count.swap(0, Relaxed);
+        eviction.tick_insertion_count.fetch_add(insertion_count, Relaxed);
+        let mut step_budget = insertion_count * STEPS_PER_INSERTION;
         let protected_tick = std::cell::LazyCell::new(get_protected_tick);
         let mut empty_shard_count = 0;
         while step_budget > 0 && eviction.get_excess_bytes() > 0 && empty_shard_count < 2 * self.shards.len()
         {
             let mut pass = eviction.pass.lock();
             let Some(shard_index) = pass.shard_indexes.pop() else {
-                pass.eviction_tick = (pass.eviction_tick + *protected_tick).div_ceil(2);
+                pass.ticks.advance_toward(*protected_tick);
                 pass.shard_indexes.extend(0..self.shards.len());
                 continue;
             };
-            let eviction_tick = pass.eviction_tick.min(*protected_tick);
+            let ticks = pass.ticks.limit_to(*protected_tick);
             drop(pass);
 
             let committed = &mut self.shards[shard_index].write().committed;
             // The views are stale before the shard is unlocked, so no operation loads an old item in between (I4).
             let step_count = committed.evict_entries(
-                eviction_tick,
+                ticks,
                 step_budget.min(MAX_LOCKED_STEPS),
                 eviction.get_excess_bytes(),
                 |keys| self.views.mark_stale(&to_lock_range(keys), shard_index),

@@ -26,7 +26,7 @@ use eviction::Eviction;
 use logmerge_format::{DataBlock, HybridTime, InodeNumber, Item, Key, KeyKind, KeyRange, Sequence};
 use logmerge_rpc::messages::ItemRange;
 use logmerge_runtime::Settings;
-use parking_lot::{RwLock, RwLockReadGuard};
+use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 pub(crate) use shard::Shard;
 pub(crate) use shard_locks::{ShardLocks, ShardMode};
 pub(crate) use transaction::{
@@ -99,6 +99,11 @@ impl Items {
 
     pub fn get_shard_mut(&mut self, inode: InodeNumber) -> &mut Shard {
         self.shards[self.sharding.get_index(inode)].get_mut()
+    }
+
+    /// Also while the state is shared, if the caller holds no other shard.
+    pub fn lock_shard(&self, inode: InodeNumber) -> RwLockWriteGuard<'_, Shard> {
+        self.shards[self.sharding.get_index(inode)].write()
     }
 
     fn update_cache<T>(&self, shard_index: usize, update: impl FnOnce(&mut Shard) -> T) -> T {

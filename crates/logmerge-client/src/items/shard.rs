@@ -119,7 +119,7 @@ impl Shard {
         values
     }
 
-    /// Adds the change of an operation at `time` to the open transaction. The previous value of a data key must be known.
+    /// Adds the change of an operation at `time` to the open transaction. The previous value of a chunk with blocks must be known.
     pub fn apply_change(
         &mut self,
         (key, change): (Key, Change),
@@ -131,10 +131,13 @@ impl Shard {
         self.write_time = self.write_time.max(time.unwrap_or(0));
         // `Items::finish_commit` releases the new blocks of a frozen transaction, which have no ids yet.
         if key.kind() == Some(KeyKind::Data) {
-            let previous =
-                self.get(&Changes::new(), &key, tick).expect("a chunk is looked up before it is written");
+            let previous = self.get(&Changes::new(), &key, tick);
+            assert!(
+                previous.is_some() || change.value.is_none(),
+                "a chunk is looked up before it is written (key={key})"
+            );
             let kept_blocks = change.chunk.as_ref().map(|chunk| chunk.list_blocks()).unwrap_or_default();
-            for block in previous.map(Value::into_chunk).unwrap_or_default().list_blocks() {
+            for block in previous.flatten().map(Value::into_chunk).unwrap_or_default().list_blocks() {
                 growth.released_blocks.extend((!kept_blocks.contains(&block)).then_some(block.reference));
             }
         }
@@ -171,8 +174,13 @@ impl Shard {
         self.committed.take_growth()
     }
 
-    pub fn insert_empty_range(&mut self, keys: &KeyRange, tick: u64) -> CacheGrowth {
-        self.committed.insert_loaded_range(keys, Vec::new(), tick);
+    pub fn insert_loaded_range(
+        &mut self,
+        keys: &KeyRange,
+        items: Vec<(Key, Bytes)>,
+        tick: u64,
+    ) -> CacheGrowth {
+        self.committed.insert_loaded_range(keys, items, tick);
         self.committed.take_growth()
     }
 }

@@ -6,7 +6,7 @@
 //! nor a slow read can expose an old item (I4).
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use logmerge_format::{Item, Key, KeyRange, NodeRef};
 use logmerge_rpc::messages::{DirectorySources, View};
@@ -64,7 +64,7 @@ pub(crate) struct ViewCache {
     slots: RangeMap<Key, SlotEntry>,
     sharding: Sharding,
     capacity_bytes: usize,
-    generation_bytes: usize,
+    generation_bytes: AtomicUsize,
     generation_start_tick: u64,
     newest_tick: u64,
 }
@@ -75,7 +75,7 @@ impl ViewCache {
             slots: RangeMap::new(),
             sharding,
             capacity_bytes,
-            generation_bytes: 0,
+            generation_bytes: 0.into(),
             generation_start_tick: 0,
             newest_tick: 0,
         }
@@ -102,22 +102,23 @@ impl ViewCache {
     }
 
     pub fn insert(&mut self, range: &KeyRange, slot: Arc<ViewSlot>) {
-        self.generation_bytes += 2 * size_of::<KeyRange>() + size_of::<ViewSlot>();
+        *self.generation_bytes.get_mut() += 2 * size_of::<KeyRange>() + size_of::<ViewSlot>();
         self.newest_tick = slot.created_tick;
         self.slots.insert(range.to_std_range(), SlotEntry { slot, stale_shards: Default::default() });
     }
 
     /// Counts a view that has been stored in a slot against the capacity.
-    pub fn add_view_size(&mut self, view: &View) {
+    pub fn add_view_size(&self, view: &View) {
         let directory_bytes = view.directories.iter().map(|directory| match &directory.1 {
             DirectorySources::Names(names) => size_of_val(directory) + size_of_val(&names[..]),
             DirectorySources::Trees(trees) => size_of_val(directory) + size_of_val(&trees[..]),
         });
-        self.generation_bytes += size_of::<View>()
+        let size_bytes = size_of::<View>()
             + view.log_roots.len() * size_of::<NodeRef>()
             + size_of_val(&view.inodes[..])
             + view.directory_times.len() * size_of::<Item>()
             + directory_bytes.sum::<usize>();
+        self.generation_bytes.fetch_add(size_bytes, Relaxed);
     }
 
     pub fn remove_range(&mut self, range: &KeyRange) {
@@ -134,12 +135,12 @@ impl ViewCache {
     }
 
     pub fn is_generation_full(&self) -> bool {
-        self.generation_bytes > self.capacity_bytes / 2
+        self.generation_bytes.load(Relaxed) > self.capacity_bytes / 2
     }
 
     /// Evicts the older generation, except the slots created at or after `protected_tick`.
     pub fn start_generation(&mut self, protected_tick: u64) {
         self.remove_older_slots(&KeyRange::for_all_keys(), self.generation_start_tick.min(protected_tick));
-        (self.generation_bytes, self.generation_start_tick) = (0, self.newest_tick);
+        (self.generation_bytes, self.generation_start_tick) = (0.into(), self.newest_tick);
     }
 }

@@ -15,24 +15,24 @@ impl State {
     }
 
     /// Called periodically by an operation that waits for its loads, and so never by a suspended one.
-    pub fn record_slow_load(&mut self, operation_id: OperationId) {
+    pub fn record_slow_load(&mut self, operation_id: Option<OperationId>) {
         let (now, lease) = (self.get_monotonic_time(), self.environment.settings.lease);
         if self.has_recent_load_failure() {
             // Otherwise each retry of a client that is cut off from the stores would delay others until its failure.
-            self.operations.entry(operation_id).and_modify(|context| context.pinned_tick = None);
+            self.unpin_operation(operation_id);
             return self.answer_revocations();
         }
         if self.has_slow_load {
             return;
         }
-        let Some(context) = self.operations.get(&operation_id) else { return };
+        let context = operation_id.and_then(|id| self.operations.get(&id));
         // An invalidation waits for the kernel's requests, which may be queued behind those of any other inode.
         self.has_slow_load = self.revocations.first().is_some_and(|oldest| {
             let Revocation { ref required, retained, .. } = oldest.revocation;
             now > oldest.received_time + lease / 4
                 && (oldest.is_invalidating_metadata
                     || self.is_invalidating(required)
-                    || needs_range(context, required, retained))
+                    || context.is_some_and(|context| needs_range(context, required, retained)))
         });
     }
 

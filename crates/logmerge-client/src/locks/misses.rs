@@ -289,11 +289,12 @@ impl MissHistory {
     /// Returns the name of `inode`, if another inode of its directory has needed the same kind of load.
     pub fn record_load(&self, inode: InodeNumber, is_data: bool) -> Option<Key> {
         let FoundInode { name, .. } = self.find_inode(inode);
+        let directory =
+            Some(name.parse_fields()?.inode).filter(|directory| self.may_be_watched(*directory))?;
         let mut history = self.history.lock();
-        let previous = history.watches.get_mut(&name.parse_fields()?.inode)?.loaded_inodes
-            [usize::from(is_data)]
-        .replace(inode)?;
-        (previous != inode).then_some(name)
+        let previous =
+            history.watches.get_mut(&directory)?.loaded_inodes[usize::from(is_data)].get_or_insert(inode);
+        (*previous != inode).then_some(name)
     }
 
     /// Call it for each batch of `entry_count` entries that an operation lists.

@@ -104,3 +104,33 @@ async fn operations_in_private_directories_stop_no_other_thread() {
     }
     assert!(count_exclusive_calls() < 40, "exclusive_call_count={}", count_exclusive_calls());
 }
+
+#[tokio::test(start_paused = true)]
+async fn removal_of_evicted_files_reads_no_data_and_stops_other_threads_only_for_views() {
+    const FILE_COUNT: u64 = 2000;
+    let cluster =
+        TestCluster::start(Settings { item_cache_size: ByteSize::mib(2), ..Settings::default() }).await;
+    let client = FileSystem::connect(cluster.create_client_transport(), Options::default()).await.unwrap();
+    for index in 0..8 * FILE_COUNT {
+        client.write(index.to_string(), [1; 1024]).await.unwrap();
+        if index % 500 == 0 {
+            client.commit().await.unwrap();
+        }
+    }
+    client.commit().await.unwrap();
+    cluster.merge_and_wait().await;
+    let read_counts = || {
+        ["client_lookups", "client_exclusive_calls", "client_view_requests"]
+            .map(|name| client.environment().metrics.read_counter(name).unwrap())
+    };
+    let start_counts = read_counts();
+    for index in 0..FILE_COUNT {
+        client.remove_file(index.to_string()).await.unwrap();
+    }
+    let counts @ [lookup_count, exclusive_count, view_count] =
+        [0, 1, 2].map(|index| read_counts()[index] - start_counts[index]);
+    assert!(
+        (FILE_COUNT..=2 * FILE_COUNT).contains(&lookup_count) && exclusive_count <= view_count + 5,
+        "counts={counts:?}"
+    );
+}

@@ -100,6 +100,15 @@ async fn invalid_items_and_items_of_missing_inodes_are_found() {
         ("unknown type", |items| items.create_file(ROOT, "new", UNUSED, 3), &[InvalidItem]),
         ("entry in a file", |items| items.create_file(FILE, "new", UNUSED, DT_REG), &[InvalidItem]),
         ("xattr without its flag", |items| items.edit_inode(FILE, |value| value.flags = 0), &[InvalidItem]),
+        (
+            "wrong inline flag",
+            |items| {
+                items.edit_inode(FILE, |value| {
+                    value.flags |= logmerge_format::InodeValue::HAS_ONLY_INLINE_DATA
+                })
+            },
+            &[InvalidItem],
+        ),
         ("xattr", |items| items.put_item(Key::for_xattr(UNUSED, b"user.a"), ""), &[MissingInode]),
         ("chunk", |items| items.put_inline_chunk(UNUSED, 0, 5), &[MissingInode]),
         ("target of a file", |items| items.put_item(Key::for_symlink(FILE), "x"), &[MissingInode]),

@@ -38,7 +38,9 @@ fn collect_range(items: &BTreeMap<Key, Bytes>, range: &KeyRange) -> Vec<(Key, By
 fn evict_entries(cache: &mut CommittedCache, capacity_entries: usize, tick: u64) -> Vec<KeyRange> {
     let excess_bytes = cache.growth.size_bytes - (capacity_entries * ENTRY_OVERHEAD_BYTES) as isize;
     let mut stale_ranges = Vec::new();
-    cache.evict_entries(tick, 32, excess_bytes, |range| stale_ranges.push(range));
+    cache.evict_entries(EvictionTicks { metadata: tick, inline_data: tick }, 32, excess_bytes, |range| {
+        stale_ranges.push(range)
+    });
     stale_ranges
 }
 
