@@ -100,6 +100,8 @@ async fn system_calls_stay_within_their_round_trips() {
     // A merge would free blocks, and add the round trips of a new view to some call.
     harness.cluster.set_merge_paused(true).await;
     for (call, limits) in STEP_LIMITS {
+        // A merge during a call would make its view stale.
+        harness.cluster.merge_and_wait().await;
         let mut report = format!("{call:8}");
         for state in [LockState::Unlocked, LockState::Committed, LockState::Uncommitted] {
             let (caller, root) = (Mount::connect(&harness.cluster).await, format!("{call} {state:?}"));
