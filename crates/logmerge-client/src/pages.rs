@@ -36,8 +36,13 @@ impl Client {
         self.shared.state.lock().is_writing_back = true;
     }
 
-    /// A hint, since the lock may be released at any time.
-    pub fn has_exclusive_lock(&self, inode: InodeNumber) -> bool {
-        self.shared.state.read().locks.get_mode(&Key::for_inode(inode)) == Some(LockMode::Exclusive)
+    /// The lock that a new operation could use. A hint, since it may be revoked at any time.
+    pub fn get_lock_mode(&self, inode: InodeNumber) -> Option<LockMode> {
+        let (state, key) = (self.shared.state.read(), Key::for_inode(inode));
+        let revocation = state.revocations.iter().find(|pending| pending.revocation.required.contains(&key));
+        match revocation.filter(|_| !state.invalidation_counts.contains_key(&inode)) {
+            Some(pending) => pending.revocation.retained,
+            None => state.locks.get_mode(&key),
+        }
     }
 }

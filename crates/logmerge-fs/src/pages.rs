@@ -63,9 +63,9 @@ impl FileSystem {
         self.shared.client.report_invalidation_progress();
     }
 
-    /// Whether a write to `inode` would now wait for no other client.
-    pub fn has_exclusive_lock(&self, inode: InodeNumber) -> bool {
-        self.shared.client.has_exclusive_lock(inode)
+    /// This client's lock of `inode`, which it may release at any time.
+    pub fn get_lock_mode(&self, inode: InodeNumber) -> Option<LockMode> {
+        self.shared.client.get_lock_mode(inode)
     }
 }
 

@@ -1,7 +1,7 @@
 //! Admits the requests that rely on the kernel's copy of a file, and waits for their callers to apply the replies.
 
 use std::future::pending;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use logmerge_fs::{LockMode, Result};
 use tokio::time::sleep;
@@ -30,7 +30,10 @@ impl Clone for RequestGuard {
 
 impl Drop for RequestGuard {
     fn drop(&mut self) {
-        self.file.update_state(|state| state.finish_request(self.is_locked));
+        self.file.update_state(|state| {
+            state.finish_request(self.is_locked);
+            state.time_slice.record_use(Instant::now());
+        });
     }
 }
 
@@ -38,12 +41,54 @@ impl CachedFile {
     /// Takes the lock if the file is protected.
     pub(super) async fn admit_request(&self, access: &Access) -> Result<RequestGuard> {
         let mut admission = self.lock_state().admit_request(access, None);
-        loop {
-            if let Admission::Admitted { is_locked } = admission {
-                return Ok(RequestGuard { file: self.clone(), is_locked });
-            }
-            admission = Box::pin(self.wait_for_admission(access, admission)).await?;
+        if let Admission::Admitted { is_locked } = admission {
+            return Ok(RequestGuard { file: self.clone(), is_locked });
         }
+        let wait = async {
+            loop {
+                admission = self.wait_for_admission(access, admission).await?;
+                if let Admission::Admitted { is_locked } = admission {
+                    return Ok(RequestGuard { file: self.clone(), is_locked });
+                }
+            }
+        };
+        let is_write = matches!(access, Access::Lock(LockMode::Exclusive) | Access::BlockingChange);
+        Box::pin(
+            self.start_time_slice_after(if is_write { LockMode::Exclusive } else { LockMode::Shared }, wait),
+        )
+        .await
+    }
+
+    async fn start_time_slice_after<T>(&self, mode: LockMode, wait: impl Future<Output = T>) -> T {
+        let (start_time, pause) =
+            (Instant::now(), self.lock_state().time_slice.last_use_time().map(|time| time.elapsed()));
+        let output = wait.await;
+        self.lock_state().time_slice.record_wait(
+            mode,
+            pause,
+            start_time..Instant::now(),
+            self.kernel().lease,
+        );
+        output
+    }
+
+    /// Called before a write. If a reader on another node has downgraded the lock of an unprotected file, takes it in a way that
+    /// lets [`Self::release_lock`] delay the next downgrade.
+    pub async fn prepare_write(&self) -> Result<()> {
+        let file_system = &self.kernel().file_system;
+        let may_be_busy =
+            |state: &FileState| !state.is_protected() && state.time_slice.last_use_time().is_some();
+        if may_be_busy(&self.lock_state()) && file_system.get_lock_mode(self.inode) == Some(LockMode::Shared)
+        {
+            let lock = file_system.lock_for_kernel(self.inode, LockMode::Exclusive, |_| ());
+            Box::pin(self.start_time_slice_after(LockMode::Exclusive, lock)).await?;
+        }
+        Ok(())
+    }
+
+    /// Called before a read that bypasses the page cache, which needs admission only for its time slice.
+    pub async fn prepare_direct_read(&self) -> Result<()> {
+        self.admit_request(&Access::Lock(LockMode::Shared)).await.map(drop)
     }
 
     async fn wait_for_admission(&self, access: &Access, current: Admission) -> Result<Admission> {

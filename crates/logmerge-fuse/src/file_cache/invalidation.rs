@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Instant;
 
 use logmerge_fs::LockMode;
-use tokio::time::{timeout, timeout_at};
+use tokio::time::{sleep, timeout, timeout_at};
 
 use super::grace_period::{wait_for_all_threads, wait_for_threads};
 use super::kernel::run_blocking;
@@ -13,7 +13,7 @@ use super::size::KernelSize;
 use super::state::FileState;
 use super::table::CachedFile;
 use crate::linux::notifications::{
-    UNBOUNDED_BYTES, drop_pages, invalidate_attributes, raise_size, run_until_blocked,
+    POLL_INTERVAL, UNBOUNDED_BYTES, drop_pages, invalidate_attributes, raise_size, run_until_blocked,
 };
 
 /// How long a release waits for the inode's kernel lock if that only saves an `EINTR`: 250 ms by default.
@@ -113,6 +113,9 @@ impl CachedFile {
 
     /// Returns when the kernel's copy needs no stronger lock than `retained`.
     pub async fn release_lock(&self, retained: Option<LockMode>) {
+        while self.lock_state().time_slice.delays_release(retained, Instant::now()) {
+            sleep(POLL_INTERVAL).await;
+        }
         let needs_raise = |state: &FileState| retained.is_none() && state.has_lock(LockMode::Shared);
         if needs_raise(&self.lock_state()) {
             self.stop_caching_attributes().await;

@@ -26,6 +26,7 @@ mod state;
 mod table;
 #[cfg(test)]
 mod tests;
+mod time_slice;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;

@@ -8,6 +8,7 @@ use rangemap::RangeSet;
 
 use super::pages::{Conflict, PageState, WHOLE_FILE, get_page_bytes};
 use super::size::{KernelSize, ReplyEffect, SizeState};
+use super::time_slice::TimeSlice;
 use crate::linux::notifications::UNBOUNDED_BYTES;
 
 /// What a descriptor lets the kernel do without a request.
@@ -95,6 +96,7 @@ pub struct Restoration {
 pub struct FileState {
     pub size: SizeState,
     pub pages: PageState,
+    pub time_slice: TimeSlice,
     handles: HandleCounts,
     lock: Option<HeldLock>,
     /// The mode that the running release keeps.
@@ -127,6 +129,7 @@ impl FileState {
         Self {
             size,
             pages,
+            time_slice: TimeSlice::default(),
             handles: HandleCounts::default(),
             lock: None,
             release: None,

@@ -249,3 +249,21 @@ fn only_modifiable_pages_count_as_allocated() {
         assert_eq!(state.estimate_allocated_bytes(&build_attributes(SIZE_BYTES, 1)), expected_bytes);
     }
 }
+
+#[test]
+fn only_a_busy_writer_delays_a_reader_and_only_until_it_pauses() {
+    let (start_time, unit) = (Instant::now(), Duration::from_millis(10));
+    for (pause, is_busy) in [(Some(unit / 10), true), (Some(unit), false), (None, false)] {
+        let mut slice = open_file(WRITER).time_slice;
+        slice.record_wait(Exclusive, pause, start_time..start_time + unit, LEASE);
+        assert_eq!(
+            [Some(Shared), None].map(|retained| slice.delays_release(retained, start_time + unit)),
+            [is_busy, false]
+        );
+        assert!(!slice.delays_release(Some(Shared), start_time + 2 * unit));
+        for (time, expected) in [(start_time + 3 * unit, is_busy), (start_time + 4 * unit, false)] {
+            slice.record_use(time);
+            assert_eq!(slice.delays_release(Some(Shared), time), expected);
+        }
+    }
+}

@@ -18,9 +18,10 @@ impl OpenFiles {
         offset: u64,
         length: usize,
     ) -> Result<Vec<Bytes>> {
+        let open_file = self.handles.inspect(handle, Arc::clone)?;
+        open_file.cache.file.prepare_direct_read().await?;
         // A newer kernel has done this.
         if !self.has_direct_io_mmap() {
-            let open_file = self.handles.inspect(handle, Arc::clone)?;
             Box::pin(open_file.cache.flush_modified_pages(offset..offset + length as u64)).await;
         }
         self.get_current_file(file_system, handle)

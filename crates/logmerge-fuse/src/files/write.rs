@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use fuser::{FileHandle, WriteFlags};
-use logmerge_fs::{Bytes, Error, FileSystem, InodeNumber, Result, WriteMode, WritePosition};
+use logmerge_fs::{Bytes, Error, FileSystem, InodeNumber, LockMode, Result, WriteMode, WritePosition};
 
 use super::OpenFiles;
 use super::senders::{Sender, WriteOrigin};
@@ -54,13 +54,14 @@ impl OpenFiles {
         let bytes = request.offset..request.offset + length;
         let kind =
             if request.is_buffered() { ChangeKind::Buffered(bytes.clone()) } else { ChangeKind::Direct };
+        open_file.cache.file.prepare_write().await?;
         let mut change = open_file.cache.file.start_change(kind, file_system.caller().id).await?;
         let clear_setid = request.write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID)
             || request.is_buffered() && Box::pin(self.must_clear_setid(file_system, inode)).await?;
 
         let mut position = match request.has_flag(libc::O_APPEND) {
             // Another node has probably appended, and the library need not take the lock to append after it.
-            true if !file_system.has_exclusive_lock(inode) => None,
+            true if file_system.get_lock_mode(inode) != Some(LockMode::Exclusive) => None,
             false if !request.may_have_append_offset(&change) => Some(WritePosition::Offset(request.offset)),
             _ => Some(WritePosition::EndAt(request.offset)),
         };
