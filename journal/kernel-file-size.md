@@ -1,5 +1,7 @@
 # The kernel's copy of a file's size, and pages past the lease
 
+This design lasted until 5523b82. [Its successor](kernel-file-cache.md) has no announcements; the facts about the kernel still apply.
+
 Linux 7.3, debug builds, on a 32-core host with a load average of 40 to 100, so rates are only indicative. The kernel source that was read is 6.12.
 
 ## The problem

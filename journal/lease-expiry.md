@@ -31,6 +31,8 @@ Each cost an invalidation on another thread. The watchdog now skips that for a f
 
 ## The size of a writable file
 
+These inode locks lasted until 5523b82. They served only the position of an append, and were [removed](kernel-file-cache.md).
+
 `generic_write_checks` takes an append's offset from `i_size`, and raises `SIGXFSZ`, before any request. Both FUSE write paths call it under `i_rwsem`. So
 the watchdog takes that lock before it raises the size, and the mount restores the size before it answers the lock's holder.
 

@@ -16,9 +16,6 @@ use crate::linux::notifications::{
     POLL_INTERVAL, UNBOUNDED_BYTES, drop_pages, invalidate_attributes, raise_size, run_until_blocked,
 };
 
-/// How long a release waits for the inode's kernel lock if that only saves an `EINTR`: 250 ms by default.
-const OPTIONAL_WAITS_PER_LEASE: u32 = 40;
-
 /// Holds back the fills of a range until it is dropped.
 pub struct Invalidation(CachedFile);
 
@@ -128,10 +125,7 @@ impl CachedFile {
             invalidation.make_size_unbounded().await;
             if self.lock_state().has_ambiguous_direct_writes() {
                 let kernel = self.kernel();
-                let barrier = timeout(
-                    kernel.lease / OPTIONAL_WAITS_PER_LEASE,
-                    kernel.lock_and_unlock_inode(self.inode),
-                );
+                let barrier = timeout(kernel.get_caller_timeout(), kernel.lock_and_unlock_inode(self.inode));
                 tokio::select! {
                     _ = barrier => {}
                     () = self.wait_until(|state| !state.has_ambiguous_direct_writes()) => {}

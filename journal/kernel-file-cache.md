@@ -1,0 +1,57 @@
+# The kernel's copy of a file: an unbounded size instead of announcements
+
+Linux 7.3; the source that was read is 6.1 and 6.12. The last commit with [the previous design](kernel-file-size.md) is the parent of d4684a3.
+
+## The problem
+
+| At 5523b82 | Cause |
+|---|---|
+| A remote `tail -f` slowed a writer 30 times, an idle descriptor 10 times, and a stopped reader stalled it for a lease | Every new size was announced to every reader, to keep `FIONREAD` exact |
+| Nothing was cached, and each `mmap` dropped the file's pages | Direct I/O for every descriptor |
+| One call took 262 s with `--legacy-kernel` | A wait cycle. A size refresh needed the lock while an announcement waited for it, and six timeouts existed to break such cycles |
+| `cp` copied zeros for a mapped file | `lseek` and `stat` write no page back |
+| `RWF_APPEND` overwrote data, and the watchdog missed a freezer | A missing kernel symbol, or another namespace's thread, counted as proof |
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Announce, and give an idle reader an upper bound (until 1a6a042) | Rejected on paper. A reader was idle after 16 announcements and 250 ms, so one that is stopped earlier still stalls the writer, and one that polls ten times a second is never idle |
+| **Make the size unbounded before every release** | Kept. The wire protocol, the server's table and the client's watches are gone |
+| Keep the size exact on a node that also appends | Rejected: it needs the whole protocol for a value that is not promised. The cost is a file position near 2^63 after the first append that follows a remote change |
+| Keep closed files' pages under their locks | Rejected: every lock eviction would drop pages, and a release would wait for that. No descriptor can reach them, so comparing the ctime at `open` suffices |
+| `FUSE_EXPLICIT_INVAL_DATA` | Rejected: a plain `read` past the lease would depend on the watchdog |
+
+The second option had been rejected before, because a thread that has just found the last page or the attributes valid then reads the bound. The grace period for
+padding, which was built later, closes that. `stat` needs no descriptor, so its grace period covers every thread of the host. That took 60 to 150 ms with 1,100 to 2,800 threads
+at a load average of 140, once for each open file.
+
+Three rules replaced most of the special cases:
+
+- While a file is open, only the mount and the holder of the inode's kernel lock change its size. So the size is one known value, not a pair of bounds.
+- Pages exist only while the size is true. So a release never waits for a READ that waits for a restoration.
+- A write drops its pages before it is applied, and holds back their fills. Before, it dropped them afterward and had to patch the writebacks in between.
+
+## The wait cycle
+
+A release now waits only for requests that were admitted under the lock which it releases, and they wait for no other node. A restoration gives the lock up between its attempts.
+That leaves no edge from a release to another node, which every cycle of the old design had.
+
+## What the tests found
+
+| Symptom | Cause | Change |
+|---|---|---|
+| Legacy mode hung in `extending_writes_and_reads_during_remote_truncations_wait_for_no_timeout` | Stacks: a write waited for its own page. Wrong guess: that the kernel keeps a page locked only if the write ends inside it. It also does if the write starts inside it | Any partly written last page counts as locked |
+| After a fence, a READ waited forever | The fence invalidated a restoration whose thread was waiting for that READ's page | Further threads join the restoration |
+| `stat` showed an old size, although `strace` showed the right one in every reply | Found by experiment: during a local truncation, Linux 7.3 shows its own size. The source of 6.12 does not | `stat` of an open file restores the size first |
+| With `tail -s 0.01 -f` the writer still ran at 2% of its speed | `tail` does not sleep while the file grows, so it took the lock after every write | Time slices |
+| With them, 12% | The writer saw its lock as held while the revocation waited for the commit, so its wait was not measured | A lock that is being revoked counts as lost. Then 54% |
+
+## Evidence from `/proc`
+
+| Question | Before | Now |
+|---|---|---|
+| Is this `O_DIRECT` write the thread's current call, or `io_uring` work at its end? | The stack lacks `task_work_run`; without root, the arguments and bytes match | The stack has a function of that call. Otherwise the write fails. Such files get an unbounded size too, so only a write that overlaps the release is in doubt |
+| Why does the retry succeed? | The lock was kept for 50 ms | The size is unbounded, so an append's offset identifies it |
+| Is the mount frozen? | `wchan` names the freezer | After `SIGCONT`, none of its threads is runnable or wakes up |
+| Has a thread in an uninterruptible sleep applied its reply? | The stack lacks `fuse_` | `wchan` or the system call shows a later wait. Otherwise the mount waits longer |
