@@ -65,8 +65,11 @@ impl Harness {
         let cluster = TestCluster::start_with_options(ClusterOptions {
             store_count: (*CLIENT_COUNT as u32 / 50).max(3),
             store_capacity: ByteSize::gib(64),
+            shard_server_count: read_variable("SHARD_SERVER_COUNT", 0) as _,
             settings: Settings {
                 direct_session_limit: read_variable("DIRECT_SESSION_LIMIT", 128) as _,
+                relay_sessions: read_variable("RELAY_SESSIONS", 1) > 0,
+                rebalance_message_rate: read_variable("REBALANCE_MESSAGE_RATE", 2000) as _,
                 ..ClusterOptions::default().settings
             },
             ..ClusterOptions::default()
