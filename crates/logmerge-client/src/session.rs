@@ -300,6 +300,10 @@ async fn run_stream(
                             relay_search.get_or_insert_with(|| find_relay(shared, server_index).boxed());
                         }
                     }
+                    Ok(ServerMessage::Ready) => {
+                        let delay = choose_delay(shared, lease);
+                        relay_search = is_relayed.then(|| find_leader(shared, move |_| Some(delay)).boxed());
+                    }
                     Ok(ServerMessage::ReadyForRelay) => {
                         relay_search = (!is_relayed).then(|| find_relay(shared, server_index).boxed());
                     }

@@ -75,17 +75,19 @@ pub struct Settings {
     pub raft_log_size: ByteSize,
     /// Lock messages per second on one server above which the leader splits and moves shards to even out their load.
     pub rebalance_message_rate: u64,
-    /// Clients from which the locks leave the leader, and sessions are relayed.
+    /// Clients from which the locks leave the leader, and sessions may be relayed.
     pub direct_session_limit: usize,
     /// Whether the followers pass sessions on to the leader in batches, which saves the leader packets and CPU.
     pub relay_sessions: bool,
+    /// Commits, lease renewals and other requests per second from which sessions are relayed.
+    pub relay_request_rate: u64,
     /// The leader's threads for relayed sessions, rounded up to a multiple of the number of followers. Each serves one
     /// connection from a follower.
     pub session_threads: usize,
     /// Least time between two packets in one direction between a relay and the leader.
     #[serde(with = "humantime_serde")]
     pub relay_packet_interval: Duration,
-    /// Least time between two Raft entries while sessions are relayed.
+    /// Least time between two Raft entries from `direct_session_limit` clients on.
     #[serde(with = "humantime_serde")]
     pub raft_entry_interval: Duration,
 }
@@ -130,6 +132,7 @@ impl Default for Settings {
             rebalance_message_rate: 2000,
             direct_session_limit: 128,
             relay_sessions: true,
+            relay_request_rate: 15_000,
             session_threads: 6,
             relay_packet_interval: Duration::from_millis(1),
             raft_entry_interval: Duration::from_millis(3),

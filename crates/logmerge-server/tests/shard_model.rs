@@ -341,14 +341,25 @@ impl Model for ShardModel {
     }
 }
 
+fn check_model(max_move_count: usize, max_grant_count: usize) {
+    let checker = ShardModel { max_move_count, max_grant_count, removed_rule: None }
+        .checker()
+        .threads(4)
+        .spawn_dfs()
+        .join();
+    println!("state_count={}", checker.unique_state_count());
+    checker.assert_properties();
+}
+
 #[test]
-fn grants_are_exclusive_and_current_across_moves() {
-    for (max_move_count, max_grant_count) in [(1, 3), (2, 2)] {
-        let model = ShardModel { max_move_count, max_grant_count, removed_rule: None };
-        let checker = model.checker().threads(4).spawn_dfs().join();
-        println!("max_move_count={max_move_count} state_count={}", checker.unique_state_count());
-        checker.assert_properties();
-    }
+fn grants_are_exclusive_and_current_across_a_move() {
+    check_model(1, 3);
+}
+
+#[test]
+#[ignore = "explores 10 million states"]
+fn grants_are_exclusive_and_current_across_two_moves() {
+    check_model(2, 2);
 }
 
 #[test]

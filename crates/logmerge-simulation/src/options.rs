@@ -39,7 +39,7 @@ fn generate_settings(random: &mut Random) -> Settings {
         direct_session_limit: choose_value(random, &[0, 0, 0, 128]),
         // At 0, the shards keep being split, moved and joined.
         rebalance_message_rate: choose_value(random, &[0, 0, 2000]),
-        relay_sessions: random.random_bool(0.3),
+        relay_request_rate: choose_value(random, &[0, 50, 15_000]),
         mount_worker: random.random(),
         backlog_soft_trees: backlog_hard_trees / 2,
         backlog_hard_trees,

@@ -59,7 +59,12 @@ async fn leader_with_a_shorter_lease_waits_for_the_lease_of_an_isolated_client()
 #[tokio::test(start_paused = true)]
 async fn nodes_work_without_retries_at_the_largest_lease_ratio() {
     for (server_lease, lease) in [(SHORT_LEASE, LONG_LEASE), (LONG_LEASE, SHORT_LEASE)] {
-        let settings = Settings { lease: server_lease, direct_session_limit: 0, ..Settings::default() };
+        let settings = Settings {
+            lease: server_lease,
+            direct_session_limit: 0,
+            relay_request_rate: 0,
+            ..Settings::default()
+        };
         let options = ClusterOptions { settings, worker_count: 0, ..ClusterOptions::default() };
         let cluster = TestCluster::start_with_options(options).await;
         set_lease(&cluster, lease);

@@ -160,7 +160,6 @@ impl State {
                 });
             }
         }
-        self.inode_uses.changes.queue_event(InodeEvent::Reconnected, None);
     }
 
     pub(super) fn receive_change(&mut self, id: ChangeId, change: InodeChange) {

@@ -154,6 +154,11 @@ impl State {
         self.repeat_announcements(&is_reported);
     }
 
+    /// Call it after one or more reports.
+    pub fn recheck_used_inodes(&self) {
+        self.inode_uses.changes.queue_event(InodeEvent::Reconnected, None);
+    }
+
     /// When this client received the oldest change or request for a move that it has not answered.
     pub fn get_unanswered_change_time(&self) -> Option<std::time::Duration> {
         let InodeUses { changes, move_locks, .. } = &self.inode_uses;

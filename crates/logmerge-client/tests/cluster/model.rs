@@ -262,6 +262,7 @@ async fn compare_with_model(seed: u64, has_faults: bool) {
         lock_cache_ranges: choose(&[0, 1000]) as usize,
         view_names: choose(&[2, 4096]) as usize,
         direct_session_limit: 0,
+        relay_request_rate: 0,
         rebalance_message_rate: 0,
         relay_sessions: seed % 4 == 3,
         inline_data_limit: ByteSize(30),

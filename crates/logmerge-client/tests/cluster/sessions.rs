@@ -126,6 +126,7 @@ async fn transaction_of_a_dropped_client_is_lost() {
 async fn clients_of_an_isolated_relay_reconnect_without_a_fence() {
     let (cluster, clients) = start_cluster::<12>(Settings {
         direct_session_limit: 0,
+        relay_request_rate: 0,
         relay_sessions: true,
         ..Settings::default()
     })
@@ -148,8 +149,12 @@ async fn clients_of_an_isolated_relay_reconnect_without_a_fence() {
 
 #[tokio::test(start_paused = true)]
 async fn clients_leave_a_relay_that_is_cut_off_only_from_the_servers() {
-    let (cluster, clients) =
-        start_cluster::<12>(Settings { direct_session_limit: 0, ..Settings::default() }).await;
+    let (cluster, clients) = start_cluster::<12>(Settings {
+        direct_session_limit: 0,
+        relay_request_rate: 0,
+        ..Settings::default()
+    })
+    .await;
     let leader = cluster.wait_for_leader().await;
     let relay = (0..3).map(NodeId::Server).find(|node| *node != leader).unwrap();
     for server in (0..3).map(NodeId::Server).filter(|node| *node != relay) {
@@ -164,8 +169,12 @@ async fn clients_leave_a_relay_that_is_cut_off_only_from_the_servers() {
 
 #[tokio::test(start_paused = true)]
 async fn relayed_clients_commit_as_soon_as_a_silent_leader_is_replaced() {
-    let (cluster, clients) =
-        start_cluster::<12>(Settings { direct_session_limit: 0, ..Settings::default() }).await;
+    let (cluster, clients) = start_cluster::<12>(Settings {
+        direct_session_limit: 0,
+        relay_request_rate: 0,
+        ..Settings::default()
+    })
+    .await;
     let leader = cluster.wait_for_leader().await;
     cluster.network().isolate_host(&leader.to_host());
     cluster.kill_node(leader);
@@ -179,13 +188,32 @@ async fn relayed_clients_commit_as_soon_as_a_silent_leader_is_replaced() {
 
 #[tokio::test(start_paused = true)]
 async fn direct_clients_move_to_a_relay_once_at_the_session_limit() {
-    let (_cluster, clients) =
-        start_cluster::<6>(Settings { direct_session_limit: 4, ..Settings::default() }).await;
+    let (_cluster, clients) = start_cluster::<6>(Settings {
+        direct_session_limit: 4,
+        relay_request_rate: 0,
+        ..Settings::default()
+    })
+    .await;
     put_item(&clients[0], &create_name(0), "value").await;
     tokio::time::sleep(Settings::default().lease * 5).await;
     let stream_counts = clients.each_ref().map(|client| get_counter(client, "client_streams"));
     assert_eq!(stream_counts, [2, 2, 2, 2, 1, 1]);
     assert_eq!(get_item(&clients[5], &create_name(0)).await.unwrap(), "value");
+}
+
+#[tokio::test(start_paused = true)]
+async fn session_is_relayed_only_while_the_leader_is_busy() {
+    let settings = Settings { direct_session_limit: 0, relay_request_rate: 20, ..Settings::default() };
+    let (_cluster, [client]) = start_cluster(settings).await;
+    sleep(Settings::default().lease).await;
+    assert_eq!(get_counter(&client, "client_streams"), 1);
+    for _ in 0..1000 {
+        put_item(&client, &create_name(0), "value").await;
+        client.commit().await.unwrap();
+    }
+    assert_eq!(get_counter(&client, "client_streams"), 2);
+    sleep(Settings::default().lease * 5).await;
+    assert_eq!(get_counter(&client, "client_streams"), 3);
 }
 
 #[tokio::test(start_paused = true)]

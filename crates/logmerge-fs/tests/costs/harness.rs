@@ -68,7 +68,7 @@ impl Harness {
             shard_server_count: read_variable("SHARD_SERVER_COUNT", 0) as _,
             settings: Settings {
                 direct_session_limit: read_variable("DIRECT_SESSION_LIMIT", 128) as _,
-                relay_sessions: read_variable("RELAY_SESSIONS", 1) > 0,
+                relay_request_rate: read_variable("RELAY_REQUEST_RATE", 15_000) as _,
                 rebalance_message_rate: read_variable("REBALANCE_MESSAGE_RATE", 2000) as _,
                 ..ClusterOptions::default().settings
             },

@@ -1,7 +1,7 @@
 //! What the sharing workloads cost in messages, commits and block I/O. Run with `--nocapture` for the counts and for
 //! the simulated latencies, with a 2 ms round trip and a 2 ms `fdatasync`. The environment variables `CLIENT_COUNT` (20) and
 //! `DURATION_FACTOR` (1) scale the runs. From `DIRECT_SESSION_LIMIT` (128) clients on, or with a `SHARD_SERVER_COUNT` (0), the locks
-//! leave the leader, and `leader_packets` has no meaning. `RELAY_SESSIONS` (1) and `REBALANCE_MESSAGE_RATE` are the settings.
+//! leave the leader, and `leader_packets` has no meaning. `RELAY_REQUEST_RATE` and `REBALANCE_MESSAGE_RATE` are the settings.
 
 mod churn;
 mod harness;

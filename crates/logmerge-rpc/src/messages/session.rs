@@ -97,10 +97,10 @@ pub enum ClientMessage {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ServerMessage {
-    /// The first message from a server that considers itself the leader.
+    /// The first message from a server that considers itself the leader. On an open stream, it asks the client to leave its relay.
     Ready,
-    /// Like `Ready`, from a leader with so many clients that this one should connect through a follower.
-    /// It is also sent once on an open stream, whose client then moves to a follower unless it uses one.
+    /// Like `Ready`, from a leader so busy that the client should connect through a follower.
+    /// It is also sent on an open stream, whose client then moves to a follower unless it uses one.
     ReadyForRelay,
     /// From a relay that has sent nothing else for a hundredth of a lease, so that its failure is noticed early.
     RelayHeartbeat,

@@ -2,6 +2,7 @@
 
 mod admission;
 mod lease;
+mod relay_policy;
 mod soft_state;
 mod stream;
 mod validation;
@@ -28,6 +29,7 @@ use tokio_util::task::AbortOnDropHandle;
 use self::admission::ClusterLoad;
 pub(crate) use self::admission::{compute_cut_limit, compute_merge_reserve};
 use self::lease::{Lease, SharedLease};
+use self::relay_policy::RelayPolicy;
 use self::soft_state::SoftState;
 use crate::server::ServerContext;
 use crate::shards::ShardCoordinator;
@@ -45,6 +47,7 @@ struct Context {
     leases: Mutex<HashMap<ClientId, SharedLease>>,
     /// Each stream holds a clone.
     stream_counter: Arc<()>,
+    relay_policy: RelayPolicy,
     /// [`ClusterLoad::stored_bytes`].
     stored_bytes: AtomicU64,
     /// Copied from admission at each tick, so that store reports do not wait for `state`.
@@ -69,10 +72,15 @@ impl Context {
     }
 
     /// Streams count too, since clients that start together all connect before the first is registered.
-    fn needs_relays(&self) -> bool {
+    fn has_many_clients(&self) -> bool {
         let (settings, client_count) = (&self.environment.settings, self.leases.lock().len());
         let other_stream_count = Arc::strong_count(&self.stream_counter).saturating_sub(2);
-        settings.relay_sessions && client_count.max(other_stream_count) >= settings.direct_session_limit
+        client_count.max(other_stream_count) >= settings.direct_session_limit
+    }
+
+    fn needs_relays(&self) -> bool {
+        let settings = &self.environment.settings;
+        settings.relay_sessions && self.relay_policy.is_leader_busy(settings) && self.has_many_clients()
     }
 
     fn create_load_reader(&self) -> impl FnOnce(&ClusterState) -> ClusterLoad + use<> {
@@ -139,7 +147,7 @@ impl Context {
         })
     }
 
-    async fn run_timers(self: Arc<Self>, merge_request: Arc<Notify>) {
+    async fn run_timers(&self, merge_request: Arc<Notify>) {
         let mut interval = tokio::time::interval(self.environment.settings.lease / TIMER_TICKS_PER_LEASE);
         interval.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         let (mut fences, mut map_changes) = (FuturesUnordered::new(), self.shards.subscribe_to_map());
@@ -152,8 +160,8 @@ impl Context {
                     self.state.lock().broadcast_message(&ServerMessage::ShardMap(self.shards.get_map()));
                 }
             }
-            // With relayed sessions, unpaced Raft entries would be 40% of the leader's packets.
-            if self.needs_relays() {
+            // With many clients, unpaced Raft entries would be 40% of the leader's packets.
+            if self.has_many_clients() {
                 self.leadership.set_batch_interval(self.environment.settings.raft_entry_interval);
             } else {
                 self.leadership.set_batch_interval(Duration::ZERO);
@@ -189,6 +197,7 @@ impl SessionService {
             shards,
             leases: Mutex::default(),
             stream_counter: Arc::default(),
+            relay_policy: RelayPolicy::default(),
             stored_bytes: AtomicU64::new(0),
             space_request_time: Mutex::default(),
             throttled_count: AtomicU64::new(0),
@@ -202,7 +211,14 @@ impl SessionService {
             leadership,
         });
         registered.into_iter().for_each(|(client_id, lease)| context.add_client(client_id, lease));
-        let timers = tokio::spawn(context.clone().run_timers(merge_request));
+        let timer_context = context.clone();
+        let timers = tokio::spawn(async move {
+            let Context { relay_policy, environment, .. } = &*timer_context;
+            futures::join!(
+                timer_context.run_timers(merge_request),
+                relay_policy.measure_rate(&environment.settings)
+            );
+        });
         Self { context, _timers: AbortOnDropHandle::new(timers) }
     }
 

@@ -29,7 +29,7 @@ pub(super) async fn serve_stream(
 ) {
     let id = StreamId { client_id: ClientId::default(), stream_number: 0 };
     let mut stream =
-        Stream { context, sender, id, has_requested_relay: false, replies: FuturesUnordered::new() };
+        Stream { context, sender, id, has_requested_relay: None, replies: FuturesUnordered::new() };
     let Err(error) = tokio::select! {
         biased;
         () = context.leadership.wait_for_end() => Err(NotLeader.into()),
@@ -64,6 +64,10 @@ async fn run_detached<T: Send + 'static, F: Future<Output = Result<T, NotLeader>
     tokio::spawn(create_future(context.clone())).await.unwrap_or(Err(NotLeader))
 }
 
+fn create_route_message(needs_relays: bool) -> ServerMessage {
+    if needs_relays { ServerMessage::ReadyForRelay } else { ServerMessage::Ready }
+}
+
 fn convert_refusal(output: Output) -> StreamError {
     match output {
         Output::Fenced { .. } => StreamError::Fenced,
@@ -76,7 +80,8 @@ struct Stream<'a> {
     context: &'a Arc<Context>,
     sender: StreamSender<ServerMessage, ClientMessage>,
     id: StreamId,
-    has_requested_relay: bool,
+    /// The route that the client was last asked to take on the open stream.
+    has_requested_relay: Option<bool>,
     /// Replies that wait for Raft.
     replies: FuturesUnordered<BoxFuture<'a, Result<ServerMessage, StreamError>>>,
 }
@@ -87,11 +92,7 @@ impl<'a> Stream<'a> {
         receiver: &mut StreamReceiver<ClientMessage>,
     ) -> Result<(SharedLease, mpsc::UnboundedReceiver<ServerMessage>), StreamError> {
         let context = self.context;
-        self.sender.send(&if context.needs_relays() {
-            ServerMessage::ReadyForRelay
-        } else {
-            ServerMessage::Ready
-        })?;
+        self.sender.send(&create_route_message(context.needs_relays()))?;
         let message = receiver.receive().await?;
         validate_message(&message).map_err(StreamError::Protocol)?;
         let ClientMessage::Open { client_id, stream_number, name, lease, report } = message else {
@@ -182,6 +183,10 @@ impl<'a> Stream<'a> {
     ) -> Result<(), StreamError> {
         let (context, id, client_id) = (self.context, self.id, self.id.client_id);
         context.message_count.inc();
+        // That message shares the packet of another.
+        if !matches!(message, ClientMessage::ReturnCredit(_)) {
+            context.relay_policy.record_request();
+        }
         validate_message(&message).map_err(StreamError::Protocol)?;
         let is_superseded = || lease.lock().stream_number != Some(id.stream_number);
         match message {
@@ -191,9 +196,9 @@ impl<'a> Stream<'a> {
                 return Err(StreamError::Fenced);
             }
             ClientMessage::RenewLease { sent_at } => {
-                if !self.has_requested_relay && context.needs_relays() {
-                    self.has_requested_relay = true;
-                    self.sender.send(&ServerMessage::ReadyForRelay)?;
+                let needs_relays = context.needs_relays();
+                if self.has_requested_relay.replace(needs_relays) != Some(needs_relays) {
+                    self.sender.send(&create_route_message(needs_relays))?;
                 }
                 if is_superseded() {
                     return Err(StreamError::Superseded);

@@ -206,8 +206,7 @@ impl ShardCoordinator {
             {
                 self.leadership.propose(Command::SetShardLayout(layout)).await?;
                 let map = self.leadership.read_async(|state| state.shard_map().clone()).await;
-                let server_ids = Vec::from_iter(map.shards.iter().map(|shard| shard.host.id.server_id.0));
-                tracing::info!(raft_index = map.raft_index, ?server_ids, "changed the shard map");
+
                 self.host.metrics.map_change_count.inc();
                 self.map.send_replace(map.clone());
                 self.reports.lock().shards.retain(|shard_id, _| map.get_shard(*shard_id).is_some());

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use logmerge_rpc::messages::{HostSpec, ShardId, ShardKey, ShardMap, ShardSpec};
 
-use super::ClusterState;
+use super::{ClusterState, EVENT_TARGET};
 
 /// The start and host of each shard, in order.
 pub type ShardLayout = Vec<(ShardKey, HostSpec)>;
@@ -47,6 +47,8 @@ impl ClusterState {
     pub(super) fn set_shard_layout(&mut self, layout: ShardLayout) -> Result<(), String> {
         self.shard_map =
             Arc::new(build_next_map(&self.shard_map, layout, self.applied_index, self.id_floor)?);
+        let server_ids = Vec::from_iter(self.shard_map.shards.iter().map(|shard| shard.host.id.server_id.0));
+        tracing::info!(target: EVENT_TARGET, event = "shard_map", raft_index = self.applied_index, ?server_ids);
         Ok(())
     }
 }

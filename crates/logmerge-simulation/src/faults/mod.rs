@@ -25,7 +25,8 @@ use crate::clients::Clients;
 use crate::options::choose_value;
 use crate::{History, LEASE, Random};
 
-const TRIGGER_EVENTS: [&str; 10] = [
+const TRIGGER_EVENTS: [&str; 11] = [
+    "shard_map",
     "commit",
     "commit",
     "cut",
@@ -55,12 +56,16 @@ pub enum FaultKind {
     Isolation,
     /// Between the target and some other hosts.
     Partition,
+    /// The target and one client reach only each other, so a shard keeps granting locks after it has moved.
+    IsolationWithClient,
     OneWayPartition,
     /// The target's requests arrive, and its connections are reset before the replies do.
     LostReplies,
     /// The clients' connections are reset many times, so that reports race with commits, releases and each other.
     RepeatedResets,
     ClockJump,
+    /// A shard server passes its shards on, exits, and later joins again.
+    ShardServerDrain,
     /// A store is drained, and made active again before or after its groups have moved.
     StoreDrain,
     SlowDisk,
@@ -76,7 +81,7 @@ pub enum FaultKind {
 
 impl FaultKind {
     /// A repeated kind is more frequent.
-    const CHOICES: [Self; 22] = [
+    const CHOICES: [Self; 23] = [
         Self::Kill,
         Self::Kill,
         Self::PowerLoss,
@@ -86,6 +91,7 @@ impl FaultKind {
         Self::Pause,
         Self::Isolation,
         Self::Partition,
+        Self::IsolationWithClient,
         Self::OneWayPartition,
         Self::LostReplies,
         Self::RepeatedResets,
@@ -190,6 +196,11 @@ impl<'a> FaultInjector<'a> {
         let kind_count = choose_value(random, &[3, 6, FaultKind::CHOICES.len()]);
         let mut kinds: Vec<_> = FaultKind::CHOICES.sample(random, kind_count).copied().collect();
         kinds.extend(self.may_move_groups().then_some(FaultKind::StoreDrain));
+        kinds.extend(
+            self.targets
+                .contains(&Target::Node(NodeId::ShardServer(0)))
+                .then_some(FaultKind::ShardServerDrain),
+        );
         let max_interval = LEASE / choose_value(random, &[2, 4, 8]);
         let end_time = self.scheduler.get_time() + duration;
         let faults = futures::stream::unfold(random, async |random| {
@@ -254,7 +265,7 @@ impl<'a> FaultInjector<'a> {
             self.old_disks.borrow_mut().insert(node, self.cluster.get_disk(node).take_snapshot());
         }
         match (kind, target) {
-            (Isolation | Partition | OneWayPartition | LostReplies, _) => {
+            (Isolation | IsolationWithClient | Partition | OneWayPartition | LostReplies, _) => {
                 self.record_fault(fault);
                 self.partition_network(fault, random).await;
             }
@@ -282,6 +293,16 @@ impl<'a> FaultInjector<'a> {
                     .set_store_membership(store_index, StoreMembership::Active)
                     .await
                     .expect("activate");
+            }
+            (ShardServerDrain, _) => {
+                let node = NodeId::ShardServer(0);
+                if self.reserved_targets.borrow_mut().insert(Target::Node(node)) {
+                    self.record_fault(Fault { target: Target::Node(node), ..fault });
+                    self.cluster.drain_shard_server(0).await;
+                    sleep(duration).await;
+                    self.cluster.start_node(node).await;
+                    self.reserved_targets.borrow_mut().remove(&Target::Node(node));
+                }
             }
             (MergePause, _) => {
                 self.record_fault(fault);

@@ -35,6 +35,7 @@ impl FaultInjector<'_> {
         let host = Some(target.to_host());
         let peers = match (kind, random.random_range(0..3)) {
             (FaultKind::Isolation | FaultKind::LostReplies, _) => vec![None],
+            (FaultKind::IsolationWithClient, _) => Vec::new(),
             (_, selection) => {
                 let peers = self.targets.iter().filter(|peer| match selection {
                     0 => matches!(peer, Target::Node(NodeId::Store(_))),
@@ -44,6 +45,8 @@ impl FaultInjector<'_> {
                 peers.map(|peer| Some(peer.to_host())).collect()
             }
         };
+        let client_host = Clients::format_host(random.random_range(0..self.clients.get_count()));
+        let all_hosts = Vec::from_iter(self.targets.iter().map(|peer| peer.to_host()));
         let mut links = Vec::new();
         let (is_inbound, is_outbound) = match kind {
             FaultKind::LostReplies => (true, false),
@@ -53,6 +56,18 @@ impl FaultInjector<'_> {
         for peer in &peers {
             links.extend(is_inbound.then_some((peer.as_deref(), host.as_deref())));
             links.extend(is_outbound.then_some((host.as_deref(), peer.as_deref())));
+        }
+        if kind == FaultKind::IsolationWithClient {
+            let inner_hosts = [host.as_deref(), Some(&*client_host)];
+            for outer_host in
+                all_hosts.iter().map(|peer| Some(&**peer)).filter(|peer| !inner_hosts.contains(peer))
+            {
+                links.extend(
+                    inner_hosts
+                        .into_iter()
+                        .flat_map(|inner_host| [(inner_host, outer_host), (outer_host, inner_host)]),
+                );
+            }
         }
         tracing::info!(?links, "partitioning");
         let network = self.cluster.network();

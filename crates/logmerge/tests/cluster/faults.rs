@@ -24,6 +24,13 @@ fn promises_hold_under_network_faults() {
 }
 
 #[test]
+fn promises_hold_while_shards_move() {
+    run_harness(
+        "--seed 5 --fault-count 8 --shard-servers 2 --set rebalance_message_rate=0 --kinds kill,terminate,pause,partition",
+    );
+}
+
+#[test]
 fn promises_hold_under_disk_faults() {
     run_harness(
         "--seed 3 --fault-count 8 --kinds full-disk,corruption,old-disk,empty-disk,outdated-majority,drain-store",
