@@ -77,13 +77,13 @@ impl FreeInodes {
 #[derive(Default)]
 struct OpenInode {
     open_count: u64,
-    /// The leader has been told that the inode is open, and must be told when it is closed.
+    /// The shard has been told that the inode is open, and must be told when it is closed.
     is_reported: bool,
     /// The lock on which the listener's cache relies.
     cached_mode: Option<LockMode>,
 }
 
-/// Invariant: the client holds the lock of each open inode, or has reported the inode to the leader.
+/// Invariant: the client holds the lock of each open inode, or has reported the inode to the shard.
 pub(crate) struct OpenInodes {
     sharding: Sharding,
     shards: Box<[CachePadded<Mutex<OpenInodeShard>>]>,
@@ -133,7 +133,7 @@ impl OpenInodes {
         self.lock_shard(inode).entry(inode).or_default().open_count += 1;
     }
 
-    /// Like `close_inode`, but has no effect and returns `false` if the leader must be told.
+    /// Like `close_inode`, but has no effect and returns `false` if the shard must be told.
     pub fn try_close_locally(&self, inode: InodeNumber) -> bool {
         match self.lock_shard(inode).entry(inode) {
             Entry::Occupied(mut entry) if entry.get().open_count > 1 => entry.get_mut().open_count -= 1,
@@ -144,7 +144,7 @@ impl OpenInodes {
         true
     }
 
-    /// Returns whether the leader must be told.
+    /// Returns whether the shard must be told.
     pub fn close_inode(&mut self, inode: InodeNumber) -> bool {
         !self.try_close_locally(inode) && self.lock_shard(inode).remove(&inode).is_some()
     }

@@ -27,7 +27,7 @@ use crate::shards::RequestHistory;
 use crate::state::{Lifecycle, State};
 use crate::{BacklogPolicy, ClientError, Operation};
 
-/// The leader ends a stream whose request lists more locks.
+/// The shard ends a stream whose request lists more locks.
 pub(crate) const MAX_REQUEST_LOCKS: usize = 4096;
 
 /// A load is slow after `lease / SLOW_LOAD_DIVISOR`: 100 ms by default.
@@ -54,7 +54,7 @@ pub(crate) enum UnlockedTime {
 }
 
 /// The first this many requests of an operation omit the shared locks that it holds. Those are mostly of its path, are
-/// seldom revoked, and would make every request lock the leader's partitions of the topmost directories.
+/// seldom revoked, and would make every request lock the shard's partitions of the topmost directories.
 const SHORT_REQUEST_COUNT: usize = 4;
 
 /// What a blocked operation keeps between calls of its closure. A fence discards it.
@@ -217,7 +217,7 @@ impl<'a> Runner<'a> {
         if !misses.needs_locks {
             return (!misses.loads.is_empty()).then_some(Wait::Loads(Some(operation_id), misses.loads));
         }
-        // The leader lets requests pass one whose revocation is overdue. New grants would then keep that range
+        // The shard lets requests pass one whose revocation is overdue. New grants would then keep that range
         // dirty, so only an operation that may be older than a recent revocation competes with it.
         if let Some(received_time) = misses.revocation_time
             && (!context.requests.has_ticket()
