@@ -45,7 +45,7 @@ pub use items::{TransactionHandle, TransactionStatus};
 pub use listener::ClientListener;
 pub use logmerge_rpc::messages::{AdvisoryLock, LockMode};
 pub use merged_cursor::MergedCursor;
-pub use metadata_cache::MetadataCache;
+pub use metadata_cache::{CachePermit, CacheTtls, MetadataCache, NameSource, PermitExpiry, PermitRequest};
 pub use operation::Operation;
 pub use snapshot::{EntryBatch, ListingState};
 pub use view_reader::ViewReader;

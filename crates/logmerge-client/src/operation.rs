@@ -104,8 +104,6 @@ pub struct Operation<'a> {
     pub(crate) has_missed: bool,
     pub(crate) misses: Misses,
     pub(crate) writes: Changes,
-    /// A caller id, an inode and the key of its entry.
-    pub(crate) offered_file: Option<(u32, InodeNumber, Key)>,
     opened_inodes: SmallVec<[InodeNumber; 1]>,
     /// From `FreeInodes::take_index`.
     inode_indexes: SmallVec<[usize; 1]>,
@@ -297,7 +295,6 @@ impl<'a> Operation<'a> {
             has_missed: false,
             misses: Misses::default(),
             writes: Changes::new(),
-            offered_file: None,
             opened_inodes: SmallVec::new(),
             inode_indexes: SmallVec::new(),
             has_grown_cache: false,
@@ -595,12 +592,6 @@ impl<'a> Operation<'a> {
         let state = &*self.state;
         if let Some(cache) = &state.metadata_cache {
             cache.record_writes(&mut self.writes.keys());
-        }
-        if let Some((caller_id, inode, entry_key)) = self.offered_file.take() {
-            state.offer_items(caller_id, &[Key::for_inode(inode)]);
-            if state.metadata_cache.as_ref().is_some_and(|cache| cache.accepts_created_names()) {
-                state.offer_name(caller_id, &entry_key, inode);
-            }
         }
         let (settings, tick, mut growth) =
             (self.shared.settings(), state.tick, self.compute_reservation(-1, cost));

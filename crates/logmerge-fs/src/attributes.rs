@@ -4,7 +4,7 @@ use std::ffi::{OsStr, OsString};
 use std::os::unix::ffi::OsStringExt;
 use std::path::PathBuf;
 
-use logmerge_client::{InodeUse, LockMode, Operation};
+use logmerge_client::{LockMode, Operation};
 use logmerge_format::{InodeNumber, InodeValue, Key, Timestamp};
 
 use crate::chunks::compute_end;
@@ -13,77 +13,19 @@ use crate::inode::{Entry, Inode, read_symlink_target};
 use crate::losses::HandleStatus;
 use crate::orphans::{Cleanup, reclaim_inode};
 use crate::types::PERMISSION_MASK;
-use crate::{AttributeChanges, Attributes, FileSystem, FileType, InodePin, Owner, Result, TimeChange};
+use crate::{AttributeChanges, Attributes, FileSystem, FileType, Owner, Result, TimeChange};
 
 impl FileSystem {
     /// Returns the attributes of `name` in `parent`.
     pub async fn lookup(&self, parent: InodeNumber, name: impl AsRef<OsStr>) -> Result<Attributes> {
         let key = Entry::build_key(parent, name.as_ref())?;
-        self.run(|operation| load_child(operation, &key)?.read_attributes(operation)).await
+        self.run(|operation| Inode::load_child(operation, &key)?.read_attributes(operation)).await
     }
 
     /// Returns the inode number of `name` in `parent`, without reading the inode.
     pub async fn lookup_inode(&self, parent: InodeNumber, name: impl AsRef<OsStr>) -> Result<InodeNumber> {
         let key = Entry::build_key(parent, name.as_ref())?;
         self.run(|operation| Ok(Entry::load(operation, &key, LockMode::Shared)?.inode)).await
-    }
-
-    /// Like [`lookup`](Self::lookup), but a directory's mtime and ctime may omit changes to its entries, so clients
-    /// that write in it are not disturbed. The same operation pins the inode if `always_pins` is set or it is a FIFO, which
-    /// a kernel opens without a request. It also starts a use of a directory.
-    ///
-    /// Offers complete attributes, and the name of a directory, to the [`MetadataCache`](crate::MetadataCache).
-    pub async fn lookup_for_walk(
-        &self,
-        parent: InodeNumber,
-        name: &OsStr,
-        always_pins: bool,
-    ) -> Result<(Attributes, Option<InodePin>, Option<InodeUse>)> {
-        let key = Entry::build_key(parent, name)?;
-        let lookup = |operation: &mut Operation<'_>| {
-            let inode = load_child(operation, &key)?;
-            let is_pinned = always_pins || inode.file_type == FileType::Fifo;
-            if is_pinned {
-                operation.open_inode(inode.number)?;
-            }
-            let (attributes, _) = self.offer_attributes(operation, &inode, false)?;
-            if inode.is_directory() {
-                operation.offer_name(self.caller.id, &key, inode.number);
-            }
-            Ok((attributes, is_pinned, inode.is_directory().then(|| operation.use_inode(inode.number))))
-        };
-        let (attributes, is_pinned, directory_use) = self.run(lookup).await?;
-        Ok((attributes, is_pinned.then(|| InodePin::new(self, attributes.inode)), directory_use))
-    }
-
-    /// Returns the attributes and whether they are complete, in which case they are offered to the
-    /// [`MetadataCache`](crate::MetadataCache). Without `locks_time`, a directory's mtime and ctime may omit
-    /// changes to its entries.
-    pub async fn get_attributes_for_walk(
-        &self,
-        inode: InodeNumber,
-        locks_time: bool,
-    ) -> Result<(Attributes, bool)> {
-        self.run(|operation| {
-            let inode = Inode::load(operation, inode, LockMode::Shared)?;
-            self.offer_attributes(operation, &inode, locks_time)
-        })
-        .await
-    }
-
-    fn offer_attributes(
-        &self,
-        operation: &mut Operation<'_>,
-        inode: &Inode,
-        locks_time: bool,
-    ) -> Result<(Attributes, bool)> {
-        if inode.is_directory() && !locks_time && !operation.is_directory_time_readable(inode.number) {
-            return Ok((inode.to_attributes(), false));
-        }
-        let attributes = inode.read_attributes(operation)?;
-        let keys = [Key::for_inode(inode.number), Key::for_directory_time(inode.number)];
-        operation.offer_items(self.caller.id, if inode.is_directory() { &keys } else { &keys[..1] });
-        Ok((attributes, true))
     }
 
     /// Whether this client shares the right to change `directory` with others, which locking its time would revoke.
@@ -98,7 +40,7 @@ impl FileSystem {
         Ok(Owner { uid, gid })
     }
 
-    /// The inodes that have a [`File`](crate::File), a [`Directory`](crate::Directory) or an [`InodePin`] on this client.
+    /// The inodes that have a [`File`](crate::File), a [`Directory`](crate::Directory) or an [`InodePin`](crate::InodePin) on this client.
     pub fn list_open_inodes(&self) -> Vec<InodeNumber> {
         self.shared.client.list_open_inodes()
     }
@@ -181,12 +123,13 @@ impl FileSystem {
     }
 }
 
-fn load_child(operation: &mut Operation<'_>, key: &Key) -> Result<Inode> {
-    let entry = Entry::load(operation, key, LockMode::Shared)?;
-    Inode::load(operation, entry.inode, LockMode::Shared)
-}
-
 impl Inode {
+    /// Loads the inode that the entry `key` names.
+    pub fn load_child(operation: &mut Operation<'_>, key: &Key) -> Result<Self> {
+        let entry = Entry::load(operation, key, LockMode::Shared)?;
+        Self::load(operation, entry.inode, LockMode::Shared)
+    }
+
     pub fn apply_changes(
         &mut self,
         operation: &mut Operation<'_>,

@@ -7,7 +7,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
 use bytes::Bytes;
-use logmerge_client::{LockMode, Operation};
+use logmerge_client::{CachePermit, LockMode, NameSource, Operation};
 use logmerge_format::{InodeNumber, InodeValue, Key};
 
 use crate::error::ensure;
@@ -24,25 +24,35 @@ fn prepare_new_entry(operation: &mut Operation<'_>, parent: InodeNumber, key: &K
 }
 
 impl FileSystem {
-    /// Creates and opens a regular file, as `O_CREAT | O_EXCL` does. Offers its name and attributes to the
-    /// [`MetadataCache`](crate::MetadataCache).
+    /// Creates and opens a regular file, as `O_CREAT | O_EXCL` does.
     pub async fn create(
         &self,
         parent: InodeNumber,
         name: impl AsRef<OsStr>,
         options: impl Into<CreateOptions>,
     ) -> Result<(File, Attributes)> {
-        let name = name.as_ref();
-        let open = |operation: &mut Operation<'_>, inode: &mut Inode| {
-            operation.offer_created_file(
-                self.caller.id,
-                inode.number,
-                Key::for_entry(parent, name.as_bytes()),
-            );
-            Ok(operation.open_inode(inode.number)?)
+        Ok(self.create_with_permit(parent, name.as_ref(), options.into()).await?.0)
+    }
+
+    /// Like [`create`](Self::create). The permit is for the name and the attributes.
+    pub async fn create_with_permit(
+        &self,
+        parent: InodeNumber,
+        name: &OsStr,
+        options: CreateOptions,
+    ) -> Result<((File, Attributes), CachePermit)> {
+        let key = Entry::build_key(parent, name)?;
+        let create = |operation: &mut Operation<'_>| {
+            let mut inode = self.link_new_inode(operation, parent, &key, FileType::Regular, options)?;
+            operation.open_inode(inode.number)?;
+            inode.store(operation)?;
+            Ok((
+                inode.to_attributes(),
+                self.issue_permit(operation, &inode, true, Some((&key, NameSource::Creation))),
+            ))
         };
-        let attributes = self.create_node(parent, name, FileType::Regular, options.into(), open).await?;
-        Ok((File::new(self, attributes.inode), attributes))
+        let (attributes, permit) = self.run_change(&[parent], create).await?;
+        Ok(((File::new(self, attributes.inode), attributes), permit))
     }
 
     /// Atomically opens a regular file or creates it, and returns whether it was created. Fails with `EISDIR` if

@@ -46,15 +46,17 @@ impl FileSystem {
         self.shared.client.has_unordered_move()
     }
 
-    /// Returns the path of `directory`, relative to the root. Lists the parent of an ancestor only if neither an announced
+    /// Returns the path of `directory`, relative to `root`, or `EXDEV` if it is not below that. Lists the parent of an ancestor only if neither an announced
     /// move nor `guess_name` has its name. Not atomic: during a rename it may fail with `ENOENT`.
     pub async fn find_directory_path(
         &self,
+        root: InodeNumber,
         mut directory: InodeNumber,
         guess_name: impl Fn(InodeNumber) -> Option<OsString>,
     ) -> Result<PathBuf> {
         let (mut names, mut entry_keys) = (Vec::new(), Vec::new());
-        while directory != InodeNumber::ROOT {
+        while directory != root {
+            ensure(directory != InodeNumber::ROOT, libc::EXDEV)?;
             ensure(names.len() < libc::PATH_MAX as usize, libc::ENAMETOOLONG)?;
             let parent = self.get_parent(directory).await?;
             let moved_keys = self.shared.client.list_moved_entry_keys(directory);

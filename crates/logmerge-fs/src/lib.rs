@@ -40,6 +40,7 @@ mod pins;
 mod remove;
 mod rename;
 mod types;
+mod walks;
 mod xattr;
 
 pub use advisory::{FileLock, LockOwner};
@@ -49,10 +50,14 @@ pub use directory::Directory;
 pub use error::{Error, Result};
 pub use file::{File, MAX_ATOMIC_BYTES, WriteMode, WritePosition};
 pub use file_system::{Caller, FileSystem, Kernel, Options, Usage};
-pub use logmerge_client::{InodeEvent, InodeUse, LockMode, MAX_REPORTED_USES, MetadataCache, MoveLock};
+pub use logmerge_client::{
+    CachePermit, CacheTtls, InodeEvent, InodeUse, LockMode, MAX_REPORTED_USES, MetadataCache, MoveLock,
+    NameSource, PermitExpiry, PermitRequest,
+};
 pub use logmerge_format::{CHUNK_BYTES, InodeNumber, MAX_NAME_BYTES, Sequence, Timestamp};
 pub use logmerge_rpc::messages::SpaceStatus;
 pub use pins::InodePin;
 pub use rename::{RenameOutcome, RenameRequest};
 pub use types::*;
+pub use walks::WalkEntry;
 pub use xattr::{MAX_XATTR_COUNT, MAX_XATTR_TOTAL_BYTES};

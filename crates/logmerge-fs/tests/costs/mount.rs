@@ -28,7 +28,7 @@ impl Mount {
     async fn find_child(&self, parent: InodeNumber, name: &str) -> Option<InodeNumber> {
         match self.file_system.lookup_for_walk(parent, name.as_ref(), false).await {
             Err(error) if error.is_not_found() => None,
-            result => Some(result.unwrap().0.inode),
+            result => Some(result.unwrap().attributes.inode),
         }
     }
 

@@ -5,20 +5,17 @@
 //! time has a TTL of 0, so no `stat` sees it. See `journal/kernel-metadata-cache.md`.
 
 use logmerge_fs::{FileSystem, InodeNumber};
-use logmerge_runtime::HashMap;
-use parking_lot::Mutex;
 
 use crate::linux::process::is_checking_permission;
+use crate::sharded::{RecentMap, Sharded};
 
-/// The table is cleared at this size (I12).
-const MAX_DIRECTORY_COUNT: usize = 1 << 14;
 /// The time is locked once in this many GETATTR requests, which cost about as much as one transfer of the lock. If
 /// nobody writes the directory, the lock stays and the kernel caches its attributes.
 const REQUESTS_PER_LOCK: u32 = 256;
 
 /// For each directory, the GETATTR requests that found its time unlocked.
 #[derive(Default)]
-pub struct DirectoryTimePolicy(Mutex<HashMap<InodeNumber, u32>>);
+pub struct DirectoryTimePolicy(Sharded<RecentMap<InodeNumber, u32, 256>>);
 
 impl DirectoryTimePolicy {
     pub fn should_lock_time(&self, directory: InodeNumber, file_system: &FileSystem) -> bool {
@@ -31,10 +28,9 @@ impl DirectoryTimePolicy {
     }
 
     fn count_request(&self, directory: InodeNumber) -> u32 {
-        let mut counts = self.0.lock();
-        if counts.len() >= MAX_DIRECTORY_COUNT {
-            counts.clear();
-        }
-        *counts.entry(directory).and_modify(|count| *count = count.wrapping_add(1)).or_insert(1)
+        let mut counts = self.0.lock_shard(directory);
+        let count = counts.get_or_insert_with(directory, || 0);
+        *count = count.wrapping_add(1);
+        *count
     }
 }

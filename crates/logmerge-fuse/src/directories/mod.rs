@@ -1,11 +1,62 @@
-//! Open directories, and directories that another node has moved, removed or given to another owner.
+//! Directories that another node has moved, removed or given to another owner.
 
-pub mod inode_events;
+mod inode_events;
 pub mod lookup_barrier;
 pub mod move_retries;
 pub mod moved_directories;
-pub mod open_directories;
-pub mod owners;
-pub mod pruning;
-pub mod stale;
-pub mod working_directories;
+mod pruning;
+mod stale;
+mod working_directories;
+
+use std::sync::Arc;
+
+use logmerge_fs::{Directory, FileSystem, InodeUse};
+
+use self::lookup_barrier::LookupBarrier;
+use self::move_retries::MoveRetries;
+use self::moved_directories::DirectoryLocations;
+use self::pruning::DirectoryPruner;
+use self::stale::Retries;
+use crate::attributes::KernelAttributes;
+use crate::handles::HandleTable;
+use crate::metadata_cache::KernelMetadataCache;
+use crate::own_mount::OwnMount;
+
+pub struct KernelDirectories {
+    pub locations: DirectoryLocations,
+    pub lookup_barrier: LookupBarrier,
+    pub pruner: DirectoryPruner,
+    pub retries: Arc<Retries>,
+    pub streams: HandleTable<Arc<Directory>>,
+    move_retries: MoveRetries,
+    /// The kernel has the root without a lookup.
+    _root_use: InodeUse,
+    file_system: FileSystem,
+    attributes: Arc<KernelAttributes>,
+    metadata_cache: Arc<KernelMetadataCache>,
+    own_mount: Arc<OwnMount>,
+}
+
+impl KernelDirectories {
+    pub fn new(
+        file_system: FileSystem,
+        attributes: Arc<KernelAttributes>,
+        metadata_cache: Arc<KernelMetadataCache>,
+        own_mount: Arc<OwnMount>,
+        locations: DirectoryLocations,
+    ) -> Self {
+        Self {
+            lookup_barrier: LookupBarrier::default(),
+            pruner: DirectoryPruner::new(file_system.clone(), locations.clone()),
+            retries: Arc::default(),
+            streams: HandleTable::new(),
+            move_retries: MoveRetries::default(),
+            _root_use: file_system.use_inode(own_mount.root()),
+            locations,
+            file_system,
+            attributes,
+            metadata_cache,
+            own_mount,
+        }
+    }
+}

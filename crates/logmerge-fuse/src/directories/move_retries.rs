@@ -13,13 +13,13 @@ use std::time::{Duration, Instant};
 use fuser::RequestId;
 use logmerge_fs::{Error, InodeNumber, MoveLock, Result};
 use logmerge_runtime::{HashMap, HashSet};
-use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
+use super::KernelDirectories;
 use crate::directories::moved_directories::insert_transient;
-use crate::dispatch::{Context, MountState};
 use crate::linux::notifications::POLL_INTERVAL;
 use crate::linux::process::ProgressProbe;
+use crate::sharded::Sharded;
 
 /// A rename waits for its move lock under kernel locks for `lease / LOCKED_WAIT_DIVISOR` at most.
 const LOCKED_WAIT_DIVISOR: u32 = 50;
@@ -51,19 +51,11 @@ fn create_restart_error() -> Error {
 
 #[derive(Default)]
 pub struct MoveRetries {
-    phases: Mutex<HashMap<u32, Phase>>,
+    phases: Sharded<HashMap<u32, Phase>>,
     /// Cloned by each rename that waits for its move lock under kernel locks, because it cannot be restarted.
     pub waiting_renames: Arc<()>,
     /// Cloned by each running update of a directory's path.
     pub path_updates: Arc<()>,
-}
-
-impl MoveRetries {
-    /// Returns the thread's lock, if it has one.
-    pub fn finish_retry(&self, thread_id: u32) -> Option<MoveLock> {
-        let Phase::Retrying(_, lock) = self.phases.lock().remove(&thread_id)? else { return None };
-        lock
-    }
 }
 
 pub async fn wait_until(condition: impl Fn() -> bool) {
@@ -72,10 +64,19 @@ pub async fn wait_until(condition: impl Fn() -> bool) {
     }
 }
 
-impl MountState {
+impl KernelDirectories {
+    /// Returns the thread's lock, if it has one.
+    pub fn finish_move_retry(&self, thread_id: u32) -> Option<MoveLock> {
+        let Phase::Retrying(_, lock) = self.move_retries.phases.lock_shard(thread_id).remove(&thread_id)?
+        else {
+            return None;
+        };
+        lock
+    }
+
     /// Returns when a dentry move has run for `duration` while no local rename of a directory, which also blocks it, was unanswered.
     async fn detect_blocked_move(&self, duration: Duration) {
-        let (locations, mut start_time) = (&self.directory_locations, Instant::now());
+        let (locations, mut start_time) = (&self.locations, Instant::now());
         while start_time.elapsed() < duration || !locations.has_move_older_than(duration) {
             let was_renaming = locations.has_unanswered_rename();
             sleep(POLL_INTERVAL).await;
@@ -92,7 +93,7 @@ impl MountState {
             sleep(POLL_INTERVAL).await;
             let task = tokio::task::spawn_blocking(move || (!probe.has_finished_walk()).then_some(probe));
             let unfinished = task.await.ok().flatten();
-            let mut phases = self.move_retries.phases.lock();
+            let mut phases = self.move_retries.phases.lock_shard(thread_id);
             match (phases.get_mut(&thread_id), unfinished) {
                 (Some(Phase::Retrying(id, _)), None) if *id == request_id => {
                     self.retries.finish_retry_of(thread_id, &create_restart_error());
@@ -112,42 +113,41 @@ impl MountState {
             }
         }
     }
-}
 
-impl Context {
-    fn set_phase(&self, phase: Phase) {
-        insert_transient(&mut self.state.move_retries.phases.lock(), self.thread_id(), phase);
+    fn set_phase(&self, thread_id: u32, phase: Phase) {
+        insert_transient(&mut self.move_retries.phases.lock_shard(thread_id), thread_id, phase);
     }
 
     /// Call it before a reply that may end the caller's first attempt with `ESTALE`.
-    pub fn prepare_move_retry(&self, moved_directory: Option<InodeNumber>, is_certain: bool) {
-        self.record_failure(Failure { moved_directory, is_certain, renamed_directories: Vec::new() });
+    pub fn prepare_move_retry(&self, thread_id: u32, moved_directory: Option<InodeNumber>, is_certain: bool) {
+        self.record_failure(
+            thread_id,
+            Failure { moved_directory, is_certain, renamed_directories: Vec::new() },
+        );
     }
 
-    fn record_failure(&self, failure @ Failure { is_certain, .. }: Failure) {
-        if !self.state.directory_locations.is_move_thread(self.thread_id()) {
-            self.set_phase(Phase::Failed(failure));
+    fn record_failure(&self, thread_id: u32, failure @ Failure { is_certain, .. }: Failure) {
+        if !self.locations.is_move_thread(thread_id) {
+            self.set_phase(thread_id, Phase::Failed(failure));
             let lease = self.file_system.environment().settings.lease;
-            self.state
-                .metadata_cache
-                .force_getattr(self.thread_id(), if is_certain { lease } else { lease / 8 });
+            self.metadata_cache.force_getattr(thread_id, if is_certain { lease } else { lease / 8 });
         }
     }
 
     /// Whether the caller is known to be in the first attempt of its system call.
-    pub fn may_restart_call(&self) -> bool {
-        !self.state.retries.is_retrying(self.thread_id())
-            && !self.state.directory_locations.is_move_thread(self.thread_id())
+    pub fn may_restart_call(&self, thread_id: u32) -> bool {
+        !self.retries.is_retrying(thread_id)
+            && !self.locations.is_move_thread(thread_id)
             && matches!(
-                self.state.move_retries.phases.lock().get(&self.thread_id()),
+                self.move_retries.phases.lock_shard(thread_id).get(&thread_id),
                 None | Some(Phase::Yielding)
             )
     }
 
     /// Returns the error that makes the kernel repeat the caller's system call.
-    pub fn restart_call(&self, moved_directory: Option<InodeNumber>) -> Error {
-        self.prepare_move_retry(moved_directory, true);
-        self.pin_retry_lookups();
+    pub fn restart_call(&self, thread_id: u32, moved_directory: Option<InodeNumber>) -> Error {
+        self.prepare_move_retry(thread_id, moved_directory, true);
+        self.pin_retry_lookups(thread_id);
         create_restart_error()
     }
 
@@ -155,71 +155,75 @@ impl Context {
     /// those continues in the retry, before the kernel has locked anything.
     pub async fn wait_for_move_lock(
         &self,
+        thread_id: u32,
         lock: &MoveLock,
         directories: Vec<InodeNumber>,
         may_restart: bool,
     ) -> Result<()> {
         let lease = self.file_system.environment().settings.lease;
-        let _guard = (!may_restart).then(|| self.state.move_retries.waiting_renames.clone());
-        let blocks_move = || self.state.directory_locations.has_move_older_than(MAX_DENTRY_MOVE_DELAY);
+        let _guard = (!may_restart).then(|| self.move_retries.waiting_renames.clone());
+        let blocks_move = || self.locations.has_move_older_than(MAX_DENTRY_MOVE_DELAY);
         tokio::select! {
             biased;
             result = lock.lock_directories(&directories) => return Ok(result?),
             _ = timeout(lease / LOCKED_WAIT_DIVISOR, wait_until(blocks_move)), if may_restart => {}
         }
-        self.record_failure(Failure {
-            moved_directory: None,
-            is_certain: true,
-            renamed_directories: directories,
-        });
-        self.pin_retry_lookups();
+        self.record_failure(
+            thread_id,
+            Failure { moved_directory: None, is_certain: true, renamed_directories: directories },
+        );
+        self.pin_retry_lookups(thread_id);
         Err(create_restart_error())
     }
 
     /// Call it in a LOOKUP. The kernel ignores the error of a revalidation, and looks the name up again.
-    pub fn repeat_ignored_restart(&self) -> Result<()> {
-        let moved_directory = match self.state.move_retries.phases.lock().get(&self.thread_id()) {
+    pub fn repeat_ignored_restart(&self, thread_id: u32) -> Result<()> {
+        let moved_directory = match self.move_retries.phases.lock_shard(thread_id).get(&thread_id) {
             Some(&Phase::Failed(Failure { moved_directory, is_certain: true, .. })) => moved_directory,
             _ => return Ok(()),
         };
-        if self.state.metadata_cache.is_forcing_getattr(self.thread_id()) {
-            return Err(self.restart_call(moved_directory));
+        if self.metadata_cache.is_forcing_getattr(thread_id) {
+            return Err(self.restart_call(thread_id, moved_directory));
         }
-        self.prepare_move_retry(moved_directory, false);
+        self.prepare_move_retry(thread_id, moved_directory, false);
         Ok(())
     }
 
     /// Keeps the retry from losing a race with a removal.
-    fn pin_retry_lookups(&self) {
+    fn pin_retry_lookups(&self, thread_id: u32) {
         let lease = self.file_system.environment().settings.lease;
-        self.state.retries.allow_ignored_error(self.thread_id(), &create_restart_error(), lease);
+        self.retries.allow_ignored_error(thread_id, &create_restart_error(), lease);
     }
 
     /// Call it in a request whose sender has locked `parents`. A dentry move never waits for a kernel lock, so threads that pass
     /// one to each other would starve it.
-    pub fn yield_to_dentry_moves(&self, parents: [InodeNumber; 2]) {
+    pub fn yield_to_dentry_moves(&self, thread_id: u32, parents: [InodeNumber; 2]) {
         let has_rename_mutex = parents[0] != parents[1];
-        if self.state.directory_locations.has_move_from(|parent| has_rename_mutex || parent == parents[0]) {
-            self.set_phase(Phase::Yielding);
-            self.state
-                .metadata_cache
-                .force_getattr(self.thread_id(), self.file_system.environment().settings.lease / 8);
+        if self.locations.has_move_from(|parent| has_rename_mutex || parent == parents[0]) {
+            self.set_phase(thread_id, Phase::Yielding);
+            self.metadata_cache.force_getattr(thread_id, self.file_system.environment().settings.lease / 8);
         }
     }
 
     /// Call it at the start of a GETATTR of `inode`.
-    pub async fn wait_for_directory_moves(&self, inode: InodeNumber) {
-        let failure = match self.state.move_retries.phases.lock().get(&self.thread_id()) {
+    pub async fn wait_for_directory_moves(
+        self: &Arc<Self>,
+        thread_id: u32,
+        request_id: RequestId,
+        inode: InodeNumber,
+    ) {
+        let failure = match self.move_retries.phases.lock_shard(thread_id).get(&thread_id) {
             None | Some(Phase::Retrying(..)) => return,
             Some(Phase::Yielding) => None,
             Some(Phase::Failed(failure)) => Some(failure.clone()),
         };
-        let (locations, lease) =
-            (&self.state.directory_locations, self.file_system.environment().settings.lease);
-        self.state.move_retries.finish_retry(self.thread_id());
-        self.state.metadata_cache.finish_forced_getattr(self.thread_id());
+        let (locations, lease) = (&self.locations, self.file_system.environment().settings.lease);
+        self.finish_move_retry(thread_id);
+        self.metadata_cache.finish_forced_getattr(thread_id);
         match failure {
-            Some(failure) if locations.may_be_cached(inode) => Box::pin(self.start_move_retry(failure)).await,
+            Some(failure) if inode == self.own_mount.root() || locations.may_be_cached(inode) => {
+                Box::pin(self.start_move_retry(thread_id, request_id, failure)).await
+            }
             Some(_) => {}
             None => {
                 drop(Box::pin(timeout(lease / 100, wait_until(|| !locations.has_move_from(|_| true)))).await)
@@ -227,19 +231,23 @@ impl Context {
         }
     }
 
-    async fn start_move_retry(&self, Failure { moved_directory, is_certain, renamed_directories }: Failure) {
-        let (state, lease) = (&self.state, self.file_system.environment().settings.lease);
+    async fn start_move_retry(
+        self: &Arc<Self>,
+        thread_id: u32,
+        request_id: RequestId,
+        Failure { moved_directory, is_certain, renamed_directories }: Failure,
+    ) {
+        let lease = self.file_system.environment().settings.lease;
         let acquire_lock = async {
             let lock = self.file_system.lock_moves_for_retry(&renamed_directories).await.ok()?;
             // A notification may have been lost with a leader, or answered early.
             let update_paths = async {
-                let recently_moved = state.directory_locations.list_recently_moved();
-                state
-                    .update_directory_paths(HashSet::from_iter(
-                        recently_moved.into_iter().chain(moved_directory),
-                    ))
-                    .await;
-                wait_until(|| Arc::strong_count(&state.move_retries.path_updates) == 1).await;
+                let recently_moved = self.locations.list_recently_moved();
+                self.update_directory_paths(HashSet::from_iter(
+                    recently_moved.into_iter().chain(moved_directory),
+                ))
+                .await;
+                wait_until(|| Arc::strong_count(&self.move_retries.path_updates) == 1).await;
             };
             let _ = timeout(lease / if is_certain { 2 } else { 8 }, update_paths).await;
             Some(lock)
@@ -248,13 +256,13 @@ impl Context {
         let max_move_duration = if is_certain { lease } else { lease / 20 };
         let lock = tokio::select! {
             lock = acquire_lock => lock,
-            () = state.detect_blocked_move(max_move_duration) => {
-                tracing::warn!(thread_id = self.thread_id(), "a call may block a dentry move; it continues without a move lock");
+            () = self.detect_blocked_move(max_move_duration) => {
+                tracing::warn!(thread_id, "a call may block a dentry move; it continues without a move lock");
                 None
             }
         };
-        self.pin_retry_lookups();
-        self.set_phase(Phase::Retrying(self.request_id, lock));
-        tokio::spawn(state.clone().release_after_retry(self.thread_id(), self.request_id, lease));
+        self.pin_retry_lookups(thread_id);
+        self.set_phase(thread_id, Phase::Retrying(request_id, lock));
+        tokio::spawn(self.clone().release_after_retry(thread_id, request_id, lease));
     }
 }

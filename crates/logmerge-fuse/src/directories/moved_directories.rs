@@ -19,7 +19,7 @@ use rustix::fs::{AtFlags, CWD, StatxFlags};
 use rustix::io::Errno;
 use tokio::sync::oneshot;
 
-use crate::dispatch::replies::GENERATION;
+use crate::linux::convert::GENERATION;
 use crate::own_mount::run_without_descriptors;
 
 /// At this count, the half that was looked up least recently is evicted (I12).

@@ -10,28 +10,29 @@ use logmerge_fs::InodeNumber;
 use logmerge_runtime::HashSet;
 use rustix::io::Errno;
 
+use super::KernelDirectories;
 use crate::directories::move_retries::wait_until;
-use crate::dispatch::{Context, MountState};
 use crate::linux::notifications::POLL_INTERVAL;
 use crate::linux::process::ProgressProbe;
 use crate::own_mount::mount_paths::list_processes;
 
-/// Until the kernel has applied a local rename, a lookup can find the old dentry for one TTL. The backoff lasts five.
+/// Until the kernel has applied a local rename, a lookup can find the old dentry. The backoff lasts a 40th of the lease.
 const MAX_PATH_FAILURE_COUNT: u32 = 8;
 
-impl MountState {
+impl KernelDirectories {
     /// The working directories and open directories that may be at or below `ancestor`.
     pub async fn list_used_directories(self: &Arc<Self>, ancestor: InodeNumber) -> HashSet<InodeNumber> {
         let state = self.clone();
         let list_working_directories = move || {
             HashSet::from_iter(
-                list_processes().filter_map(|path| state.identify_own_inode(&path.join("cwd"))),
+                list_processes()
+                    .filter_map(|path| state.own_mount.identify_own_inode(rustix::fs::CWD, path.join("cwd"))),
             )
         };
         let mut directories = tokio::task::spawn_blocking(list_working_directories).await.unwrap_or_default();
-        directories.extend(self.directories.filter_map(|directory| Some(directory.inode())));
+        directories.extend(self.streams.filter_map(|directory| Some(directory.inode())));
         directories.retain(|directory| {
-            *directory != InodeNumber::ROOT && self.directory_locations.is_within(*directory, ancestor)
+            *directory != self.own_mount.root() && self.locations.is_within(*directory, ancestor)
         });
         directories
     }
@@ -48,7 +49,7 @@ impl MountState {
             let may_be_deadlocked = || {
                 (Arc::strong_count(&self.move_retries.waiting_renames) > 1
                     || self.file_system.has_unordered_move())
-                    && self.directory_locations.has_move_older_than(lease / 100)
+                    && self.locations.has_move_older_than(lease / 100)
             };
             tokio::select! {
                 _ = update => {}
@@ -58,7 +59,7 @@ impl MountState {
     }
 
     async fn update_directory_path(self: &Arc<Self>, directory: InodeNumber) {
-        let (locations, lease) = (&self.directory_locations, self.file_system.environment().settings.lease);
+        let (locations, lease) = (&self.locations, self.file_system.environment().settings.lease);
         for thread_id in locations.list_splicing_threads(directory) {
             let is_splicing = || locations.list_splicing_threads(directory).contains(&thread_id);
             let progress = ProgressProbe::new(thread_id).wait_while(POLL_INTERVAL, is_splicing);
@@ -71,11 +72,11 @@ impl MountState {
         let get_old_name = |directory| locations.get_location(directory).map(|(_, name)| name);
         // Each step can overlap another rename.
         while self.file_system.get_parent(directory).await.is_ok()
-            && let Ok(root_path) = self.find_root_path().await
+            && let Ok(root_path) = self.own_mount.find_root_path().await
         {
             match self
                 .file_system
-                .find_directory_path(directory, get_old_name)
+                .find_directory_path(self.own_mount.root(), directory, get_old_name)
                 .await
                 .map(|path| root_path.join(path))
             {
@@ -98,14 +99,11 @@ impl MountState {
         }
         locations.cancel_move(directory);
     }
-}
 
-impl Context {
     /// A failed revalidation has unhashed the dentry of `directory`, in which `getcwd` now fails with `ENOENT`.
     /// The wait is short, because the sender of this request may hold a kernel lock that the update needs.
-    pub async fn restore_dentry(&self, directory: InodeNumber) {
-        self.state.metadata_cache.confirm_reply(self.thread_id());
-        let state = self.state.clone();
+    pub async fn restore_dentry(self: &Arc<Self>, directory: InodeNumber) {
+        let state = self.clone();
         let update = tokio::spawn(async move {
             // Usually it has been removed.
             if state.file_system.get_parent(directory).await.is_ok() {

@@ -16,12 +16,12 @@ impl Kernel for MountState {
     async fn deliver_closes(self: Arc<Self>, has_closed_descriptor: bool) {
         // Without FLUSH requests, no closed descriptor is reported.
         if has_closed_descriptor || self.options.local_posix_locks {
-            self.wait_for_queued_requests().await;
+            self.threads.wait_for_queued_requests(&self.own_mount).await;
         }
     }
 
     async fn handle_inode_event(self: Arc<Self>, event: InodeEvent) {
-        self.apply_inode_event(event).await
+        self.directories.apply_inode_event(event).await
     }
 
     fn get_process_id(&self, caller_id: u32) -> Option<u32> {

@@ -4,25 +4,38 @@ use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStringExt;
 use std::path::Path;
+use std::sync::atomic::Ordering;
 
 use fuser::*;
 use logmerge_fs::{Bytes, Error, FileLock, InodeNumber, RenameMode, XattrMode};
 use tokio_util::sync::CancellationToken;
 
-use crate::dispatch::replies::*;
-use crate::dispatch::{Adapter, SignalPolicy};
+use super::RequestKind::{Background, Interruptible, Ordinary, Uninterruptible, Unrestricted};
+use super::replies::*;
+use super::{Adapter, Context};
 use crate::files::WriteRequest;
 use crate::linux::convert::{
     from_fuse_file_type, to_attribute_changes, to_create_options, to_owner, to_posix_lock,
 };
-use crate::names::resolved_names::ResolvedName;
-use crate::own_mount::{ALIAS_DIRECTORY, send_alias_directory};
-
-fn to_inode(inode: INodeNo) -> InodeNumber {
-    InodeNumber(inode.0)
-}
+use crate::own_mount::send_alias_directory;
+use crate::session::negotiate::negotiate_features;
 
 impl Adapter {
+    /// Called for a request other than a WRITE, whose sender holds the kernel's lock of the inode.
+    fn record_inode_lock(&self, node_id: INodeNo) -> InodeNumber {
+        let inode = self.to_inode(node_id);
+        self.state.files.caches.confirm_earlier_requests(inode);
+        inode
+    }
+
+    fn forget_inodes(&self, lookup_counts: impl IntoIterator<Item = (INodeNo, u64)>) {
+        let running_request = self.state.threads.begin_request(0);
+        for (node_id, lookup_count) in lookup_counts {
+            self.state.names.forget_inode(self.to_inode(node_id), lookup_count);
+        }
+        self.state.threads.finish_request(running_request);
+    }
+
     fn remove_entry(
         &self,
         request: &Request,
@@ -31,9 +44,9 @@ impl Adapter {
         is_directory: bool,
         reply: ReplyEmpty,
     ) {
-        let name = name.to_owned();
-        self.respond(request, reply, send_empty, |context| async move {
-            context.remove_entry(to_inode(parent), &name, is_directory).await
+        let (parent, name) = (self.to_inode(parent), name.to_owned());
+        self.respond(Ordinary, request, reply, send_empty, |context| async move {
+            context.names.remove_entry(&context.caller, parent, &name, is_directory).await
         });
     }
 
@@ -47,58 +60,55 @@ impl Adapter {
         reply: ReplyEmpty,
     ) {
         let signal = CancellationToken::new();
-        let policy = SignalPolicy::Notify(signal.clone());
-        self.respond_with_policy(policy, request, reply, send_empty, |context| async move {
-            let file = context.state.files.get_file(&context.file_system, handle)?;
+        self.respond(Interruptible(signal.clone()), request, reply, send_empty, |context| async move {
+            let file = context.files.get_file(&context.caller, handle)?;
             match lock_type {
                 LockType::Unlock => return file.unlock(lock).await,
                 _ if waits => file.lock(lock, signal.cancelled()).await?,
                 _ => file.try_lock(lock).await?.then_some(()).ok_or(Error::from_errno(libc::EAGAIN))?,
             }
-            context.state.files.prepare_appends(handle, context.thread_id()).await
+            context.files.prepare_appends(handle, context.thread_id()).await
         });
     }
 }
 
 impl Filesystem for Adapter {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
-        self.0.negotiate_features(config)
+        let features = negotiate_features(&self.state.options, config)?;
+        self.state.files.set_direct_io_mmap(features.contains(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP));
+        self.state
+            .can_expire_names
+            .store(features.contains(InitFlags::FUSE_HAS_EXPIRE_ONLY), Ordering::Relaxed);
+        Ok(())
     }
 
     fn destroy(&self) {
         // `fuser` also calls this when a session is dropped, which may be on a thread of the runtime.
-        let _runtime_guard = self.0.runtime.enter();
-        futures::executor::block_on(self.0.commit_before_unmount());
+        let _runtime_guard = self.runtime.enter();
+        futures::executor::block_on(self.state.commits.commit_before_unmount());
     }
 
     fn interrupt(&self, _: &Request, request_id: RequestId) -> Result<(), Errno> {
-        self.0.interrupt_request(request_id)
+        self.interrupt_request(request_id)
     }
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        if self.0.is_alias_directory_lookup(request.pid(), to_inode(parent), name) {
+        let (parent, name) = (self.to_inode(parent), name.to_owned());
+        if self.state.own_mount.is_alias_directory_lookup(request.pid(), parent, &name) {
             return send_alias_directory(reply);
         }
-        let name = name.to_owned();
-        let (state, thread_id, request_id) = (self.0.clone(), request.pid(), request.request_id());
-        let send = move |reply, (attributes, _guard)| {
-            let generation = state.directory_locations.get_generation(&attributes);
-            state.metadata_cache.send_entry(thread_id, request_id, reply, &attributes, generation)
-        };
-        // No caller is refused, since the kernel would unhash the dentry and detach the mounts below it.
-        self.begin_synchronous_request(request);
-        self.respond_with_policy(SignalPolicy::AbortIfFatal, request, reply, send, |context| async move {
-            let (attributes, guard) = context.lookup_entry(to_inode(parent), &name).await?;
-            Ok((context.protect_link_count(attributes, true).await, guard))
+        // After an error, the kernel would unhash the dentry and detach the mounts below it.
+        self.respond(Unrestricted, request, reply, send_lookup, |context| async move {
+            context.names.lookup_entry(&context.caller, parent, &name).await
         });
     }
 
     fn forget(&self, _: &Request, inode: INodeNo, lookup_count: u64) {
-        if to_inode(inode) == ALIAS_DIRECTORY {
-            return self.0.cache_alias_directory();
-        }
-        self.0.retained_inodes.forget_inode(to_inode(inode), lookup_count);
-        self.0.directory_locations.forget_inode(to_inode(inode), lookup_count);
+        self.forget_inodes([(inode, lookup_count)]);
+    }
+
+    fn batch_forget(&self, _: &Request, nodes: &[Forget]) {
+        self.forget_inodes(nodes.iter().map(|node| (node.ino(), node.nlookup())));
     }
 
     /// `ENOSYS` makes the kernel use GETATTR from now on. The default method also logs a warning.
@@ -123,15 +133,17 @@ impl Filesystem for Adapter {
 
     /// With a `handle`, the caller is `lseek` or a cached read, and uses the kernel's size instead of the reply's.
     fn getattr(&self, request: &Request, inode: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
-        let (cache, thread_id, request_id) =
-            (self.0.metadata_cache.clone(), request.pid(), request.request_id());
-        let send = move |reply, attributes| cache.send_attributes(thread_id, request_id, reply, &attributes);
-        self.respond(request, reply, send_unless_answered(send_guarded(send)), |context| async move {
-            if let Some(handle) = handle {
-                return Box::pin(context.send_true_size(to_inode(inode), handle)).await.map(|()| None);
+        let inode = self.to_inode(inode);
+        self.respond(Ordinary, request, reply, send_attributes, |context| async move {
+            let Context { caller, request_id, .. } = &context;
+            match handle {
+                Some(handle) => {
+                    Box::pin(context.attributes.send_true_size(caller, *request_id, inode, handle))
+                        .await
+                        .map(|()| None)
+                }
+                None => context.names.get_attributes(caller, *request_id, inode).await.map(Some),
             }
-            let (attributes, guard) = context.get_attributes(to_inode(inode)).await?;
-            Ok(Some((context.protect_link_count(attributes, true).await, guard)))
         });
     }
 
@@ -144,19 +156,20 @@ impl Filesystem for Adapter {
         clear_setid: bool,
         reply: ReplyAttr,
     ) {
+        let inode = self.record_inode_lock(inode);
         let changes = to_attribute_changes(changes, clear_setid);
-        self.respond_under_inode_lock(
-            request,
-            inode,
-            reply,
-            send_unless_answered(send_guarded(send_attributes)),
-            |context| async move { context.change_attributes(to_inode(inode), handle, changes).await },
-        );
+        self.respond(Ordinary, request, reply, send_assignment, |context| async move {
+            context
+                .attributes
+                .change_attributes(&context.caller, context.request_id, inode, handle, changes)
+                .await
+        });
     }
 
     fn readlink(&self, request: &Request, inode: INodeNo, reply: ReplyData) {
-        self.respond(request, reply, send_slices, |context| async move {
-            Ok(vec![context.file_system.read_link(to_inode(inode)).await?.into_os_string().into_vec().into()])
+        let inode = self.to_inode(inode);
+        self.respond(Ordinary, request, reply, send_slices, |context| async move {
+            Ok(vec![context.caller.read_link(inode).await?.into_os_string().into_vec().into()])
         });
     }
 
@@ -173,13 +186,10 @@ impl Filesystem for Adapter {
         _: &[SecurityContext<'_>],
         reply: ReplyEntry,
     ) {
-        let (parent, name, file_type) = (to_inode(parent), name.to_owned(), from_fuse_file_type(file_type));
-        self.respond(request, reply, send_entry, |context| async move {
-            let options = context.build_file_options(parent, mode, owner).await?;
-            let attributes =
-                context.file_system.mknod(parent, name, file_type, device.into(), options).await?;
-            context.retain_if_fifo(&attributes).await;
-            Ok(attributes)
+        let (parent, name) = (self.to_inode(parent), name.to_owned());
+        let (file_type, options) = (from_fuse_file_type(file_type), to_create_options(mode, owner));
+        self.respond(Ordinary, request, reply, send_entry, |context| async move {
+            context.names.create_node(&context.caller, (parent, &name), file_type, device, options).await
         });
     }
 
@@ -194,23 +204,12 @@ impl Filesystem for Adapter {
         _: &[SecurityContext<'_>],
         reply: ReplyEntry,
     ) {
-        let name = name.to_owned();
-        self.respond(request, reply, send_entry, |context| async move {
-            let attributes =
-                context.file_system.mkdir(to_inode(parent), &name, to_create_options(mode, owner)).await?;
-            // overlayfs renames a new directory without a lookup.
+        let (parent, name) = (self.to_inode(parent), name.to_owned());
+        self.respond(Ordinary, request, reply, send_entry, |context| async move {
             context
-                .state
-                .resolved_names
-                .record_cached_name((to_inode(parent), &name), ResolvedName::Directory(attributes.inode));
-            context.state.directory_locations.record_lookup(
-                context.thread_id(),
-                attributes.inode,
-                to_inode(parent),
-                &name,
-                Some(context.file_system.use_inode(attributes.inode)),
-            );
-            Ok(attributes)
+                .names
+                .create_directory(&context.caller, (parent, &name), to_create_options(mode, owner))
+                .await
         });
     }
 
@@ -232,9 +231,9 @@ impl Filesystem for Adapter {
         _: &[SecurityContext<'_>],
         reply: ReplyEntry,
     ) {
-        let (name, target) = (name.to_owned(), target.to_owned());
-        self.respond(request, reply, send_entry, |context| async move {
-            context.file_system.symlink(to_inode(parent), name, target, Some(to_owner(owner))).await
+        let (parent, name, target) = (self.to_inode(parent), name.to_owned(), target.to_owned());
+        self.respond(Ordinary, request, reply, send_entry, |context| async move {
+            context.caller.symlink(parent, name, target, Some(to_owner(owner))).await
         });
     }
 
@@ -256,21 +255,19 @@ impl Filesystem for Adapter {
             _ if flags.is_empty() => RenameMode::Replace,
             _ => return reply.error(Errno::EINVAL),
         };
-        let (from, to) = ((to_inode(parent), name.to_owned()), (to_inode(new_parent), new_name.to_owned()));
-        self.respond(request, reply, send_empty, |context| async move {
-            context.rename_entry(from, to, mode, whiteout_owner).await
+        let (from, to) =
+            ((self.to_inode(parent), name.to_owned()), (self.to_inode(new_parent), new_name.to_owned()));
+        self.respond(Ordinary, request, reply, send_empty, |context| async move {
+            context.names.rename_entry(&context.caller, from, to, mode, whiteout_owner).await
         });
     }
 
     fn link(&self, request: &Request, inode: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        let name = name.to_owned();
-        self.respond_under_inode_lock(
-            request,
-            inode,
-            reply,
-            send_unless_answered(send_guarded(send_entry)),
-            |context| async move { context.link_inode(to_inode(inode), to_inode(parent), &name).await },
-        );
+        let inode = self.record_inode_lock(inode);
+        let (parent, name) = (self.to_inode(parent), name.to_owned());
+        self.respond(Ordinary, request, reply, send_link, |context| async move {
+            context.names.link_inode(&context.caller, context.request_id, inode, (parent, &name)).await
+        });
     }
 
     fn open(
@@ -281,8 +278,9 @@ impl Filesystem for Adapter {
         _clear_setid: bool,
         reply: ReplyOpen,
     ) {
-        self.respond(request, reply, send_opened, |context| async move {
-            context.open_file(to_inode(inode), flags).await
+        let inode = self.to_inode(inode);
+        self.respond(Ordinary, request, reply, send_opened, |context| async move {
+            context.names.open_file(&context.caller, inode, flags).await
         });
     }
 
@@ -299,21 +297,10 @@ impl Filesystem for Adapter {
         _: &[SecurityContext<'_>],
         reply: ReplyCreate,
     ) {
-        let name = name.to_owned();
-        let (cache, thread_id, request_id) =
-            (self.0.metadata_cache.clone(), request.pid(), request.request_id());
-        let send = move |reply, (attributes, opened)| {
-            cache.send_created(thread_id, request_id, reply, &attributes, opened)
-        };
-        self.respond(request, reply, send_guarded(send), |context| async move {
-            let options = context.build_file_options(to_inode(parent), mode, owner).await?;
-            let created = context.create_file(to_inode(parent), &name, options, flags, clear_setid).await?;
-            context.state.permissions.record_reply(&created.0);
-            context
-                .state
-                .resolved_names
-                .record_cached_name((to_inode(parent), &name), ResolvedName::File(created.0.inode));
-            Ok(((context.protect_link_count(created.0, false).await, created.1), created.2))
+        let (parent, name) = (self.to_inode(parent), name.to_owned());
+        let options = to_create_options(mode, owner);
+        self.respond(Ordinary, request, reply, send_created, |context| async move {
+            context.names.create_file(&context.caller, (parent, &name), options, flags, clear_setid).await
         });
     }
 
@@ -329,17 +316,9 @@ impl Filesystem for Adapter {
         _: &[SecurityContext<'_>],
         reply: ReplyCreate,
     ) {
-        self.respond(request, reply, send_guarded(send_created), |context| async move {
-            let options = context.build_file_options(to_inode(parent), mode, owner).await?;
-            let (file, attributes) = context.file_system.create_unnamed(to_inode(parent), options).await?;
-            context.state.permissions.record_reply(&attributes);
-            let (attributes, mut opened, change) = context
-                .state
-                .files
-                .open_created_file(&context.file_system, (file, attributes), flags)
-                .await?;
-            context.finish_open(&mut opened);
-            Ok(((attributes, opened), change))
+        let (parent, options) = (self.to_inode(parent), to_create_options(mode, owner));
+        self.respond(Ordinary, request, reply, send_created, |context| async move {
+            context.names.create_unnamed_file(&context.caller, parent, options, flags).await
         });
     }
 
@@ -356,18 +335,15 @@ impl Filesystem for Adapter {
     ) {
         // Only a direct read names a lock owner.
         if lock_owner.is_some() {
-            return self.respond(request, reply, send_slices, |context| async move {
-                context.state.files.read_file(&context.file_system, handle, offset, length as usize).await
+            return self.respond(Ordinary, request, reply, send_slices, |context| async move {
+                context.files.read_file(&context.caller, handle, offset, length as usize).await
             });
         }
-        let (request_id, send) = (request.request_id(), send_unless_answered(send_slices));
-        self.respond_with_policy(SignalPolicy::AbortIfFatal, request, reply, send, |context| async move {
+        self.respond(Background, request, reply, send_duplicate, |context| async move {
             context
-                .state
                 .files
-                .fill_pages(&context.file_system, request_id, handle, offset, length as usize)
+                .fill_pages(&context.caller, context.request_id, handle, offset, length as usize)
                 .await
-                .map(|()| None)
         });
     }
 
@@ -386,26 +362,21 @@ impl Filesystem for Adapter {
         let (length, data) = (data.len() as u32, Bytes::copy_from_slice(data));
         let write = WriteRequest { handle, offset, data, open_flags: flags.0, write_flags };
         if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
-            let send = move |reply: ReplyWrite, ()| reply.written(length);
-            return self.respond_with_policy(SignalPolicy::Ignore, request, reply, send, |context| async move {
-                context.state.files.write_pages_back(&context.file_system, write).await
+            return self.respond(Uninterruptible, request, reply, send_written, |context| async move {
+                Ok((length, context.files.write_pages_back(&context.caller, write).await?))
             });
         }
-        let send = move |reply: ReplyWrite, _change| reply.written(length);
-        self.respond(request, reply, send, |context| async move {
-            context.state.permissions.wait_for_refresh(to_inode(inode)).await;
-            context.state.files.write_file(&context.file_system, write).await
+        let inode = self.to_inode(inode);
+        self.respond(Ordinary, request, reply, send_written, |context| async move {
+            context.attributes.wait_for_refresh(inode).await;
+            Ok((length, context.files.write_file(&context.caller, write).await?))
         });
     }
 
     fn flush(&self, request: &Request, _: INodeNo, handle: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
         // The locks of a killed process must be released too.
-        self.respond_with_policy(SignalPolicy::Ignore, request, reply, send_empty, |context| async move {
-            context
-                .state
-                .files
-                .flush_file(&context.file_system, handle, logmerge_fs::LockOwner::Posix(owner.0))
-                .await
+        self.respond(Uninterruptible, request, reply, send_empty, |context| async move {
+            context.files.flush_file(&context.caller, handle, logmerge_fs::LockOwner::Posix(owner.0)).await
         });
     }
 
@@ -419,9 +390,9 @@ impl Filesystem for Adapter {
         _flush: bool,
         reply: ReplyEmpty,
     ) {
-        self.respond_with_policy(SignalPolicy::Ignore, request, reply, send_empty, |context| async move {
+        self.respond(Uninterruptible, request, reply, send_empty, |context| async move {
             // Older kernels make `close` wait for this reply, and no signal ends that wait.
-            let mut close = Box::pin(async move { context.state.files.close_file(handle).await });
+            let mut close = Box::pin(async move { context.files.close_file(handle).await });
             if futures::poll!(&mut close).is_pending() {
                 tokio::spawn(close);
             }
@@ -437,8 +408,9 @@ impl Filesystem for Adapter {
         _data_only: bool,
         reply: ReplyEmpty,
     ) {
-        self.respond_under_inode_lock(request, inode, reply, send_empty, |context| async move {
-            context.state.files.sync_file(&context.file_system, handle).await
+        self.record_inode_lock(inode);
+        self.respond(Ordinary, request, reply, send_empty, |context| async move {
+            context.files.sync_file(&context.caller, handle).await
         });
     }
 
@@ -450,23 +422,16 @@ impl Filesystem for Adapter {
         _data_only: bool,
         reply: ReplyEmpty,
     ) {
-        self.respond(request, reply, send_empty, |context| async move {
-            context.state.files.writebacks.wait_for_all_deferred_writes().await;
-            context.state.files.report_process_loss(
-                &context.file_system,
-                context.file_system.sync_inode(to_inode(inode)).await,
-            )
+        let inode = self.to_inode(inode);
+        self.respond(Ordinary, request, reply, send_empty, |context| async move {
+            context.commits.sync_directory(&context.caller, inode).await
         });
     }
 
     fn syncfs(&self, request: &Request, _: INodeNo, reply: ReplyEmpty) {
-        self.respond_with_policy(
-            SignalPolicy::AbortIfFatal,
-            request,
-            reply,
-            send_empty,
-            |context| async move { context.sync_file_system().await },
-        );
+        self.respond(Unrestricted, request, reply, send_empty, |context| async move {
+            context.commits.sync_file_system(&context.caller).await
+        });
     }
 
     fn fallocate(
@@ -479,8 +444,9 @@ impl Filesystem for Adapter {
         mode: FallocateFlags,
         reply: ReplyEmpty,
     ) {
-        self.respond_under_inode_lock(request, inode, reply, send_empty, |context| async move {
-            context.state.files.allocate_range(&context.file_system, handle, offset, length, mode).await
+        self.record_inode_lock(inode);
+        self.respond(Ordinary, request, reply, send_empty, |context| async move {
+            context.files.allocate_range(&context.caller, handle, offset, length, mode).await
         });
     }
 
@@ -493,25 +459,19 @@ impl Filesystem for Adapter {
         whence: Whence,
         reply: ReplyLseek,
     ) {
-        self.respond_under_inode_lock(request, inode, reply, ReplyLseek::offset, |context| async move {
-            context.state.files.seek_file(&context.file_system, handle, offset, whence).await
+        self.record_inode_lock(inode);
+        self.respond(Ordinary, request, reply, send_offset, |context| async move {
+            context.files.seek_file(&context.caller, handle, offset, whence).await
         });
     }
 
     fn opendir(&self, request: &Request, inode: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        self.respond(request, reply, send_opened, |context| async move {
-            Ok((context.open_directory(to_inode(inode)).await?, FopenFlags::empty()))
+        let inode = self.to_inode(inode);
+        self.respond(Ordinary, request, reply, send_opened, |context| async move {
+            Ok((context.names.open_directory(&context.caller, inode).await?, FopenFlags::empty()))
         });
     }
 
-    fn readdir(&self, request: &Request, _: INodeNo, handle: FileHandle, offset: u64, reply: ReplyDirectory) {
-        let limit = reply.remaining_capacity() / MIN_ENTRY_BYTES;
-        self.respond(request, reply, send_listing, |context| async move {
-            context.read_directory(handle, offset, limit).await
-        });
-    }
-
-    /// The kernel sends this for the first entries of a listing, and for later ones if names are being looked up.
     fn readdirplus(
         &self,
         request: &Request,
@@ -520,36 +480,26 @@ impl Filesystem for Adapter {
         offset: u64,
         reply: ReplyDirectoryPlus,
     ) {
-        let limit = reply.remaining_capacity() / MIN_PLUS_ENTRY_BYTES;
-        self.respond(request, reply, send_plus_listing, |context| async move {
-            let entries = context.read_directory(handle, offset, limit).await?;
-            let inodes: Vec<_> = entries.iter().map(|(entry, _)| entry.inode).collect();
-            // An unreadable inode fails its own lookup, not the listing.
-            let _ = context.file_system.prefetch_attributes(&inodes).await;
-            Ok(entries)
+        let capacity_bytes = reply.remaining_capacity();
+        self.respond(Ordinary, request, reply, send_listing, |context| async move {
+            context.names.read_directory(&context.caller, handle, offset, capacity_bytes).await
         });
     }
 
     fn releasedir(&self, request: &Request, _: INodeNo, handle: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
-        self.respond_with_policy(SignalPolicy::Ignore, request, reply, send_empty, |context| async move {
-            Ok(context.state.directories.remove(handle))
+        self.respond(Uninterruptible, request, reply, send_empty, |context| async move {
+            Ok(context.directories.streams.remove(handle))
         });
     }
 
     fn statfs(&self, request: &Request, _: INodeNo, reply: ReplyStatfs) {
-        if self
-            .0
-            .request_barrier
-            .block_thread(request.pid(), self.0.file_system.environment().settings.lease / 4)
-        {
+        let timeout = self.state.file_system.environment().settings.lease / 4;
+        if self.state.threads.barrier.block_thread(request.pid(), timeout) {
             return reply.error(Errno::EAGAIN);
         }
-        self.respond(
-            request,
-            reply,
-            send_usage,
-            |context| async move { context.file_system.get_usage().await },
-        );
+        self.respond(Ordinary, request, reply, send_usage, |context| async move {
+            context.caller.get_usage().await
+        });
     }
 
     fn setxattr(
@@ -570,35 +520,38 @@ impl Filesystem for Adapter {
             _ => return reply.error(Errno::EINVAL),
         };
         let (name, value) = (name.to_owned(), value.to_owned());
-        self.respond_under_inode_lock(request, inode, reply, send_empty, |context| async move {
-            context.file_system.set_xattr(to_inode(inode), &name, &value, mode).await
+        let inode = self.record_inode_lock(inode);
+        self.respond(Ordinary, request, reply, send_empty, |context| async move {
+            context.caller.set_xattr(inode, &name, &value, mode).await
         });
     }
 
     fn getxattr(&self, request: &Request, inode: INodeNo, name: &OsStr, capacity: u32, reply: ReplyXattr) {
-        let name = name.to_owned();
-        self.respond(request, reply, send_xattr, |context| async move {
-            if name == "security.capability" && !context.state.own_threads.contains(context.thread_id()) {
-                context.state.files.prepare_buffered_write(to_inode(inode), context.thread_id()).await?;
+        let (inode, name) = (self.to_inode(inode), name.to_owned());
+        self.respond(Ordinary, request, reply, send_xattr, |context| async move {
+            if name == "security.capability" && !context.own_mount.is_own_thread(context.thread_id()) {
+                context.files.prepare_buffered_write(inode, context.thread_id()).await?;
             }
-            Ok((capacity, context.get_xattr(to_inode(inode), &name).await?))
+            Ok((capacity, context.get_xattr(inode, &name).await?))
         });
     }
 
     fn listxattr(&self, request: &Request, inode: INodeNo, capacity: u32, reply: ReplyXattr) {
-        self.respond(request, reply, send_xattr, |context| async move {
-            Ok((capacity, context.list_xattrs(to_inode(inode)).await?))
+        let inode = self.to_inode(inode);
+        self.respond(Ordinary, request, reply, send_xattr, |context| async move {
+            Ok((capacity, context.list_xattrs(inode).await?))
         });
     }
 
     fn removexattr(&self, request: &Request, inode: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         if name == crate::file_cache::LOCK_XATTR_NAME {
-            self.0.files.caches.handle_lock_request(to_inode(inode));
+            self.state.files.caches.handle_lock_request(self.to_inode(inode));
             return reply.error(Errno::EOPNOTSUPP);
         }
         let name = name.to_owned();
-        self.respond_under_inode_lock(request, inode, reply, send_empty, |context| async move {
-            context.file_system.remove_xattr(to_inode(inode), &name).await
+        let inode = self.record_inode_lock(inode);
+        self.respond(Ordinary, request, reply, send_empty, |context| async move {
+            context.caller.remove_xattr(inode, &name).await
         });
     }
 
@@ -614,8 +567,8 @@ impl Filesystem for Adapter {
         reply: ReplyLock,
     ) {
         let lock = to_posix_lock(owner, first_byte, last_byte, lock_type);
-        self.respond(request, reply, send_conflict, |context| async move {
-            context.state.files.get_file(&context.file_system, handle)?.test_lock(lock).await
+        self.respond(Ordinary, request, reply, send_conflict, |context| async move {
+            context.files.get_file(&context.caller, handle)?.test_lock(lock).await
         });
     }
 

@@ -2,32 +2,26 @@
 
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, IntoRawFd};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use futures::future::BoxFuture;
 use logmerge_fs::{Error, FileSystem, InodeNumber, Result};
 use logmerge_runtime::Counter;
 use rustix::fs::{AtFlags, StatxFlags};
 use tokio::time::timeout;
 
-use crate::own_mount::{InodeUse, read_status};
+use crate::own_mount::{InodeUse, OwnMount, read_status};
 use crate::watchdog::Watchdog;
 
 /// The kernel checks no permission for this namespace, and no inode can have such an xattr.
 pub const LOCK_XATTR_NAME: &str = "system.logmerge.lock";
 
-pub type InodeCall = Box<dyn FnOnce(BorrowedFd<'_>) -> io::Result<u64> + Send>;
-/// Makes a call on a new thread. The number is the id of a thread that is using the inode, or 0.
-pub type InodeCaller =
-    Box<dyn Fn(InodeUse, u32, InodeCall) -> BoxFuture<'static, io::Result<u64>> + Send + Sync>;
-
 /// Shared by all files.
 pub struct KernelAccess {
     pub file_system: FileSystem,
     pub watchdog: Arc<Watchdog>,
-    pub inode_caller: OnceLock<InodeCaller>,
+    pub own_mount: Arc<OwnMount>,
     pub lease: Duration,
     pub is_closing: AtomicBool,
     /// When the last grace period for all threads of the host started. Locked during one.
@@ -52,11 +46,11 @@ pub async fn run_blocking(function: impl FnOnce() + Send + 'static) {
 }
 
 impl KernelAccess {
-    pub fn new(file_system: FileSystem, watchdog: Arc<Watchdog>) -> Self {
+    pub fn new(file_system: FileSystem, own_mount: Arc<OwnMount>, watchdog: Arc<Watchdog>) -> Self {
         let metrics = &file_system.environment().metrics;
         Self {
             watchdog,
-            inode_caller: OnceLock::new(),
+            own_mount,
             lease: file_system.environment().settings.lease,
             is_closing: AtomicBool::new(false),
             host_grace_period_time: Default::default(),
@@ -88,18 +82,9 @@ impl KernelAccess {
         if self.is_closing.load(Ordering::SeqCst) { Err(Error::from_errno(libc::ENOTCONN)) } else { Ok(()) }
     }
 
-    pub async fn call_with_inode(
-        &self,
-        usage: InodeUse,
-        caller_id: u32,
-        call: impl FnOnce(BorrowedFd<'_>) -> io::Result<u64> + Send + 'static,
-    ) -> io::Result<u64> {
-        self.inode_caller.get().ok_or(io::ErrorKind::NotConnected)?(usage, caller_id, Box::new(call)).await
-    }
-
     pub async fn read_cached_size(&self, inode: InodeNumber, caller_id: u32) -> io::Result<u64> {
         let read = |descriptor: BorrowedFd<'_>| read_size(descriptor, AtFlags::STATX_DONT_SYNC);
-        self.call_with_inode(InodeUse { inode, is_refresh: false }, caller_id, read).await
+        self.own_mount.use_kernel_inode(InodeUse { inode, is_refresh: false }, caller_id, read).await
     }
 
     /// Sends a REMOVEXATTR of [`LOCK_XATTR_NAME`], which shows that the earlier holders of the inode's kernel lock have left.
@@ -108,7 +93,10 @@ impl KernelAccess {
             let _ = rustix::fs::removexattr(get_reopening_path(descriptor), LOCK_XATTR_NAME);
             Ok(0)
         };
-        self.call_with_inode(InodeUse { inode, is_refresh: false }, 0, remove_xattr).await.map(drop)
+        self.own_mount
+            .use_kernel_inode(InodeUse { inode, is_refresh: false }, 0, remove_xattr)
+            .await
+            .map(drop)
     }
 
     /// Sends a SETATTR that changes nothing. Its reply sets the size between two writes.
@@ -116,7 +104,10 @@ impl KernelAccess {
         let change_nothing = |descriptor: BorrowedFd<'_>| {
             Ok(rustix::fs::chownat(descriptor, "", None, None, AtFlags::EMPTY_PATH).map(|()| 0)?)
         };
-        self.call_with_inode(InodeUse { inode, is_refresh: false }, caller_id, change_nothing).await.map(drop)
+        self.own_mount
+            .use_kernel_inode(InodeUse { inode, is_refresh: false }, caller_id, change_nothing)
+            .await
+            .map(drop)
     }
 
     /// Waits until no TLB refers to a page that has been dropped.
@@ -129,7 +120,8 @@ impl KernelAccess {
             // The thread's exit closes the file. Before Linux 5.16 that waits for the inode's lock, which a write holds.
             memmap2::MmapOptions::new().len(1).map_raw_read_only(file.into_raw_fd()).map(|_| 0)
         };
-        let barrier = self.call_with_inode(InodeUse { inode, is_refresh: false }, 0, map_and_unmap);
+        let barrier =
+            self.own_mount.use_kernel_inode(InodeUse { inode, is_refresh: false }, 0, map_and_unmap);
         let result = timeout(self.get_caller_timeout(), barrier).await;
         if !matches!(result, Ok(Ok(_))) {
             tracing::debug!(%inode, ?result, "TLB barrier failed");

@@ -40,7 +40,7 @@ pub use self::admission::RequestGuard;
 pub use self::change::{ChangeKind, FileChange};
 pub use self::handle::CacheHandle;
 use self::kernel::KernelAccess;
-pub use self::kernel::{InodeCaller, LOCK_XATTR_NAME};
+pub use self::kernel::LOCK_XATTR_NAME;
 use self::size::KernelSize;
 pub use self::size::is_unbounded_offset;
 use self::state::FileState;
@@ -48,6 +48,7 @@ pub use self::state::HandleKind;
 pub use self::table::CachedFile;
 use self::table::FileTable;
 use crate::linux::notifications::invalidate_attributes;
+use crate::own_mount::OwnMount;
 use crate::watchdog::Watchdog;
 
 /// Each can occupy two threads.
@@ -80,13 +81,9 @@ async fn visit_files<F: Future<Output = ()>>(files: Vec<CachedFile>, visit: impl
 }
 
 impl FileCaches {
-    pub fn new(file_system: FileSystem, watchdog: Arc<Watchdog>) -> Self {
-        let kernel = Arc::new(KernelAccess::new(file_system, watchdog));
+    pub fn new(file_system: FileSystem, own_mount: Arc<OwnMount>, watchdog: Arc<Watchdog>) -> Self {
+        let kernel = Arc::new(KernelAccess::new(file_system, own_mount, watchdog));
         Self { table: FileTable::new(&kernel), kernel }
-    }
-
-    pub fn set_inode_caller(&self, caller: InodeCaller) {
-        self.kernel.inode_caller.get_or_init(|| caller);
     }
 
     pub fn get_file(&self, inode: InodeNumber) -> CachedFile {

@@ -162,7 +162,7 @@ impl CachedFile {
         self.kernel().restoration_counter.inc();
         self.update_state(|state| state.size.set_value(KernelSize::UNKNOWN));
         let usage = InodeUse { inode: self.inode, is_refresh: true };
-        let start_thread = || self.kernel().call_with_inode(usage, caller_id, request_size);
+        let start_thread = || self.kernel().own_mount.use_kernel_inode(usage, caller_id, request_size);
         let (mut threads, mut delay, mut result) =
             (FuturesUnordered::from_iter([start_thread()]), POLL_INTERVAL, Ok(false));
         loop {

@@ -20,10 +20,12 @@ pub use self::open::{CreateReply, OpenReply};
 pub use self::resize::Assignment;
 pub use self::write::WriteRequest;
 use self::writebacks::Writebacks;
-use crate::dispatch::handles::HandleTable;
 use crate::file_cache::{CacheHandle, FileCaches};
+use crate::handles::HandleTable;
+use crate::linux::encoded_reply::EncodedReply;
 use crate::linux::process::{ThreadStatus, has_own_user_ids};
-use crate::metadata_cache::{EncodedReply, KernelMetadataCache};
+use crate::metadata_cache::KernelMetadataCache;
+use crate::own_mount::OwnMount;
 use crate::watchdog::Watchdog;
 
 const OPENER_SHARD_COUNT: usize = 32;
@@ -54,11 +56,12 @@ pub struct OpenFiles {
 impl OpenFiles {
     pub fn new(
         file_system: FileSystem,
+        own_mount: Arc<OwnMount>,
         watchdog: Arc<Watchdog>,
         metadata_cache: Arc<KernelMetadataCache>,
     ) -> Self {
         Self {
-            caches: FileCaches::new(file_system, watchdog.clone()),
+            caches: FileCaches::new(file_system, own_mount, watchdog.clone()),
             writebacks: Arc::new(Writebacks::new(watchdog.clone())),
             handles: HandleTable::new(),
             last_opened_handles: Default::default(),

@@ -7,7 +7,7 @@ use logmerge_fs::{Bytes, Error, FileSystem, LockMode, Result};
 
 use super::OpenFiles;
 use crate::file_cache::RequestGuard;
-use crate::metadata_cache::EncodedReply;
+use crate::linux::encoded_reply::EncodedReply;
 
 impl OpenFiles {
     /// Runs a READ that bypasses the page cache.

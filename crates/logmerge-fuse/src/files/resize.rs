@@ -6,7 +6,7 @@ use logmerge_fs::{AttributeChanges, Attributes, Error, File, FileSystem, InodeNu
 use super::OpenFiles;
 use super::senders::Sender;
 use crate::file_cache::{ChangeKind, FileChange};
-use crate::metadata_cache::EncodedReply;
+use crate::linux::encoded_reply::EncodedReply;
 
 /// Attributes that the kernel applies whenever the caller next runs, even over a later size. Must be dropped after the reply has
 /// been written.

@@ -2,13 +2,15 @@
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use fuser::{FileAttr, LockType, Mode, SetAttr, TimeOrNow};
+use fuser::{FileAttr, Generation, INodeNo, LockType, Mode, SetAttr, TimeOrNow};
 use logmerge_fs::{
-    AttributeChanges, Attributes, CHUNK_BYTES, CreateOptions, FileLock, FileType, LockOwner, Owner,
-    TimeChange, Timestamp,
+    AttributeChanges, Attributes, CHUNK_BYTES, CreateOptions, FileLock, FileType, InodeNumber, LockOwner,
+    Owner, TimeChange, Timestamp,
 };
 
 pub const PAGE_BYTES: u32 = 4096;
+/// Inode numbers are never reused (I6).
+pub const GENERATION: Generation = Generation(0);
 const SECTOR_BYTES: u64 = 512;
 const NANOSECONDS_PER_SECOND: i128 = 1_000_000_000;
 
@@ -21,6 +23,15 @@ const FILE_TYPES: [(FileType, fuser::FileType); 7] = [
     (FileType::CharacterDevice, fuser::FileType::CharDevice),
     (FileType::BlockDevice, fuser::FileType::BlockDevice),
 ];
+
+/// A node id is the inode number, except for `root`, the mounted directory.
+pub fn to_node_id(inode: InodeNumber, root: InodeNumber) -> INodeNo {
+    if inode == root { INodeNo::ROOT } else { INodeNo(inode.0) }
+}
+
+pub fn from_node_id(node_id: INodeNo, root: InodeNumber) -> InodeNumber {
+    if node_id == INodeNo::ROOT { root } else { InodeNumber(node_id.0) }
+}
 
 pub fn to_fuse_file_type(file_type: FileType) -> fuser::FileType {
     FILE_TYPES.iter().find(|pair| pair.0 == file_type).expect("the table lists every type").1

@@ -1,5 +1,8 @@
 //! Linux's interfaces, without any state of the mount.
 
 pub mod convert;
+pub mod core_dumps;
+pub mod encoded_reply;
 pub mod notifications;
 pub mod process;
+pub mod request_buffer;

@@ -5,103 +5,15 @@
 //! and the kernel then refuses the thread's own reply as a duplicate.
 
 use std::cell::RefCell;
-use std::os::fd::{AsRawFd, BorrowedFd};
+use std::os::fd::BorrowedFd;
 use std::sync::Once;
-use std::sync::atomic::{AtomicPtr, AtomicU32, Ordering};
+use std::sync::atomic::{AtomicPtr, Ordering};
 use std::time::Duration;
-use std::{io, mem, ptr};
+use std::{mem, ptr};
 
-use fuser::RequestId;
-use logmerge_fs::{Attributes, Bytes};
 use rustix::time::{ClockId, clock_gettime};
-use smallvec::SmallVec;
 
-use crate::files::OpenReply;
-use crate::linux::convert::to_fuse_attributes;
-
-const CREATE_REPLY_BYTES: usize = 160;
-
-/// A reply that is sent without `fuser`, which a signal handler cannot call. Its TTLs are 0 unless one is given.
-pub struct EncodedReply<'a> {
-    bytes: SmallVec<[u8; CREATE_REPLY_BYTES.next_power_of_two()]>,
-    /// The header's `error` field, which the kernel reads during the write.
-    error: &'a AtomicU32,
-}
-
-static NO_ERROR: AtomicU32 = AtomicU32::new(0);
-
-impl<'a> EncodedReply<'a> {
-    pub fn with_error(self, error: &'a AtomicU32) -> Self {
-        Self { error, ..self }
-    }
-
-    /// Appends `data`. Async-signal-safe if that is empty, and leaves `errno` alone.
-    pub fn write_to(&self, device: BorrowedFd<'_>, data: &[Bytes]) -> io::Result<()> {
-        let to_part = |bytes: &[u8]| libc::iovec { iov_base: bytes.as_ptr() as _, iov_len: bytes.len() };
-        let (length, rest) = self.bytes.split_first_chunk().expect("a reply starts with its length");
-        let length =
-            (u32::from_ne_bytes(*length) + data.iter().map(Bytes::len).sum::<usize>() as u32).to_ne_bytes();
-        let (error, rest) = rest.split_at(size_of::<u32>());
-        let error = libc::iovec { iov_base: self.error.as_ptr().cast(), iov_len: error.len() };
-        let mut parts = SmallVec::<[_; 16]>::from_slice(&[to_part(&length), error, to_part(rest)]);
-        parts.extend(data.iter().map(|bytes| to_part(bytes)));
-        // SAFETY: the kernel only reads `parts`, which are valid, and `errno` belongs to this thread.
-        unsafe {
-            let saved_errno = *libc::__errno_location();
-            let is_written = libc::writev(device.as_raw_fd(), parts.as_ptr(), parts.len() as _) >= 0;
-            let errno = libc::__errno_location().replace(saved_errno);
-            if is_written { Ok(()) } else { Err(io::Error::from_raw_os_error(errno)) }
-        }
-    }
-
-    /// `fuse_out_header` and `fields`
-    pub fn for_fields(request_id: RequestId, fields: &[u32]) -> Self {
-        let length = (size_of::<[u64; 2]>() + size_of_val(fields)) as u32;
-        let mut bytes = SmallVec::from_slice([length, 0].map(u32::to_ne_bytes).as_flattened());
-        bytes.extend_from_slice(&request_id.0.to_ne_bytes());
-        fields.iter().for_each(|field| bytes.extend_from_slice(&field.to_ne_bytes()));
-        Self { bytes, error: &NO_ERROR }
-    }
-
-    /// `fuse_entry_out`
-    pub fn for_lookup(request_id: RequestId, attributes: &Attributes, generation: u64) -> Self {
-        Self::encode(request_id, &[attributes.inode.0, generation, 0, 0, 0], attributes, &[])
-    }
-
-    /// `fuse_entry_out` and `fuse_open_out`
-    pub fn for_create(request_id: RequestId, attributes: &Attributes, (handle, flags): OpenReply) -> Self {
-        let suffix: [&[u8]; 3] = [&handle.0.to_ne_bytes(), &flags.bits().to_ne_bytes(), &[0; 4]];
-        Self::encode(request_id, &[attributes.inode.0, 0, 0, 0, 0], attributes, &suffix)
-    }
-
-    /// `fuse_attr_out`
-    pub fn for_getattr(request_id: RequestId, attributes: &Attributes, ttl: Duration) -> Self {
-        // 32 bits, followed by padding.
-        let nanoseconds = u64::from(ttl.subsec_nanos().to_le()).to_le();
-        Self::encode(request_id, &[ttl.as_secs(), nanoseconds], attributes, &[])
-    }
-
-    /// Encodes `fuse_out_header`, `prefix`, `fuse_attr` and `suffix`.
-    fn encode(request_id: RequestId, prefix: &[u64], attributes: &Attributes, suffix: &[&[u8]]) -> Self {
-        let fuser::FileAttr { ino, size, blocks, nlink, uid, gid, rdev, blksize, .. } =
-            to_fuse_attributes(attributes);
-        let mode = (attributes.file_type as u32) << 12 | attributes.permissions;
-        let times = [attributes.atime, attributes.mtime, attributes.ctime];
-
-        let mut bytes = SmallVec::from_slice(&[0; 2 * size_of::<u32>()]);
-        [request_id.0].iter().chain(prefix).for_each(|word| bytes.extend_from_slice(&word.to_ne_bytes()));
-        bytes.extend_from_slice([ino.0, size, blocks].map(u64::to_ne_bytes).as_flattened());
-        bytes.extend_from_slice(times.map(|time| time.seconds.to_ne_bytes()).as_flattened());
-        bytes.extend_from_slice(times.map(|time| time.nanoseconds.to_ne_bytes()).as_flattened());
-        bytes.extend_from_slice(
-            [mode, nlink, uid, gid, rdev, blksize, 0].map(u32::to_ne_bytes).as_flattened(),
-        );
-        suffix.iter().for_each(|field| bytes.extend_from_slice(field));
-        let length = (bytes.len() as u32).to_ne_bytes();
-        bytes[..length.len()].copy_from_slice(&length);
-        Self { bytes, error: &NO_ERROR }
-    }
-}
+use crate::linux::encoded_reply::EncodedReply;
 
 type Fallback<'a> = (BorrowedFd<'a>, &'a EncodedReply<'a>);
 
@@ -208,8 +120,7 @@ mod tests {
     #[test]
     fn sender_that_is_delayed_past_the_deadline_is_preceded_by_the_fallback() {
         let (mut reader, writer) = std::io::pipe().unwrap();
-        let error = AtomicU32::new(u32::from_ne_bytes(*b"back"));
-        let fallback = EncodedReply { bytes: SmallVec::from_slice(b"fall\0\0\0\0 "), error: &error };
+        let fallback = EncodedReply::for_fields(fuser::RequestId(u64::from_ne_bytes(*b"fallback")), &[]);
         let now = Duration::try_from(clock_gettime(ClockId::Boottime)).unwrap();
         send_before_deadline(now, std::io::pipe().unwrap().1.as_fd(), &fallback, |is_timely| {
             assert!(!is_timely)
@@ -227,6 +138,6 @@ mod tests {
         drop(writer);
         let mut output = String::new();
         reader.read_to_string(&mut output).unwrap();
-        assert!(output == "fallback cached" || output.ends_with("uncached"), "output={output:?}");
+        assert!(output.ends_with("fallbackcached") || output.ends_with("uncached"), "output={output:?}");
     }
 }

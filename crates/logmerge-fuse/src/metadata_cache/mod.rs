@@ -1,108 +1,101 @@
 //! Coherence of the kernel's cached names and attributes (I10).
 //!
-//! 1. A reply has a TTL only for items that the client offered under their locks. The client keeps those locks
-//!    until the items have expired or have been invalidated.
+//! 1. Only a [`CachePermit`] gives a reply a TTL. The operation that has read the items returns it, and the client keeps their
+//!    locks until they have expired or have been invalidated.
 //! 2. The kernel applies a reply, and starts its TTL, when the calling thread next runs. An invalidation before
 //!    that is lost. So a reply is **unconfirmed** until its thread sends another request or `/proc` shows that it
 //!    has run, and only then can its items expire or be invalidated.
 //! 3. Invalidating attributes never blocks. Expiring a name waits for the unanswered requests in its directory,
-//!    which may wait for another node that is doing the same. The TTL is short, and its end breaks that cycle. On a
+//!    which may wait for another node that is doing the same. The end of the TTL breaks that cycle. On a
 //!    kernel that cannot expire a name it is the only mechanism.
-//! 4. A name is expired, not unhashed, so `getcwd` and mounts below it keep working.
+//! 4. A name is expired, not unhashed, so `getcwd` and mounts below it keep working. It is also expired with its inode's lock:
+//!    only a lookup updates the owner that the kernel checks for `chmod`, `chown`, `utimensat` and sticky directories.
 //! 5. No TTL outlasts the lease, even if the daemon is paused before it writes the reply (`deadline`).
 
 mod deadline;
 mod table;
+#[cfg(test)]
+mod tests;
+mod ttl_policy;
+mod unconfirmed_replies;
 
+use std::ffi::OsStr;
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
-use std::sync::atomic::AtomicU32;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use fuser::{INodeNo, Notifier, ReplyAttr, ReplyCreate, ReplyEntry, RequestId};
-use logmerge_format::{InodeNumber, Key, KeyFields, KeyKind, KeyRange};
-use logmerge_fs::{Attributes, FileSystem, MetadataCache};
+use fuser::{INodeNo, Notifier, RequestId};
+use logmerge_format::{InodeNumber, Key, KeyFields, KeyRange};
+use logmerge_fs::{CachePermit, CacheTtls, FileSystem, MetadataCache, PermitRequest};
 use logmerge_runtime::{Counter, Environment, HashMap};
 use parking_lot::Mutex;
-use rustix::time::{ClockId, clock_getres, clock_gettime};
+use smallvec::SmallVec;
 use tokio::sync::{Notify, Semaphore, mpsc};
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
-pub use self::deadline::EncodedReply;
 use self::deadline::send_before_deadline;
-use self::table::{CacheTable, CachedItem, UnconfirmedReply};
-use crate::dispatch::replies::GENERATION;
-use crate::files::OpenReply;
-use crate::linux::convert::to_fuse_attributes;
-use crate::linux::process::ProgressProbe;
+use self::table::{CacheTable, is_name, parse_key};
+use self::ttl_policy::TtlPolicy;
+use self::unconfirmed_replies::{UnconfirmedReplies, read_coarse_clock};
+use crate::linux::convert::to_node_id;
+use crate::linux::encoded_reply::EncodedReply;
 
-/// 50 ms at the default lease. A busy path five deep then costs 100 requests a second.
-const TTLS_PER_LEASE: u32 = 200;
-/// The kernel rounds a TTL up to ticks and includes the last one, and the coarse clock may lag by one.
-const TTL_MARGIN_TICKS: u32 = 3;
-/// Caching a new file's name saves the LOOKUP of its rename, but slows another node that changes the name within the
-/// TTL. After the revocation of any cached name, new files' names are therefore not cached for this many leases.
-const UNCACHED_CREATE_LEASES: u32 = 3;
-/// While one thread receives all replies, the background task runs once in this many TTLs, because each wake-up may
-/// move that thread to another core (see `placement`).
-const SINGLE_CALLER_SWEEP_TTLS: u32 = 16;
+/// How often idle threads are probed and expired items removed, while there are any: every 250 ms by default.
+const SWEEPS_PER_LEASE: u32 = 40;
 const PROBE_INTERVAL: Duration = Duration::from_millis(1);
-
 /// Each occupies a thread.
 const MAX_BLOCKED_NOTIFICATIONS: usize = 16;
+
+type NameNotification = fn(&Notifier, INodeNo, &OsStr) -> io::Result<()>;
 
 struct Connection {
     notifier: Notifier,
     device: OwnedFd,
+    policy: TtlPolicy,
     /// Holds each key at most once.
-    invalidations: mpsc::UnboundedSender<Key>,
+    invalidations: mpsc::UnboundedSender<Vec<Key>>,
 }
 
 pub struct KernelMetadataCache {
     connection: OnceLock<Connection>,
-    table: Mutex<CacheTable>,
-    first_item_added: Notify,
+    table: CacheTable,
+    replies: Arc<UnconfirmedReplies>,
+    /// The end of each thread's `force_getattr`.
+    suspensions: Mutex<HashMap<u32, Duration>>,
+    has_suspensions: AtomicBool,
+    is_closed: AtomicBool,
+    is_sweeping: AtomicBool,
+    sweep_needed: Notify,
     notification_permits: Arc<Semaphore>,
     lease: Duration,
-    ttl: Duration,
-    tick: Duration,
-    legacy_kernel: bool,
+    root: InodeNumber,
     invalidation_counter: Counter,
     expiry_wait_counter: Counter,
 }
 
-/// The clock that advances together with the kernel's tick count, in which it measures TTLs.
-fn read_coarse_clock() -> Duration {
-    clock_gettime(ClockId::MonotonicCoarse).try_into().expect("a monotonic clock is not negative")
-}
-
-fn parse_key(key: &Key) -> KeyFields<'_> {
-    key.parse_fields().expect("only item keys are offered")
-}
-
-fn is_entry(key: &Key) -> bool {
-    key.kind() == Some(KeyKind::DirectoryEntry)
-}
-
 impl KernelMetadataCache {
-    pub fn new(environment: &Environment, legacy_kernel: bool) -> Self {
-        let Environment { metrics, settings, .. } = environment;
+    pub fn new(Environment { metrics, settings, .. }: &Environment, root: InodeNumber) -> Self {
         Self {
             connection: OnceLock::new(),
-            table: Mutex::default(),
-            first_item_added: Notify::new(),
+            table: CacheTable::default(),
+            replies: Arc::new(UnconfirmedReplies::new()),
+            suspensions: Mutex::default(),
+            has_suspensions: AtomicBool::new(false),
+            is_closed: AtomicBool::new(false),
+            is_sweeping: AtomicBool::new(false),
+            sweep_needed: Notify::new(),
             notification_permits: Arc::new(Semaphore::new(MAX_BLOCKED_NOTIFICATIONS)),
             lease: settings.lease,
-            ttl: settings.lease / TTLS_PER_LEASE,
-            tick: clock_getres(ClockId::MonotonicCoarse).try_into().expect("a resolution is not negative"),
-            legacy_kernel,
+            root,
             invalidation_counter: metrics
                 .register_metric("fuse_metadata_invalidations", "Invalidations of a kernel name or inode"),
             expiry_wait_counter: metrics
-                .register_metric("fuse_expiry_waits", "Names whose revocation waited for the end of a TTL"),
+                .register_metric("fuse_expiry_waits", "Revocations that waited for the end of a name's TTL"),
         }
     }
 
@@ -112,107 +105,69 @@ impl KernelMetadataCache {
         file_system: FileSystem,
         notifier: Notifier,
         device: OwnedFd,
+        can_expire_names: bool,
     ) -> impl Future<Output = ()> {
         let (invalidations, mut queue) = mpsc::unbounded_channel();
-        self.connection.get_or_init(|| Connection { notifier, device, invalidations });
+        let policy = TtlPolicy::new(self.lease, can_expire_names);
+        self.connection.get_or_init(|| Connection { notifier, device, policy, invalidations });
         file_system.set_metadata_cache(self.clone());
         async move {
             let mut tasks = JoinSet::new();
-            tasks.spawn(self.clone().remove_expired_items());
-            while let Some(key) = queue.recv().await {
+            tasks.spawn(self.clone().run_sweeps());
+            while let Some(keys) = queue.recv().await {
                 while tasks.try_join_next().is_some() {}
                 let (cache, file_system) = (self.clone(), file_system.clone());
                 tasks.spawn(async move {
-                    cache.invalidate_item(key).await;
+                    cache.invalidate_keys(&keys).await;
+                    keys.iter().for_each(|key| cache.table.finish_invalidation(key));
                     file_system.resume_revocations();
                 });
             }
         }
     }
 
+    /// Ends all caching. Call it before the client closes, which releases its locks without a revocation.
+    pub async fn close(&self) {
+        self.is_closed.store(true, SeqCst);
+        while !self.invalidate_items(&KeyRange::for_all_keys()) {
+            sleep(PROBE_INTERVAL).await;
+        }
+    }
+
     fn connection(&self) -> &Connection {
-        self.connection.get().expect("nothing is offered before connect")
+        self.connection.get().expect("connect precedes the first request")
     }
 
     /// Called at the start of each request that its thread waits for.
-    pub fn confirm_reply(&self, thread_id: u32) {
-        let (mut table, now) = (self.table.lock(), read_coarse_clock());
-        table.confirm_reply(thread_id, || self.compute_expiry());
-        if now > table.removal_time + self.ttl {
-            table.remove_expired(now);
-        }
+    pub fn record_request(&self, thread_id: u32) {
+        self.replies.confirm_reply(thread_id);
     }
 
-    /// Makes the thread's next path walk start with a GETATTR. No attributes are cached until `finish_forced_getattr`, or for `duration`.
-    pub fn force_getattr(&self, thread_id: u32, duration: Duration) {
-        let (mut table, now) = (self.table.lock(), read_coarse_clock());
-        if table.suspensions.is_empty() {
-            let cached = table
-                .items
-                .iter()
-                .filter(|(key, item)| key.kind() == Some(KeyKind::Inode) && item.is_cached(now));
-            cached.for_each(|(key, _)| self.invalidate_attributes(key));
-        }
-        table.suspensions.insert(thread_id, now + duration);
-        self.first_item_added.notify_one();
-    }
-
-    pub fn is_forcing_getattr(&self, thread_id: u32) -> bool {
-        self.table.lock().suspensions.contains_key(&thread_id)
-    }
-
-    pub fn finish_forced_getattr(&self, thread_id: u32) {
-        self.table.lock().suspensions.remove(&thread_id);
-    }
-
-    fn compute_expiry(&self) -> Duration {
-        read_coarse_clock() + self.ttl + self.tick * TTL_MARGIN_TICKS
-    }
-
-    pub fn send_entry(
+    /// Answers a request of `thread_id`. `send` gets the TTLs for each of `permits`. If it is delayed until they could outlast the
+    /// lease, the result of `create_fallback` is sent first.
+    pub fn send_reply<'a>(
         &self,
-        thread_id: u32,
-        request_id: RequestId,
-        reply: ReplyEntry,
-        attributes: &Attributes,
-        generation: fuser::Generation,
+        (thread_id, request_id): (u32, RequestId),
+        permits: &mut [CachePermit],
+        create_fallback: impl FnOnce() -> EncodedReply<'a>,
+        send: impl FnOnce(&[CacheTtls]),
     ) {
-        let fallback = || EncodedReply::for_lookup(request_id, attributes, generation.0);
-        self.send_with_ttls(thread_id, fallback, |attribute_ttl, entry_ttl| {
-            reply.entry_with_ttls(&attribute_ttl, &entry_ttl, &to_fuse_attributes(attributes), generation)
+        let mut ttls = SmallVec::<[_; 1]>::from_iter(permits.iter().map(CachePermit::ttls));
+        let send = |is_permitted: bool| {
+            if !is_permitted {
+                ttls.fill(CacheTtls::default());
+            }
+            send(&ttls)
+        };
+        let lease_expiry = permits.iter().filter_map(CachePermit::lease_expiry).min();
+        // Callers outside the mount's PID namespace all have the id 0, so their replies cannot be confirmed.
+        let Some(lease_expiry) = lease_expiry.filter(|_| thread_id != 0) else { return send(false) };
+        let Connection { device, policy, .. } = self.connection();
+        // The quarter of the lease is for the time until the caller runs.
+        let deadline = lease_expiry.saturating_sub(policy.max_ttl + self.lease / 4);
+        self.replies.track_reply(thread_id, request_id, permits.iter_mut().map(std::mem::take), || {
+            send_before_deadline(deadline, device.as_fd(), &create_fallback(), send)
         });
-    }
-
-    pub fn send_attributes(
-        &self,
-        thread_id: u32,
-        request_id: RequestId,
-        reply: ReplyAttr,
-        attributes: &Attributes,
-    ) {
-        let fallback = || EncodedReply::for_getattr(request_id, attributes, Duration::ZERO);
-        self.send_with_ttls(thread_id, fallback, |ttl, _| reply.attr(&ttl, &to_fuse_attributes(attributes)));
-    }
-
-    /// Answers a GETATTR, with `error` as that field of the header. Returns `false` if the kernel refuses its value.
-    pub fn try_send_attributes(
-        &self,
-        thread_id: u32,
-        request_id: RequestId,
-        attributes: &Attributes,
-        error: &AtomicU32,
-    ) -> bool {
-        let encode_reply = |ttl| EncodedReply::for_getattr(request_id, attributes, ttl).with_error(error);
-        let mut is_sent = true;
-        self.send_with_ttls(
-            thread_id,
-            || encode_reply(Duration::ZERO),
-            |ttl, _| is_sent = self.try_send_reply(&encode_reply(ttl), &[]),
-        );
-        if !is_sent {
-            self.confirm_reply(thread_id);
-        }
-        is_sent
     }
 
     /// Returns `false` if the kernel refuses the `error` field of `reply`.
@@ -221,252 +176,156 @@ impl KernelMetadataCache {
         !result.is_err_and(|error| error.raw_os_error() == Some(libc::EINVAL))
     }
 
-    pub fn send_created(
-        &self,
-        thread_id: u32,
-        request_id: RequestId,
-        reply: ReplyCreate,
-        attributes: &Attributes,
-        (handle, flags): OpenReply,
-    ) {
-        let fallback = || EncodedReply::for_create(request_id, attributes, (handle, flags));
-        self.send_with_ttls(thread_id, fallback, |attribute_ttl, entry_ttl| {
-            reply.created_with_ttls(
-                &attribute_ttl,
-                &entry_ttl,
-                &to_fuse_attributes(attributes),
-                GENERATION,
-                handle,
-                flags,
-            )
-        });
-    }
-
-    /// Calls `send` with the TTLs of the attributes and of the name.
-    fn send_with_ttls<'a>(
-        &self,
-        thread_id: u32,
-        create_fallback: impl FnOnce() -> EncodedReply<'a>,
-        send: impl FnOnce(Duration, Duration),
-    ) {
-        let read_offer = |reply: &UnconfirmedReply| {
-            let get_ttl = |kind| self.ttl * u32::from(reply.keys.iter().any(|key| key.kind() == Some(kind)));
-            // The margin covers the TTL, and the time until the caller runs.
-            let deadline = reply.lease_expiry.saturating_sub(self.lease / 4);
-            (deadline, get_ttl(KeyKind::Inode), get_ttl(KeyKind::DirectoryEntry))
-        };
-        self.send_reply(thread_id, read_offer, |offer| match offer {
-            Some((deadline, attribute_ttl, entry_ttl)) => send_before_deadline(
-                deadline,
-                self.connection().device.as_fd(),
-                &create_fallback(),
-                |is_timely| send(attribute_ttl * is_timely.into(), entry_ttl * is_timely.into()),
-            ),
-            None => send(Duration::ZERO, Duration::ZERO),
-        });
-    }
-
-    /// Sends the reply to a request that may have added items.
-    fn send_reply<T>(
-        &self,
-        thread_id: u32,
-        inspect: impl FnOnce(&UnconfirmedReply) -> T,
-        send: impl FnOnce(Option<T>),
-    ) {
-        let (id, output) =
-            self.table.lock().replies.get(&thread_id).map(|reply| (reply.id, inspect(reply))).unzip();
-        send(output);
-        // Another FUSE thread may already be answering the caller's next request.
-        if let Some(id) = id {
-            self.table.lock().replies.entry(thread_id).and_modify(|reply| reply.is_sent |= reply.id == id);
-        }
-    }
-
-    /// Confirms the sent replies that match `predicate` and whose threads have run since. `probes`, by reply id,
-    /// keeps the state between calls.
-    async fn probe_threads(
-        &self,
-        probes: &mut HashMap<u64, ProgressProbe>,
-        predicate: impl Fn(&UnconfirmedReply) -> bool,
-    ) {
-        let mut pending = HashMap::default();
-        for (thread_id, reply) in
-            self.table.lock().replies.iter().filter(|(_, reply)| reply.is_sent && predicate(reply))
-        {
-            pending.insert(reply.id, probes.remove(&reply.id).unwrap_or(ProgressProbe::new(*thread_id)));
-        }
-        if pending.is_empty() {
-            return probes.clear();
-        }
-        let probe = move || (Vec::from_iter(pending.extract_if(|_, probe| probe.has_progressed())), pending);
-        let Ok((confirmed, pending)) = spawn_blocking(probe).await else { return };
-        *probes = pending;
-        let mut table = self.table.lock();
-        for (reply_id, ProgressProbe { thread_id, .. }) in confirmed {
-            if table.replies.get(&thread_id).is_some_and(|reply| reply.id == reply_id) {
-                table.confirm_reply(thread_id, || self.compute_expiry());
-            }
-        }
-    }
-
-    async fn remove_expired_items(self: Arc<Self>) {
-        loop {
-            self.first_item_added.notified().await;
-            let (mut probes, mut period) = (HashMap::default(), self.ttl);
-            while !self.table.lock().is_empty() {
-                // A busy thread confirms its own replies.
-                let last_reply_id = self.table.lock().replies.values().map(|reply| reply.id).max();
-                sleep(period).await;
-                self.probe_threads(&mut probes, |reply| Some(reply.id) <= last_reply_id).await;
-                let mut table = self.table.lock();
-                table.remove_expired(read_coarse_clock());
-                let has_single_caller = !std::mem::take(&mut table.has_caller_changed) && probes.is_empty();
-                period = self.ttl * if has_single_caller { SINGLE_CALLER_SWEEP_TTLS } else { 1 };
-            }
-        }
-    }
-
-    /// The kernel then also discards the attributes in the replies to earlier LOOKUP and GETATTR requests.
-    pub fn invalidate_attributes(&self, key: &Key) {
+    /// The kernel then also discards the attributes in the replies to earlier requests.
+    pub fn invalidate_attributes(&self, inode: InodeNumber) {
         self.invalidation_counter.inc();
         // It fails only if the connection has ended.
-        if let Err(error) = self.connection().notifier.inval_inode(INodeNo(parse_key(key).inode.0), -1, 0) {
-            tracing::debug!(%key, %error, "attribute invalidation failed");
+        if let Err(error) = self.connection().notifier.inval_inode(to_node_id(inode, self.root), -1, 0) {
+            tracing::debug!(%inode, %error, "attribute invalidation failed");
         }
     }
 
-    async fn notify_entry(
-        &self,
-        key: &Key,
-        notify: fn(&Notifier, INodeNo, &std::ffi::OsStr) -> io::Result<()>,
-    ) -> io::Result<()> {
-        self.invalidation_counter.inc();
-        let (notifier, key) = (self.connection().notifier.clone(), key.clone());
+    /// Makes the thread's next path walk start with a GETATTR. No attributes are cached until `finish_forced_getattr`, or for `duration`.
+    pub fn force_getattr(&self, thread_id: u32, duration: Duration) {
+        let (mut suspensions, now) = (self.suspensions.lock(), read_coarse_clock());
+        suspensions.insert(thread_id, now + duration);
+        if !self.has_suspensions.swap(true, SeqCst) {
+            self.table
+                .list_cached_directories(now)
+                .into_iter()
+                .for_each(|inode| self.invalidate_attributes(inode));
+        }
+    }
+
+    pub fn is_forcing_getattr(&self, thread_id: u32) -> bool {
+        self.is_suspended() && self.suspensions.lock().contains_key(&thread_id)
+    }
+
+    pub fn finish_forced_getattr(&self, thread_id: u32) {
+        self.suspensions.lock().remove(&thread_id);
+    }
+
+    fn is_suspended(&self) -> bool {
+        self.has_suspensions.load(SeqCst) && {
+            let (mut suspensions, now) = (self.suspensions.lock(), read_coarse_clock());
+            suspensions.retain(|_, end_time| *end_time > now);
+            self.has_suspensions.store(!suspensions.is_empty(), SeqCst);
+            !suspensions.is_empty()
+        }
+    }
+
+    async fn run_sweeps(self: Arc<Self>) {
+        loop {
+            self.is_sweeping.store(false, SeqCst);
+            if self.table.remove_expired(read_coarse_clock()) == 0 {
+                self.sweep_needed.notified().await;
+            }
+            // A busy thread confirms its own replies.
+            let start_time = read_coarse_clock();
+            sleep(self.lease / SWEEPS_PER_LEASE).await;
+            self.replies.probe_threads(|send_time, _| send_time <= start_time).await;
+        }
+    }
+
+    async fn notify_names(&self, keys: &[Key], notify: NameNotification) -> io::Result<()> {
+        self.invalidation_counter.inc_by(keys.len() as u64);
+        let (root, notifier, keys) = (self.root, self.connection().notifier.clone(), keys.to_vec());
         let permit = self.notification_permits.clone().acquire_owned().await;
         spawn_blocking(move || {
             let _permit = permit;
-            let KeyFields { inode, suffix, .. } = parse_key(&key);
-            notify(&notifier, INodeNo(inode.0), OsStrExt::from_bytes(suffix))
+            keys.iter().map(parse_key).try_for_each(|KeyFields { inode, suffix, .. }| {
+                notify(&notifier, to_node_id(inode, root), OsStr::from_bytes(suffix))
+            })
         })
         .await?
     }
 
-    async fn invalidate_item(&self, key: Key) {
-        let get_item = || self.table.lock().items[&key];
-        let confirmation = timeout(self.lease / 8, async {
-            let mut probes = HashMap::default();
-            loop {
-                self.probe_threads(&mut probes, |reply| reply.keys.contains(&key)).await;
-                match get_item() {
-                    item @ CachedItem { reply_count: 0, .. } => return item,
-                    _ => sleep(PROBE_INTERVAL).await,
+    async fn wait_for_confirmation(&self, keys: &[Key]) {
+        for key in keys {
+            while let Err(permits) = self.table.get_expiry(key) {
+                self.replies.probe_threads(|_, permit| permits.contains(permit)).await;
+                if self.table.get_expiry(key).is_err() {
+                    sleep(PROBE_INTERVAL).await;
                 }
             }
-        });
-        let Ok(item) = confirmation.await else { return self.discard_item(&key).await };
-        if is_entry(&key) {
-            let expiry = async {
-                while let Some(remaining) = item.expiry.checked_sub(read_coarse_clock()) {
-                    sleep(remaining.max(PROBE_INTERVAL)).await;
-                }
-            };
-            tokio::select! {
-                Ok(()) = self.notify_entry(&key, Notifier::expire_entry), if !self.legacy_kernel => {}
-                () = expiry => drop(self.expiry_wait_counter.inc()),
-            }
-        } else {
-            self.invalidate_attributes(&key);
         }
-        // An item that a rename has added again is invalidated again.
-        self.table.lock().items.entry(key).and_modify(|current| match *current == item {
-            true => *current = CachedItem::default(),
-            false => current.is_invalidating = false,
-        });
     }
 
-    /// The last resort, when a thread with an unconfirmed reply gets no CPU time. The TTL that it sets later has no
-    /// effect on an unhashed dentry, nor on an inode that was invalidated after the request.
-    async fn discard_item(&self, key: &Key) {
-        tracing::warn!(%key, "a thread has not run since its reply; discarding the kernel's copy");
-        if is_entry(key) {
-            let _ = timeout(self.lease / 8, self.notify_entry(key, Notifier::inval_entry)).await;
-        } else {
-            self.invalidate_attributes(key);
+    async fn invalidate_keys(&self, keys: &[Key]) {
+        let confirmation = timeout(self.lease / 8, self.wait_for_confirmation(keys)).await;
+        let (name_keys, other_keys): (Vec<_>, Vec<_>) = keys.iter().cloned().partition(is_name);
+        other_keys.iter().for_each(|key| self.invalidate_attributes(parse_key(key).inode));
+        if confirmation.is_err() {
+            // The TTL that the thread sets later has no effect on an unhashed dentry.
+            tracing::warn!(key = %keys[0], "a thread has not run since its reply; discarding the kernel's copy");
+            let _ = timeout(self.lease / 8, self.notify_names(&name_keys, Notifier::inval_entry)).await;
+        } else if !name_keys.is_empty() {
+            self.expire_names(&name_keys).await;
         }
-        let mut table = self.table.lock();
-        table.items.remove(key);
-        table.replies.values_mut().for_each(|reply| reply.keys.retain(|other| other != key));
+    }
+
+    async fn expire_names(&self, keys: &[Key]) {
+        let policy = &self.connection().policy;
+        // A name that a rename has since given an unconfirmed reply is invalidated again.
+        let expiry = keys.iter().filter_map(|key| self.table.get_expiry(key).ok()).max().unwrap_or_default();
+        let wait_for_expiry = async {
+            let start_time = read_coarse_clock();
+            while let Some(remaining) = expiry.checked_sub(read_coarse_clock()) {
+                if read_coarse_clock() - start_time > 2 * policy.min_ttl {
+                    policy.record_expiry_wait(read_coarse_clock());
+                }
+                sleep(remaining.min(policy.min_ttl).max(PROBE_INTERVAL)).await;
+            }
+        };
+        tokio::select! {
+            Ok(()) = self.notify_names(keys, Notifier::expire_entry), if policy.can_expire_names => {}
+            () = wait_for_expiry => drop(self.expiry_wait_counter.inc()),
+        }
     }
 }
 
 impl MetadataCache for KernelMetadataCache {
-    fn offer_items(&self, thread_id: u32, keys: &[Key], lease_expiry: Duration) {
-        let mut table = self.table.lock();
-        // Callers outside the mount's PID namespace all have the id 0, so their replies cannot be confirmed.
-        if thread_id != 0 && table.accepts_items(keys) {
-            if table.is_empty() {
-                self.first_item_added.notify_one();
-            }
-            keys.iter().for_each(|key| table.add_item(thread_id, key).lease_expiry = lease_expiry);
+    fn issue_permit(&self, request: &PermitRequest<'_>, lease_expiry: Duration) -> Option<CachePermit> {
+        let now = read_coarse_clock();
+        let mut ttls = self.connection().policy.choose_ttls(request, now);
+        if self.is_suspended() {
+            ttls.attributes = Duration::ZERO;
         }
+        let permit = self.table.issue_permit(request, ttls, lease_expiry, now);
+        if !self.is_sweeping.load(SeqCst) && !self.is_sweeping.swap(true, SeqCst) {
+            self.sweep_needed.notify_one();
+        }
+        // `close` or `force_getattr` may have searched the table before it had these items.
+        let has_missed_suspension = !ttls.attributes.is_zero() && self.has_suspensions.load(SeqCst);
+        permit.filter(|_| !self.is_closed.load(SeqCst) && !has_missed_suspension)
     }
 
-    fn record_name(&self, key: &Key, inodes: [InodeNumber; 2]) {
-        self.table.lock().record_name(key, inodes);
-    }
-
-    fn accepts_created_names(&self) -> bool {
-        read_coarse_clock() >= self.table.lock().uncached_creates_end
-    }
-
-    fn record_rename(&self, [source_key, target_key]: [&Key; 2]) {
-        let mut table = self.table.lock();
-        table.record_rename(target_key, source_key);
-        table.record_rename(source_key, target_key);
+    fn record_rename(&self, [source_key, target_key]: [&Key; 2], inodes: [InodeNumber; 2]) {
+        self.table.record_rename(target_key, source_key, inodes);
+        self.table.record_rename(source_key, target_key, inodes);
     }
 
     fn record_writes(&self, keys: &mut dyn Iterator<Item = &Key>) {
-        let mut table = self.table.lock();
-        let has_unconfirmed_replies = !table.replies.is_empty();
-        let may_be_outdated =
-            |kind| kind == KeyKind::Inode || kind == KeyKind::DirectoryTime && has_unconfirmed_replies;
-        // The kernel updates the names that its own requests change.
-        for key in keys.filter(|key| key.kind().is_some_and(may_be_outdated)) {
-            let Some(item) = table.items.get(key).copied() else { continue };
-            // It also invalidates the times of their directories, but an unconfirmed reply could restore those.
-            if item.reply_count > 0 || key.kind() == Some(KeyKind::Inode) {
-                self.invalidate_attributes(key);
-                if item.reply_count == 0 && !item.is_invalidating {
-                    table.items.remove(key);
-                }
-            }
+        let now = read_coarse_clock();
+        for key in keys.filter(|key| self.table.record_write(key, now)) {
+            self.invalidate_attributes(parse_key(key).inode);
         }
     }
 
     fn contains_items(&self, range: &KeyRange) -> bool {
-        let (mut table, now) = (self.table.lock(), read_coarse_clock());
-        table.list_dependent_ranges(range).iter().any(|range| table.iter_cached(range, now).next().is_some())
+        self.table.contains_items(range, read_coarse_clock())
     }
 
     fn invalidate_items(&self, range: &KeyRange) -> bool {
-        let mut is_finished = true;
-        let (mut table, now) = (self.table.lock(), read_coarse_clock());
-        for range in &table.list_dependent_ranges(range) {
-            if table.iter_cached(range, now).any(|(key, _)| is_entry(key)) {
-                table.uncached_creates_end = now + self.lease * UNCACHED_CREATE_LEASES;
-            }
-            for (key, item) in table.iter_cached(range, now) {
-                if item.reply_count == 0 && !is_entry(key) {
-                    self.invalidate_attributes(key);
-                    item.expiry = Duration::ZERO;
-                    continue;
-                }
-                is_finished = false;
-                if !std::mem::replace(&mut item.is_invalidating, true) {
-                    self.connection().invalidations.send(key.clone()).ok();
-                }
-            }
+        let (Connection { policy, invalidations, .. }, now) = (self.connection(), read_coarse_clock());
+        let invalidation = self.table.start_invalidation(range, now);
+        invalidation.inodes.into_iter().for_each(|inode| self.invalidate_attributes(inode));
+        if invalidation.keys.iter().any(is_name) {
+            policy.record_name_revocation(now);
         }
-        is_finished
+        if !invalidation.keys.is_empty() {
+            invalidations.send(invalidation.keys).ok();
+        }
+        !invalidation.is_pending
     }
 }

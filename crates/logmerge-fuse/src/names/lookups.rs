@@ -2,129 +2,193 @@
 
 use std::ffi::OsStr;
 
-use logmerge_fs::{Attributes, FileType, InodeNumber, InodePin, InodeUse, Result};
+use fuser::Generation;
+use logmerge_fs::{Error, FileSystem, FileType, InodeNumber, InodeUse, Result, WalkEntry};
 
+use super::KernelNames;
+use crate::attributes::AttributeReply;
 use crate::directories::lookup_barrier::LookupGuard;
 use crate::directories::move_retries::wait_until;
 use crate::directories::moved_directories::Revalidation;
-use crate::dispatch::Context;
 use crate::file_cache::AttributeUse;
+use crate::own_mount::{ALIAS_DIRECTORY, build_placeholder_attributes};
 
-impl Context {
+/// Must be dropped after the reply has been written.
+pub struct LookupReply {
+    pub contents: AttributeReply,
+    pub generation: Generation,
+    _guard: Option<LookupGuard>,
+}
+
+impl KernelNames {
     pub async fn lookup_entry(
         &self,
+        caller: &FileSystem,
         parent: InodeNumber,
         name: &OsStr,
-    ) -> Result<(Attributes, Option<LookupGuard>)> {
-        let (locations, thread_id) = (&self.state.directory_locations, self.thread_id());
-        if self.state.own_threads.contains(thread_id) {
-            return Ok((Box::pin(self.lookup_cached_entry(parent, name)).await?, None));
-        }
-        let unhashed_directory = locations.take_unhashed_directory(thread_id, parent, name);
+    ) -> Result<LookupReply> {
+        let (contents, guard) = match self.own_mount.is_own_thread(caller.caller().id) {
+            true => (Box::pin(self.lookup_cached_entry(caller, parent, name)).await?, None),
+            false => self.lookup_current_entry(caller, parent, name).await?,
+        };
+        let generation = self.directories.locations.get_generation(&contents.attributes);
+        Ok(LookupReply { contents, generation, _guard: guard })
+    }
+
+    async fn lookup_current_entry(
+        &self,
+        caller: &FileSystem,
+        parent: InodeNumber,
+        name: &OsStr,
+    ) -> Result<(AttributeReply, Option<LookupGuard>)> {
+        let (directories, thread_id) = (&self.directories, caller.caller().id);
+        let unhashed_directory = directories.locations.take_unhashed_directory(thread_id, parent, name);
         if let Some(directory) = unhashed_directory {
-            Box::pin(self.restore_dentry(directory)).await;
+            Box::pin(directories.restore_dentry(directory)).await;
         }
-        self.repeat_ignored_restart()?;
-        let (result, mut guard) = self.read_current_entry(parent, name).await;
-        let found = result.as_ref().ok().map(|(attributes, ..)| attributes);
+        directories.repeat_ignored_restart(thread_id)?;
+        let (result, mut guard) = self.read_current_entry(caller, parent, name).await;
+        let found = result.as_ref().ok().map(|entry| &entry.attributes);
         let revalidation = match unhashed_directory {
             Some(_) => Revalidation::Other,
-            None => locations.revalidate_name(thread_id, parent, name, found.map(|found| found.inode)),
+            None => {
+                directories.locations.revalidate_name(thread_id, parent, name, found.map(|found| found.inode))
+            }
         };
-        self.state.resolved_names.record_lookup(
-            thread_id,
-            (parent, name),
-            found,
-            revalidation == Revalidation::Fails,
-        );
-        let (mut attributes, pin, directory_use) = result?;
-        self.prepare_attribute_reply(&mut attributes, AttributeUse::Lookup).await;
+        // Otherwise the kernel discards the reply.
+        if revalidation != Revalidation::Fails {
+            self.resolved_names.record_lookup(thread_id, (parent, name), result.as_ref().ok());
+        }
+        let WalkEntry { attributes, mut permit, pin, directory_use } = result?;
+        if revalidation == Revalidation::Fails {
+            // If the old dentry was already unhashed, the kernel keeps this reply, which no table records.
+            permit.withdraw();
+        }
         if let Some(pin) = pin {
             if attributes.file_type == FileType::Fifo {
-                self.state.retained_inodes.add_fifo_reference(pin.clone());
+                self.retained_inodes.add_fifo_reference(pin.clone());
             }
-            self.state.retries.pin_inode(thread_id, attributes.file_type, pin);
+            directories.retries.pin_inode(thread_id, attributes.file_type, pin);
         }
         let may_splice = match directory_use {
-            Some(directory_use) => self.prepare_directory_reply(directory_use, parent, name, revalidation)?,
-            None => false,
+            Some(directory_use) => {
+                self.prepare_directory_reply(thread_id, directory_use, (parent, name), revalidation)?
+            }
+            None => {
+                self.listing_policy.record_lookup(caller, parent);
+                false
+            }
         };
         guard.take_if(|_| !may_splice);
+        let mut reply = AttributeReply::new(attributes, permit);
         // A walk to a directory would wait for the lookup that creates its dentry.
-        self.refresh_permissions(&attributes, !may_splice).await;
-        Ok((attributes, guard))
+        self.attributes.prepare_reply(thread_id, &mut reply, AttributeUse::Lookup, !may_splice).await;
+        Ok((reply, guard))
     }
 
     /// Returns a guard if the entry is a directory.
     async fn read_current_entry(
         &self,
+        caller: &FileSystem,
         parent: InodeNumber,
         name: &OsStr,
-    ) -> (Result<(Attributes, Option<InodePin>, Option<InodeUse>)>, Option<LookupGuard>) {
-        let is_retrying = self.state.retries.is_retrying(self.thread_id());
-        let mut has_waited = false;
+    ) -> (Result<WalkEntry>, Option<LookupGuard>) {
+        let (directories, thread_id) = (&self.directories, caller.caller().id);
+        let (is_retrying, mut has_waited) = (directories.retries.is_retrying(thread_id), false);
         loop {
-            let notification_count = self.state.lookup_barrier.count_notifications();
-            let result = self.file_system.lookup_for_walk(parent, name, is_retrying).await;
-            let Ok((Attributes { inode, file_type: FileType::Directory, .. }, ..)) = result else {
-                return (result, None);
+            let notification_count = directories.lookup_barrier.count_notifications();
+            let mut entry = match caller.lookup_for_walk(parent, name, is_retrying).await {
+                Ok(entry) if entry.directory_use.is_some() => entry,
+                result => return (result, None),
             };
-            let locations = &self.state.directory_locations;
-            let is_location_known =
-                || !locations.has_unfinished_attempt(inode) || locations.is_move_thread(self.thread_id());
-            if (has_waited || is_location_known())
-                && let Some(guard) = self.state.lookup_barrier.validate_lookup(notification_count).await
-            {
-                return (result, Some(guard));
+            let (locations, inode) = (&directories.locations, entry.attributes.inode);
+            // The mounted subdirectory has been moved below a former descendant.
+            if inode == self.own_mount.root() {
+                return (Err(Error::from_errno(libc::ELOOP)), None);
             }
-            // Withdraws this request's offered items.
-            self.state.metadata_cache.confirm_reply(self.thread_id());
-            let timeout = self.file_system.environment().settings.lease / 8;
+            let is_location_known =
+                || !locations.has_unfinished_attempt(inode) || locations.is_move_thread(thread_id);
+            if (has_waited || is_location_known())
+                && let Some(guard) = directories.lookup_barrier.validate_lookup(notification_count).await
+            {
+                return (Ok(entry), Some(guard));
+            }
+            entry.permit.withdraw();
+            let timeout = caller.environment().settings.lease / 8;
             has_waited =
                 Box::pin(tokio::time::timeout(timeout, wait_until(is_location_known))).await.is_err();
         }
     }
 
-    /// Returns whether the reply may create or move the dentry of `directory`.
+    /// Returns whether the reply may create or move the dentry of the directory.
     fn prepare_directory_reply(
         &self,
+        thread_id: u32,
         directory_use: InodeUse,
-        parent: InodeNumber,
-        name: &OsStr,
+        (parent, name): (InodeNumber, &OsStr),
         revalidation: Revalidation,
     ) -> Result<bool> {
-        let (locations, thread_id) = (&self.state.directory_locations, self.thread_id());
-        let directory = directory_use.inode();
-        let restart_call = || {
-            self.state.metadata_cache.confirm_reply(thread_id);
-            Err(self.restart_call(Some(directory)))
-        };
+        let (directories, locations, directory) =
+            (&self.directories, &self.directories.locations, directory_use.inode());
         // The kernel refuses, with `ELOOP`, to move a dentry below itself. It does not report whether another move succeeds.
         if revalidation != Revalidation::Succeeds
             && (locations.list_ancestors(parent).contains(&directory)
-                || locations.needs_move(directory, parent, name) && self.may_restart_call())
+                || locations.needs_move(directory, parent, name) && directories.may_restart_call(thread_id))
         {
-            return restart_call();
+            return Err(directories.restart_call(thread_id, Some(directory)));
         }
         let is_moving = locations.record_lookup(thread_id, directory, parent, name, Some(directory_use));
-        if is_moving && self.may_restart_call() {
+        if is_moving && directories.may_restart_call(thread_id) {
             // Another thread's lookup has recorded this location, and its result is unknown.
             locations.record_discarded_reply(parent, name);
             locations.forget_inode(directory, 1);
-            return restart_call();
+            return Err(directories.restart_call(thread_id, Some(directory)));
         } else if is_moving {
-            self.prepare_move_retry(Some(directory), false);
+            directories.prepare_move_retry(thread_id, Some(directory), false);
         }
         let may_splice =
             is_moving || revalidation != Revalidation::Succeeds || locations.has_recently_moved(directory);
         if revalidation == Revalidation::Fails {
             locations.record_discarded_reply(parent, name);
-            // Withdraws the TTL. If the old dentry was already unhashed, the kernel keeps this reply, which no table records.
-            self.state.metadata_cache.confirm_reply(thread_id);
         }
         if may_splice {
             locations.start_splice(thread_id, directory);
         }
         Ok(may_splice)
+    }
+
+    /// Answers a LOOKUP by a thread of this process, so that no dentry moves or is unhashed. The name gets no TTL.
+    async fn lookup_cached_entry(
+        &self,
+        caller: &FileSystem,
+        parent: InodeNumber,
+        name: &OsStr,
+    ) -> Result<AttributeReply> {
+        let (locations, thread_id) = (&self.directories.locations, caller.caller().id);
+        let (is_alias, usage) = (parent == ALIAS_DIRECTORY, self.own_mount.get_use(thread_id));
+        if let Some(usage) = usage.filter(|usage| is_alias && !usage.is_refresh)
+            && self.files.caches.find_open_file(usage.inode).is_some()
+        {
+            // The kernel discards them, and the holder of the file's lock may be waiting for this thread.
+            let mut reply = AttributeReply::without_permit(build_placeholder_attributes(
+                usage.inode,
+                FileType::Regular,
+                0,
+            ));
+            self.attributes.protect_link_count(thread_id, &mut reply, true).await;
+            return Ok(reply);
+        }
+        let inode =
+            if is_alias { usage.map(|usage| usage.inode) } else { locations.get_directory(parent, name) };
+        let inode = inode.ok_or(Error::from_errno(libc::ENOENT))?;
+        let reply = self.attributes.read_attributes(caller, inode, AttributeUse::OwnLookup).await?;
+        match reply.attributes.file_type {
+            FileType::Directory if is_alias => return Err(Error::from_errno(libc::ENOENT)),
+            FileType::Directory => {
+                _ = locations.record_lookup(thread_id, inode, parent, name, Some(caller.use_inode(inode)))
+            }
+            _ => self.retained_inodes.retain_if_fifo(caller, &reply.attributes).await,
+        }
+        Ok(reply)
     }
 }

@@ -1,9 +1,86 @@
-//! Lookups, and the requests that change names.
+//! The requests that look up, list, create, open or remove names.
 
-pub mod link_counts;
-pub mod lookups;
-pub mod name_changes;
-pub mod namespace;
-pub mod opens;
-pub mod resolved_names;
-pub mod retained_inodes;
+mod creation;
+mod listings;
+mod lookups;
+mod name_changes;
+mod opens;
+mod resolved_names;
+mod retained_inodes;
+
+use std::sync::Arc;
+
+use logmerge_fs::{FileSystem, InodeNumber, Result};
+
+use self::listings::ListingPolicy;
+pub use self::listings::PlusListing;
+pub use self::lookups::LookupReply;
+pub use self::opens::CreationReply;
+use self::resolved_names::ResolvedNames;
+use self::retained_inodes::RetainedInodes;
+use crate::attributes::{AttributeReply, KernelAttributes};
+use crate::directories::KernelDirectories;
+use crate::files::OpenFiles;
+use crate::own_mount::{ALIAS_DIRECTORY, OwnMount};
+
+/// Each `caller` argument acts for the thread that sent the request.
+pub struct KernelNames {
+    attributes: Arc<KernelAttributes>,
+    directories: Arc<KernelDirectories>,
+    files: Arc<OpenFiles>,
+    own_mount: Arc<OwnMount>,
+    /// FLUSH is the only notice that a `close` must release the process's `fcntl` locks.
+    needs_flush: bool,
+    listing_policy: ListingPolicy,
+    resolved_names: ResolvedNames,
+    retained_inodes: RetainedInodes,
+}
+
+impl KernelNames {
+    pub fn new(
+        attributes: Arc<KernelAttributes>,
+        directories: Arc<KernelDirectories>,
+        files: Arc<OpenFiles>,
+        own_mount: Arc<OwnMount>,
+        needs_flush: bool,
+    ) -> Self {
+        let (listing_policy, resolved_names, retained_inodes) = Default::default();
+        Self {
+            attributes,
+            directories,
+            files,
+            own_mount,
+            needs_flush,
+            listing_policy,
+            resolved_names,
+            retained_inodes,
+        }
+    }
+
+    /// Runs a GETATTR without a handle, which may be the start of a path walk.
+    pub async fn get_attributes(
+        &self,
+        caller: &FileSystem,
+        request_id: fuser::RequestId,
+        inode: InodeNumber,
+    ) -> Result<AttributeReply> {
+        self.directories.wait_for_directory_moves(caller.caller().id, request_id, inode).await;
+        self.attributes.get_attributes(caller, inode).await.or_else(|error| {
+            self.retained_inodes
+                .find_deleted_directory(caller, inode, error)
+                .map(AttributeReply::without_permit)
+        })
+    }
+
+    pub fn forget_inode(&self, inode: InodeNumber, lookup_count: u64) {
+        if inode == ALIAS_DIRECTORY {
+            return self.own_mount.cache_alias_directory();
+        }
+        self.retained_inodes.forget_inode(inode, lookup_count);
+        self.directories.locations.forget_inode(inode, lookup_count);
+    }
+
+    pub async fn release_unused_fifos(&self, file_system: &FileSystem) {
+        self.retained_inodes.release_unused_fifos(file_system, &self.own_mount).await
+    }
+}

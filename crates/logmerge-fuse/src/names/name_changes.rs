@@ -4,68 +4,77 @@ use std::ffi::{OsStr, OsString};
 use std::pin::pin;
 use std::sync::Arc;
 
-use logmerge_fs::{InodeNumber, RenameMode, RenameOutcome, RenameRequest, Result};
+use fuser::RequestId;
+use logmerge_fs::{
+    Attributes, Caller, Error, FileSystem, FileType, InodeNumber, Owner, RenameMode, RenameOutcome,
+    RenameRequest, Result,
+};
+use rustix::thread::CapabilitySet;
 
-use crate::attributes::file_attributes::AssignmentReply;
-use crate::dispatch::replies::GENERATION;
-use crate::dispatch::{Context, MountState};
-use crate::metadata_cache::EncodedReply;
-use crate::names::link_counts::RemovalGuard;
-use crate::names::resolved_names::ResolvedName;
+use super::KernelNames;
+use super::resolved_names::ResolvedName;
+use crate::attributes::{AssignmentReply, RemovalGuard};
+use crate::directories::KernelDirectories;
+use crate::linux::process::ThreadStatus;
 
 /// Updates the paths of its directories when dropped. After a fatal signal, the kernel moves no dentry even if the rename is applied.
 struct AbortedRenameGuard<'a> {
-    state: &'a Arc<MountState>,
+    kernel: &'a Arc<KernelDirectories>,
     directories: [Option<InodeNumber>; 2],
 }
 
 impl Drop for AbortedRenameGuard<'_> {
     fn drop(&mut self) {
         if self.directories != [None; 2] {
-            let (state, directories) = (self.state.clone(), self.directories.into_iter().flatten().collect());
-            self.state.runtime.spawn(async move { state.update_directory_paths(directories).await });
+            let (kernel, directories) =
+                (self.kernel.clone(), self.directories.into_iter().flatten().collect());
+            tokio::spawn(async move { kernel.update_directory_paths(directories).await });
         }
     }
 }
 
-impl Context {
+impl KernelNames {
     pub async fn remove_entry(
         &self,
+        caller: &FileSystem,
         parent: InodeNumber,
         name: &OsStr,
         is_directory: bool,
     ) -> Result<Option<RemovalGuard>> {
-        let resolved = self.state.resolved_names.resolve_name(self.thread_id(), (parent, name));
-        let _move_lock = self.state.move_retries.finish_retry(self.thread_id());
-        let remove = |file_system: logmerge_fs::FileSystem| async move {
+        let resolved = self.resolved_names.resolve_name(caller.caller().id, (parent, name));
+        let _move_lock = self.directories.finish_move_retry(caller.caller().id);
+        let remove = |file_system: FileSystem| async move {
             file_system.remove_entry(parent, name, is_directory, resolved.get_directory()).await
         };
-        let fence_count = self.file_system.fence_count();
-        let unlinked = self.run_removal(remove).await?;
-        self.retain_if_directory(unlinked, resolved.get_directory(), fence_count).await;
-        self.yield_to_dentry_moves([parent; 2]);
-        Ok(self.prepare_removal_reply(resolved, Some(unlinked.attributes)).await)
+        let fence_count = caller.fence_count();
+        let unlinked = self.run_removal(caller, remove).await?;
+        self.retained_inodes
+            .retain_if_directory(caller, unlinked, resolved.get_directory(), fence_count)
+            .await;
+        self.directories.yield_to_dentry_moves(caller.caller().id, [parent; 2]);
+        Ok(self.prepare_removal_reply(caller, resolved, Some(unlinked.attributes)).await)
     }
 
     pub async fn rename_entry(
         &self,
+        caller: &FileSystem,
         from: (InodeNumber, OsString),
         to: (InodeNumber, OsString),
         mode: RenameMode,
-        whiteout_owner: Option<logmerge_fs::Owner>,
+        whiteout_owner: Option<Owner>,
     ) -> Result<Option<RemovalGuard>> {
         let ((parent, name), (new_parent, new_name)) = (&from, &to);
-        let names = &self.state.resolved_names;
+        let names = &self.resolved_names;
         let [source, target] =
-            [&from, &to].map(|(parent, name)| names.resolve_name(self.thread_id(), (*parent, name)));
+            [&from, &to].map(|(parent, name)| names.resolve_name(caller.caller().id, (*parent, name)));
         let (removed, exchanged) = match mode {
             RenameMode::Exchange => (ResolvedName::Absent, target),
             _ => (target, ResolvedName::Absent),
         };
         let _rename_guard = (source.get_directory().or(target.get_directory()))
-            .map(|_| self.state.directory_locations.start_rename([from.clone(), to.clone()]));
-        let may_restart = self.may_restart_call();
-        let mut move_lock = self.state.move_retries.finish_retry(self.thread_id());
+            .map(|_| self.directories.locations.start_rename([from.clone(), to.clone()]));
+        let may_restart = self.directories.may_restart_call(caller.caller().id);
+        let mut move_lock = self.directories.finish_move_retry(caller.caller().id);
         let request = &RenameRequest {
             source: (*parent, name),
             target: (*new_parent, new_name),
@@ -73,11 +82,11 @@ impl Context {
             whiteout_owner,
             expected_directory: removed.get_directory(),
             target_ancestors: match source.get_directory() {
-                Some(_) => self.state.directory_locations.list_ancestor_locations(*new_parent),
+                Some(_) => self.directories.locations.list_ancestor_locations(*new_parent),
                 None => Vec::new(),
             },
         };
-        let rename = |file_system: logmerge_fs::FileSystem| {
+        let rename = |file_system: FileSystem| {
             let mut move_lock = move_lock.take();
             async move {
                 loop {
@@ -86,49 +95,90 @@ impl Context {
                         RenameOutcome::NeedsMoveLock(directories) => directories,
                     };
                     let lock = move_lock.get_or_insert_with(|| file_system.create_move_lock());
-                    Box::pin(self.wait_for_move_lock(lock, directories, may_restart)).await?;
+                    Box::pin(self.directories.wait_for_move_lock(
+                        caller.caller().id,
+                        lock,
+                        directories,
+                        may_restart,
+                    ))
+                    .await?;
                 }
             }
         };
-        let fence_count = self.file_system.fence_count();
+        let fence_count = caller.fence_count();
         let directories = [source, exchanged].map(ResolvedName::get_directory);
-        let mut abort_guard = AbortedRenameGuard { state: &self.state, directories };
-        let result = self.run_removal(rename).await;
+        let mut abort_guard = AbortedRenameGuard { kernel: &self.directories, directories };
+        let result = self.run_removal(caller, rename).await;
         abort_guard.directories = [None; 2];
         let replaced = result?;
-        self.yield_to_dentry_moves([*parent, *new_parent]);
+        self.directories.yield_to_dentry_moves(caller.caller().id, [*parent, *new_parent]);
         names.record_cached_name((*parent, name), exchanged);
         names.record_cached_name((*new_parent, new_name), source);
-        self.state
-            .directory_locations
+        self.directories
+            .locations
             .record_rename([(source.get_directory(), to), (exchanged.get_directory(), from)]);
         if let Some(unlinked) = replaced {
-            self.retain_if_directory(unlinked, removed.get_directory(), fence_count).await;
+            self.retained_inodes
+                .retain_if_directory(caller, unlinked, removed.get_directory(), fence_count)
+                .await;
         }
-        Ok(self.prepare_removal_reply(removed, replaced.map(|unlinked| unlinked.attributes)).await)
+        Ok(self.prepare_removal_reply(caller, removed, replaced.map(|unlinked| unlinked.attributes)).await)
     }
 
     pub async fn link_inode(
         &self,
+        caller: &FileSystem,
+        request_id: RequestId,
         inode: InodeNumber,
-        parent: InodeNumber,
-        name: &OsStr,
+        (parent, name): (InodeNumber, &OsStr),
     ) -> Result<AssignmentReply> {
         let link = async {
-            let attributes = self.file_system.link(inode, parent, name).await?;
-            self.retain_if_fifo(&attributes).await;
+            let attributes = caller.link(inode, parent, name).await?;
+            self.retained_inodes.retain_if_fifo(caller, &attributes).await;
             Ok(attributes)
         };
-        let assignment = self
-            .prepare_attribute_assignment(self.state.files.run_assignment(&self.file_system, pin!(link)))
-            .await?;
-        let attributes = assignment.attributes;
-        self.state.permissions.record_reply(&attributes);
-        // The kernel always applies this reply, and then discards older ones.
-        self.state.permissions.update_min_link_count(attributes.inode, |_| attributes.link_count);
-        self.send_assignment(assignment, |attributes| {
-            EncodedReply::for_lookup(self.request_id, attributes, GENERATION.0)
-        })
-        .await
+        self.attributes.add_link(caller, request_id, pin!(link)).await
+    }
+
+    /// Runs an operation that removes a name. The library's sticky bit check knows only the caller's uid, so a
+    /// refusal is overruled for a caller with `CAP_FOWNER`, whose scope the kernel has already checked.
+    async fn run_removal<T, F: Future<Output = Result<T>>>(
+        &self,
+        caller: &FileSystem,
+        mut remove: impl FnMut(FileSystem) -> F,
+    ) -> Result<T> {
+        let is_exempt = || ThreadStatus::read(caller.caller().id).has_capability(CapabilitySet::FOWNER);
+        let mut result = remove(caller.clone()).await;
+        if result.as_ref().is_err_and(|error| error.errno() == libc::EPERM && is_exempt()) {
+            result = remove(caller.with_caller(Caller { uid: 0, ..caller.caller() })).await;
+        }
+        match result.as_ref().map_err(Error::errno) {
+            // The kernel's directory has moved.
+            Err(libc::EBUSY) => return Err(self.directories.restart_call(caller.caller().id, None)),
+            Err(libc::ESTALE) => {}
+            _ => self.directories.retries.finish_retry(caller.caller().id),
+        }
+        result
+    }
+
+    /// Call it before answering a request that removed a name, under which the kernel has `resolved`. `removed` is the inode
+    /// that had the name, after the removal.
+    async fn prepare_removal_reply(
+        &self,
+        caller: &FileSystem,
+        resolved: ResolvedName,
+        removed: Option<Attributes>,
+    ) -> Option<RemovalGuard> {
+        let attributes = match resolved {
+            ResolvedName::File(inode) if removed.is_none_or(|removed| removed.inode != inode) => {
+                Box::pin(caller.get_attributes(inode)).await.ok()?
+            }
+            _ => removed?,
+        };
+        if attributes.file_type == FileType::Directory {
+            self.directories.locations.record_removal(attributes.inode);
+        }
+        (attributes.link_count > 0).then_some(())?;
+        Some(Box::pin(self.attributes.prepare_removal_reply(caller, attributes.inode)).await)
     }
 }

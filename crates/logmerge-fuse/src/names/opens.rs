@@ -3,31 +3,43 @@
 use std::ffi::OsStr;
 
 use fuser::{FopenFlags, OpenFlags};
-use logmerge_fs::{CreateOptions, Error, InodeNumber, Result};
+use logmerge_fs::{CachePermit, CreateOptions, Error, FileSystem, InodeNumber, Result};
 
-use crate::dispatch::Context;
+use super::KernelNames;
+use super::resolved_names::ResolvedName;
+use crate::attributes::AttributeReply;
+use crate::file_cache::FileChange;
 use crate::files::{CreateReply, OpenReply};
 
-impl Context {
-    pub fn finish_open(&self, (_, flags): &mut OpenReply) {
-        let state = &self.state;
-        // FLUSH is the only notice that a `close` must release the process's `fcntl` locks.
-        flags.set(FopenFlags::FOPEN_NOFLUSH, state.options.local_posix_locks && !state.options.legacy_kernel);
-        state.retries.finish_retry(self.thread_id());
-        state.move_retries.finish_retry(self.thread_id());
+/// The reply to a CREATE or TMPFILE. Must be dropped after it has been written.
+pub struct CreationReply {
+    pub contents: AttributeReply,
+    pub opened: OpenReply,
+    _change: Option<FileChange>,
+}
+
+impl KernelNames {
+    fn finish_open(&self, caller: &FileSystem, (_, flags): &mut OpenReply) {
+        flags.set(FopenFlags::FOPEN_NOFLUSH, !self.needs_flush);
+        self.directories.retries.finish_retry(caller.caller().id);
+        self.directories.finish_move_retry(caller.caller().id);
     }
 
-    pub async fn open_file(&self, inode: InodeNumber, flags: OpenFlags) -> Result<OpenReply> {
+    pub async fn open_file(
+        &self,
+        caller: &FileSystem,
+        inode: InodeNumber,
+        flags: OpenFlags,
+    ) -> Result<OpenReply> {
         // The TLB barrier needs no valid handle, and its `open` and `mmap` must drop no page.
-        if self.state.own_threads.contains(self.thread_id()) {
+        if self.own_mount.is_own_thread(caller.caller().id) {
             return Ok((fuser::FileHandle(0), FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH));
         }
-        let file = self.file_system.open(inode).await?;
-        let attributes = self.file_system.get_attributes(inode).await?;
-        // A `chown` since the lookup has not notified this node.
-        self.refresh_permissions(&attributes, true).await;
-        let mut reply = self.state.files.open_file(&self.file_system, file, &attributes, flags).await?;
-        self.finish_open(&mut reply);
+        let file = caller.open(inode).await?;
+        let attributes = caller.get_attributes(inode).await?;
+        self.attributes.prepare_open_reply(caller.caller().id, attributes).await;
+        let mut reply = self.files.open_file(caller, file, &attributes, flags).await?;
+        self.finish_open(caller, &mut reply);
         Ok(reply)
     }
 
@@ -35,28 +47,55 @@ impl Context {
     /// retry cannot be repeated, so it opens the existing file.
     pub async fn create_file(
         &self,
-        parent: InodeNumber,
-        name: &OsStr,
+        caller: &FileSystem,
+        (parent, name): (InodeNumber, &OsStr),
         options: CreateOptions,
         flags: OpenFlags,
         clear_setid: bool,
-    ) -> Result<CreateReply> {
-        let (files, file_system, is_exclusive) =
-            (&self.state.files, &self.file_system, flags.0 & libc::O_EXCL != 0);
+    ) -> Result<CreationReply> {
+        let (files, is_exclusive) = (&self.files, flags.0 & libc::O_EXCL != 0);
+        let options = self.build_file_options(caller, parent, options).await?;
         let convert_conflict = |error: Error| match error.errno() {
             libc::EEXIST if !is_exclusive => Error::from_errno(libc::ESTALE),
             _ => error,
         };
-        let mut reply = if is_exclusive || !self.state.retries.is_retrying(self.thread_id()) {
-            let created = file_system.create(parent, name, options).await.map_err(convert_conflict)?;
-            files.open_created_file(file_system, created, flags).await?
+        let (reply, permit) = if is_exclusive || !self.directories.retries.is_retrying(caller.caller().id) {
+            let (created, permit) =
+                caller.create_with_permit(parent, name, options).await.map_err(convert_conflict)?;
+            (files.open_created_file(caller, created, flags).await?, permit)
         } else {
             // If the name is now a symlink or a special file, only the kernel can open it, so `ESTALE` must reach it.
-            self.state.retries.finish_retry(self.thread_id());
-            let open = files.open_or_create_file(file_system, (parent, name), options, flags, clear_setid);
-            Box::pin(open).await.map_err(convert_conflict)?
+            self.directories.retries.finish_retry(caller.caller().id);
+            let open = files.open_or_create_file(caller, (parent, name), options, flags, clear_setid);
+            (Box::pin(open).await.map_err(convert_conflict)?, CachePermit::default())
         };
-        self.finish_open(&mut reply.1);
-        Ok(reply)
+        self.resolved_names.record_cached_name((parent, name), ResolvedName::File(reply.0.inode));
+        Ok(self.finish_creation(caller, reply, permit).await)
+    }
+
+    /// Runs a TMPFILE.
+    pub async fn create_unnamed_file(
+        &self,
+        caller: &FileSystem,
+        parent: InodeNumber,
+        options: CreateOptions,
+        flags: OpenFlags,
+    ) -> Result<CreationReply> {
+        let created =
+            caller.create_unnamed(parent, self.build_file_options(caller, parent, options).await?).await?;
+        let reply = self.files.open_created_file(caller, created, flags).await?;
+        Ok(self.finish_creation(caller, reply, CachePermit::default()).await)
+    }
+
+    async fn finish_creation(
+        &self,
+        caller: &FileSystem,
+        (attributes, mut opened, change): CreateReply,
+        permit: CachePermit,
+    ) -> CreationReply {
+        self.finish_open(caller, &mut opened);
+        let mut contents = AttributeReply::new(attributes, permit);
+        self.attributes.prepare_creation_reply(caller.caller().id, &mut contents).await;
+        CreationReply { contents, opened, _change: change }
     }
 }

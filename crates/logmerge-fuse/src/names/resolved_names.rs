@@ -6,12 +6,14 @@
 use std::ffi::OsStr;
 use std::hash::BuildHasher;
 
-use logmerge_fs::{Attributes, FileType, InodeNumber};
-use logmerge_runtime::HashMap;
-use parking_lot::Mutex;
+use logmerge_fs::{InodeNumber, WalkEntry};
 
-/// Names in each of two generations (I12). A name is needed for one system call or one TTL.
-const GENERATION_NAME_COUNT: usize = 1 << 13;
+use crate::sharded::{RecentMap, Sharded};
+
+/// A name is needed for one system call or one TTL. An unknown file costs at most a failed `link`, in a race with another node.
+const SHARD_FILE_COUNT: usize = 896;
+/// More than the metadata cache has permits for.
+const SHARD_DIRECTORY_COUNT: usize = 7168;
 
 /// A parent directory and a name in it.
 type Name<'a> = (InodeNumber, &'a OsStr);
@@ -32,59 +34,66 @@ impl ResolvedName {
     }
 }
 
+/// Values start with a sequence number.
 #[derive(Default)]
-struct NameTable {
-    /// The current and the previous one. Values start with a sequence number.
-    generations: [HashMap<NameKey, (u64, ResolvedName)>; 2],
-    hasher: std::hash::RandomState,
+struct Shard {
+    directories: RecentMap<NameKey, (u64, ResolvedName), SHARD_DIRECTORY_COUNT>,
+    other_names: RecentMap<NameKey, (u64, ResolvedName), SHARD_FILE_COUNT>,
     last_sequence: u64,
 }
 
-impl NameTable {
-    fn insert(&mut self, thread_id: Option<u32>, name: Name<'_>, resolved: ResolvedName) {
-        if self.generations[0].len() >= GENERATION_NAME_COUNT {
-            self.generations.reverse();
-            self.generations[0].clear();
-        }
-        self.last_sequence += 1;
-        self.generations[0].insert((self.hasher.hash_one(name), thread_id), (self.last_sequence, resolved));
-    }
+#[derive(Default)]
+pub struct ResolvedNames {
+    shards: Sharded<Shard>,
+    hasher: std::hash::RandomState,
 }
 
-#[derive(Default)]
-pub struct ResolvedNames(Mutex<NameTable>);
-
 impl ResolvedNames {
-    /// With `fails_revalidation`, the kernel discards the reply.
-    pub fn record_lookup(
-        &self,
-        thread_id: u32,
-        name: Name<'_>,
-        found: Option<&Attributes>,
-        fails_revalidation: bool,
-    ) {
-        let (thread_id, resolved) = match found {
-            _ if fails_revalidation => return,
-            Some(found) if found.file_type == FileType::Directory => {
-                (None, ResolvedName::Directory(found.inode))
-            }
-            Some(found) => (Some(thread_id), ResolvedName::File(found.inode)),
-            None => (Some(thread_id), ResolvedName::Absent),
+    fn insert(&self, thread_id: Option<u32>, name: Name<'_>, resolved: ResolvedName) {
+        let key = (self.hasher.hash_one(name), thread_id);
+        let shard = &mut *self.shards.lock_shard(key.0);
+        shard.last_sequence += 1;
+        // A directory must not outlast the entry that replaces it.
+        let entry = match resolved.get_directory().is_some() || shard.directories.get(&key).is_some() {
+            true => shard.directories.get_or_insert_with(key, Default::default),
+            false => shard.other_names.get_or_insert_with(key, Default::default),
         };
-        self.0.lock().insert(thread_id, name, resolved);
+        *entry = (shard.last_sequence, resolved);
     }
 
-    /// Records a dentry that a CREATE or RENAME may leave with a TTL.
+    pub fn record_lookup(&self, thread_id: u32, name: Name<'_>, found: Option<&WalkEntry>) {
+        match found {
+            Some(WalkEntry { directory_use: Some(directory), .. }) => {
+                self.insert(None, name, ResolvedName::Directory(directory.inode()))
+            }
+            Some(WalkEntry { attributes, permit, .. }) => self.insert(
+                permit.ttls().name.is_zero().then_some(thread_id),
+                name,
+                ResolvedName::File(attributes.inode),
+            ),
+            None => self.insert(Some(thread_id), name, ResolvedName::Absent),
+        }
+    }
+
+    /// Records a dentry that any thread may use without a lookup.
     pub fn record_cached_name(&self, name: Name<'_>, resolved: ResolvedName) {
-        self.0.lock().insert(None, name, resolved);
+        self.insert(None, name, resolved);
     }
 
     /// Call it at the start of a request whose sender holds the kernel's lock of the parent.
     pub fn resolve_name(&self, thread_id: u32, name: Name<'_>) -> ResolvedName {
-        let table = self.0.lock();
-        let hash = table.hasher.hash_one(name);
-        let find_entry = |thread_id| table.generations.iter().find_map(|names| names.get(&(hash, thread_id)));
-        let entries = [Some(thread_id), None].into_iter().filter_map(find_entry);
-        entries.max_by_key(|(sequence, _)| sequence).map(|(_, resolved)| *resolved).unwrap_or_default()
+        let hash = self.hasher.hash_one(name);
+        let (shard, shared_key) = (self.shards.lock_shard(hash), (hash, None));
+        let entries = [
+            shard.other_names.get(&(hash, Some(thread_id))),
+            shard.other_names.get(&shared_key),
+            shard.directories.get(&shared_key),
+        ];
+        entries
+            .into_iter()
+            .flatten()
+            .max_by_key(|(sequence, _)| sequence)
+            .map(|(_, resolved)| *resolved)
+            .unwrap_or_default()
     }
 }

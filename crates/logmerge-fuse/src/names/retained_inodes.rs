@@ -4,17 +4,13 @@
 //! - A directory that this mount removes may be a working directory. If the removal deletes it, its attributes are final
 //!   and are kept here. Otherwise they can still change, so it is pinned.
 
-use std::path::PathBuf;
 use std::sync::Arc;
 
-use logmerge_fs::{Attributes, Error, FileType, InodeNumber, InodePin, Result, UnlinkedInode};
-use logmerge_runtime::{HashMap, HashSet};
+use logmerge_fs::{Attributes, Error, FileSystem, FileType, InodeNumber, InodePin, Result, UnlinkedInode};
+use logmerge_runtime::HashMap;
 use parking_lot::Mutex;
-use rustix::fs::CWD;
 
-use crate::dispatch::{Context, MountState};
-use crate::own_mount::identify_file;
-use crate::own_mount::mount_paths::list_processes;
+use crate::own_mount::OwnMount;
 
 /// Limits each table (I12).
 const MAX_INODE_COUNT: usize = 1 << 16;
@@ -66,38 +62,24 @@ impl RetainedInodes {
             _ => drop(fifos.remove(&inode)),
         }
     }
-}
 
-/// The inodes of `device` that have a descriptor in a process that this one may inspect.
-fn list_descriptor_inodes(device: (u32, u32)) -> HashSet<InodeNumber> {
-    list_processes().flat_map(|process_path| list_process_inodes(process_path, device)).collect()
-}
-
-/// The same for one process. `process_path` is its directory in `/proc`.
-pub fn list_process_inodes(process_path: PathBuf, device: (u32, u32)) -> impl Iterator<Item = InodeNumber> {
-    let descriptors = process_path.join("fd").read_dir().into_iter().flatten().map_while(Result::ok);
-    descriptors
-        .filter_map(|descriptor| identify_file(CWD, descriptor.path()))
-        .filter_map(move |(file_device, inode)| (file_device == device).then_some(inode))
-}
-
-impl MountState {
     /// Unpins the FIFOs that have neither a name nor a descriptor. After a removal by another node, the kernel would forget
     /// them only under memory pressure.
-    pub async fn release_unused_fifos(self: Arc<Self>) {
+    pub async fn release_unused_fifos(&self, file_system: &FileSystem, own_mount: &Arc<OwnMount>) {
         loop {
-            let unlinked_fifos = self.list_unlinked_fifos().await;
+            let unlinked_fifos = self.list_unlinked_fifos(file_system).await;
             // Also lets an `open` that overlapped the removal install its descriptor.
-            tokio::time::sleep(self.file_system.environment().settings.lease).await;
+            tokio::time::sleep(file_system.environment().settings.lease).await;
             if unlinked_fifos.is_empty() {
                 continue;
             }
-            let device = self.watchdog.memory.get_device();
-            let Ok(open_inodes) = tokio::task::spawn_blocking(move || list_descriptor_inodes(device)).await
+            let own_mount = own_mount.clone();
+            let Ok(open_inodes) =
+                tokio::task::spawn_blocking(move || own_mount.list_descriptor_inodes()).await
             else {
                 return;
             };
-            let fifos = &mut self.retained_inodes.0.lock().fifos;
+            let fifos = &mut self.0.lock().fifos;
             for inode in unlinked_fifos {
                 match fifos.get_mut(&inode) {
                     Some(fifo) if open_inodes.contains(&inode) => fifo.is_open_orphan = true,
@@ -107,13 +89,13 @@ impl MountState {
         }
     }
 
-    async fn list_unlinked_fifos(&self) -> Vec<InodeNumber> {
-        let inodes: Vec<_> = (self.retained_inodes.0.lock().fifos.iter())
+    async fn list_unlinked_fifos(&self, file_system: &FileSystem) -> Vec<InodeNumber> {
+        let inodes: Vec<_> = (self.0.lock().fifos.iter())
             .filter_map(|(inode, fifo)| (!fifo.is_open_orphan).then_some(*inode))
             .collect();
         let mut unlinked_fifos = Vec::new();
         for inode in inodes {
-            let result = self.file_system.get_attributes(inode).await;
+            let result = file_system.get_attributes(inode).await;
             if result
                 .map_or_else(|error| error.errno() == libc::ESTALE, |attributes| attributes.link_count == 0)
             {
@@ -123,21 +105,20 @@ impl MountState {
         }
         unlinked_fifos
     }
-}
 
-impl Context {
     /// Called before the reply to a MKNOD, a LINK or the LOOKUP of an alias.
-    pub async fn retain_if_fifo(&self, attributes: &Attributes) {
+    pub async fn retain_if_fifo(&self, file_system: &FileSystem, attributes: &Attributes) {
         if attributes.file_type == FileType::Fifo
-            && let Ok(pin) = Box::pin(self.file_system.pin_inode(attributes.inode)).await
+            && let Ok(pin) = Box::pin(file_system.pin_inode(attributes.inode)).await
         {
-            self.state.retained_inodes.add_fifo_reference(pin);
+            self.add_fifo_reference(pin);
         }
     }
 
     /// Called after a removal that started at `fence_count`. `cached_directory` is the kernel's directory of that name.
     pub async fn retain_if_directory(
         &self,
+        file_system: &FileSystem,
         unlinked: UnlinkedInode,
         cached_directory: Option<InodeNumber>,
         fence_count: u64,
@@ -150,20 +131,25 @@ impl Context {
         let directory = if is_deleted {
             RemovedDirectory::Deleted { attributes, fence_count }
         } else {
-            let Ok(pin) = Box::pin(self.file_system.pin_inode(attributes.inode)).await else { return };
+            let Ok(pin) = Box::pin(file_system.pin_inode(attributes.inode)).await else { return };
             RemovedDirectory::Orphan { _pin: pin }
         };
-        let directories = &mut self.state.retained_inodes.0.lock().directories;
+        let directories = &mut self.0.lock().directories;
         if directories.len() < MAX_INODE_COUNT {
             directories.insert(attributes.inode, directory);
         }
     }
 
     /// Returns the final attributes of `inode` if `error` is due to its deletion by this mount, and otherwise `error`.
-    pub fn find_deleted_directory(&self, inode: InodeNumber, error: Error) -> Result<Attributes> {
-        match self.state.retained_inodes.0.lock().directories.get(&inode) {
+    pub fn find_deleted_directory(
+        &self,
+        file_system: &FileSystem,
+        inode: InodeNumber,
+        error: Error,
+    ) -> Result<Attributes> {
+        match self.0.lock().directories.get(&inode) {
             Some(&RemovedDirectory::Deleted { attributes, fence_count })
-                if error.errno() == libc::ESTALE && fence_count == self.file_system.fence_count() =>
+                if error.errno() == libc::ESTALE && fence_count == file_system.fence_count() =>
             {
                 Ok(attributes)
             }

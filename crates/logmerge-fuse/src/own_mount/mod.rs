@@ -16,18 +16,17 @@ use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 use std::time::{Duration, Instant};
 
-use fuser::ReplyEntry;
-use logmerge_fs::{Attributes, Error, FileType, InodeNumber, MAX_NAME_BYTES, Result, Timestamp};
+use fuser::{INodeNo, ReplyEntry};
+use logmerge_fs::{Attributes, FileType, InodeNumber, MAX_NAME_BYTES, Timestamp};
 use logmerge_runtime::HashMap;
-use parking_lot::RwLock;
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, Statx, StatxFlags};
+use tokio::runtime::Handle;
 
-use crate::dispatch::replies::GENERATION;
-use crate::dispatch::{Context, MountState};
-use crate::linux::convert::to_fuse_attributes;
+use crate::linux::convert::{GENERATION, from_node_id, to_fuse_attributes};
+use crate::sharded::Sharded;
 
 /// The root is the only inode of its group.
 pub const ALIAS_DIRECTORY: InodeNumber = InodeNumber(2);
@@ -44,22 +43,18 @@ pub struct InodeUse {
     pub is_refresh: bool,
 }
 
-/// The threads in [`MountState::use_kernel_inode`].
-#[derive(Default)]
-pub struct OwnThreads(RwLock<HashMap<u32, Option<InodeUse>>>);
+/// Returns the path from one directory to another in the kernel's cache.
+pub type CachedPaths = Box<dyn Fn(InodeNumber, InodeNumber) -> Option<PathBuf> + Send + Sync>;
 
-impl OwnThreads {
-    pub fn contains(&self, thread_id: u32) -> bool {
-        self.0.read().contains_key(&thread_id)
-    }
-
-    pub fn get_use(&self, thread_id: u32) -> Option<InodeUse> {
-        *self.0.read().get(&thread_id)?
-    }
-
-    pub fn is_refreshing(&self, inode: InodeNumber) -> bool {
-        self.0.read().values().flatten().any(|usage| usage.inode == inode && usage.is_refresh)
-    }
+pub struct OwnMount {
+    mount_point: PathBuf,
+    root: InodeNumber,
+    device: OnceLock<(u32, u32)>,
+    /// The threads in [`Self::run_own_thread`].
+    threads: Sharded<HashMap<u32, Option<InodeUse>>>,
+    get_cached_path: CachedPaths,
+    lease: Duration,
+    runtime: Handle,
 }
 
 /// Returns the device and inode numbers. Sends no request for the last component.
@@ -96,7 +91,7 @@ pub fn call_without_descriptors<T: Send + 'static>(
     std::thread::Builder::new().spawn(run_thread).ok()?.join().ok()?
 }
 
-fn build_placeholder_attributes(inode: InodeNumber, file_type: FileType, permissions: u32) -> Attributes {
+pub fn build_placeholder_attributes(inode: InodeNumber, file_type: FileType, permissions: u32) -> Attributes {
     let time = Timestamp { seconds: 0, nanoseconds: 0 };
     Attributes {
         inode,
@@ -119,16 +114,57 @@ pub fn send_alias_directory(reply: ReplyEntry) {
     reply.entry(&ALIAS_DIRECTORY_TTL, &to_fuse_attributes(&attributes), GENERATION);
 }
 
-impl MountState {
+impl OwnMount {
+    pub fn new(
+        mount_point: PathBuf,
+        root: InodeNumber,
+        lease: Duration,
+        get_cached_path: CachedPaths,
+    ) -> Self {
+        let (device, threads) = Default::default();
+        Self { mount_point, root, device, threads, get_cached_path, lease, runtime: Handle::current() }
+    }
+
+    /// The mounted directory.
+    pub fn root(&self) -> InodeNumber {
+        self.root
+    }
+
+    /// Call it directly after mounting.
+    pub fn read_device_number(&self) -> io::Result<()> {
+        let (device, _) = identify_file(CWD, &self.mount_point).ok_or(io::ErrorKind::NotConnected)?;
+        self.device.get_or_init(|| device);
+        Ok(())
+    }
+
+    pub fn is_own_thread(&self, thread_id: u32) -> bool {
+        self.threads.lock_shard(thread_id).contains_key(&thread_id)
+    }
+
+    pub fn get_use(&self, thread_id: u32) -> Option<InodeUse> {
+        *self.threads.lock_shard(thread_id).get(&thread_id)?
+    }
+
+    pub fn is_refreshing(&self, inode: InodeNumber) -> bool {
+        self.threads
+            .iter_shards()
+            .any(|shard| shard.values().flatten().any(|usage| usage.inode == inode && usage.is_refresh))
+    }
+
+    /// Returns the inode at `path`, if it belongs to this mount.
+    pub fn identify_own_inode(&self, directory: impl AsFd, path: impl AsRef<Path>) -> Option<InodeNumber> {
+        let (device, inode) = identify_file(directory, path)?;
+        // The root has its node id as its inode number until its first GETATTR.
+        (self.device.get() == Some(&device)).then(|| from_node_id(INodeNo(inode.0), self.root))
+    }
+
     pub fn is_alias_directory_lookup(&self, thread_id: u32, parent: InodeNumber, name: &OsStr) -> bool {
-        parent == InodeNumber::ROOT
-            && name == ALIAS_DIRECTORY_NAME.as_str()
-            && self.own_threads.contains(thread_id)
+        parent == self.root && name == ALIAS_DIRECTORY_NAME.as_str() && self.is_own_thread(thread_id)
     }
 
     /// Extends one of [`Self::list_start_paths`] by the cached names that lead to `target`.
     fn extend_path(&self, (path, start): &(PathBuf, InodeNumber), target: InodeNumber) -> Option<PathBuf> {
-        Some(path.iter().chain(&self.directory_locations.get_relative_path(*start, target)?).collect())
+        Some(path.iter().chain(&(self.get_cached_path)(*start, target)?).collect())
     }
 
     /// Returns an `O_PATH` descriptor if `path` leads to `inode`.
@@ -141,11 +177,11 @@ impl MountState {
     ) -> Option<OwnedFd> {
         let descriptor =
             rustix::fs::openat(directory, path.as_ref(), OFlags::PATH | flags, Mode::empty()).ok()?;
-        (identify_file(&descriptor, "")? == (self.watchdog.memory.get_device(), inode)).then_some(descriptor)
+        (self.identify_own_inode(&descriptor, "")? == inode).then_some(descriptor)
     }
 
     fn open_alias_directory(&self, start: &(PathBuf, InodeNumber)) -> Option<OwnedFd> {
-        let path = self.extend_path(start, InodeNumber::ROOT)?.join(&*ALIAS_DIRECTORY_NAME);
+        let path = self.extend_path(start, self.root)?.join(&*ALIAS_DIRECTORY_NAME);
         self.open_expected_inode(CWD, path, OFlags::empty(), ALIAS_DIRECTORY)
     }
 
@@ -153,8 +189,8 @@ impl MountState {
     pub async fn find_root_path(self: &Arc<Self>) -> io::Result<PathBuf> {
         let find_path = |state: &Self, _| {
             (state.list_start_paths(0))
-                .filter_map(|start| state.extend_path(&start, InodeNumber::ROOT))
-                .find(|path| state.identify_own_inode(path) == Some(InodeNumber::ROOT))
+                .filter_map(|start| state.extend_path(&start, state.root))
+                .find(|path| state.identify_own_inode(CWD, path) == Some(state.root))
                 .ok_or_else(|| io::Error::other("no path reaches the root"))
         };
         self.runtime.spawn(self.clone().run_own_thread(find_path)).await?
@@ -170,15 +206,6 @@ impl MountState {
 
     /// Calls `use_inode` on a new thread, with an `O_PATH` descriptor of `inode`. `caller_id` is a thread that is using
     /// the inode, or 0. Dropping the future does not stop the thread.
-    pub async fn with_kernel_inode<T: Send + 'static>(
-        self: &Arc<Self>,
-        inode: InodeNumber,
-        caller_id: u32,
-        use_inode: impl FnOnce(BorrowedFd<'_>) -> io::Result<T> + Send + 'static,
-    ) -> io::Result<T> {
-        self.use_kernel_inode(InodeUse { inode, is_refresh: true }, caller_id, use_inode).await
-    }
-
     pub async fn use_kernel_inode<T: Send + 'static>(
         self: &Arc<Self>,
         usage @ InodeUse { inode, .. }: InodeUse,
@@ -186,13 +213,13 @@ impl MountState {
         use_inode: impl FnOnce(BorrowedFd<'_>) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         let run_thread = move |state: &Self, thread_id: u32| {
-            state.own_threads.0.write().insert(thread_id, Some(usage));
+            state.threads.lock_shard(thread_id).insert(thread_id, Some(usage));
             let (alias_name, mut alias_directory) = (thread_id.to_string(), None);
             let result = state
                 .open_inode(inode, caller_id, &alias_name, &mut alias_directory)
                 .and_then(|descriptor| use_inode(descriptor.as_fd()));
             // A failed revalidation removes the alias.
-            state.own_threads.0.write().insert(thread_id, None);
+            state.threads.lock_shard(thread_id).insert(thread_id, None);
             if let Some(directory) = alias_directory {
                 let _ = rustix::fs::statat(directory, alias_name, AtFlags::SYMLINK_NOFOLLOW);
             }
@@ -210,9 +237,9 @@ impl MountState {
         let state = self.clone();
         run_without_descriptors(move || {
             let thread_id = rustix::thread::gettid().as_raw_pid() as u32;
-            state.own_threads.0.write().insert(thread_id, None);
+            state.threads.lock_shard(thread_id).insert(thread_id, None);
             let result = system_calls(&state, thread_id);
-            state.own_threads.0.write().remove(&thread_id);
+            state.threads.lock_shard(thread_id).remove(&thread_id);
             result
         })
         .await
@@ -242,50 +269,16 @@ impl MountState {
                 io::Error::other(format!("no path reaches the inode (inode={inode}, caller_id={caller_id})"))
             })
     }
-}
 
-impl Context {
     /// Calls `refresh` with a descriptor of `inode` and a deadline, a quarter of the lease from now. Waits at most until then.
     pub async fn refresh_kernel_inode(
-        &self,
+        self: &Arc<Self>,
         inode: InodeNumber,
+        caller_id: u32,
         refresh: fn(BorrowedFd<'_>, Instant) -> io::Result<()>,
     ) -> io::Result<()> {
-        let deadline = Instant::now() + self.file_system.environment().settings.lease / 4;
-        let thread = self
-            .state
-            .with_kernel_inode(inode, self.thread_id(), move |descriptor| refresh(descriptor, deadline));
+        let (usage, deadline) = (InodeUse { inode, is_refresh: true }, Instant::now() + self.lease / 4);
+        let thread = self.use_kernel_inode(usage, caller_id, move |descriptor| refresh(descriptor, deadline));
         tokio::time::timeout_at(deadline.into(), thread).await?
-    }
-
-    /// Answers a LOOKUP by one of the `OwnThreads`, so that no dentry moves or is unhashed. The name gets no TTL.
-    pub async fn lookup_cached_entry(&self, parent: InodeNumber, name: &OsStr) -> Result<Attributes> {
-        let (locations, is_alias) = (&self.state.directory_locations, parent == ALIAS_DIRECTORY);
-        if let Some(InodeUse { inode, is_refresh: false }) = self.state.own_threads.get_use(self.thread_id())
-            && is_alias
-            && self.state.files.caches.find_open_file(inode).is_some()
-        {
-            // The kernel discards them, and the holder of the file's lock may be waiting for this thread.
-            return Ok(build_placeholder_attributes(inode, FileType::Regular, 0));
-        }
-        let inode = match is_alias {
-            true => self.state.own_threads.get_use(self.thread_id()).map(|usage| usage.inode),
-            false => locations.get_directory(parent, name),
-        };
-        let (attributes, _) = self
-            .get_attributes_for(
-                inode.ok_or(Error::from_errno(libc::ENOENT))?,
-                crate::file_cache::AttributeUse::OwnLookup,
-            )
-            .await?;
-        match attributes.file_type {
-            FileType::Directory if is_alias => return Err(Error::from_errno(libc::ENOENT)),
-            FileType::Directory => {
-                let directory_use = Some(self.file_system.use_inode(attributes.inode));
-                locations.record_lookup(self.thread_id(), attributes.inode, parent, name, directory_use);
-            }
-            _ => self.retain_if_fifo(&attributes).await,
-        }
-        Ok(attributes)
     }
 }

@@ -14,8 +14,7 @@ use logmerge_fs::InodeNumber;
 use rustix::fs::{AtFlags, CWD, StatxFlags};
 use rustix::mount::UnmountFlags;
 
-use crate::dispatch::MountState;
-use crate::own_mount::identify_file;
+use super::OwnMount;
 
 pub fn list_paths(directory: &Path) -> impl Iterator<Item = PathBuf> + use<> {
     directory.read_dir().into_iter().flatten().map_while(Result::ok).map(|entry| entry.path())
@@ -70,13 +69,7 @@ pub fn unmount_path(mount_point: &Path, flags: UnmountFlags) -> io::Result<()> {
     }
 }
 
-impl MountState {
-    /// Returns the inode at `path`, if it belongs to this mount.
-    pub fn identify_own_inode(&self, path: &Path) -> Option<InodeNumber> {
-        let (device, inode) = identify_file(CWD, path)?;
-        (device == self.watchdog.memory.get_device()).then_some(inode)
-    }
-
+impl OwnMount {
     /// Paths of this mount's inodes, cheapest first. `caller_id` is a thread that is using the mount, or 0.
     pub fn list_start_paths(&self, caller_id: u32) -> impl Iterator<Item = (PathBuf, InodeNumber)> {
         let list_links = |process_path: PathBuf| {
@@ -85,21 +78,27 @@ impl MountState {
         };
         let processes = std::iter::once(format!("/proc/{caller_id}").into()).chain(list_processes());
         std::iter::once(self.mount_point.clone())
-            .chain(std::iter::once(self.watchdog.memory.get_device()).flat_map(list_mount_points))
+            .chain(self.device.get().copied().into_iter().flat_map(list_mount_points))
             .chain(processes.flat_map(list_links))
-            .filter_map(|path| self.identify_own_inode(&path).map(|inode| (path, inode)))
+            .filter_map(|path| self.identify_own_inode(CWD, &path).map(|inode| (path, inode)))
+    }
+
+    /// The inodes that have a descriptor in a process that this one may inspect.
+    pub fn list_descriptor_inodes(&self) -> logmerge_runtime::HashSet<InodeNumber> {
+        let paths = list_processes().flat_map(|process_path| list_paths(&process_path.join("fd")));
+        paths.filter_map(|path| self.identify_own_inode(CWD, path)).collect()
     }
 
     /// Returns a link to a file that is mapped by some process. Needs `CAP_SYS_ADMIN`.
     pub fn find_mapping_path(&self, inode: InodeNumber) -> Option<PathBuf> {
         list_processes()
             .flat_map(|process_path| list_paths(&process_path.join("map_files")))
-            .find(|path| self.identify_own_inode(path) == Some(inode))
+            .find(|path| self.identify_own_inode(CWD, path) == Some(inode))
     }
 
     /// Returns the current path of the mount `mount_id`, unless it is covered or detached.
     pub fn find_mount_point(&self, mount_id: u64) -> Option<PathBuf> {
-        let mount_points = list_mount_points(self.watchdog.memory.get_device());
+        let mount_points = list_mount_points(*self.device.get()?);
         mount_points.into_iter().find(|path| get_mount_id(path) == Some(mount_id))
     }
 }

@@ -1,8 +1,5 @@
-//! The FUSE connection: its features, its threads and its end.
+//! The FUSE connection: its start, its features and its last commit.
 
 pub mod block_mount;
-pub mod core_dumps;
+pub mod commits;
 pub mod negotiate;
-pub mod placement;
-pub mod request_buffer;
-pub mod shutdown;

@@ -47,7 +47,7 @@ pub fn prepare_process(parent_id: Pid) -> io::Result<()> {
 /// The main function of the process that [`mount`](crate::mount) starts with [`WATCHDOG_ARGUMENT`](crate::WATCHDOG_ARGUMENT).
 pub fn run_watchdog() -> io::Result<()> {
     rustix::thread::set_name(c"mount-watchdog")?;
-    crate::session::core_dumps::disable_core_dumps();
+    crate::linux::core_dumps::disable_core_dumps();
     let state: &SharedState = Box::leak(Box::new(SharedMemory::map_file(&io::stdin())?));
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let mount_process = open_mount_process(state);
@@ -133,7 +133,7 @@ fn resend_requests(interval: Duration) {
 fn fail_requests() {
     // Not zeros, so that the pages are mapped. A page fault fails while this process exits, and the kernel then ends the
     // request with `EIO`.
-    let mut request = vec![1; crate::REQUEST_BUFFER_BYTES];
+    let mut request = vec![1; crate::linux::request_buffer::REQUEST_BUFFER_BYTES];
     loop {
         match rustix::io::read(DEVICE, &mut request[..]) {
             // The kernel refuses the reply to a request that takes none.

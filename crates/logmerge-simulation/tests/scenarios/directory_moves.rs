@@ -36,7 +36,7 @@ impl Kernel for Mount {
             && !self.client.has_unordered_move()
         {}
         if let Some(path) = self.path_to_read {
-            self.client.find_directory_path(directory, |_| None).await.unwrap();
+            self.client.find_directory_path(InodeNumber::ROOT, directory, |_| None).await.unwrap();
             self.client.read(path).await.unwrap();
         }
     }

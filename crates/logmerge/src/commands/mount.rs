@@ -33,7 +33,10 @@ pub struct Arguments {
     /// Refuse every change through this mount
     #[arg(long)]
     read_only: bool,
-    /// Threads that read kernel requests [default: one per core, up to 4]
+    /// Mount this directory of the file system instead of its root
+    #[arg(long, value_name = "PATH")]
+    subdirectory: Option<PathBuf>,
+    /// The most threads that read kernel requests [default: one per core, up to 8]
     #[arg(long = "fuse-threads", value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=1024))]
     fuse_thread_count: Option<u16>,
     /// Keep fcntl locks within this node, which saves one request for each close
@@ -67,6 +70,7 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Resul
         no_thread_placement,
         no_loop_device,
         read_only,
+        subdirectory,
         timeout,
         shutdown_timeout,
         daemon,
@@ -96,6 +100,7 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Resul
         no_thread_placement,
         no_loop_device,
         read_only,
+        subdirectory,
     };
     let mount = match logmerge_fuse::mount(file_system.clone(), &mount_point, &mount_options).await {
         Ok(mount) => mount,

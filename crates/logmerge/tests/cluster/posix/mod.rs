@@ -13,6 +13,7 @@ mod hard_links;
 mod kernel_cache;
 mod lease_expiry;
 mod limits;
+mod listings;
 mod locks;
 mod mappings;
 mod mount_options;

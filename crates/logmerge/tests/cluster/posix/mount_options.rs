@@ -27,6 +27,25 @@ fn read_only_mount_refuses_changes_and_follows_other_nodes() {
 }
 
 #[test]
+fn mount_of_a_subdirectory_follows_its_changes_its_rename_and_moves_within_it() {
+    let cluster = start_second_mount("mkdir -p mnt/0/top/sub/{a/b,c}", "--subdirectory=/top/sub");
+    let output = cluster.run_script(
+        r#"whole=$PWD/mnt/0 part=$PWD/mnt/1
+        [[ $(stat -c %i "$part") == $(stat -c %i "$whole/top/sub") ]]
+        chmod 710 "$whole/top/sub"; stat -c %a "$part"
+        mv "$whole/top/sub" "$whole/renamed"
+        echo text > "$part/file"; cat "$whole/renamed/file"
+        rm "$whole/renamed/file"; [[ ! -e $part/file ]]
+        cd "$part/a/b"; mv "$whole/renamed/a" "$whole/renamed/c"
+        [[ $(readlink /proc/self/cwd) == "$part/c/a/b" ]]
+        ls "$part"; cd /; rm -r "$whole/renamed""#,
+    );
+    assert_eq!(output, "710\ntext\nc\n");
+    cluster.stop_mount(1);
+    cluster.assert_command_fails("mount mnt/1 --subdirectory absent", "open subdirectory failed");
+}
+
+#[test]
 fn second_mount_process_is_refused_while_the_first_waits_for_a_leader() {
     let cluster = Cluster::start("--mounts 0 --servers 1 --workers 0");
     cluster.run_script("mkdir extra");

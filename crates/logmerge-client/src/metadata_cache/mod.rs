@@ -1,7 +1,9 @@
 //! Extends the protection of locks to a cache of names and attributes outside the client (I10).
 //!
-//! An operation offers items to the cache while it holds their locks and no revocation is pending. From then on the
+//! An operation gets a [`CachePermit`] for items while it holds their locks and no revocation is pending. From then on the
 //! client keeps at least the shared lock, until the cache no longer contains them.
+
+mod permit;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,25 +11,40 @@ use std::time::Duration;
 use logmerge_format::{InodeNumber, Key, KeyRange};
 use logmerge_rpc::messages::LockMode;
 
+pub use self::permit::{CachePermit, CacheTtls, PermitExpiry};
 use crate::locks::get_required_range;
 use crate::state::State;
 use crate::{Client, Operation};
 
+/// The kind of operation that has found a name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NameSource {
+    Lookup,
+    Listing,
+    /// The operation writes the inode item and the entry.
+    Creation,
+}
+
+/// The items of one inode that a reply could cache.
+#[derive(Clone, Copy, Debug)]
+pub struct PermitRequest<'a> {
+    pub inode: InodeNumber,
+    pub is_directory: bool,
+    /// Whether the reply has all attributes, a directory's time included.
+    pub has_attributes: bool,
+    /// An entry that names the inode.
+    pub name: Option<(&'a Key, NameSource)>,
+    /// The time since the inode item last changed.
+    pub age: Duration,
+}
+
 /// In practice the kernel's dentries and inode attributes. Calls about one item do not overlap, except for offers of a name.
 pub trait MetadataCache: Send + Sync {
-    /// The reply to the current request of `caller_id` may cache the items `keys`, until `lease_expiry` (on the
-    /// environment's monotonic clock) at the latest.
-    fn offer_items(&self, caller_id: u32, keys: &[Key], lease_expiry: Duration);
-
-    /// The offered entry `key` names one of `inodes`, and is invalidated with them too. Only a lookup updates the owner that
-    /// the kernel checks for `chmod`, `chown`, `utimensat` and sticky directories.
-    fn record_name(&self, key: &Key, inodes: [InodeNumber; 2]);
-
-    /// Whether the name of a new file is worth offering.
-    fn accepts_created_names(&self) -> bool;
+    /// `lease_expiry` is on the environment's monotonic clock.
+    fn issue_permit(&self, request: &PermitRequest<'_>, lease_expiry: Duration) -> Option<CachePermit>;
 
     /// A running request may move a cached entry from either of `keys` to the other.
-    fn record_rename(&self, keys: [&Key; 2]);
+    fn record_rename(&self, keys: [&Key; 2], inodes: [InodeNumber; 2]);
 
     /// An operation of this client changes the items `keys`.
     fn record_writes(&self, keys: &mut dyn Iterator<Item = &Key>);
@@ -50,27 +67,32 @@ impl Client {
 }
 
 impl Operation<'_> {
-    /// Offers all of `keys` to the [`MetadataCache`], or none if one of their locks is missing or being revoked.
-    /// Takes effect at once, so call it last, in an operation that writes nothing.
-    pub fn offer_items(&self, caller_id: u32, keys: &[Key]) {
-        self.state.offer_items(caller_id, keys);
+    /// Permits nothing if one of the locks is missing or being revoked. The operation must not change the items afterward, unless
+    /// it creates them.
+    pub fn issue_permit(&self, mut request: PermitRequest<'_>) -> CachePermit {
+        let state = &self.state;
+        let cache = state.metadata_cache.as_ref().filter(|_| {
+            state.remains_readable(&Key::for_inode(request.inode))
+                && request.name.is_none_or(|(key, _)| state.remains_readable(key))
+        });
+        let Some(cache) = cache else { return CachePermit::default() };
+        request.has_attributes &=
+            !request.is_directory || state.remains_readable(&Key::for_directory_time(request.inode));
+        cache.issue_permit(&request, state.lease_expiry).unwrap_or_default()
     }
 
-    /// Like [`Self::offer_items`], for the entry `key` of `inode`.
-    pub fn offer_name(&self, caller_id: u32, key: &Key, inode: InodeNumber) {
-        self.state.offer_name(caller_id, key, inode);
-    }
-
-    /// Offers the inode item and the entry that this operation writes, if the operation succeeds.
-    pub fn offer_created_file(&mut self, caller_id: u32, inode: InodeNumber, entry_key: Key) {
-        self.offered_file = Some((caller_id, inode, entry_key));
+    /// Calls `read`, and requests nothing that it lacks. The operation then finishes even if `read` has failed.
+    pub fn read_cached<T, E>(&mut self, read: impl FnOnce(&mut Self) -> Result<T, E>) -> Option<T> {
+        let (misses, context) = (std::mem::take(&mut self.misses), self.context.take());
+        let output = read(self).ok();
+        (self.misses, self.context) = (misses, context);
+        output
     }
 
     /// See [`MetadataCache::record_rename`]. The operation must have locked both entries, which name `inodes`.
     pub fn record_rename(&self, keys: [&Key; 2], inodes: [InodeNumber; 2]) {
         if let Some(cache) = &self.state.metadata_cache {
-            cache.record_rename(keys);
-            keys.into_iter().for_each(|key| cache.record_name(key, inodes));
+            cache.record_rename(keys, inodes);
         }
     }
 
@@ -85,23 +107,6 @@ impl Operation<'_> {
 }
 
 impl State {
-    pub fn offer_items(&self, caller_id: u32, keys: &[Key]) {
-        if let Some(cache) = &self.metadata_cache
-            && keys.iter().all(|key| self.remains_readable(key))
-        {
-            cache.offer_items(caller_id, keys, self.lease_expiry);
-        }
-    }
-
-    pub fn offer_name(&self, caller_id: u32, key: &Key, inode: InodeNumber) {
-        if let Some(cache) = &self.metadata_cache
-            && self.remains_readable(&Key::for_inode(inode))
-        {
-            self.offer_items(caller_id, std::slice::from_ref(key));
-            cache.record_name(key, [inode; 2]);
-        }
-    }
-
     fn remains_readable(&self, key: &Key) -> bool {
         self.locks.get_mode(key).is_some_and(|mode| mode.includes(LockMode::Shared))
             && !self.revocations.iter().any(|pending| pending.forbids_reading(key))

@@ -17,13 +17,13 @@
 
 use std::io;
 use std::os::fd::OwnedFd;
-use std::sync::atomic::{AtomicI32, AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU32, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
 use logmerge_runtime::{Counter, Environment};
-use parking_lot::{Condvar, Mutex};
+use parking_lot::Mutex;
 use rustix::thread::{CpuSet, Pid, gettid, sched_getaffinity, sched_setaffinity};
 use rustix::time::{
     Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create, timerfd_settime,
@@ -78,6 +78,12 @@ struct Burst {
     core: Option<usize>,
 }
 
+pub enum PlacementRole {
+    PinnedFollower,
+    UnpinnedFollower,
+    Other,
+}
+
 pub struct ThreadPlacement {
     allowed_cores: CpuSet,
     burst: Mutex<Burst>,
@@ -86,7 +92,7 @@ pub struct ThreadPlacement {
     /// Requests since the monitor last ran or was postponed: those that the follower served, and those of other callers.
     served_count: AtomicU32,
     foreign_count: AtomicU32,
-    following_ended: Condvar,
+    is_pinned: AtomicBool,
     monitor: OnceLock<Thread>,
     monitor_timer: OwnedFd,
     followed_counter: Counter,
@@ -124,7 +130,7 @@ impl ThreadPlacement {
             follower: AtomicI32::new(0),
             served_count: AtomicU32::new(0),
             foreign_count: AtomicU32::new(0),
-            following_ended: Condvar::new(),
+            is_pinned: AtomicBool::new(false),
             monitor: OnceLock::new(),
             monitor_timer: timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?,
             followed_counter: environment
@@ -142,9 +148,9 @@ impl ThreadPlacement {
     }
 
     /// Called by a FUSE thread before it serves a request for which the thread `caller_id` waits.
-    pub fn begin_request(&self, caller_id: u32) {
-        let (thread, now) = (THREAD_ID.with(Clone::clone), Instant::now());
-        let mut burst = self.burst.lock();
+    pub fn begin_request(&self, caller_id: u32, now: Instant) {
+        let thread = THREAD_ID.with(Clone::clone);
+        let Some(mut burst) = self.burst.try_lock() else { return };
         let interval = now - std::mem::replace(&mut burst.last_request_time, now);
         match self.get_follower() {
             Some(_) if caller_id != burst.caller_id => _ = self.foreign_count.fetch_add(1, Ordering::Relaxed),
@@ -156,7 +162,7 @@ impl ThreadPlacement {
                 }
             }
             Some(_) => {}
-            None if caller_id != burst.caller_id || caller_id == 0 || interval > MAX_REQUEST_INTERVAL => {
+            None if caller_id != burst.caller_id || interval > MAX_REQUEST_INTERVAL => {
                 (burst.caller_id, burst.request_count) = (caller_id, 1);
             }
             None if burst.request_count < burst.required_count => burst.request_count += 1,
@@ -207,23 +213,27 @@ impl ThreadPlacement {
         cores.set(core);
         let _ = sched_setaffinity(None, &cores);
         if burst.core.replace(core).is_none() {
+            self.is_pinned.store(true, Ordering::Relaxed);
             let _ = set_policy(gettid(), libc::SCHED_IDLE);
         }
     }
 
     fn unpin_thread(&self, thread: Pid) {
+        self.is_pinned.store(false, Ordering::Relaxed);
         // Both fail if the thread has exited.
         let _ = set_policy(thread, libc::SCHED_OTHER);
         let _ = sched_setaffinity(Some(thread), &self.allowed_cores);
     }
 
-    /// Called by a FUSE thread before it reads the next request. Blocks while another thread follows.
-    pub fn finish_request(&self) {
-        let Some(follower) = self.get_follower() else { return };
+    /// Called by a FUSE thread before it reads the next request. Returns its role, if there is a follower.
+    pub fn finish_request(&self) -> Option<PlacementRole> {
+        let follower = self.get_follower()?;
         self.served_count.fetch_add(1, Ordering::Relaxed);
-        if follower != THREAD_ID.with(Clone::clone) {
-            self.following_ended.wait_while(&mut self.burst.lock(), |_| self.get_follower().is_some());
-        }
+        Some(match self.is_pinned.load(Ordering::Relaxed) {
+            _ if follower != THREAD_ID.with(Clone::clone) => PlacementRole::Other,
+            true => PlacementRole::PinnedFollower,
+            false => PlacementRole::UnpinnedFollower,
+        })
     }
 
     fn supervise_follower(&self, follower: Pid) {
@@ -268,7 +278,6 @@ impl ThreadPlacement {
         burst.required_count = required_count.clamp(MIN_BURST_REQUESTS, MAX_BURST_REQUESTS);
         (burst.request_count, burst.followed_count, burst.core) = (0, 0, None);
         self.follower.store(0, Ordering::Relaxed);
-        self.following_ended.notify_all();
     }
 }
 

@@ -10,7 +10,8 @@ use std::time::{Duration, Instant};
 use logmerge_runtime::HashSet;
 use parking_lot::{Condvar, Mutex};
 
-use crate::dispatch::MountState;
+use super::RequestThreads;
+use crate::own_mount::OwnMount;
 
 #[derive(Default)]
 struct Round {
@@ -25,26 +26,27 @@ pub struct RequestBarrier {
     all_read: Condvar,
 }
 
-impl MountState {
-    pub async fn wait_for_queued_requests(self: &Arc<Self>) {
-        let thread_count = self.options.thread_count.expect("mount sets thread_count");
-        *self.request_barrier.round.lock() = Round { unread_count: thread_count, ..Round::default() };
-        let calls = (0..thread_count).map(|_| {
-            self.clone().run_own_thread(|state, caller_id| {
-                state.request_barrier.round.lock().caller_ids.insert(caller_id);
-                let is_unread = || state.request_barrier.round.lock().caller_ids.contains(&caller_id);
-                let mut paths = state.list_start_paths(0);
+impl RequestThreads {
+    pub async fn wait_for_queued_requests(&self, own_mount: &Arc<OwnMount>) {
+        let _suspension = self.parked_threads.suspend_parking();
+        *self.barrier.round.lock() = Round { unread_count: self.thread_count, ..Round::default() };
+        let calls = (0..self.thread_count).map(|_| {
+            let barrier = self.barrier.clone();
+            own_mount.clone().run_own_thread(move |own_mount, caller_id| {
+                barrier.round.lock().caller_ids.insert(caller_id);
+                let is_unread = || barrier.round.lock().caller_ids.contains(&caller_id);
+                let mut paths = own_mount.list_start_paths(0);
                 while is_unread()
                     && let Some((path, _)) = paths.next()
                 {
                     let _ = rustix::fs::statfs(path);
                 }
                 // The request is not sent if no path reaches the mount.
-                state.request_barrier.block_thread(caller_id, Duration::ZERO);
+                barrier.block_thread(caller_id, Duration::ZERO);
                 Ok(())
             })
         });
-        futures::future::join_all(calls.map(|call| self.runtime.spawn(call))).await;
+        futures::future::join_all(calls.map(tokio::spawn)).await;
     }
 }
 

@@ -9,22 +9,22 @@ use crate::dispatch::Context;
 
 impl Context {
     pub async fn get_xattr(&self, inode: InodeNumber, name: &OsStr) -> Result<Bytes> {
-        if inode == InodeNumber::ROOT && name == crate::LOSSES_XATTR_NAME {
-            return self.state.describe_losses().map(Bytes::from).ok_or(Error::from_errno(libc::ENODATA));
+        if inode == self.own_mount.root() && name == crate::session::commits::LOSSES_XATTR_NAME {
+            return self.commits.describe_losses().map(Bytes::from).ok_or(Error::from_errno(libc::ENODATA));
         }
-        self.file_system.get_xattr(inode, name).await.inspect_err(|error| {
+        self.caller.get_xattr(inode, name).await.inspect_err(|error| {
             // `truncate` and `chown` read `security.capability`, and `cap_inode_need_killpriv` ignores an error.
             if error.errno() == libc::ESTALE && name.as_bytes().starts_with(b"security.") {
-                let timeout = self.file_system.environment().settings.lease;
-                self.state.retries.allow_ignored_error(self.thread_id(), error, timeout);
+                let timeout = self.caller.environment().settings.lease;
+                self.directories.retries.allow_ignored_error(self.thread_id(), error, timeout);
             }
         })
     }
 
     /// Returns the names that the caller may see, each followed by a NUL.
     pub async fn list_xattrs(&self, inode: InodeNumber) -> Result<Bytes> {
-        let mut names = self.file_system.list_xattrs(inode).await?;
-        names.retain(|name| self.file_system.caller().uid == 0 || !name.as_bytes().starts_with(b"trusted."));
+        let mut names = self.caller.list_xattrs(inode).await?;
+        names.retain(|name| self.caller.caller().uid == 0 || !name.as_bytes().starts_with(b"trusted."));
         Ok(names.iter().flat_map(|name| name.as_bytes().iter().copied().chain([0])).collect())
     }
 }

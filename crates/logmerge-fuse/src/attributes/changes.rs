@@ -1,0 +1,112 @@
+//! SETATTR and LINK, whose attributes the kernel assigns whenever the caller next runs.
+
+use std::time::Duration;
+
+use fuser::{FileHandle, RequestId};
+use logmerge_fs::{AttributeChanges, Attributes, Error, FileSystem, InodeNumber, Result, TimeChange};
+use rustix::thread::CapabilitySet;
+
+use super::KernelAttributes;
+use crate::files::Assignment;
+use crate::linux::convert::GENERATION;
+use crate::linux::encoded_reply::EncodedReply;
+use crate::linux::process::ThreadStatus;
+
+/// The attributes to reply with, unless the request has been answered, and a guard to drop afterward.
+pub type AssignmentReply = Option<(Attributes, Assignment)>;
+
+impl KernelAttributes {
+    /// Repeats the kernel's check that the caller may make `changes`. The kernel uses its copy of the owner without a
+    /// request, however old that is.
+    async fn check_owner(
+        &self,
+        caller: &FileSystem,
+        inode: InodeNumber,
+        changes: &AttributeChanges,
+    ) -> Result<()> {
+        let capability = match changes {
+            AttributeChanges { uid: Some(_), .. } | AttributeChanges { gid: Some(_), .. } => {
+                CapabilitySet::CHOWN
+            }
+            AttributeChanges { permissions: Some(_), .. }
+            | AttributeChanges { atime: Some(TimeChange::At(_)), .. }
+            | AttributeChanges { mtime: Some(TimeChange::At(_)), .. } => CapabilitySet::FOWNER,
+            _ => return Ok(()),
+        };
+        let uid = caller.caller().uid;
+        let is_permitted = uid == 0
+            || uid == caller.get_owner(inode).await?.uid
+            || ThreadStatus::read(caller.caller().id).has_capability(capability);
+        is_permitted.then_some(()).ok_or(Error::from_errno(libc::EPERM))
+    }
+
+    /// Runs a SETATTR: `chmod`, `chown`, `utimensat` or a truncation.
+    pub async fn change_attributes(
+        &self,
+        caller: &FileSystem,
+        request_id: RequestId,
+        inode: InodeNumber,
+        handle: Option<FileHandle>,
+        mut changes: AttributeChanges,
+    ) -> Result<AssignmentReply> {
+        self.check_owner(caller, inode, &changes).await?;
+        changes.clear_setid |= changes.uid.or(changes.gid).is_some();
+        let files = &self.files;
+        let change = async {
+            // Such a request only has the size assigned, and must not change the ctime.
+            if self.own_mount.is_own_thread(caller.caller().id) {
+                return Box::pin(files.run_assignment(caller, caller.get_attributes(inode))).await;
+            }
+            files.change_attributes(caller, inode, handle, changes).await
+        };
+        let assignment = self.prepare_attribute_assignment(caller, std::pin::pin!(change)).await?;
+        if changes.permissions.or(changes.uid).or(changes.gid).is_some() {
+            self.permissions.record_local_change(&assignment.attributes);
+        } else {
+            self.permissions.record_reply(&assignment.attributes);
+        }
+        self.send_assignment(caller, assignment, |attributes| {
+            EncodedReply::for_getattr(request_id, attributes, Duration::ZERO)
+        })
+        .await
+    }
+
+    /// Runs `link`, and answers its LINK.
+    pub async fn add_link(
+        &self,
+        caller: &FileSystem,
+        request_id: RequestId,
+        link: impl Future<Output = Result<Attributes>>,
+    ) -> Result<AssignmentReply> {
+        let assignment =
+            self.prepare_attribute_assignment(caller, self.files.run_assignment(caller, link)).await?;
+        let attributes = assignment.attributes;
+        self.permissions.record_reply(&attributes);
+        // The kernel always applies this reply, and then discards older ones.
+        self.permissions.update_min_link_count(attributes.inode, |_| attributes.link_count);
+        self.send_assignment(caller, assignment, |attributes| {
+            EncodedReply::for_lookup(request_id, attributes, GENERATION.0)
+        })
+        .await
+    }
+
+    /// Answers a SETATTR or LINK, whose size the kernel would assign even over the watchdog's raise.
+    async fn send_assignment(
+        &self,
+        caller: &FileSystem,
+        mut assignment: Assignment,
+        encode_reply: impl Fn(&Attributes) -> EncodedReply<'static>,
+    ) -> Result<AssignmentReply> {
+        let (files, inode) = (&self.files, assignment.attributes.inode);
+        loop {
+            match files.try_send_assignment(&assignment, &encode_reply) {
+                None => return Ok(Some((assignment.attributes, assignment))),
+                Some(true) => return Ok(None),
+                Some(false) => drop(assignment),
+            }
+            let read = files.run_assignment(caller, caller.get_attributes(inode));
+            assignment = Box::pin(self.prepare_attribute_assignment(caller, read)).await?;
+            self.permissions.record_reply(&assignment.attributes);
+        }
+    }
+}

@@ -1,0 +1,203 @@
+//! Starts a mount, and ends it: unmounts, invalidates the kernel's caches, commits and unregisters the client.
+//!
+//! In an outage, only uncommitted changes keep the process waiting. It abandons them only after a shutdown request.
+
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use fuser::{Config, MountOption, Session, SessionACL};
+use futures::FutureExt;
+use logmerge_fs::{Directory, FileSystem, InodeNumber, TEMPORARY_DIRECTORY};
+use rustix::mount::{MountFlags, UnmountFlags};
+use tokio::sync::oneshot;
+use tokio::time::timeout;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::dispatch::{Adapter, MountState};
+use crate::linux::core_dumps::disable_core_dumps;
+use crate::linux::notifications::is_connected;
+use crate::linux::process::check_proc_namespace;
+use crate::linux::request_buffer::REQUEST_BUFFER_BYTES;
+use crate::options::MountOptions;
+use crate::own_mount::call_without_descriptors;
+use crate::own_mount::mount_paths::{get_mount_id, unmount_path};
+use crate::session::block_mount::{FILE_SYSTEM_NAME, may_mount_block_devices, mount_on_loop_device};
+
+/// A mounted file system. Dropping it unmounts, which blocks the thread.
+pub struct Mount {
+    state: Arc<MountState>,
+    /// The mount id and the FUSE device. `None` once an unmount has started.
+    attachment: Option<(u64, OwnedFd)>,
+    session_result: oneshot::Receiver<io::Result<()>>,
+    _metadata_cache_task: AbortOnDropHandle<()>,
+    _lease_task: AbortOnDropHandle<()>,
+    _fifo_task: AbortOnDropHandle<()>,
+    /// Keeps the mounted directory usable after its removal.
+    _subdirectory: Option<Directory>,
+    /// Occupies, without touching it, the request buffer that `fuser` frees after the handshake. The allocator
+    /// would otherwise zero that memory for a thread's buffer, which makes all 16 MiB resident.
+    _handshake_memory: Vec<u8>,
+}
+
+/// Mounts `file_system` (connected with `Options::for_mount`) and serves it on background threads. A mount made by
+/// root is open to every user; the kernel checks permissions. The program must handle [`WATCHDOG_ARGUMENT`](crate::WATCHDOG_ARGUMENT), and no longer
+/// dumps core.
+pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountOptions) -> io::Result<Mount> {
+    let mount_point = std::path::absolute(mount_point)?;
+    if Path::new(TEMPORARY_DIRECTORY).starts_with(&mount_point) {
+        let message = format!(
+            "the mount point must not contain {TEMPORARY_DIRECTORY}, which holds the mount's temporary files (mount_point={mount_point:?})"
+        );
+        return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+    }
+    check_proc_namespace()?;
+    let subdirectory = match &options.subdirectory {
+        Some(path) => Some(open_subdirectory(&file_system, path).await?),
+        None => None,
+    };
+    let root = subdirectory.as_ref().map_or(InodeNumber::ROOT, Directory::inode);
+    let state = Arc::new(MountState::new(file_system.clone(), root, mount_point.clone(), options.clone())?);
+    let (adapter, path, session_options) =
+        (Adapter::new(state.clone()), mount_point.clone(), options.clone());
+    let start_session = move || {
+        let session = start_session(adapter, &path, &session_options).map_err(|error| {
+            io::Error::new(error.kind(), format!("mount failed: {error} (mount_point={path:?})"))
+        })?;
+        io::Result::Ok((session, Vec::with_capacity(REQUEST_BUFFER_BYTES)))
+    };
+    let (session, handshake_memory) = tokio::task::spawn_blocking(start_session).await??;
+    disable_core_dumps();
+    state.own_mount.read_device_number()?;
+    state.threads.set_device(session.as_fd().try_clone_to_owned()?);
+    let files = state.files.clone();
+    let lease_task = state.watchdog.publish_lease(file_system.clone(), move || {
+        let files = files.clone();
+        AbortOnDropHandle::new(tokio::spawn(async move { files.caches.restore_writable_files().await }))
+    })?;
+    state
+        .watchdog
+        .start_process(session.as_fd(), &mount_point)
+        .map_err(|error| io::Error::new(error.kind(), format!("start watchdog failed: {error}")))?;
+    if !options.legacy_kernel {
+        state.directories.pruner.enable_pruning(session.notifier());
+    }
+    file_system.set_kernel(Arc::<MountState>::downgrade(&state));
+    let device = session.as_fd().try_clone_to_owned()?;
+    let metadata_cache_task = AbortOnDropHandle::new(tokio::spawn(state.metadata_cache.clone().connect(
+        file_system.clone(),
+        session.notifier(),
+        device,
+        state.can_expire_names.load(Ordering::Relaxed),
+    )));
+
+    let attachment = get_mount_id(&mount_point).zip(Some(session.as_fd().try_clone_to_owned()?));
+    let (sender, session_result) = oneshot::channel();
+    std::thread::Builder::new().name("fuse-session".into()).spawn(move || sender.send(session.run()))?;
+    state.own_mount.cache_alias_directory();
+    let fifo_state = state.clone();
+    Ok(Mount {
+        _subdirectory: subdirectory,
+        _fifo_task: AbortOnDropHandle::new(tokio::spawn(async move {
+            fifo_state.names.release_unused_fifos(&file_system).await
+        })),
+        state,
+        attachment,
+        session_result,
+        _metadata_cache_task: metadata_cache_task,
+        _lease_task: lease_task,
+        _handshake_memory: handshake_memory,
+    })
+}
+
+async fn open_subdirectory(file_system: &FileSystem, path: &Path) -> io::Result<Directory> {
+    let open = async { file_system.open_directory(file_system.resolve_path(path).await?).await };
+    open.await.map_err(|error| io::Error::other(format!("open subdirectory failed: {error} (path={path:?})")))
+}
+
+/// Blocks until the handshake has finished.
+fn start_session(
+    adapter: Adapter,
+    mount_point: &Path,
+    options: &MountOptions,
+) -> io::Result<Session<Adapter>> {
+    let mut config = Config::default();
+    config.n_threads = Some(options.get_thread_count()?);
+    config.acl = if rustix::process::geteuid().is_root() { SessionACL::All } else { SessionACL::Owner };
+    if !options.no_loop_device && may_mount_block_devices()? {
+        let flags = if options.read_only { MountFlags::RDONLY } else { MountFlags::empty() };
+        return Session::from_fd(adapter, mount_on_loop_device(mount_point, flags)?, config.acl, config);
+    }
+    config.mount_options = vec![
+        MountOption::FSName(FILE_SYSTEM_NAME.into()),
+        MountOption::Subtype(FILE_SYSTEM_NAME.into()),
+        MountOption::DefaultPermissions,
+        MountOption::NoAtime,
+        if options.read_only { MountOption::RO } else { MountOption::RW },
+    ];
+    Session::new(adapter, mount_point, &config)
+}
+
+impl Mount {
+    /// Waits for an external unmount, or unmounts when `shutdown` completes. Then commits and closes the client.
+    /// Processes that still have files open after a shutdown get `ENOTCONN`.
+    ///
+    /// Fails if a lost change has not been reported, or if after `shutdown` the last commit makes no progress for `commit_timeout`.
+    pub async fn serve_until(
+        mut self,
+        shutdown: impl Future<Output = ()>,
+        commit_timeout: Duration,
+    ) -> io::Result<()> {
+        let state = self.state.clone();
+        let shutdown = state.watchdog.failure.run_until_cancelled(shutdown).shared();
+        let result = tokio::select! {
+            result = &mut self.session_result => {
+                result.unwrap_or_else(|_| Err(io::Error::other("the FUSE session thread panicked")))
+            }
+            signal = shutdown.clone() => signal.ok_or_else(|| io::Error::other("the watchdog could not be restarted")),
+        };
+        let deadline = shutdown.then(|_| state.file_system.wait_for_commit_stall(commit_timeout)).shared();
+        // Starts the timeout, if `shutdown` has completed.
+        deadline.clone().now_or_never();
+
+        let lease = state.file_system.environment().settings.lease;
+        // After it has detached the mount, the call may wait for the commit.
+        let unmount = timeout(lease, tokio::task::spawn_blocking(self.prepare_unmount())).await;
+        state.is_closing.store(true, Ordering::SeqCst);
+        // If the cluster is unreachable, the watchdog takes over at the end of the lease.
+        let _ = timeout(lease, state.files.caches.invalidate_open_files()).await;
+        state.metadata_cache.close().await;
+        match (state.commits.close_client(deadline).await, state.commits.describe_losses()) {
+            (Ok(()), Some(losses)) => return Err(io::Error::other(losses)),
+            (Err(error), Some(losses)) => return Err(io::Error::other(format!("{losses}; {error}"))),
+            (close_result, None) => close_result?,
+        }
+        unmount.map_or(Ok(()), |result| result?).and(result)
+    }
+
+    /// Returns a call that blocks. It has no effect if this mount is covered or detached: the connection outlasts
+    /// an external unmount while a bind mount or another mount namespace has the file system.
+    fn prepare_unmount(&mut self) -> impl FnOnce() -> io::Result<()> + use<> {
+        let (attachment, state) = (self.attachment.take(), self.state.clone());
+        move || {
+            let Some((mount_id, device)) = attachment else { return Ok(()) };
+            // The kernel reuses mount ids too.
+            let mount_point =
+                state.own_mount.find_mount_point(mount_id).filter(|_| is_connected(device.as_fd()));
+            let Some(path) = mount_point else { return Ok(()) };
+            call_without_descriptors(move || unmount_path(&path, UnmountFlags::DETACH))
+                .unwrap_or_else(|| Err(io::Error::other("the thread for the unmount failed")))
+        }
+    }
+}
+
+impl Drop for Mount {
+    fn drop(&mut self) {
+        if let Err(error) = self.prepare_unmount()() {
+            tracing::warn!(%error, "unmount failed");
+        }
+    }
+}

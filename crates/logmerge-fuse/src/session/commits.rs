@@ -1,0 +1,108 @@
+//! The commits that cover a whole mount: for `syncfs`, `umount` and the exit of the process.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+
+use logmerge_fs::{FileSystem, InodeNumber};
+use tokio::time::sleep;
+
+use crate::files::OpenFiles;
+use crate::linux::process::SystemCall;
+
+/// An unlisted xattr of the root. It describes the lost changes that no `fsync` has reported, and is absent if there are none.
+pub const LOSSES_XATTR_NAME: &str = "system.logmerge.losses";
+const MAX_LOGGED_INODE_COUNT: usize = 20;
+
+fn describe_inodes(inodes: &BTreeSet<InodeNumber>) -> Option<String> {
+    let first_inodes = Vec::from_iter(inodes.iter().take(MAX_LOGGED_INODE_COUNT).map(|inode| inode.0));
+    (!inodes.is_empty()).then(|| format!("inode_count={}, first_inodes={first_inodes:?}", inodes.len()))
+}
+
+pub struct MountCommits {
+    file_system: FileSystem,
+    files: Arc<OpenFiles>,
+}
+
+impl MountCommits {
+    pub fn new(file_system: FileSystem, files: Arc<OpenFiles>) -> Self {
+        Self { file_system, files }
+    }
+
+    /// Handles FSYNCDIR.
+    pub async fn sync_directory(
+        &self,
+        caller: &FileSystem,
+        directory: InodeNumber,
+    ) -> logmerge_fs::Result<()> {
+        self.files.writebacks.wait_for_all_deferred_writes().await;
+        self.files.report_process_loss(caller, caller.sync_inode(directory).await)
+    }
+
+    /// The value of [`LOSSES_XATTR_NAME`].
+    pub fn describe_losses(&self) -> Option<String> {
+        let inodes = describe_inodes(&self.file_system.list_inodes_with_losses())?;
+        Some(format!("a fence discarded changes of this mount ({inodes})"))
+    }
+
+    fn describe_uncommitted_inodes(&self) -> Option<String> {
+        // A deferred write becomes a change before it leaves its queue.
+        let mut inodes = BTreeSet::from_iter(self.files.writebacks.list_deferred_inodes());
+        inodes.extend(self.file_system.list_uncommitted_inodes());
+        describe_inodes(&inodes)
+    }
+
+    /// Checks once in each lease, and logs what is uncommitted.
+    async fn wait_until_committed(&self) {
+        loop {
+            sleep(self.file_system.environment().settings.lease).await;
+            let Some(inodes) = self.describe_uncommitted_inodes() else { return };
+            tracing::warn!(inodes, "waiting for the last commit");
+        }
+    }
+
+    /// Commits for a caller that cannot receive an error. A loss is left to the next `fsync`, `syncfs` or exit status.
+    pub async fn commit_without_report(&self) {
+        self.files.writebacks.wait_for_all_deferred_writes().await;
+        let _ = self.file_system.commit().await;
+    }
+
+    /// Handles DESTROY, for whose reply `umount` waits.
+    pub async fn commit_before_unmount(&self) {
+        if self.describe_uncommitted_inodes().is_some() {
+            tokio::select! {
+                () = self.commit_without_report() => {}
+                () = self.wait_until_committed() => {}
+            }
+        }
+    }
+
+    pub async fn close_client(&self, deadline: impl Future<Output = ()>) -> io::Result<()> {
+        let close = async {
+            self.files.writebacks.wait_for_all_deferred_writes().await;
+            self.file_system.close().await
+        };
+        tokio::select! {
+            result = close => return Ok(result?),
+            () = self.wait_until_committed() => {}
+            () = deadline => {}
+        }
+        if let Some(inodes) = self.describe_uncommitted_inodes() {
+            let message = format!("the last commit timed out; its changes may be lost ({inodes})");
+            return Err(io::Error::new(io::ErrorKind::TimedOut, message));
+        }
+        tracing::warn!("unregistering timed out; no change is uncommitted");
+        Ok(())
+    }
+
+    /// Handles SYNCFS. `sync` sends it too, but ignores the result, so it must not use up the report of a loss.
+    pub async fn sync_file_system(&self, caller: &FileSystem) -> logmerge_fs::Result<()> {
+        self.commit_without_report().await;
+        if self.describe_losses().is_some()
+            && matches!(SystemCall::read(caller.caller().id).await, Ok(SystemCall::Sync))
+        {
+            return Ok(());
+        }
+        self.files.report_process_loss(caller, caller.sync_file_system().await)
+    }
+}
