@@ -72,6 +72,12 @@ impl State {
             host.unreachable_period_count =
                 if is_unreachable { host.unreachable_period_count + 1 } else { 0 };
             unreachable_ids.extend((host.unreachable_period_count > PING_TIMEOUT_PERIODS).then_some(host_id));
+            if host.unreachable_period_count == PING_TIMEOUT_PERIODS + 1 {
+                tracing::warn!(
+                    address = host.spec.address,
+                    "a server with lock shards is unreachable, and calls that need its locks wait"
+                );
+            }
             host.ping_age = host.ping_age.map(|age| age + 1);
             let mut streams = self.shards.streams.values().filter(|stream| stream.host_id == host_id);
             if !std::mem::take(&mut host.is_responsive) && streams.any(|stream| !stream.requests.is_empty()) {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::future::join_all;
-use logmerge_format::{InodeGroup, KeyKind, KeyRange};
+use logmerge_format::{EntryValue, FixedValue, InodeGroup, KeyKind, KeyRange};
 use logmerge_rpc::messages::ShardMap;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -223,6 +223,29 @@ async fn host_that_several_clients_cannot_reach_gets_none_of_them_fenced() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn shard_servers_that_no_client_can_reach_lose_their_shards() {
+    let (cluster, [client]) = start_sharded_cluster().await;
+    let mut keys = Vec::new();
+    for host in (0..3).map(NodeId::ShardServer) {
+        keys.extend(find_keys::<1>(&cluster, host).await);
+        cluster.network().partition_hosts("client-0", &host.to_host());
+    }
+    timeout(SECOND * 10, increment_items(&client, &keys)).await.unwrap();
+    assert_eq!(get_counter(&client, "client_fences"), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn short_silence_of_most_hosts_moves_no_shard() {
+    let (cluster, [_client]) = start_sharded_cluster().await;
+    let map = get_map(&cluster).await;
+    (0..3).for_each(|index| cluster.network().isolate_host(&NodeId::ShardServer(index).to_host()));
+    sleep(SECOND * 2).await;
+    cluster.network().heal_partitions();
+    sleep(SECOND * 10).await;
+    assert_eq!(get_map(&cluster).await.raft_index, map.raft_index);
+}
+
+#[tokio::test(start_paused = true)]
 async fn lagging_host_passes_a_lock_on_only_with_the_commit_of_its_holder() {
     for is_release_early in [false, true] {
         let (cluster, [writer, reader]) = start_sharded_cluster().await;
@@ -349,4 +372,44 @@ async fn hot_directory_is_split_by_name_and_a_stalled_listing_pins_no_other_part
         timeout(SECOND, put_item(&writers[0], &Key::for_entry(directory, b"z"), "value")).await.unwrap();
     };
     assert_eq!(tokio::join!(list(), write).0.len(), name_count + 1);
+}
+
+/// The delay makes grants of a shard arrive after the map in which it has been split.
+#[tokio::test(start_paused = true)]
+async fn no_increment_is_lost_while_shards_follow_a_moving_hot_spot() {
+    let settings = Settings { rebalance_message_rate: 0, ..Settings::default() };
+    let (cluster, clients) = start_with_settings::<16>(settings).await;
+    (0..3).for_each(|index| {
+        cluster.network().set_send_delay(&NodeId::ShardServer(index).to_host(), SECOND / 40)
+    });
+    let change_count = sum_counter(&cluster, "shard_map_changes");
+    for group in (1000..1008).map(InodeGroup) {
+        let get_key = |client_index: usize| Key::for_inode(InodeNumber::new(group, client_index as u16 / 2));
+        join_all(clients.iter().enumerate().map(async |(index, client)| {
+            for _ in 0..60 {
+                increment_items(client, &[get_key(index)]).await;
+                sleep(SECOND / 15).await;
+            }
+        }))
+        .await;
+        for (index, client) in clients.iter().enumerate() {
+            assert_eq!(get_item(client, &get_key(index)).await.unwrap().len(), 120);
+        }
+    }
+    assert!(sum_counter(&cluster, "shard_map_changes") >= change_count + 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn name_brings_no_lock_or_contents_of_another_shard() {
+    let (cluster, [writer, readers @ ..]) = start_sharded_cluster::<3>().await;
+    let ([directory], [file]) = (find_inodes(&cluster, HOST).await, find_inodes(&cluster, OTHER_HOST).await);
+    let (name, file_key) = (Key::for_entry(directory, b"file"), Key::for_inode(file));
+    let entry = EntryValue { inode: file.0, file_type: 8 }.encode();
+    run_operation(&writer, |operation| operation.put(name.clone(), entry.clone())).await;
+    for (reader, value) in readers.iter().zip(["first", "second"]) {
+        put_item(&writer, &file_key, "old").await;
+        assert_eq!(get_item(reader, &name).await.unwrap(), entry);
+        put_item(&writer, &file_key, value).await;
+        assert_eq!(get_item(reader, &file_key).await.unwrap(), value);
+    }
 }

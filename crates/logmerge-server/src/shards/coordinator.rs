@@ -3,7 +3,7 @@
 //! Only the leader stops a client's renewals. It first moves the shards off a host that several clients cannot reach, and a
 //! new shard's waits start anew, so a half-connected host gets no healthy client fenced.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -42,6 +42,7 @@ struct HostState {
     complaint_times: BTreeMap<ClientId, Duration>,
     /// Until this time the host has no shard because of such complaints.
     exclusion_end_time: Duration,
+    exclusion_count: u32,
 }
 
 #[derive(Default)]
@@ -114,13 +115,15 @@ impl ShardCoordinator {
     }
 
     fn record_report(&self, host_id: HostId, shards: Vec<ShardReport>) {
-        let (now, map, reports) = (self.get_time(), self.get_map(), &mut *self.reports.lock());
+        let reports = &mut *self.reports.lock();
+        let (now, map) = (self.get_time(), self.get_map());
         let host = reports.hosts.entry(host_id.server_id).or_insert_with(|| HostState {
             id: host_id,
             report_time: now,
             usable_time: now + self.settings().lease / 10,
             complaint_times: BTreeMap::new(),
             exclusion_end_time: Duration::ZERO,
+            exclusion_count: 0,
         });
         (host.id, host.report_time) = (host_id, now);
         for report in shards.into_iter().filter(|report| map.get_shard(report.shard_id).is_some()) {
@@ -187,36 +190,45 @@ impl ShardCoordinator {
     pub async fn maintain_map(&self) -> Result<(), NotLeader> {
         let lease = self.settings().lease;
         let [mut tick_time, mut resume_time, mut change_time] = [self.get_time(); 3];
+        let (mut rebalance_time, mut majority_time) = (change_time + lease / 2, change_time);
         loop {
             let (now, map) = (self.get_time(), self.get_map());
             if now > std::mem::replace(&mut tick_time, now) + lease / 20 {
                 resume_time = now;
             }
-            if map.shards.iter().any(|shard| shard.host.id != self.host.id) {
+            let assigned_ids = BTreeSet::from_iter(map.shards.iter().map(|shard| shard.host.id));
+            if assigned_ids.iter().any(|host_id| *host_id != self.host.id) {
                 self.leadership.enable_prompt_commit_notices();
             }
             // The hosts need time to find a new leader, and a leader that was paused to read their reports.
             let hosts =
                 self.choose_hosts(&map, now < resume_time + lease / 5, now >= change_time + lease / 5);
-            let has_same_hosts =
-                map.shards.iter().all(|shard| hosts.iter().any(|host| host.id == shard.host.id))
-                    && hosts.iter().all(|host| map.shards.iter().any(|shard| shard.host.id == host.id));
-            if (!has_same_hosts || now >= change_time + lease / 2)
-                && let Some(layout) = self.plan_layout(&map, &hosts)
-            {
-                self.leadership.propose(Command::SetShardLayout(layout)).await?;
-                let map = self.leadership.read_async(|state| state.shard_map().clone()).await;
-
-                self.host.metrics.map_change_count.inc();
-                self.map.send_replace(map.clone());
-                self.reports.lock().shards.retain(|shard_id, _| map.get_shard(*shard_id).is_some());
-                change_time = self.get_time();
-            } else if has_same_hosts {
-                // The load is examined again after a tenth of a lease.
-                change_time = if now >= change_time + lease / 2 { now - lease * 2 / 5 } else { change_time };
+            let chosen_ids = BTreeSet::from_iter(hosts.iter().map(|host| host.id));
+            // If most hosts seem to fail at once, this leader may be at fault, and the move would overload the others.
+            if assigned_ids.difference(&chosen_ids).count() <= (assigned_ids.len() / 2).max(2) {
+                majority_time = now;
+            }
+            let is_postponed = now > majority_time && now < majority_time + lease / 5;
+            if !is_postponed && (chosen_ids != assigned_ids || now >= rebalance_time) {
+                rebalance_time = now + lease / 10;
+                if let Some(layout) = self.plan_layout(&map, &hosts) {
+                    self.write_map(layout).await?;
+                    change_time = self.get_time();
+                    rebalance_time = change_time + lease / 2;
+                }
             }
             tokio::time::sleep(lease / 100).await;
         }
+    }
+
+    async fn write_map(&self, layout: ShardLayout) -> Result<(), NotLeader> {
+        self.leadership.propose(Command::SetShardLayout(layout)).await?;
+        let map = self.leadership.read_async(|state| state.shard_map().clone()).await;
+        self.host.metrics.map_change_count.inc();
+        let mut reports = self.reports.lock();
+        reports.shards.retain(|shard_id, _| map.get_shard(*shard_id).is_some());
+        self.map.send_replace(map);
+        Ok(())
     }
 
     /// The hosts that are to have shards. A small cluster has one shard, on the leader, which learns of commits first.
@@ -226,7 +238,7 @@ impl ShardCoordinator {
             (self.roster.list_members(), self.leadership.read(|state| state.get_clients().len()));
         let hosts = &mut self.reports.lock().hosts;
         hosts.retain(|server_id, _| members.iter().any(|member| member.id == *server_id));
-        exclude_unreachable_host(hosts, now, *lease);
+        exclude_unreachable_host(hosts, client_count, now, *lease);
 
         let (mut current, mut candidates) = (Vec::new(), Vec::new());
         for member in members.iter().filter(|member| member.id != self.host.id.server_id) {
@@ -292,13 +304,21 @@ impl ShardCoordinator {
     }
 }
 
-/// At most a third of the hosts are excluded at once, since the complaining clients may be at fault.
-fn exclude_unreachable_host(hosts: &mut BTreeMap<ServerId, HostState>, now: Duration, lease: Duration) {
-    hosts.values_mut().for_each(|host| host.complaint_times.retain(|_, time| now < *time + lease / 2));
-    let excluded_count = hosts.values().filter(|host| now < host.exclusion_end_time).count();
-    if excluded_count < hosts.len().div_ceil(3)
-        && let Some(host) = hosts.values_mut().max_by_key(|host| host.complaint_times.len())
-        && host.complaint_times.len() >= MIN_COMPLAINING_CLIENTS
+/// Unless most clients complain, at most a third of the hosts are excluded at once, since the clients may be at fault.
+fn exclude_unreachable_host(
+    hosts: &mut BTreeMap<ServerId, HostState>,
+    client_count: usize,
+    now: Duration,
+    lease: Duration,
+) {
+    for host in hosts.values_mut() {
+        host.complaint_times.retain(|_, time| now < *time + lease / 2 && now >= host.exclusion_end_time);
+    }
+    let is_below_limit =
+        hosts.values().filter(|host| now < host.exclusion_end_time).count() < hosts.len().div_ceil(3);
+    if let Some(host) = hosts.values_mut().max_by_key(|host| host.complaint_times.len())
+        && (host.complaint_times.len() > client_count / 2
+            || is_below_limit && host.complaint_times.len() >= MIN_COMPLAINING_CLIENTS)
     {
         let client_ids = Vec::from_iter(std::mem::take(&mut host.complaint_times).into_keys());
         tracing::warn!(
@@ -306,6 +326,8 @@ fn exclude_unreachable_host(hosts: &mut BTreeMap<ServerId, HostState>, now: Dura
             ?client_ids,
             "moving the shards off a server that clients cannot reach"
         );
-        host.exclusion_end_time = now + lease * 30;
+        // Each return of a host that is still unreachable stalls its keys for half a lease.
+        host.exclusion_end_time = now + lease * (30 << host.exclusion_count.min(6));
+        host.exclusion_count += 1;
     }
 }
