@@ -1,6 +1,6 @@
 //! The client's counters.
 
-use logmerge_runtime::{Counter, Metrics};
+use logmerge_runtime::{Counter, Gauge, Metrics};
 
 #[derive(Clone)]
 pub(crate) struct ClientMetrics {
@@ -11,6 +11,7 @@ pub(crate) struct ClientMetrics {
     pub writer_probes: Counter,
     pub transferred_items: Counter,
     pub view_requests: Counter,
+    pub reported_uses: Gauge,
     pub move_requests: Counter,
     pub inode_changes: Counter,
     pub lookups: Counter,
@@ -48,6 +49,8 @@ impl ClientMetrics {
             ),
             transferred_items: register("client_transferred_items", "Items received in grants"),
             view_requests: register("client_view_requests", "Views requested apart from grants"),
+            reported_uses: metrics
+                .register_metric("client_reported_uses", "Directories whose moves wait for this client"),
             move_requests: register(
                 "client_move_requests",
                 "Other clients' directory moves that needed acceptance",

@@ -30,6 +30,8 @@ pub struct RenameRequest<'a> {
     pub whiteout_owner: Option<Owner>,
     /// The directory that was at `target`. The rename fails with `EBUSY` if it has another name by now.
     pub expected_directory: Option<InodeNumber>,
+    /// The directories that the rename probably moves. Their move lock is requested together with the rename's other locks.
+    pub probable_directories: [Option<InodeNumber>; 2],
     /// The parent and name of the new parent and of its ancestors, as far as they are known. They save the other users of
     /// a moved directory the search for its path.
     pub target_ancestors: Vec<(InodeNumber, OsString)>,
@@ -89,6 +91,7 @@ impl FileSystem {
             mode,
             whiteout_owner: None,
             expected_directory: None,
+            probable_directories: [None; 2],
             target_ancestors: Vec::new(),
         };
         let mut move_lock = None;
@@ -117,6 +120,10 @@ impl FileSystem {
         } = request;
         let source_key = Entry::build_key(parent, name)?;
         let target_key = Entry::build_key(new_parent, new_name)?;
+        if move_lock.is_none() {
+            *move_lock =
+                self.shared.client.prefetch_move_lock(request.probable_directories.into_iter().flatten());
+        }
         let rename = |operation: &mut Operation<'_>| {
             Entry::declare_change(operation, parent, &source_key);
             Entry::declare_change(operation, new_parent, &target_key);

@@ -1,6 +1,6 @@
 //! Announces this client's moves and changes of ownership, and passes those of other clients to the listener.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,11 +9,11 @@ use logmerge_format::InodeNumber;
 use logmerge_rpc::messages::{ChangeId, ClientChangeMessage, InodeChange, RequestId};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::Client;
 use crate::client::Shared;
 use crate::state::State;
+use crate::{Client, InodeUse};
 
-/// What the listener must know about the inodes that have an [`InodeUse`](crate::InodeUse).
+/// What the listener must know about the inodes that have an [`InodeUse`].
 #[derive(Clone, Debug, PartialEq)]
 pub enum InodeEvent {
     /// The client has released the locks of these inodes. Their uses now occupy the server, and should end if possible.
@@ -24,8 +24,8 @@ pub enum InodeEvent {
     Moved(InodeNumber),
     /// Another client has changed the owner or group of this inode, which is in use or open, and waits.
     OwnerChanged(InodeNumber),
-    /// Any inode may have changed without an event.
-    Reconnected,
+    /// These inodes, which are in use or open, may have changed without an event.
+    Reconnected(BTreeSet<InodeNumber>),
 }
 
 /// An event, and the message that its end answers.
@@ -49,6 +49,8 @@ enum NotificationKind {
 struct Notification {
     kind: NotificationKind,
     received_time: Duration,
+    /// Keeps the announced entry keys, also if the listener's use ends while it needs them.
+    _inode_use: InodeUse,
 }
 
 pub(super) struct Changes {
@@ -56,6 +58,8 @@ pub(super) struct Changes {
     announcements: BTreeMap<RequestId, Announcement>,
     /// Unanswered. Each belongs to another client's announcement.
     notifications: BTreeMap<ChangeId, Notification>,
+    /// Set while an `InodeEvent::Reconnected` is unfinished. Has the inodes of the next one.
+    unchecked_inodes: Option<BTreeSet<InodeNumber>>,
     events: mpsc::UnboundedSender<QueuedEvent>,
     /// Taken by `run_inode_events`.
     event_receiver: Option<mpsc::UnboundedReceiver<QueuedEvent>>,
@@ -65,7 +69,7 @@ impl Default for Changes {
     fn default() -> Self {
         let (events, receiver) = mpsc::unbounded_channel();
         let (announcements, notifications) = Default::default();
-        Self { announcements, notifications, events, event_receiver: Some(receiver) }
+        Self { announcements, notifications, unchecked_inodes: None, events, event_receiver: Some(receiver) }
     }
 }
 
@@ -73,6 +77,17 @@ impl Changes {
     pub fn queue_event(&self, event: InodeEvent, answered_id: Option<ChangeId>) {
         // It fails only after the client's tasks have been stopped.
         let _ = self.events.send((event, answered_id));
+    }
+
+    /// The streams to many shards open together, so their events are merged.
+    pub fn queue_recheck(&mut self, inodes: impl IntoIterator<Item = InodeNumber>) {
+        let inodes = BTreeSet::from_iter(inodes);
+        if let Some(unchecked) = &mut self.unchecked_inodes {
+            unchecked.extend(inodes);
+        } else if !inodes.is_empty() {
+            self.unchecked_inodes = Some(BTreeSet::new());
+            self.queue_event(InodeEvent::Reconnected(inodes), None);
+        }
     }
 
     pub fn iter_unanswered_times(&self) -> impl Iterator<Item = Duration> {
@@ -114,8 +129,14 @@ impl Shared {
 
     async fn handle_inode_event(&self, (event, answered_id): QueuedEvent) {
         let is_move_request = matches!(event, InodeEvent::MoveRequested(_));
+        let is_recheck = matches!(event, InodeEvent::Reconnected(_));
         if let Some(listener) = self.get_listener() {
             listener.handle_inode_event(event).await;
+        }
+        if is_recheck {
+            let changes = &mut self.state.lock().inode_uses.changes;
+            let inodes = changes.unchecked_inodes.take().unwrap_or_default();
+            changes.queue_recheck(inodes);
         }
         let Some(id) = answered_id else { return };
         let mut state = self.state.lock();
@@ -164,6 +185,7 @@ impl State {
 
     pub(super) fn receive_change(&mut self, id: ChangeId, change: InodeChange) {
         self.metrics.inode_changes.inc();
+        let inode_use = InodeUse::new(&self.inode_uses.table, id.inode);
         let (kind, event) = match change {
             InodeChange::Owner => (NotificationKind::Owner, InodeEvent::OwnerChanged(id.inode)),
             InodeChange::Moved(entry_keys) => {
@@ -175,7 +197,8 @@ impl State {
                 (kind, InodeEvent::Moved(id.inode))
             }
         };
-        let notification = Notification { kind, received_time: self.get_monotonic_time() };
+        let notification =
+            Notification { kind, received_time: self.get_monotonic_time(), _inode_use: inode_use };
         self.inode_uses.changes.notifications.entry(id).or_insert(notification);
         self.inode_uses.changes.queue_event(event, Some(id));
     }

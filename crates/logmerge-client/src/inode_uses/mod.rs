@@ -43,6 +43,10 @@ impl InodeUses {
         self.private_inodes.insert(InodeNumber::new(group, 0).0..=InodeNumber::new(group, u16::MAX).0);
     }
 
+    fn may_be_shared(&self, inode: InodeNumber) -> bool {
+        !self.private_inodes.contains(&inode.0)
+    }
+
     /// Returns the state for the next client id, which holds no lock.
     pub fn reset_registration(&mut self) -> Self {
         self.table.lock().record_release(InodeNumber(0)..=InodeNumber(u64::MAX));
@@ -58,7 +62,7 @@ impl Operation<'_> {
 
     /// Whether another client may have seen `inode`.
     pub fn may_be_shared(&self, inode: InodeNumber) -> bool {
-        !self.state.inode_uses.private_inodes.contains(&inode.0)
+        self.state.inode_uses.may_be_shared(inode)
     }
 
     /// Whether another client had `inode` open when this one was granted its exclusive lock.
@@ -136,6 +140,7 @@ impl State {
     /// Call it before each lease renewal.
     pub fn maintain_inode_uses(&mut self) {
         self.report_ended_uses(true);
+        self.metrics.reported_uses.set(self.inode_uses.table.lock().reported().len() as i64);
         self.accept_remote_moves();
         let unlocked = self.inode_uses.table.lock().take_unlocked_inodes();
         if !unlocked.is_empty() {
@@ -152,11 +157,9 @@ impl State {
     pub fn repeat_change_requests(&mut self, is_reported: impl Fn(InodeNumber) -> bool) {
         self.repeat_move_requests(&is_reported);
         self.repeat_announcements(&is_reported);
-    }
-
-    /// Call it after one or more reports.
-    pub fn recheck_used_inodes(&self) {
-        self.inode_uses.changes.queue_event(InodeEvent::Reconnected, None);
+        let used_inodes = self.inode_uses.table.lock().list_reported_inodes();
+        let inodes = used_inodes.into_iter().chain(self.open_inodes.to_vec());
+        self.inode_uses.changes.queue_recheck(inodes.filter(|inode| is_reported(*inode)));
     }
 
     /// When this client received the oldest change or request for a move that it has not answered.

@@ -121,6 +121,16 @@ impl Client {
         MoveLock::new(&self.shared, LocalPhase::Moving)
     }
 
+    /// Requests the lock of those `directories` that another client may have seen, if any, and does not wait for it.
+    pub fn prefetch_move_lock(&self, directories: impl Iterator<Item = InodeNumber>) -> Option<MoveLock> {
+        let shared_directories = Vec::from_iter(
+            directories.filter(|directory| self.shared.state.read().inode_uses.may_be_shared(*directory)),
+        );
+        let lock = (!shared_directories.is_empty()).then(|| self.create_move_lock())?;
+        self.shared.state.lock().replace_move_requests(lock.time, &shared_directories);
+        Some(lock)
+    }
+
     /// Returns a retry lock that also permits the moves of `directories`.
     pub async fn lock_moves_for_retry(&self, directories: &[InodeNumber]) -> Result<MoveLock, ClientError> {
         let lease = self.shared.settings().lease;

@@ -111,6 +111,12 @@ impl UseTable {
         &self.reported
     }
 
+    /// An inode can occur twice.
+    pub fn list_reported_inodes(&self) -> Vec<InodeNumber> {
+        let used = self.reported.iter().flat_map(|inodes| self.inodes.range(inodes.to_inode_range()));
+        used.map(|(inode, _)| *inode).collect()
+    }
+
     pub fn record_move(&mut self, directory: InodeNumber, entry_keys: &[Key]) {
         self.inodes.entry(directory).and_modify(|used| used.entry_keys = entry_keys.into());
     }

@@ -120,7 +120,6 @@ impl State {
     fn open_shard_streams(&mut self) {
         let (map, client_id) =
             (self.shards.map.clone(), self.client_id.expect("a map follows the registration"));
-        let stream_count = self.shards.streams.len();
         for shard in &map.shards {
             let Some(sender) = self.shards.hosts[&shard.host.id].get_sender() else { continue };
             if self.shards.streams.contains_key(&shard.id) {
@@ -144,9 +143,6 @@ impl State {
             self.metrics.shard_streams.inc();
             self.repeat_change_requests(|inode| keys.contains_inode(inode));
             self.repeat_early_releases(&keys);
-        }
-        if self.shards.streams.len() > stream_count {
-            self.recheck_used_inodes();
         }
         self.signals.state_changed.notify_waiters();
     }

@@ -1,5 +1,6 @@
 //! Applies the library's events about inodes in use to the kernel. A mount uses each directory that its kernel has cached.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use logmerge_fs::{InodeEvent, InodeNumber};
@@ -10,7 +11,12 @@ use super::KernelDirectories;
 impl KernelDirectories {
     pub async fn apply_inode_event(self: &Arc<Self>, event: InodeEvent) {
         match event {
-            InodeEvent::Unlocked(directories) => self.pruner.prune_unlocked_directories(directories).await,
+            InodeEvent::Unlocked(directories) => {
+                tokio::join!(
+                    self.pruner.prune_unlocked_directories(directories),
+                    self.pruner.limit_reported_uses()
+                );
+            }
             InodeEvent::MoveRequested(directory) => self.pruner.prune_before_move(directory).await,
             InodeEvent::Moved(directory) => {
                 self.lookup_barrier.start_notification().await;
@@ -27,26 +33,29 @@ impl KernelDirectories {
                     self.attributes.update_owner(&self.file_system, inode).await;
                 }
             }
-            InodeEvent::Reconnected => {
+            InodeEvent::Reconnected(inodes) => {
                 self.lookup_barrier.start_notification().await;
-                let directories = self.list_used_directories(self.own_mount.root()).await;
-                tokio::join!(
-                    self.update_directory_paths(directories.clone()),
-                    self.update_all_owners(&directories)
-                );
+                self.recheck_inodes(&inodes).await;
             }
         }
     }
 
-    /// Updates the inodes that are open, among `directories`, or ancestors of those.
-    async fn update_all_owners(&self, directories: &HashSet<InodeNumber>) {
-        let mut inodes = HashSet::from_iter([self.own_mount.root()]);
-        inodes.extend(self.file_system.list_open_inodes());
-        for directory in directories {
-            inodes.extend(self.locations.list_ancestors(*directory));
-        }
-        for inode in inodes {
-            self.attributes.update_owner(&self.file_system, inode).await;
-        }
+    /// Updates those of `inodes` that are open, working directories, or ancestors of such directories.
+    async fn recheck_inodes(self: &Arc<Self>, inodes: &BTreeSet<InodeNumber>) {
+        let mut directories = self.list_used_directories(self.own_mount.root()).await;
+        let mut referenced = HashSet::from_iter([self.own_mount.root()]);
+        referenced.extend(self.file_system.list_open_inodes());
+        directories.retain(|directory| {
+            let ancestors = self.locations.list_ancestors(*directory);
+            referenced.extend(&ancestors);
+            ancestors.last() != Some(&self.own_mount.root())
+                || ancestors.iter().any(|inode| inodes.contains(inode))
+        });
+        let update_owners = async {
+            for inode in referenced.into_iter().filter(|inode| inodes.contains(inode)) {
+                self.attributes.update_owner(&self.file_system, inode).await;
+            }
+        };
+        tokio::join!(self.update_directory_paths(directories), update_owners);
     }
 }

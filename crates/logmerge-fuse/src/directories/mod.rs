@@ -47,7 +47,7 @@ impl KernelDirectories {
     ) -> Self {
         Self {
             lookup_barrier: LookupBarrier::default(),
-            pruner: DirectoryPruner::new(file_system.clone(), locations.clone()),
+            pruner: DirectoryPruner::new(file_system.clone(), locations.clone(), own_mount.clone()),
             retries: Arc::default(),
             streams: HandleTable::new(),
             move_retries: MoveRetries::default(),

@@ -125,6 +125,16 @@ impl Dentries {
         }
     }
 
+    fn record_children(&mut self, parent: InodeNumber, inodes: impl IntoIterator<Item = InodeNumber>) {
+        let Some(References { children, .. }) = self.references.get_mut(&parent) else { return };
+        for inode in inodes.into_iter().take(MAX_CHILD_COUNT) {
+            if !children.contains(&inode) {
+                children.truncate(MAX_CHILD_COUNT - 1);
+                children.push_front(inode);
+            }
+        }
+    }
+
     fn evict_directories(&mut self) {
         self.has_evicted = true;
         let mut directories: Vec<_> = self
@@ -371,13 +381,7 @@ impl DirectoryLocations {
         found_inode: Option<InodeNumber>,
     ) -> Revalidation {
         let (location, mut dentries) = ((parent, name.to_owned()), self.0.lock());
-        if let Some((child, References { children, .. })) =
-            found_inode.zip(dentries.references.get_mut(&parent))
-            && !children.contains(&child)
-        {
-            children.truncate(MAX_CHILD_COUNT - 1);
-            children.push_front(child);
-        }
+        dentries.record_children(parent, found_inode);
         let revalidation = match dentries.directories.get(&location).copied() {
             None => Revalidation::Other,
             cached if cached == found_inode => Revalidation::Succeeds,
@@ -421,6 +425,11 @@ impl DirectoryLocations {
             .entry(directory)
             .and_modify(|references| references.forget_waiter = Some(sender));
         let _ = receiver.await;
+    }
+
+    /// Records the dentries that a listing of `parent` creates.
+    pub fn record_children(&self, parent: InodeNumber, inodes: impl IntoIterator<Item = InodeNumber>) {
+        self.0.lock().record_children(parent, inodes);
     }
 
     /// `directories` and the inodes that the kernel may have below them. Each precedes its parent.

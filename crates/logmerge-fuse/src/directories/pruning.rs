@@ -2,38 +2,59 @@
 //!
 //! Only FORGET proves that a directory is no working directory and has no descriptor. `FUSE_NOTIFY_PRUNE` (Linux 6.18) causes
 //! it, and leaves an inode in use alone. A cached child counts as a use, so the children are pruned first.
-//! See `journal/directory-moves.md`.
+//!
+//! That fails on older kernels, and below a directory with a negative dentry. So before the client has too many uses to report
+//! them by inode, the mount drops all unused dentries. See `journal/directory-moves.md`.
 
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use fuser::{INodeNo, Notifier};
-use logmerge_fs::{FileSystem, InodeNumber};
+use logmerge_fs::{FileSystem, InodeNumber, MAX_REPORTED_USES};
 use tokio::time::{sleep, timeout};
 
 use crate::directories::moved_directories::DirectoryLocations;
+use crate::own_mount::OwnMount;
 
 /// Attempts for a directory whose lock was released. The interval starts at a fifth of the lease and doubles.
 const ATTEMPT_COUNT: u32 = 7;
+/// Dropping all unused dentries also drops the pages of closed files, so it is not repeated within this many leases.
+const DENTRY_DROP_INTERVAL_LEASES: u32 = 30;
 /// How long a move waits for the FORGET that would save its announcement.
 const FORGET_TIMEOUT: Duration = Duration::from_millis(2);
 
 pub struct DirectoryPruner {
     file_system: FileSystem,
     locations: DirectoryLocations,
+    own_mount: Arc<OwnMount>,
+    /// Locked from the start of `drop_unused_dentries` until it may be repeated.
+    dentry_drop: tokio::sync::Mutex<()>,
     /// Unset if the kernel cannot prune.
     notifier: OnceLock<Notifier>,
 }
 
 impl DirectoryPruner {
-    pub fn new(file_system: FileSystem, locations: DirectoryLocations) -> Self {
-        Self { file_system, locations, notifier: OnceLock::new() }
+    pub fn new(file_system: FileSystem, locations: DirectoryLocations, own_mount: Arc<OwnMount>) -> Self {
+        Self { file_system, locations, own_mount, dentry_drop: Default::default(), notifier: OnceLock::new() }
     }
 
     /// Does nothing if the kernel cannot prune.
     pub fn enable_pruning(&self, notifier: Notifier) {
         if notifier.prune(&[]).is_ok() {
             self.notifier.get_or_init(|| notifier);
+        }
+    }
+
+    pub async fn limit_reported_uses(&self) {
+        let lease = self.file_system.environment().settings.lease;
+        let Ok(_guard) = self.dentry_drop.try_lock() else { return };
+        // Meanwhile the pruned directories are withdrawn.
+        sleep(lease / 5).await;
+        if self.file_system.count_reported_uses() > MAX_REPORTED_USES / 2 {
+            if let Err(error) = self.own_mount.drop_unused_dentries().await {
+                tracing::info!(%error, "dropping unused dentries failed");
+            }
+            sleep(lease * DENTRY_DROP_INTERVAL_LEASES).await;
         }
     }
 

@@ -429,6 +429,10 @@ impl Filesystem for Adapter {
     }
 
     fn syncfs(&self, request: &Request, _: INodeNo, reply: ReplyEmpty) {
+        // `OwnMount::drop_unused_dentries` must not consume the report of a lost change.
+        if self.state.own_mount.is_own_thread(request.pid()) {
+            return reply.ok();
+        }
         self.respond(Unrestricted, request, reply, send_empty, |context| async move {
             context.commits.sync_file_system(&context.caller).await
         });

@@ -137,6 +137,9 @@ impl KernelNames {
                 attributes.push(entry_attributes);
                 permits.extend(permit);
             }
+            self.directories
+                .locations
+                .record_children(directory, attributes.iter().flatten().map(|child| child.inode));
         }
         let is_unfetched = |index: &usize| attributes.get(*index).is_none_or(Option::is_none);
         self.listing_policy.record_unfetched_inodes(

@@ -75,12 +75,14 @@ impl KernelNames {
             .map(|_| self.directories.locations.start_rename([from.clone(), to.clone()]));
         let may_restart = self.directories.may_restart_call(caller.caller().id);
         let mut move_lock = self.directories.finish_move_retry(caller.caller().id);
+        let directories = [source, exchanged].map(ResolvedName::get_directory);
         let request = &RenameRequest {
             source: (*parent, name),
             target: (*new_parent, new_name),
             mode,
             whiteout_owner,
             expected_directory: removed.get_directory(),
+            probable_directories: directories,
             target_ancestors: match source.get_directory() {
                 Some(_) => self.directories.locations.list_ancestor_locations(*new_parent),
                 None => Vec::new(),
@@ -106,7 +108,6 @@ impl KernelNames {
             }
         };
         let fence_count = caller.fence_count();
-        let directories = [source, exchanged].map(ResolvedName::get_directory);
         let mut abort_guard = AbortedRenameGuard { kernel: &self.directories, directories };
         let result = self.run_removal(caller, rename).await;
         abort_guard.directories = [None; 2];

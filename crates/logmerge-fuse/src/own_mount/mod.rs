@@ -23,6 +23,7 @@ use fuser::{INodeNo, ReplyEntry};
 use logmerge_fs::{Attributes, FileType, InodeNumber, MAX_NAME_BYTES, Timestamp};
 use logmerge_runtime::HashMap;
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, Statx, StatxFlags};
+use rustix::mount::{FsPickFlags, fsconfig_reconfigure, fspick};
 use tokio::runtime::Handle;
 
 use crate::linux::convert::{GENERATION, from_node_id, to_fuse_attributes};
@@ -202,6 +203,19 @@ impl OwnMount {
         self.runtime.spawn(self.clone().run_own_thread(|state, _| {
             Ok(state.list_start_paths(0).any(|start| state.open_alias_directory(&start).is_some()))
         }));
+    }
+
+    /// Reconfigures the file system with no change, which makes the kernel drop every dentry without a reference. Needs
+    /// `CAP_SYS_ADMIN`. The kernel also sends a SYNCFS.
+    pub async fn drop_unused_dentries(self: &Arc<Self>) -> io::Result<()> {
+        let root_path = self.find_root_path().await?;
+        let reconfigure = move |state: &Self, _| {
+            let _alias_directory = state.open_alias_directory(&(root_path.clone(), state.root));
+            let root = state.open_expected_inode(CWD, root_path, OFlags::empty(), state.root);
+            let root = root.ok_or_else(|| io::Error::other("the mount has moved"))?;
+            Ok(fsconfig_reconfigure(fspick(root, "", FsPickFlags::FSPICK_EMPTY_PATH)?)?)
+        };
+        self.runtime.spawn(self.clone().run_own_thread(reconfigure)).await?
     }
 
     /// Calls `use_inode` on a new thread, with an `O_PATH` descriptor of `inode`. `caller_id` is a thread that is using

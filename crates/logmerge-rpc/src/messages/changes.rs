@@ -70,7 +70,8 @@ pub enum ClientChangeMessage {
     /// Precedes the release of the inodes' locks.
     StartUses(Vec<UsedInodes>),
     EndUses(Vec<UsedInodes>),
-    /// Asks the users of the directory `inode` to accept its move. They order moves by `time` and client id.
+    /// Asks the users of the directory `inode` to accept its move. They order moves by `time` and client id. The holders
+    /// of its lock are asked too, since their release may report a use.
     LockMove {
         request_id: RequestId,
         inode: InodeNumber,

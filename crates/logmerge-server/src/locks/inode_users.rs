@@ -7,17 +7,41 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use logmerge_format::{ClientId, HybridTime, InodeNumber};
+use logmerge_format::{ClientId, HybridTime, InodeNumber, KeyRange};
 use logmerge_rpc::messages::{
-    ChangeId, ClientChangeMessage, InodeChange, MoveLockState, ServerChangeMessage, UsedInodes,
+    ChangeId, ClientChangeMessage, InodeChange, LockMode, MoveLockState, ServerChangeMessage, UsedInodes,
 };
 use logmerge_runtime::{HashMap, HashSet};
+
+use super::partition::PartitionSet;
+use super::table::LockTable;
 
 /// The limit on one client's uses and on its requests (I12). It exceeds the inode groups of 60 billion inodes.
 const MAX_CLIENT_ENTRY_COUNT: usize = 1 << 20;
 
 /// The clients that have not answered, each with the start of its deadline.
 type AwaitedClients = BTreeMap<ClientId, Duration>;
+
+/// What the lock table knows of an inode. Each method omits `client_id`.
+pub(crate) trait InodeClients {
+    fn list_other_openers(&self, client_id: ClientId, inode: InodeNumber) -> Vec<ClientId>;
+    fn list_other_holders(&self, client_id: ClientId, inode: InodeNumber) -> Vec<ClientId>;
+}
+
+impl InodeClients for LockTable {
+    fn list_other_openers(&self, client_id: ClientId, inode: InodeNumber) -> Vec<ClientId> {
+        LockTable::list_other_openers(self, client_id, inode)
+    }
+
+    fn list_other_holders(&self, client_id: ClientId, inode: InodeNumber) -> Vec<ClientId> {
+        let (range, mut partitions) = (
+            KeyRange::for_attributes(inode),
+            self.partitions.lock_set(PartitionSet::for_group(inode.group())),
+        );
+        let ranges = partitions.get_for_range(&range).holders.iter_overlapping(&range);
+        ranges.flat_map(|(_, holders)| holders.iter_conflicts(client_id, LockMode::Exclusive)).collect()
+    }
+}
 
 struct MoveLock {
     time: HybridTime,
@@ -55,20 +79,23 @@ fn get_change_ids(inodes: UsedInodes) -> RangeInclusive<ChangeId> {
 }
 
 impl InodeUserTable {
-    /// `list_openers` returns the other clients that have an inode open. An error is a protocol violation.
+    /// An error is a protocol violation.
     pub fn handle_message(
         &mut self,
         client_id: ClientId,
         message: ClientChangeMessage,
         now: Duration,
-        list_openers: impl FnOnce(InodeNumber) -> Vec<ClientId>,
+        locks: &impl InodeClients,
     ) -> Result<(), String> {
         match message {
             ClientChangeMessage::StartUses(uses) => self.start_uses(client_id, &uses, now),
             ClientChangeMessage::EndUses(uses) => self.end_uses(client_id, &uses),
-            ClientChangeMessage::LockMove { request_id, inode, time } => {
-                self.lock_move(ChangeId { inode, client_id, request_id }, time, now)
-            }
+            ClientChangeMessage::LockMove { request_id, inode, time } => self.lock_move(
+                ChangeId { inode, client_id, request_id },
+                time,
+                locks.list_other_holders(client_id, inode),
+                now,
+            ),
             ClientChangeMessage::UnlockMove { request_id, inode } => {
                 self.unlock_move(ChangeId { inode, client_id, request_id }, false)
             }
@@ -80,7 +107,11 @@ impl InodeUserTable {
                 }
             }
             ClientChangeMessage::AnnounceChange { request_id, inode, change } => {
-                let opener_ids = if change == InodeChange::Owner { list_openers(inode) } else { Vec::new() };
+                let opener_ids = if change == InodeChange::Owner {
+                    locks.list_other_openers(client_id, inode)
+                } else {
+                    Vec::new()
+                };
                 self.announce_change(ChangeId { inode, client_id, request_id }, change, opener_ids, now)
             }
             ClientChangeMessage::ChangeHandled(id) => self.confirm_change(client_id, id),
@@ -189,8 +220,11 @@ impl InodeUserTable {
         }
     }
 
-    fn lock_move(&mut self, id: ChangeId, time: HybridTime, now: Duration) {
-        let (acceptances, awaited) = Default::default();
+    fn lock_move(&mut self, id: ChangeId, time: HybridTime, holder_ids: Vec<ClientId>, now: Duration) {
+        let acceptances = BTreeMap::from_iter(holder_ids.into_iter().map(|holder_id| (holder_id, false)));
+        let request = ServerChangeMessage::MoveRequested { id, time };
+        self.messages.extend(acceptances.keys().map(|holder_id| (*holder_id, request.clone())));
+        let awaited = AwaitedClients::new();
         let lock = MoveLock { time, acceptances, awaited, sent_state: MoveLockState::Waiting };
         self.move_locks.insert(id, lock);
         self.clients.entry(id.client_id).or_default().request_count += 1;
@@ -282,12 +316,24 @@ mod tests {
     const LOCK_MOVE: ClientChangeMessage = LockMove { request_id: 9, inode: DIRECTORY, time: 5 };
     const REQUEST: (ClientId, ServerChangeMessage) = (USER, MoveRequested { id: ID, time: 5 });
 
+    struct Holders(Vec<ClientId>);
+
+    impl InodeClients for Holders {
+        fn list_other_openers(&self, _: ClientId, _: InodeNumber) -> Vec<ClientId> {
+            Vec::new()
+        }
+
+        fn list_other_holders(&self, _: ClientId, _: InodeNumber) -> Vec<ClientId> {
+            self.0.clone()
+        }
+    }
+
     fn send_message(
         table: &mut InodeUserTable,
         client_id: ClientId,
         message: ClientChangeMessage,
     ) -> Vec<(ClientId, ServerChangeMessage)> {
-        table.handle_message(client_id, message, Duration::ZERO, |_| Vec::new()).unwrap();
+        table.handle_message(client_id, message, Duration::ZERO, &Holders(Vec::new())).unwrap();
         table.messages.split_off(0)
     }
 
@@ -301,6 +347,17 @@ mod tests {
         send_message(table, USER, StartUses(vec![UsedInodes::Inode(InodeNumber(DIRECTORY.0 + 1))]));
         send_message(table, MOVER, StartUses(USES.into()));
         assert_eq!(send_message(table, MOVER, LOCK_MOVE), [create_state_message(MoveLockState::Unused)]);
+    }
+
+    #[test]
+    fn holder_is_asked_at_once_and_awaited_only_if_it_reports_a_use() {
+        let table = &mut InodeUserTable::default();
+        table.handle_message(MOVER, LOCK_MOVE, Duration::ZERO, &Holders(vec![USER])).unwrap();
+        assert_eq!(table.messages.split_off(0), [REQUEST, create_state_message(MoveLockState::Unused)]);
+        assert_eq!(
+            send_message(table, USER, StartUses(USES.into())),
+            [create_state_message(MoveLockState::Waiting)]
+        );
     }
 
     #[test]

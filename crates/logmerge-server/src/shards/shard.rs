@@ -227,8 +227,7 @@ impl Shard {
                 self.locks.record_directory_commit(client_id, directory)
             }
             ClientShardMessage::Change(message) => {
-                let list_openers = |inode| self.locks.list_other_openers(client_id, inode);
-                state.inode_users.handle_message(client_id, message, self.locks.get_time(), list_openers)?;
+                state.inode_users.handle_message(client_id, message, self.locks.get_time(), &*self.locks)?;
                 Self::dispatch_messages(state);
             }
         }

@@ -57,6 +57,7 @@ impl Mount {
                 mode: RenameMode::Replace,
                 whiteout_owner: None,
                 expected_directory: None,
+                probable_directories: [None; 2],
                 target_ancestors: Vec::new(),
             };
             let mut retry_lock = None;

@@ -8,6 +8,7 @@ mod contents;
 mod delayed_replies;
 mod deletion;
 mod directory_moves;
+mod directory_users;
 mod fences;
 mod hard_links;
 mod kernel_cache;
