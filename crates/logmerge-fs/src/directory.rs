@@ -4,6 +4,7 @@
 //! each unchanged name exactly once. [`Directory`] translates the numeric offsets of `readdir` to such names.
 
 use std::ffi::{OsStr, OsString};
+use std::ops::Range;
 
 use logmerge_client::{ListingState, LockMode, Operation};
 use logmerge_format::{InodeNumber, KeyKind, KeyRange};
@@ -74,6 +75,7 @@ impl FileSystem {
             pin: InodePin::new(self, inode),
             cursors: Mutex::new(Cursors::new(TEMPORARY_DIRECTORY)),
             listing_state: Mutex::default(),
+            next_offsets: Mutex::default(),
             readahead: Mutex::default(),
         })
     }
@@ -115,6 +117,8 @@ pub struct Directory {
     pin: InodePin,
     cursors: Mutex<Cursors>,
     listing_state: Mutex<ListingState>,
+    /// The offsets that continue the listing: those of the last entries returned, of which the caller may use only some.
+    next_offsets: Mutex<Range<u64>>,
     /// The last batch, if the item cache lacks it because other clients write the directory.
     readahead: Mutex<Option<Listing>>,
 }
@@ -137,10 +141,12 @@ impl Directory {
     pub async fn read_entries(&self, offset: u64, limit: usize) -> Result<Vec<(DirectoryEntry, u64)>> {
         let (directory, limit) = (self.inode(), limit.min(LIST_BATCH_COUNT));
         let mut entries = Vec::new();
-        if offset < DOT_ENTRY_COUNT {
-            // `rewinddir` shows the current entries.
+        if offset < DOT_ENTRY_COUNT || !self.next_offsets.lock().contains(&offset) {
+            // `rewinddir` and `seekdir` show the current entries.
             *self.listing_state.lock() = ListingState::default();
             *self.readahead.lock() = None;
+        }
+        if offset < DOT_ENTRY_COUNT {
             self.cursors.lock().record_rewind();
             let dot_entries = [(".", directory, 1), ("..", self.file_system.get_parent(directory).await?, 2)];
             for (name, inode, next_offset) in dot_entries.into_iter().skip(offset as usize).take(limit) {
@@ -171,6 +177,7 @@ impl Directory {
         let names: Vec<_> = entries.iter().map(|entry| entry.name.as_os_str()).collect();
         let offsets =
             self.cursors.lock().record_batch(offset, &cursor, &names).map_err(convert_cursor_error)?;
+        *self.next_offsets.lock() = offsets.clone();
         Ok(entries.into_iter().zip(offsets).collect())
     }
 
