@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use logmerge_rpc::messages::RewritePolicy;
+use logmerge_runtime::Settings;
 
 use crate::ClusterState;
 use crate::session::compute_merge_reserve;
@@ -63,25 +63,23 @@ pub(super) fn plan_retirement(state: &ClusterState, cut_number: u64) -> Vec<u64>
 /// Returns the time between the task starts of a round that nothing waits for.
 ///
 /// A cluster has about as many workers as a round has tasks. Started at once, they would saturate the stores for seconds,
-/// and delay every commit meanwhile. Spread over most of `merge_interval`, they still end before the next cut.
-pub(super) fn compute_task_interval(merge_interval: Duration, task_count: usize) -> Duration {
+/// and delay every commit meanwhile. Spread over most of `cut_interval`, they still end before the next cut.
+pub(super) fn compute_task_interval(cut_interval: Duration, task_count: usize) -> Duration {
     /// So that a round of few tasks, which are no burden, ends soon.
     const MAX_TASK_INTERVAL: Duration = Duration::from_millis(100);
-    (merge_interval * 3 / 4).div_f64(task_count.max(1) as f64).min(MAX_TASK_INTERVAL)
+    (cut_interval * 3 / 4).div_f64(task_count.max(1) as f64).min(MAX_TASK_INTERVAL)
 }
 
-/// Trades space for writes only while the stores are busy and at most half full.
-pub(super) fn select_rewrite_policy(state: &ClusterState, merge_interval: Duration) -> RewritePolicy {
+/// Whether to trade space for less merge traffic, by later rewrites and longer rounds. That needs busy stores that are at
+/// most half full. Since it doubles the next round, it ends only at half of the load at which it starts.
+pub(super) fn should_save_traffic(state: &ClusterState, settings: &Settings) -> bool {
     /// For each byte of items, the stores transfer about 20 bytes on `churn`.
     const BUSY_STORE_ITEM_BYTES_PER_SECOND: f64 = 1e6;
-    let store_seconds = state.cluster_map().store_addresses.len() as f64 * merge_interval.as_secs_f64();
-    let is_busy =
-        state.unmerged_totals().stored_bytes as f64 >= store_seconds * BUSY_STORE_ITEM_BYTES_PER_SECOND;
-    if is_busy && state.get_used_bytes() <= state.get_capacity_bytes() / 2 {
-        RewritePolicy::SaveWrites
-    } else {
-        RewritePolicy::SaveSpace
-    }
+    let store_seconds =
+        state.cluster_map().store_addresses.len() as f64 * settings.merge_interval.as_secs_f64();
+    state.unmerged_totals().stored_bytes as f64 >= store_seconds * BUSY_STORE_ITEM_BYTES_PER_SECOND
+        && state.get_used_bytes() <= state.get_capacity_bytes() / 2
+        && state.get_backlog_status().index_bytes <= settings.log_index_limit.as_u64() / 16
 }
 
 pub(super) fn is_reserve_in_use(state: &ClusterState) -> bool {

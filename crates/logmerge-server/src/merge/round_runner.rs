@@ -9,6 +9,7 @@ use logmerge_merge::{
     MergeOptions, ParentPlan, PlanInput, PlannedTask, combine_inputs, plan_intermediate_trees, plan_round,
 };
 use logmerge_raft::{Leadership, NotLeader};
+use logmerge_rpc::messages::RewritePolicy;
 use logmerge_rpc::{ServerClient, Transport};
 use logmerge_runtime::{Disk, Settings, run_blocking};
 use logmerge_store::BlockClient;
@@ -19,7 +20,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::dispatcher::Dispatcher;
 use super::policy::{
-    Timeouts, compute_task_interval, is_reserve_in_use, plan_retirement, select_rewrite_policy, select_round,
+    Timeouts, compute_task_interval, is_reserve_in_use, plan_retirement, select_round, should_save_traffic,
 };
 use super::round_state::InputCount;
 use super::splicer::Splicer;
@@ -88,11 +89,14 @@ impl RoundRunner {
             let start_time = Instant::now();
             self.dispatcher.table = self.plan_tasks(cut_number).await?;
             let table = &mut self.dispatcher.table;
-            table.rewrite_policy =
-                self.leadership.read(|state| select_rewrite_policy(state, self.settings.merge_interval));
+            let mut cut_interval = self.settings.merge_interval;
+            if self.leadership.read(|state| should_save_traffic(state, &self.settings)) {
+                table.rewrite_policy = RewritePolicy::SaveWrites;
+                self.next_cut_time = self.next_cut_time.max(start_time + cut_interval * 2);
+                cut_interval *= 2;
+            }
             if is_routine {
-                let task_interval =
-                    compute_task_interval(self.settings.merge_interval, table.count_queued_tasks());
+                let task_interval = compute_task_interval(cut_interval, table.count_queued_tasks());
                 table.pacing = Some(Pacing { start_time, task_interval });
             }
             while !self.dispatcher.table.is_finished() {
