@@ -90,14 +90,12 @@ impl<S: StateMachine> Leadership<S> {
     /// Sets the least time between Raft entries, which trades commit latency for fewer packets. It starts at zero.
     pub fn set_batch_interval(&self, interval: Duration) {
         self.0.batch_interval_nanos.store(interval.as_nanos() as u64, Ordering::Relaxed);
-        if !interval.is_zero() {
-            self.enable_prompt_commit_notices();
-        }
     }
 
-    /// For the rest of this term, tells the followers of each commit at once, and not with the next entry.
-    pub fn enable_prompt_commit_notices(&self) {
-        self.0.peers.has_prompt_commit_notices.store(true, Ordering::Relaxed);
+    /// Sets whether the followers hear of each commit at once, or with the next entry. The latter halves their packets, and
+    /// is how a term starts.
+    pub fn set_prompt_commit_notices(&self, is_prompt: bool) {
+        self.0.peers.has_prompt_commit_notices.store(is_prompt, Ordering::Relaxed);
     }
 
     pub fn state(&self) -> &StateReader<S> {

@@ -98,7 +98,7 @@ pub(crate) struct Peers {
     pub live_ids: Mutex<Vec<Option<RaftId>>>,
     /// No entries or heartbeats are sent before this time.
     pub replication_resume_time: Mutex<Instant>,
-    /// See [`crate::Leadership::enable_prompt_commit_notices`].
+    /// See [`crate::Leadership::set_prompt_commit_notices`].
     pub has_prompt_commit_notices: AtomicBool,
 }
 

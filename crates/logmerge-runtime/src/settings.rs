@@ -52,7 +52,7 @@ pub struct Settings {
     #[serde(with = "humantime_serde")]
     pub store_failure_timeout: Duration,
 
-    /// Longest time between cuts while log trees hold commits and merging is idle.
+    /// Longest time between cuts while log trees hold commits and merging is idle. It doubles while the stores are busy.
     #[serde(with = "humantime_serde")]
     pub merge_interval: Duration,
     /// Input bytes that a worker holds at once.
@@ -135,7 +135,7 @@ impl Default for Settings {
             relay_request_rate: 15_000,
             session_threads: 6,
             relay_packet_interval: Duration::from_millis(1),
-            raft_entry_interval: Duration::from_millis(3),
+            raft_entry_interval: Duration::from_millis(2),
         }
     }
 }

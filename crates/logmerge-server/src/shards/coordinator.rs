@@ -197,9 +197,6 @@ impl ShardCoordinator {
                 resume_time = now;
             }
             let assigned_ids = BTreeSet::from_iter(map.shards.iter().map(|shard| shard.host.id));
-            if assigned_ids.iter().any(|host_id| *host_id != self.host.id) {
-                self.leadership.enable_prompt_commit_notices();
-            }
             // The hosts need time to find a new leader, and a leader that was paused to read their reports.
             let hosts =
                 self.choose_hosts(&map, now < resume_time + lease / 5, now >= change_time + lease / 5);

@@ -1,14 +1,15 @@
 //! Plans from which member each shard server gets the Raft log.
 //!
-//! The tree has two levels. The leader sends to its followers and to a few shard servers, and these **relays** share the
-//! other shard servers evenly. With 5 voters and 38 shard servers, no member sends the log more than six times.
+//! The tree has two levels. The leader sends to its followers and to the first shard servers, and these **relays** share
+//! the other shard servers evenly. Each lock hand-off on the second level takes one more network hop.
 
 use std::collections::BTreeMap;
 
 use logmerge_rpc::messages::ServerId;
 
-/// The number of followers and shard servers up to which the leader sends the log itself.
-const LEADER_FAN_OUT: usize = 6;
+/// The number of followers and shard servers up to which the leader sends the log itself. Each costs it about 2.5 MB and
+/// 500 packets a second at 120,000 files a second.
+const LEADER_FAN_OUT: usize = 16;
 
 /// `peers` are the other members in id order, each with whether it can relay. Returns the source of each shard server.
 pub(super) fn plan_feed_tree(
@@ -44,10 +45,13 @@ mod tests {
         let ids = (1..5).chain(1000..1030).map(ServerId);
         let sources = plan_feed_tree(leader_id, ids.map(|id| (id, !unhealthy_ids.contains(&id))));
         let count_subscribers = |source_id| sources.values().filter(|id| **id == source_id).count();
-        assert_eq!((sources.len(), count_subscribers(leader_id)), (30, 3));
+        assert_eq!((sources.len(), count_subscribers(leader_id)), (30, 13));
         for source_id in sources.values() {
             assert!(sources.get(source_id).is_none_or(|id| *id == leader_id), "source_id={source_id}");
-            assert!(!unhealthy_ids.contains(source_id) && count_subscribers(*source_id) <= 5);
+            assert!(
+                !unhealthy_ids.contains(source_id)
+                    && (*source_id == leader_id || count_subscribers(*source_id) <= 2)
+            );
         }
     }
 }

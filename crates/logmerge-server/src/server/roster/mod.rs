@@ -107,10 +107,6 @@ impl Roster {
         let transport = &self.context.transport;
         let mut addresses: BTreeMap<ServerId, String> = (self.context.state)
             .read(|state| state.get_shard_servers().map(|(id, address)| (id, address.to_owned())).collect());
-        if !addresses.is_empty() {
-            // Followers pass the log on.
-            self.leadership.enable_prompt_commit_notices();
-        }
         addresses.extend((0..).map(ServerId::for_voter).zip(transport.server_addresses().iter().cloned()));
         addresses.remove(&self.context.server_id);
         let mut peers = self.peers.lock();
@@ -166,12 +162,16 @@ impl Roster {
     /// Plans the feed tree, and returns a probe of each member that has none in flight.
     fn start_probes(&self) -> Vec<impl Future<Output = (ServerId, Option<ServerProbeAnswer>)> + use<>> {
         let voters = self.leadership.get_server_health();
+        let shard_host_ids: Vec<ServerId> = (self.context.state)
+            .read(|state| state.shard_map().shards.iter().map(|shard| shard.host.id.server_id).collect());
         let mut peers = self.peers.lock();
         let can_relay = |id: ServerId, peer: &Peer| {
             peer.health.can_relay() && id.voter_index().is_none_or(|index| voters[index as usize].caught_up)
         };
         let sources =
             plan_feed_tree(self.context.server_id, peers.iter().map(|(&id, peer)| (id, can_relay(id, peer))));
+        let is_follower = |id: &ServerId| id.voter_index().is_some() && *id != self.context.server_id;
+        self.leadership.set_prompt_commit_notices(sources.values().chain(&shard_host_ids).any(is_follower));
         let source_addresses: BTreeMap<ServerId, String> = (sources.iter())
             .map(|(&id, source_id)| {
                 let source = peers.get(source_id);
