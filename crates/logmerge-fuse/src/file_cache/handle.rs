@@ -113,6 +113,10 @@ impl CacheHandle {
         }
     }
 
+    pub fn try_fail_readahead(&self, bytes: Range<u64>) -> bool {
+        self.file.lock_state().pages.try_fail_readahead(bytes)
+    }
+
     /// Returns the lock under which to read. From now on an invalidation waits for the READ, through its locked pages.
     pub async fn admit_page_read(&self, read: &mut PageRead) -> Result<LockMode> {
         let (file, kernel) = (&self.file, self.file.kernel());

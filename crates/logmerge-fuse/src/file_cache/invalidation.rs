@@ -28,7 +28,7 @@ impl Drop for Invalidation {
 impl Invalidation {
     /// Writes back and drops the range's pages.
     pub(super) async fn drop_pages(&self) {
-        let mut has_dropped_pages = false;
+        let (mut has_dropped_pages, mut report_time) = (false, Instant::now());
         while let Some(Range { start, end }) = self.0.update_state(|state| state.pages.start_pass()) {
             let file = self.0.clone();
             // The task finishes the pass even if the request is aborted.
@@ -38,6 +38,11 @@ impl Invalidation {
             }));
             self.0.kernel().pass_counter.inc();
             has_dropped_pages = pass.await.is_ok();
+            // Dropping tens of GiB can outlast the revocation's deadline.
+            if report_time.elapsed() > self.0.kernel().get_caller_timeout() {
+                self.0.kernel().file_system.report_invalidation_progress();
+                report_time = Instant::now();
+            }
         }
         if has_dropped_pages {
             self.0.kernel().wait_for_tlb_flushes(self.0.inode).await;

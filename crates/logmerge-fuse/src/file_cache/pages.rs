@@ -14,6 +14,8 @@ use rangemap::RangeSet;
 pub const WHOLE_FILE: Range<u64> = 0..1 << 63;
 /// With more ranges, the smallest gap counts as cached (I12).
 const MAX_RANGE_COUNT: usize = 64;
+/// With more, a readahead waits instead of failing (I12).
+const MAX_FAILED_RANGE_COUNT: usize = 4096;
 /// Passes run from the end of the file to its start, so one follows a sequential reader only for its own length.
 const MIN_PASS_BYTES: u64 = 8 << 20;
 const MAX_PASSES_PER_HALVING: u64 = 64;
@@ -54,6 +56,7 @@ pub struct PageState {
     started_pass_count: u64,
     /// Contains every READ since the last WRITE through the page cache.
     recent_reads: Option<Range<u64>>,
+    failed_readaheads: RangeSet<u64>,
     /// The client's fence count at the oldest fill.
     fence_count: Option<u64>,
 }
@@ -164,6 +167,16 @@ impl PageState {
             self.ranges.remove(dropped_range);
         }
         true
+    }
+
+    /// Returns whether a READ of `range` may fail. The kernel repeats a failed readahead one folio at a time, and reports only
+    /// a failure of that request. From Linux 7.4 on, a folio can have several pages.
+    pub fn try_fail_readahead(&mut self, range: Range<u64>) -> bool {
+        let may_fail = range.end - range.start > get_page_bytes()
+            && !self.failed_readaheads.overlaps(&range)
+            && self.failed_readaheads.len() < MAX_FAILED_RANGE_COUNT;
+        self.failed_readaheads.extend(may_fail.then_some(range));
+        may_fail
     }
 
     /// The kernel updates and unlocks cached pages before it sends their WRITE. If one is dropped and read again in between, it

@@ -89,13 +89,15 @@ impl CachedFile {
             return Ok(true);
         }
         let is_restored = |state: &FileState| request.is_locked && state.size.get_known_bytes().is_some();
+        // After its timeout, a release takes the lock from a slow restoration.
+        let is_decided = |state: &FileState| is_restored(state) || !state.permits_restoration();
         if !self.lock_state().try_start_restoration(request.is_locked) {
-            self.wait_until(|state| is_restored(state) || state.restoration.is_none()).await;
+            self.wait_until(|state| is_decided(state) || state.restoration.is_none()).await;
             return Ok(is_restored(&self.lock_state()));
         }
-        let request = request.clone();
+        let (is_locked, request) = (request.is_locked, request.clone());
         let attempt = tokio::spawn(async move {
-            let result = request.file.attempt_restoration(request.is_locked, caller_id).await;
+            let result = request.file.attempt_restoration(is_locked, caller_id).await;
             request.file.update_state(|state| state.restoration = None);
             tokio::spawn(async move {
                 sleep(MIN_HOLD_TIME).await;
@@ -104,10 +106,11 @@ impl CachedFile {
             result
         });
         tokio::select! {
-            () = self.wait_until(|state| is_restored(state)) => Ok(true),
-            result = attempt => result.unwrap_or(Ok(false)).map_err(|error| {
-                Error::new(libc::EIO, format!("restore size failed: {error} (inode={})", self.inode))
-            }),
+            () = self.wait_until(|state| is_decided(state)) => Ok(is_restored(&self.lock_state())),
+            result = attempt => match result.unwrap_or(Ok(false)) {
+                Ok(has_succeeded) => Ok(has_succeeded && !is_locked || is_restored(&self.lock_state())),
+                Err(error) => Err(Error::new(libc::EIO, format!("restore size failed: {error} (inode={})", self.inode))),
+            },
         }
     }
 
@@ -160,7 +163,9 @@ impl CachedFile {
     /// started until one finds the size set. Returns when all have exited.
     async fn run_restoring_threads(&self, caller_id: u32) -> io::Result<bool> {
         self.kernel().restoration_counter.inc();
-        self.update_state(|state| state.size.set_value(KernelSize::UNKNOWN));
+        if !self.update_state(FileState::prepare_restoring_thread) {
+            return Ok(false);
+        }
         let usage = InodeUse { inode: self.inode, is_refresh: true };
         let start_thread = || self.kernel().own_mount.use_kernel_inode(usage, caller_id, request_size);
         let (mut threads, mut delay, mut result) =

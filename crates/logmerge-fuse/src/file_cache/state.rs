@@ -373,12 +373,25 @@ impl FileState {
         self.restoration.is_some() && self.size.value() == KernelSize::UNKNOWN
     }
 
+    /// Whether a release would follow a size that is lowered now.
+    pub fn permits_restoration(&self) -> bool {
+        !self.is_protected() || self.lock.is_some() && !self.is_release_final
+    }
+
+    /// Returns whether the thread may start.
+    pub fn prepare_restoring_thread(&mut self) -> bool {
+        if self.permits_restoration() {
+            self.size.set_value(KernelSize::UNKNOWN);
+        }
+        self.permits_restoration()
+    }
+
     pub fn needs_another_restoring_thread(&mut self) -> bool {
-        self.has_restoring_thread()
-            && self
-                .restoration
-                .as_mut()
-                .is_some_and(|restoration| std::mem::take(&mut restoration.is_offer_new))
+        match (self.size.value(), &mut self.restoration) {
+            (KernelSize::Known(_), _) | (_, None) => false,
+            (KernelSize::UNKNOWN, Some(restoration)) => std::mem::take(&mut restoration.is_offer_new),
+            _ => self.prepare_restoring_thread(),
+        }
     }
 
     /// Returns the size for a reply that the kernel applies for a thread of this process.

@@ -113,6 +113,32 @@ fn no_page_is_filled_until_the_kernel_is_seen_to_have_the_offered_size() {
 }
 
 #[test]
+fn restoration_that_outlasts_a_release_continues_only_under_the_next_lock() {
+    let mut state = open_locked_file(READER, Shared);
+    assert!(state.try_start_restoration(true) && state.prepare_restoring_thread());
+    assert_eq!(state.choose_refreshed_size(10), 10);
+    assert!(state.try_start_release(None) && state.try_finalize_release(true));
+    state.size.set_value(KernelSize::Unbounded);
+    state.finish_release();
+    assert!(!state.record_restored_size(10) && !state.needs_another_restoring_thread());
+    take_lock(&mut state, Shared, build_attributes(20, 2));
+    assert!(state.needs_another_restoring_thread());
+    assert_eq!(state.choose_refreshed_size(20), 20);
+}
+
+#[test]
+fn read_of_a_range_fails_only_once() {
+    let mut pages = PageState::default();
+    let ranges = [
+        0..get_page(7).end,
+        get_page(4).start..get_page(7).end,
+        get_page(8),
+        get_page(8).start..get_page(9).end,
+    ];
+    assert_eq!(ranges.map(|range| pages.try_fail_readahead(range)), [true, false, false, true]);
+}
+
+#[test]
 fn invalidation_ends_although_a_thread_keeps_faulting() {
     let mut state = open_locked_file(READER, Shared);
     fill_pages(&mut state, 0..get_page(1).end);

@@ -40,8 +40,8 @@ impl OpenFiles {
         offset: u64,
         length: usize,
     ) -> Result<()> {
+        let open_file = self.handles.inspect(handle, Arc::clone)?;
         let fill = async {
-            let open_file = self.handles.inspect(handle, Arc::clone)?;
             let mut read =
                 open_file.cache.start_page_read(offset..offset + length as u64, file_system.caller().id);
             loop {
@@ -62,11 +62,15 @@ impl OpenFiles {
                 }
             }
         };
-        if length <= rustix::param::page_size() {
-            return fill.await;
+        let mut fill = std::pin::pin!(fill);
+        match self.watchdog.run_until_expiry(&mut fill).await {
+            Some(result) => result,
+            // Each locked page blocks a thread of the watchdog.
+            None if open_file.cache.try_fail_readahead(offset..offset + length as u64) => {
+                Err(Error::from_errno(libc::ETIMEDOUT))
+            }
+            None => fill.await,
         }
-        // Each locked page blocks a thread of the watchdog. After a failed readahead, the kernel requests one page.
-        self.watchdog.run_until_expiry(fill).await.unwrap_or(Err(Error::from_errno(libc::ETIMEDOUT)))
     }
 
     /// Called for a GETATTR with a handle. Its sender is `lseek` or a cached read, and uses the kernel's size instead of the
