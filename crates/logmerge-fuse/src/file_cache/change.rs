@@ -7,6 +7,7 @@ use logmerge_fs::{LockMode, Result};
 use tokio::time::timeout;
 
 use super::admission::RequestGuard;
+use super::grace_period::wait_for_own_threads;
 use super::invalidation::Invalidation;
 use super::pages::{WHOLE_FILE, round_to_pages};
 use super::size::{KernelSize, ReplyEffect, UnappliedReply, is_unbounded_offset};
@@ -75,16 +76,24 @@ impl CachedFile {
         };
         let request = self.admit_request(&access).await?;
         // A restoring thread may be waiting for the page that a buffered write has locked.
-        let try_start = |state: &mut FileState| {
-            (is_buffered || state.restoration.is_none()).then(|| state.start_change())
+        let started = self.lock_state().try_start_change(is_buffered);
+        let release_count = match started {
+            Some(release_count) => release_count,
+            None => Box::pin(self.start_after_restoration(&kind)).await,
         };
-        let mut release_count = try_start(&mut self.lock_state());
-        if release_count.is_none() {
-            release_count =
-                Box::pin(timeout(self.kernel().get_caller_timeout(), self.wait_for(try_start))).await.ok();
-        }
-        let release_count = release_count.unwrap_or_else(|| self.lock_state().start_change());
         Ok(FileChange { request, kind, thread_id, release_count, is_inconsistent: is_buffered })
+    }
+
+    async fn start_after_restoration(&self, kind: &ChangeKind) -> u64 {
+        let wait_for_cycle = async {
+            self.wait_until(|state| *kind == ChangeKind::Truncation && state.has_modifiable_pages()).await;
+            // A restoring thread that sleeps after this may be waiting for a writeback, which the truncation holds back.
+            wait_for_own_threads(self.kernel()).await
+        };
+        tokio::select! {
+            release_count = self.wait_for(|state| state.try_start_change(false)) => release_count,
+            _ = timeout(self.kernel().get_caller_timeout(), wait_for_cycle) => self.lock_state().start_change(),
+        }
     }
 }
 

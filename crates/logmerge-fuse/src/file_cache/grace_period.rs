@@ -82,6 +82,10 @@ pub async fn wait_for_threads(
     .await;
 }
 
+pub async fn wait_for_own_threads(kernel: &KernelAccess) {
+    wait_for_threads(kernel, || list_descendant_threads(vec![std::process::id()])).await
+}
+
 /// For `stat`, which needs no descriptor. Concurrent calls share one grace period.
 pub async fn wait_for_all_threads(kernel: &KernelAccess) {
     let call_time = Some(Instant::now());

@@ -210,10 +210,11 @@ impl SizeState {
         self.contention_time.is_some_and(|time| now < time + lease)
     }
 
-    /// Returns whether a thread may be using cached attributes. No TTL outlasts `lease`.
+    /// Returns whether a thread may be using cached attributes. The delay until a TTL starts, the TTL, and the delay
+    /// until a thread runs are each at most an eighth of `lease`.
     pub fn record_contention(&mut self, now: Instant, lease: Duration) -> bool {
         self.contention_time = Some(now);
-        self.ttl_time.is_some_and(|time| now < time + lease)
+        self.ttl_time.is_some_and(|time| now < time + lease / 8 * 3)
     }
 
     pub fn finish_attribute_grace_period(&mut self) {

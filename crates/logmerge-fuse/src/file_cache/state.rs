@@ -327,6 +327,10 @@ impl FileState {
         self.finished_release_count
     }
 
+    pub fn try_start_change(&mut self, ignores_restoration: bool) -> Option<u64> {
+        (ignores_restoration || self.restoration.is_none()).then(|| self.start_change())
+    }
+
     /// Whether the next release is certain to wait for an assignment.
     pub fn accepts_assignment(&self, release_count: u64) -> bool {
         self.finished_release_count == release_count && !self.is_release_final

@@ -418,6 +418,22 @@ fn stopped_idle_reader_delays_no_resize_and_then_finds_the_true_end() {
     });
 }
 
+/// The thread that restores the size for the fault then drops every page, and so waits for the writeback of the store.
+#[test]
+fn truncation_after_the_first_store_since_a_remote_change_waits_for_no_timeout() {
+    run_in_each_kernel_mode("--set lease=200s", |_, [first, second, _]| {
+        let files = [first, second].map(|mount| open_read_write(mount.join("file")));
+        files[0].set_len(1 << 20).unwrap();
+        let mappings = files.each_ref().map(Mapping::new);
+        for round in 0..get_round_count(500) / 2 {
+            let start_time = Instant::now();
+            mappings[round % 2].write_byte(60_000, round as u8);
+            files[round % 2].set_len(65_000 + round as u64).unwrap();
+            assert!(start_time.elapsed().as_secs() < 20, "round={round}");
+        }
+    });
+}
+
 /// The kernel writes no page back during a truncation.
 #[test]
 fn truncation_of_a_file_with_modified_pages_reaches_readers_and_appenders() {
