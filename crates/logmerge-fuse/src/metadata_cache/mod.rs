@@ -272,14 +272,17 @@ impl KernelMetadataCache {
             let start_time = read_coarse_clock();
             while let Some(remaining) = expiry.checked_sub(read_coarse_clock()) {
                 if read_coarse_clock() - start_time > 2 * policy.min_ttl {
-                    policy.record_expiry_wait(read_coarse_clock());
+                    policy.record_long_wait(read_coarse_clock());
                 }
                 sleep(remaining.min(policy.min_ttl).max(PROBE_INTERVAL)).await;
             }
         };
         tokio::select! {
             Ok(()) = self.notify_names(keys, Notifier::expire_entry), if policy.can_expire_names => {}
-            () = wait_for_expiry => drop(self.expiry_wait_counter.inc()),
+            () = wait_for_expiry => {
+                self.expiry_wait_counter.inc();
+                policy.record_expiry_wait();
+            }
         }
     }
 }
@@ -287,7 +290,8 @@ impl KernelMetadataCache {
 impl MetadataCache for KernelMetadataCache {
     fn issue_permit(&self, request: &PermitRequest<'_>, lease_expiry: Duration) -> Option<CachePermit> {
         let now = read_coarse_clock();
-        let mut ttls = self.connection().policy.choose_ttls(request, now);
+        let is_repeated = || self.table.has_attributes(request.inode, now);
+        let mut ttls = self.connection().policy.choose_ttls(request, now, is_repeated);
         if self.is_suspended() {
             ttls.attributes = Duration::ZERO;
         }
@@ -321,7 +325,7 @@ impl MetadataCache for KernelMetadataCache {
         let invalidation = self.table.start_invalidation(range, now);
         invalidation.inodes.into_iter().for_each(|inode| self.invalidate_attributes(inode));
         if invalidation.keys.iter().any(is_name) {
-            policy.record_name_revocation(now);
+            policy.record_name_revocation();
         }
         if !invalidation.keys.is_empty() {
             invalidations.send(invalidation.keys).ok();

@@ -213,6 +213,14 @@ impl CacheTable {
         }
     }
 
+    pub fn has_attributes(&self, inode: InodeNumber, now: Duration) -> bool {
+        self.0
+            .lock_shard(inode)
+            .items
+            .get_mut(&Key::for_inode(inode))
+            .is_some_and(|item| item.lifetime.is_cached(now))
+    }
+
     pub fn contains_items(&self, range: &KeyRange, now: Duration) -> bool {
         let mut has_items = false;
         self.visit_cached_items(range, now, |_, _| has_items = true);

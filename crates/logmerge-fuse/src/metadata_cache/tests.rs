@@ -125,7 +125,7 @@ fn ttl_grows_with_age_and_shrinks_after_revocations() {
                 let (key, age) =
                     (build_key("name"), SECOND * if source == Creation { 0 } else { age_seconds });
                 let request = PermitRequest { is_directory, age, ..build_request(&key, source) };
-                policy.choose_ttls(&request, SECOND * now_seconds).name.as_millis()
+                policy.choose_ttls(&request, SECOND * now_seconds, || false).name.as_millis()
             },
         )
     };
@@ -134,9 +134,20 @@ fn ttl_grows_with_age_and_shrinks_after_revocations() {
     assert_eq!(list_ttls(&policy, 0, 0), [50, 0, 50, 50]);
     assert_eq!(list_ttls(&policy, 5, 0), [500, 0, 50, 200]);
     assert_eq!(list_ttls(&policy, 100, 0), [1000, 1000, 50, 200]);
-    policy.record_name_revocation(Duration::ZERO);
+    policy.record_name_revocation();
     assert_eq!(list_ttls(&policy, 100, 0), [1000, 0, 0, 200]);
-    policy.record_expiry_wait(Duration::ZERO);
-    assert_eq!(list_ttls(&policy, 100, 30), [50, 0, 50, 50]);
-    assert_eq!(list_ttls(&policy, 100, 300), [1000, 1000, 50, 200]);
+    policy.record_long_wait(Duration::ZERO);
+    assert_eq!(list_ttls(&policy, 100, 30), [50, 0, 0, 50]);
+    assert_eq!(list_ttls(&policy, 100, 300), [1000, 0, 0, 200]);
+}
+
+#[test]
+fn revocations_limit_the_share_of_cached_file_names() {
+    let (policy, key) = (TtlPolicy::new(SECOND * 10, true), build_key("name"));
+    let is_cached =
+        || !policy.choose_ttls(&build_request(&key, NameSource::Lookup), SECOND, || true).name.is_zero();
+    let count_cached = |revoke: &dyn Fn()| (0..3200).filter(|_| is_cached()).inspect(|_| revoke()).count();
+    assert_eq!(count_cached(&|| policy.record_name_revocation()), 100);
+    assert_eq!(count_cached(&|| ()), 3200);
+    assert_eq!(count_cached(&|| policy.record_expiry_wait()), 1);
 }

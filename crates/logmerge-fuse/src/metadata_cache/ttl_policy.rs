@@ -1,6 +1,6 @@
 //! Chooses TTLs. It affects no answer, only how many requests a path walk takes and how long a revocation can wait. No I/O.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicI32, AtomicU64, Ordering};
 use std::time::Duration;
 
 use logmerge_fs::{CacheTtls, NameSource, PermitRequest};
@@ -13,9 +13,12 @@ const LISTING_TTLS_PER_LEASE: u32 = 50;
 const MAX_TTLS_PER_LEASE: u32 = 10;
 /// The TTL is this fraction of the time since the inode last changed.
 const TTLS_PER_AGE: u32 = 10;
-/// After the revocation of a cached name, only listings cache the names of files for this many leases.
-const UNCACHED_FILE_LEASES: u32 = 3;
-/// After a revocation has waited for the end of a TTL, names get the minimum TTL for this many leases.
+/// Names of files are cached while at most one in this many of their lookups and creations is followed by the revocation of a name.
+const REQUESTS_PER_REVOCATION: i32 = 32;
+/// The same if each such revocation waits for a TTL.
+const REQUESTS_PER_EXPIRY_WAIT: i32 = 4096;
+const MAX_FILE_CREDIT: i32 = 4 * REQUESTS_PER_REVOCATION;
+/// After a revocation has waited for twice the minimum TTL, names get the minimum TTL for this many leases.
 const SHORT_NAME_LEASES: u32 = 30;
 
 pub struct TtlPolicy {
@@ -24,7 +27,8 @@ pub struct TtlPolicy {
     pub max_ttl: Duration,
     /// Whether the kernel has a notification that ends a name's TTL.
     pub can_expire_names: bool,
-    uncached_files_end_millis: AtomicU64,
+    /// Rises by 1 with each lookup or creation of a file. Only listings cache the names of files while it is negative.
+    file_credit: AtomicI32,
     short_names_end_millis: AtomicU64,
 }
 
@@ -35,13 +39,18 @@ impl TtlPolicy {
             min_ttl: lease / MIN_TTLS_PER_LEASE,
             max_ttl: lease / MAX_TTLS_PER_LEASE,
             can_expire_names,
-            uncached_files_end_millis: AtomicU64::new(0),
+            file_credit: AtomicI32::new(0),
             short_names_end_millis: AtomicU64::new(0),
         }
     }
 
-    pub fn choose_ttls(&self, request: &PermitRequest<'_>, now: Duration) -> CacheTtls {
-        let has_passed = |millis: &AtomicU64| now.as_millis() as u64 >= millis.load(Ordering::Relaxed);
+    /// `is_repeated` tells whether the kernel already has the inode's attributes.
+    pub fn choose_ttls(
+        &self,
+        request: &PermitRequest<'_>,
+        now: Duration,
+        is_repeated: impl Fn() -> bool,
+    ) -> CacheTtls {
         let source = request.name.map(|(_, source)| source);
         let max_ttl = if source == Some(NameSource::Listing) {
             self.lease / LISTING_TTLS_PER_LEASE
@@ -49,25 +58,43 @@ impl TtlPolicy {
             self.max_ttl
         };
         let ttl = (request.age / TTLS_PER_AGE).clamp(self.min_ttl, max_ttl);
-        let allows_long_names = self.can_expire_names && has_passed(&self.short_names_end_millis);
-        let allows_files = has_passed(&self.uncached_files_end_millis);
+        let allows_long_names = self.can_expire_names
+            && now.as_millis() as u64 >= self.short_names_end_millis.load(Ordering::Relaxed);
         let caches_name = source.is_some_and(|source| match source {
             NameSource::Listing => true,
-            NameSource::Creation => allows_files,
+            NameSource::Creation => self.add_file_credit(),
             // Nodes that keep replacing one file would each wait for the others' TTLs.
-            NameSource::Lookup => request.is_directory || allows_files && allows_long_names && ttl == max_ttl,
+            NameSource::Lookup => {
+                request.is_directory
+                    || self.add_file_credit() && allows_long_names && (ttl == max_ttl || is_repeated())
+            }
         });
         // Both items of a permit have one expiry.
         let ttl = if caches_name && !allows_long_names { self.min_ttl } else { ttl };
         CacheTtls { attributes: ttl * request.has_attributes.into(), name: ttl * caches_name.into() }
     }
 
-    pub fn record_name_revocation(&self, now: Duration) {
-        let end_time = now + self.lease * UNCACHED_FILE_LEASES;
-        self.uncached_files_end_millis.store(end_time.as_millis() as u64, Ordering::Relaxed);
+    /// Returns whether there is credit.
+    fn add_file_credit(&self) -> bool {
+        self.file_credit.load(Ordering::Relaxed) >= MAX_FILE_CREDIT
+            || self.file_credit.fetch_add(1, Ordering::Relaxed) >= 0
     }
 
-    pub fn record_expiry_wait(&self, now: Duration) {
+    fn remove_file_credit(&self, count: i32) {
+        self.file_credit.update(Ordering::Relaxed, Ordering::Relaxed, |credit| {
+            (credit - count).max(-REQUESTS_PER_EXPIRY_WAIT)
+        });
+    }
+
+    pub fn record_name_revocation(&self) {
+        self.remove_file_credit(REQUESTS_PER_REVOCATION);
+    }
+
+    pub fn record_expiry_wait(&self) {
+        self.remove_file_credit(REQUESTS_PER_EXPIRY_WAIT);
+    }
+
+    pub fn record_long_wait(&self, now: Duration) {
         let end_time = now + self.lease * SHORT_NAME_LEASES;
         self.short_names_end_millis.store(end_time.as_millis() as u64, Ordering::Relaxed);
     }

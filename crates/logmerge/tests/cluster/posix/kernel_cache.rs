@@ -293,7 +293,7 @@ fn reply_that_a_starved_caller_applies_late_is_invalidated() {
 #[test]
 fn cached_name_of_a_new_file_follows_remote_changes() {
     run_in_each_kernel_mode("--set lease=120s", |_, mounts| {
-        // A mount stops caching such names after the first revocation of one, so each case has its own creator.
+        // A mount pauses caching such names after the revocation of one, so each case has its own creator.
         let [first, second, third] = mounts;
         fs::write(first.join("removed"), "old").unwrap();
         fs::remove_file(second.join("removed")).unwrap();
