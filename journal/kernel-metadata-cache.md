@@ -67,3 +67,41 @@ permission check. They do not catch omitting the invalidation after a local writ
 
 No daemon that sends a TTL can close these two. A TTL is relative and starts when the caller runs, and a cache hit sends no request. In both cases
 the caller can use the entry before any other process has run to invalidate it.
+
+## Permits
+
+Until cc1cb67 an operation put its items in a table under its caller's thread id, and the reply looked them up there. Code that had to wait withdrew them by
+pretending to confirm the reply, in nine places, and every request took that table's mutex. Now the operation returns a permit, and dropping it is the withdrawal.
+A permit's expiry is one atomic that its items share, so a confirmation touches no table.
+
+## Longer TTLs
+
+"A short TTL is enough" holds for one busy path. At 100 files/s, or with many paths, 50 ms repeats most of each walk. But the TTL also bounds the wait of two nodes
+that each remove a name which the other has cached, so it cannot simply be long.
+
+| Option | Outcome |
+|---|---|
+| Invalidate the parent's attributes, which never blocks, and hold its GETATTR until the name has expired | Not built. A caller that holds the parent's kernel lock sends that GETATTR too, and the notification waits for it |
+| Restart the blocking request with `ESTALE` | Not built. It uses up the kernel's only retry |
+| **A tenth of the inode's age, up to 1 s; 50 ms for 30 leases after one long wait** | Kept. What is being changed stays at 50 ms |
+
+The pause of three leases after any revoked name was permanent under `churn`: a trace of 483 files had 966 lookups of temporary names. A credit that
+limits revocations to one for 32 requests replaced it.
+
+## Listings
+
+`du` of 20,000 files took 22,465 requests. With attributes in READDIRPLUS, 30,000 files take 3,679.
+
+- `FUSE_READDIRPLUS_AUTO` is off. It asks for attributes only after a lookup, and `du` and `find` read a whole directory first. A listing without attributes
+  therefore needs up to five times as many requests.
+- A thread gets attributes once it has looked up two files of its last listing. A `find` that only lists creates no dentries and takes no inode's lock.
+- Directories get none, because the kernel would move their dentries without telling whether it could.
+
+Against a local disk, for 30,000 files in directories of 50, on the machine of [fuse-threads.md](fuse-threads.md), with no TTL left from the previous run:
+`find` 4.2 to 5.8x, `du` 5.2 to 6.0x, `git status` 7.4 to 7.6x.
+
+Rejected from the kernel's source:
+
+- `FOPEN_CACHE_DIR`. `rewinddir` then reads the cache without a request, also past the lease. And if the cache is dropped during a listing, the kernel continues at an
+  offset of another stream, which can skip or repeat names.
+- Negative dentries. Every create is preceded by a lookup, so nodes that run `mkdir -p` of one path together would each wait for the others' TTLs.
