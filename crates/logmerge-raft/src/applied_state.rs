@@ -74,6 +74,8 @@ impl<S: StateMachine> ReplicaState<S> {
 
     /// Calls `end_term` under the lock if `entry` is blank.
     pub fn apply_entry(&self, entry: Entry, end_term: impl FnOnce()) -> io::Result<Option<BatchOutputs<S>>> {
+        // A snapshot may have been taken before these.
+        self.apply_deferred_changes();
         if let EntryPayload::Normal(EntryData::Commands(batch)) = &entry.payload {
             return self.apply_batch(entry.log_id, batch);
         }
@@ -90,6 +92,14 @@ impl<S: StateMachine> ReplicaState<S> {
             }
         });
         Ok(None)
+    }
+
+    /// Call it after the last of some entries, so that the next entry need not wait for it.
+    pub fn apply_deferred_changes(&self) {
+        let start_time = Instant::now();
+        let plan_change = |applied: &AppliedState<S>| applied.state.plan_deferred_change();
+        while self.applied.plan_and_write(plan_change, |applied, change| change(&mut applied.state)) {}
+        self.busy_nanos.inc_by(start_time.elapsed().as_nanos() as u64);
     }
 
     fn apply_batch(&self, log_id: LogId, batch: &CommandBatch) -> io::Result<Option<BatchOutputs<S>>> {

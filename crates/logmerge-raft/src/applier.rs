@@ -39,6 +39,7 @@ impl<S: StateMachine> Applier<S> {
                 responder.send(());
             }
         }
+        shared.applied.apply_deferred_changes();
         Ok(())
     }
 

@@ -31,6 +31,9 @@ pub use replica::Replica;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+/// See [`StateMachine::plan_deferred_change`].
+pub type DeferredChange<S> = Box<dyn FnOnce(&mut S)>;
+
 /// The replicated state. `clone` must be cheap, since a snapshot clones the state under its lock.
 pub trait StateMachine: Clone + Default + Serialize + DeserializeOwned + Send + Sync + 'static {
     /// The state as a snapshot of format version 1 stores it.
@@ -42,6 +45,12 @@ pub trait StateMachine: Clone + Default + Serialize + DeserializeOwned + Send + 
     /// Applies a committed command. It must be deterministic. `log_index` starts at 1 and grows by one with
     /// each command.
     fn apply(&mut self, log_index: u64, command: Self::Command) -> Self::Output;
+
+    /// Does work that commands have deferred, while the state can be read and their outputs are on their way. It must be
+    /// deterministic. Between two Raft entries, a replica applies its results until there is none.
+    fn plan_deferred_change(&self) -> Option<DeferredChange<Self>> {
+        None
+    }
 
     /// Applied like a command, in place of any committed ones that a rollback lost. Other nodes
     /// may have seen their outputs. `wall_time_nanos` is a time after the last of them.

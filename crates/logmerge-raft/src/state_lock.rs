@@ -1,9 +1,9 @@
 //! The lock on the applied state.
 //!
-//! A busy leader applies commands for half of the time, so readers that blocked on this lock would stall every other task
+//! A busy server applies commands for a fifth of the time, so readers that blocked on this lock would stall every other task
 //! of their threads. Frequent readers instead queue a closure, which the writer runs between two commands.
 
-use parking_lot::{Mutex, RwLock, RwLockReadGuard};
+use parking_lot::{Mutex, MutexGuard, RwLock, RwLockReadGuard};
 use tokio::sync::oneshot;
 
 type QueuedRead<T> = Box<dyn FnOnce(&T) + Send>;
@@ -44,7 +44,22 @@ impl<T> StateLock<T> {
 
     /// `update` may call [`Self::run_queued_reads`] wherever readers may see the value.
     pub fn write<R>(&self, update: impl FnOnce(&mut T) -> R) -> R {
-        let _writer = self.writer.lock();
+        self.write_as_writer(self.writer.lock(), update)
+    }
+
+    /// Calls `plan` without blocking any reader, and then `update` with its result, with no write in between. Returns false
+    /// if there is no result.
+    pub fn plan_and_write<P>(
+        &self,
+        plan: impl FnOnce(&T) -> Option<P>,
+        update: impl FnOnce(&mut T, P),
+    ) -> bool {
+        let writer = self.writer.lock();
+        let plan = plan(&self.read());
+        plan.map(|plan| self.write_as_writer(writer, |value| update(value, plan))).is_some()
+    }
+
+    fn write_as_writer<R>(&self, _writer: MutexGuard<()>, update: impl FnOnce(&mut T) -> R) -> R {
         *self.queued_reads.lock() = Some(Vec::new());
         let result = update(&mut self.value.write());
         let queued_reads = self.queued_reads.lock().take();

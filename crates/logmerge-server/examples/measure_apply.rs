@@ -186,6 +186,11 @@ impl Workload {
             // A ledger read holds a clone, which makes the commits meanwhile copy what they change.
             let clone = entry_index.is_multiple_of(4).then(|| self.state.clone_without_log_index());
             self.apply_entry(entry_index);
+            self.measure_cost("compactions", |state| {
+                while let Some(change) = state.plan_deferred_change() {
+                    change(state);
+                }
+            });
             if let Some(clone) = clone {
                 let store_index = entry_index / 4 % STORE_COUNT;
                 let version = &mut store_versions[store_index as usize];
@@ -197,7 +202,7 @@ impl Workload {
                 self.build_views();
             }
             if entry_index.is_multiple_of(3) && self.state.needs_log_index_sweep() {
-                self.measure_cost("sweep step", |state| apply_command(state, Command::SweepLogIndex));
+                apply_command(&mut self.state, Command::SweepLogIndex);
             }
             if entry_index % (10 * SECOND_ENTRIES) == 5 * SECOND_ENTRIES {
                 self.measure_cost("cut", |state| apply_command(state, Command::MakeCut));

@@ -38,7 +38,13 @@ struct Workload {
 
 impl Workload {
     fn apply_command(&mut self, command: Command) -> (Output, Duration) {
-        measure_time(|| self.state.apply(self.state.applied_index() + 1, command))
+        measure_time(|| {
+            let output = self.state.apply(self.state.applied_index() + 1, command);
+            while let Some(change) = self.state.plan_deferred_change() {
+                change(&mut self.state);
+            }
+            output
+        })
     }
 
     fn get_directory(&self, tree_id: u64, file_index: u16) -> InodeNumber {

@@ -91,6 +91,7 @@ async fn apply_updates<S: StateMachine>(
         match update {
             Update::Entries(entries) => {
                 entries.into_iter().try_for_each(|entry| state.0.apply_entry(entry, || ()).map(drop))?;
+                state.0.apply_deferred_changes();
             }
             Update::Snapshot(applied, permit) => {
                 let replaced = state.0.replace_state(*applied, || ());

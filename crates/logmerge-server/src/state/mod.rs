@@ -23,7 +23,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use logmerge_format::{ClientId, InodeGroup, KeyRange, NodeRef, SegmentId, StoreId};
-use logmerge_raft::StateMachine;
+use logmerge_raft::{DeferredChange, StateMachine};
 use logmerge_rpc::messages::{
     ClusterMap, CommitOutcome, CommitRecord, SegmentBatch, ServerId, ShardMap, StoreMembership, View,
 };
@@ -165,6 +165,11 @@ impl StateMachine for ClusterState {
         output
     }
 
+    fn plan_deferred_change(&self) -> Option<DeferredChange<Self>> {
+        let compaction = self.log_index.plan_compaction()?;
+        Some(Box::new(|state| state.log_index.apply_compaction(compaction)))
+    }
+
     fn apply_recovery(&mut self, wall_time_nanos: u64) {
         self.invalidate_lost_states(wall_time_nanos);
     }
@@ -222,7 +227,7 @@ impl ClusterState {
             Command::RemoveShardServer(server_id) => self.shard_servers.remove_server(server_id),
             Command::SetShardLayout(layout) => self.set_shard_layout(layout)?,
             Command::SetMergePaused(is_paused) => self.is_merge_paused = is_paused,
-            Command::SweepLogIndex => self.log_index.sweep_dead_rows(),
+            Command::SweepLogIndex => self.log_index.request_sweep_step(),
         }
         Ok(Output::Done)
     }

@@ -6,6 +6,8 @@
 //!    below it, which are **dead**.
 //! 3. After a retirement, a **sweep** removes the dead rows in bounded steps. The leader proposes one step per Raft round
 //!    trip, which commits can outrun, so they also take steps in proportion to their own rows.
+//! 4. A command only appends rows and requests steps. Merging runs and sweeping are done by **compactions**, which follow
+//!    its Raft entry and delay neither its outcome nor a view.
 
 mod key_ranges;
 mod run;
@@ -24,7 +26,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use self::run::{Row, RowKey};
-use self::table::{Retention, Table};
+use self::table::{Retention, Rewrite, Table};
 
 /// A run of a few bytes expands to as many as 65,536 rows, so the frame limit does not bound a commit's rows.
 const MAX_COMMIT_INODES: u64 = 1 << 24;
@@ -73,7 +75,7 @@ struct Sweep {
     last_swept_tree_id: TreeId,
     /// The table index and key at which the running sweep resumes. `TABLE_COUNT` stands for `explicit_times`.
     cursor: Option<(usize, RowKey)>,
-    /// The rows that commits have yet to sweep.
+    /// The rows that commands have asked to sweep.
     due_row_count: usize,
 }
 
@@ -84,6 +86,15 @@ pub struct LogIndex {
     explicit_times: OrdMap<InodeNumber, TimeEntry>,
     explicit_times_bytes: u64,
     last_retired_tree_id: TreeId,
+    sweep: Sweep,
+}
+
+/// A change of the index that changes no view.
+#[derive(Default)]
+pub struct Compaction {
+    rewrites: [Rewrite; TABLE_COUNT],
+    /// Keys of `explicit_times`.
+    dead_directories: Vec<InodeNumber>,
     sweep: Sweep,
 }
 
@@ -111,7 +122,7 @@ impl LogIndex {
         self.tables.iter().map(Table::size_bytes).sum::<u64>() + self.explicit_times_bytes
     }
 
-    /// Records a commit whose `summary` passed [`check_summary`], and advances the sweep by its share.
+    /// Records a commit whose `summary` passed [`check_summary`], and requests its share of the sweep.
     pub fn insert_summary(&mut self, tree_id: TreeId, sequence: Sequence, summary: &CommitSummary) {
         let mut rows: [SmallVec<[Row; 32]>; TABLE_COUNT] = std::array::from_fn(|_| SmallVec::new());
         let build_row = |inode: InodeNumber, fingerprint, sequence| Row {
@@ -153,15 +164,8 @@ impl LogIndex {
                 }
             }
         }
-        for (table_index, rows) in rows.iter_mut().enumerate() {
-            let retention = self.get_retention(table_index);
-            self.tables[table_index].insert_rows(rows, retention);
-            self.sweep.due_row_count += rows.len() * SWEPT_ROWS_PER_ADDED_ROW;
-        }
-        for _ in 0..self.sweep.due_row_count / SWEEP_STEP_ROWS {
-            self.sweep_dead_rows();
-        }
-        self.sweep.due_row_count %= SWEEP_STEP_ROWS;
+        self.tables.iter_mut().zip(&mut rows).for_each(|(table, rows)| table.insert_rows(rows));
+        self.request_sweep(rows.iter().map(SmallVec::len).sum::<usize>() * SWEPT_ROWS_PER_ADDED_ROW);
     }
 
     fn insert_explicit_time(&mut self, directory: InodeNumber, entry: TimeEntry) {
@@ -185,41 +189,73 @@ impl LogIndex {
         self.sweep.cursor.is_some() || self.sweep.last_swept_tree_id < self.last_retired_tree_id
     }
 
-    /// Runs one bounded step, if a sweep is needed.
-    pub fn sweep_dead_rows(&mut self) {
-        if !self.needs_sweep() {
-            return;
+    pub fn request_sweep_step(&mut self) {
+        self.request_sweep(SWEEP_STEP_ROWS);
+    }
+
+    fn request_sweep(&mut self, row_count: usize) {
+        self.sweep.due_row_count = if self.needs_sweep() { self.sweep.due_row_count + row_count } else { 0 };
+    }
+
+    /// Returns the next compaction that is due.
+    pub fn plan_compaction(&self) -> Option<Compaction> {
+        if self.tables.iter().any(Table::has_full_tails) {
+            let rewrites =
+                std::array::from_fn(|index| self.tables[index].plan_flushes(self.get_retention(index)));
+            return Some(Compaction { rewrites, dead_directories: Vec::new(), sweep: self.sweep.clone() });
         }
-        let (mut table_index, mut first_key) = self.sweep.cursor.unwrap_or_else(|| {
-            self.sweep.last_swept_tree_id = self.last_retired_tree_id;
+        (self.needs_sweep() && self.sweep.due_row_count >= SWEEP_STEP_ROWS).then(|| self.plan_sweep_step())
+    }
+
+    fn plan_sweep_step(&self) -> Compaction {
+        let mut step = Compaction { sweep: self.sweep.clone(), ..Compaction::default() };
+        step.sweep.due_row_count -= SWEEP_STEP_ROWS;
+        let (first_table_index, mut first_key) = self.sweep.cursor.unwrap_or_else(|| {
+            step.sweep.last_swept_tree_id = self.last_retired_tree_id;
             Default::default()
         });
         // A step continues into the next table, so that a small index needs one command.
-        while table_index < TABLE_COUNT {
-            let retention = self.get_retention(table_index);
-            if let Some(key) = self.tables[table_index].sweep_rows(first_key, SWEEP_STEP_ROWS, retention) {
-                self.sweep.cursor = Some((table_index, key));
-                return;
+        for (table_index, table) in self.tables.iter().enumerate().skip(first_table_index) {
+            let resume_key;
+            (step.rewrites[table_index], resume_key) = table.plan_sweep(
+                std::mem::take(&mut first_key),
+                SWEEP_STEP_ROWS,
+                self.get_retention(table_index),
+            );
+            if let Some(key) = resume_key {
+                step.sweep.cursor = Some((table_index, key));
+                return step;
             }
-            (table_index, first_key) = (table_index + 1, [0; 3]);
         }
-        let next_directory = self.sweep_explicit_times(InodeNumber(first_key[0]));
-        self.sweep.cursor = next_directory.map(|directory| (TABLE_COUNT, [directory.0, 0, 0]));
-    }
-
-    /// Returns the directory at which to resume.
-    fn sweep_explicit_times(&mut self, first_directory: InodeNumber) -> Option<InodeNumber> {
-        let mut entries = self.explicit_times.range(first_directory..);
-        let dead_directories: Vec<InodeNumber> = (entries.by_ref().take(SWEEP_STEP_EXPLICIT_TIMES))
+        let mut entries = self.explicit_times.range(InodeNumber(first_key[0])..);
+        step.dead_directories = (entries.by_ref().take(SWEEP_STEP_EXPLICIT_TIMES))
             .filter_map(|(directory, entry)| {
                 (entry.tree_id <= self.last_retired_tree_id).then_some(*directory)
             })
             .collect();
-        let next_directory = entries.next().map(|(directory, _)| *directory);
-        for entry in dead_directories.iter().filter_map(|directory| self.explicit_times.remove(directory)) {
+        step.sweep.cursor = entries.next().map(|(directory, _)| (TABLE_COUNT, [directory.0, 0, 0]));
+        step
+    }
+
+    /// The index has not changed since `compaction` was planned.
+    pub fn apply_compaction(&mut self, compaction: Compaction) {
+        self.tables
+            .iter_mut()
+            .zip(compaction.rewrites)
+            .for_each(|(table, rewrite)| table.apply_rewrite(rewrite));
+        for entry in
+            compaction.dead_directories.iter().filter_map(|directory| self.explicit_times.remove(directory))
+        {
             self.explicit_times_bytes -= entry.size_bytes();
         }
-        next_directory
+        self.sweep = compaction.sweep;
+    }
+
+    /// For an index that has no concurrent reader.
+    pub fn run_compactions(&mut self) {
+        while let Some(compaction) = self.plan_compaction() {
+            self.apply_compaction(compaction);
+        }
     }
 
     fn get_retention(&self, table_index: usize) -> Retention {

@@ -2,7 +2,9 @@
 //!
 //! The table is divided by key into **partitions**. An insertion appends to its partition's unsorted **tail**, so it searches
 //! no run and touches few cache lines. A full tail becomes a run, and about four runs of a size are merged into one. A full
-//! partition is split, which bounds the runs that a lookup searches and the rows that one insertion rewrites.
+//! partition is split, which bounds the runs that a lookup searches and the rows that one merge rewrites.
+//!
+//! An insertion does none of that work. It is planned as a [`Rewrite`], through a shared reference.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -12,7 +14,9 @@ use serde::{Deserialize, Serialize};
 
 use super::run::{Row, RowKey, Run, seek_runs};
 
-const MAX_TAIL_ROWS: usize = if cfg!(test) { 4 } else { 128 };
+const MAX_TAIL_ROWS: usize = if cfg!(test) { 4 } else { 112 };
+/// Leaves space for the insertion that fills the tail.
+const TAIL_CAPACITY: usize = MAX_TAIL_ROWS.next_power_of_two();
 const MAX_PARTITION_ROWS: usize = if cfg!(test) { 512 } else { 16_384 };
 /// The rows of a partition that a split or a sweep has made.
 const NEW_PARTITION_ROWS: usize = MAX_PARTITION_ROWS / 4;
@@ -60,12 +64,6 @@ struct Partition {
 }
 
 impl Partition {
-    fn from_rows(rows: &[Row]) -> Self {
-        let mut partition = Self::default();
-        partition.push_run(rows);
-        partition
-    }
-
     fn row_count(&self) -> usize {
         self.run_row_count + self.tail.len()
     }
@@ -74,13 +72,10 @@ impl Partition {
         (PARTITION_OVERHEAD_BYTES + self.run_bytes + size_of_val(&*self.tail)) as u64
     }
 
-    fn push_run(&mut self, rows: &[Row]) {
-        if !rows.is_empty() {
-            let run = Run::from_rows(rows);
-            self.run_row_count += rows.len();
-            self.run_bytes += run.size_bytes();
-            self.runs.push(run);
-        }
+    fn push_run(&mut self, run: Run) {
+        self.run_row_count += run.row_count();
+        self.run_bytes += run.size_bytes();
+        self.runs.push(run);
     }
 
     /// Returns the live rows of the tail and of the runs from `first_run_index` on, sorted.
@@ -94,8 +89,8 @@ impl Partition {
         rows
     }
 
-    /// Replaces the tail, and the runs that are due for a merge, by one run.
-    fn flush_tail(&mut self, retention: Retention) {
+    /// Returns the partition with its tail, and the runs that are due for a merge, replaced by one run.
+    fn flush_tail(&self, retention: Retention) -> Self {
         let (mut first_run_index, mut newer_row_count) = (self.runs.len(), self.tail.len());
         for (run_index, run) in self.runs.iter().enumerate().rev() {
             let row_count = run.row_count();
@@ -104,14 +99,14 @@ impl Partition {
             }
             newer_row_count += row_count;
         }
+        let mut partition = Self { tail: Vec::with_capacity(TAIL_CAPACITY), ..Self::default() };
+        partition.runs.reserve_exact(first_run_index + 1);
+        self.runs[..first_run_index].iter().for_each(|run| partition.push_run(run.clone()));
         let rows = self.merge_runs(first_run_index, retention);
-        for run in self.runs.drain(first_run_index..) {
-            self.run_row_count -= run.row_count();
-            self.run_bytes -= run.size_bytes();
+        if !rows.is_empty() {
+            partition.push_run(Run::from_rows(&rows));
         }
-        self.tail.clear();
-        self.tail.shrink_to(MAX_TAIL_ROWS);
-        self.push_run(&rows);
+        partition
     }
 
     fn find_rows(&self, keys: &RangeInclusive<RowKey>, retention: Retention) -> Vec<Row> {
@@ -127,10 +122,33 @@ impl Partition {
     }
 }
 
+/// A change of a table's partitions that changes no live row.
+#[derive(Default)]
+pub struct Rewrite {
+    removed_bounds: Vec<RowKey>,
+    /// Each replaces any partition with its bound.
+    added_partitions: Vec<(RowKey, Arc<Partition>)>,
+}
+
+impl Rewrite {
+    /// Adds the sorted `rows` as partitions of equal size, the last of which has `upper_bound`.
+    fn add_rows(&mut self, rows: &[Row], upper_bound: RowKey) {
+        let partition_count = rows.len().div_ceil(NEW_PARTITION_ROWS).max(1);
+        for (index, rows) in rows.rchunks(rows.len().div_ceil(partition_count).max(1)).enumerate() {
+            let mut partition = Partition::default();
+            partition.push_run(Run::from_rows(rows));
+            let bound = if index == 0 { upper_bound } else { rows[rows.len() - 1].key() };
+            self.added_partitions.push((bound, Arc::new(partition)));
+        }
+    }
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Table {
     /// By an inclusive upper bound of the partition's keys.
     partitions: OrdMap<RowKey, Arc<Partition>>,
+    /// Of the partitions whose tail is full.
+    full_bounds: Vec<RowKey>,
     size_bytes: u64,
 }
 
@@ -161,73 +179,87 @@ impl Table {
         partitions.flat_map(move |partition| partition.find_rows(&keys, retention))
     }
 
-    pub fn insert_rows(&mut self, rows: &mut [Row], retention: Retention) {
+    pub fn insert_rows(&mut self, rows: &mut [Row]) {
         rows.sort_unstable_by_key(|row| (row.unit(), row.tree_id));
         let mut remaining_rows = &*rows;
         while let Some(first_row) = remaining_rows.first() {
             let Some((&bound, partition)) = self.partitions.get_next_mut(&first_row.key()) else {
-                self.insert_partition([u64::MAX; 3], Partition::default());
+                self.insert_partition([u64::MAX; 3], Arc::default());
                 continue;
             };
             let added_rows;
             (added_rows, remaining_rows) =
                 remaining_rows.split_at(remaining_rows.iter().take_while(|row| row.key() <= bound).count());
-            let partition = Arc::make_mut(partition);
-            self.size_bytes -= partition.size_bytes();
-            // First, so that a small insertion never makes the tail outgrow its allocation.
-            if added_rows.len() < MAX_TAIL_ROWS && partition.tail.len() + added_rows.len() > MAX_TAIL_ROWS {
-                partition.flush_tail(retention);
+            let tail = &mut Arc::make_mut(partition).tail;
+            if tail.len() < MAX_TAIL_ROWS && tail.len() + added_rows.len() >= MAX_TAIL_ROWS {
+                self.full_bounds.push(bound);
             }
-            partition.tail.extend_from_slice(added_rows);
-            if partition.row_count() > MAX_PARTITION_ROWS {
-                let rows = partition.merge_runs(0, retention);
-                self.partitions.remove(&bound);
-                self.store_rows(&rows, bound);
-                continue;
-            }
-            if partition.tail.len() >= MAX_TAIL_ROWS {
-                partition.flush_tail(retention);
-            }
-            self.size_bytes += partition.size_bytes();
+            tail.extend_from_slice(added_rows);
+            self.size_bytes += size_of_val(added_rows) as u64;
         }
     }
 
-    /// Removes the dead rows of the partitions from `first_key` on, until it has read `min_row_count` rows. Returns the key
-    /// at which to resume, or `None` at the end of the table.
-    pub fn sweep_rows(
-        &mut self,
+    pub fn has_full_tails(&self) -> bool {
+        !self.full_bounds.is_empty()
+    }
+
+    /// Empties every full tail.
+    pub fn plan_flushes(&self, retention: Retention) -> Rewrite {
+        let mut rewrite = Rewrite::default();
+        for &bound in &self.full_bounds {
+            let partition = &self.partitions[&bound];
+            if partition.row_count() > MAX_PARTITION_ROWS {
+                rewrite.removed_bounds.push(bound);
+                rewrite.add_rows(&partition.merge_runs(0, retention), bound);
+            } else {
+                rewrite.added_partitions.push((bound, Arc::new(partition.flush_tail(retention))));
+            }
+        }
+        rewrite
+    }
+
+    /// Removes the dead rows of the partitions from `first_key` on, until it has read `min_row_count` rows. Also returns
+    /// the key at which to resume, or `None` at the end of the table. No tail is full.
+    pub fn plan_sweep(
+        &self,
         first_key: RowKey,
         min_row_count: usize,
         retention: Retention,
-    ) -> Option<RowKey> {
-        let (mut rows, mut read_count, mut last_bound) = (Vec::new(), 0, first_key);
-        let resume_key = loop {
-            let Some((&bound, partition)) = self.partitions.get_next(&last_bound) else { break None };
+    ) -> (Rewrite, Option<RowKey>) {
+        assert!(!self.has_full_tails(), "a sweep precedes a flush");
+        let (mut rewrite, mut rows) = (Rewrite::default(), Vec::new());
+        let (mut read_count, mut last_bound, mut resume_key) = (0, first_key, None);
+        for (&bound, partition) in self.partitions.range(first_key..) {
             if read_count >= min_row_count {
-                break Some(bound);
+                // This partition may be split before the sweep resumes, so its own bound would skip rows.
+                resume_key = Some(get_successor(last_bound));
+                break;
             }
             read_count += partition.row_count().max(MAX_TAIL_ROWS);
             rows.append(&mut partition.merge_runs(0, retention));
-            self.size_bytes -= partition.size_bytes();
-            self.partitions.remove(&bound);
+            rewrite.removed_bounds.push(bound);
             last_bound = bound;
-        };
-        self.store_rows(&rows, last_bound);
-        // The next partition may be split before the sweep resumes, so its bound would skip rows.
-        resume_key.map(|_| get_successor(last_bound))
-    }
-
-    /// Stores the sorted `rows` in new partitions of equal size, the last of which has `upper_bound`.
-    fn store_rows(&mut self, rows: &[Row], upper_bound: RowKey) {
-        let partition_count = rows.len().div_ceil(NEW_PARTITION_ROWS).max(1);
-        for (index, rows) in rows.rchunks(rows.len().div_ceil(partition_count).max(1)).enumerate() {
-            let bound = if index == 0 { upper_bound } else { rows[rows.len() - 1].key() };
-            self.insert_partition(bound, Partition::from_rows(rows));
         }
+        rewrite.add_rows(&rows, last_bound);
+        (rewrite, resume_key)
     }
 
-    fn insert_partition(&mut self, bound: RowKey, partition: Partition) {
+    /// The table has not changed since `rewrite` was planned.
+    pub fn apply_rewrite(&mut self, rewrite: Rewrite) {
+        self.full_bounds.clear();
+        for bound in rewrite.removed_bounds {
+            self.size_bytes -=
+                self.partitions.remove(&bound).expect("the plan found the partition").size_bytes();
+        }
+        rewrite
+            .added_partitions
+            .into_iter()
+            .for_each(|(bound, partition)| self.insert_partition(bound, partition));
+    }
+
+    fn insert_partition(&mut self, bound: RowKey, partition: Arc<Partition>) {
         self.size_bytes += partition.size_bytes();
-        self.partitions.insert(bound, Arc::new(partition));
+        self.size_bytes -=
+            self.partitions.insert(bound, partition).map_or(0, |replaced| replaced.size_bytes());
     }
 }

@@ -38,6 +38,10 @@ impl Fixture {
         let summary = copy_through_snapshot(&CommitSummary::from_items(&items));
         check_summary(&summary).unwrap();
         self.index.insert_summary(TreeId(tree_id), sequence, &summary);
+        // Views must be right before and after a compaction.
+        if !sequence.is_multiple_of(7) {
+            self.index.run_compactions();
+        }
         self.items.extend(items.into_iter().map(|item| (tree_id, item)));
     }
 
@@ -49,7 +53,8 @@ impl Fixture {
 
     fn finish_sweep(&mut self) {
         while self.index.needs_sweep() {
-            self.index.sweep_dead_rows();
+            self.index.request_sweep_step();
+            self.index.run_compactions();
         }
     }
 
@@ -239,7 +244,7 @@ proptest! {
                     fixture.commit_keys(last_retired_tree_id + tree_offset, sequence, keys)
                 }
                 Step::Retire { tree_count } => fixture.retire_trees(last_retired_tree_id + tree_count),
-                Step::Sweep => fixture.index.sweep_dead_rows(),
+                Step::Sweep => { fixture.index.request_sweep_step(); fixture.index.run_compactions(); }
                 Step::Restore => fixture.index = copy_through_snapshot(&fixture.index),
                 Step::View(ranges) => fixture.check_view(&ranges),
             }
@@ -317,6 +322,7 @@ fn large_commits_keep_the_index_bounded_without_sweep_commands() {
         let run = InodeRun { first: InodeNumber(tree_id << 16), inode_count: COMMIT_ROWS as u32 };
         let summary = CommitSummary { entries: vec![SummaryEntry::Inodes(run)], ..CommitSummary::default() };
         index.insert_summary(TreeId(tree_id), tree_id, &summary);
+        index.run_compactions();
         index.retire_trees(TreeId(tree_id));
         assert!(count_rows(&index) <= 3 * COMMIT_ROWS, "tree_id={tree_id}, row_count={}", count_rows(&index));
     }

@@ -35,10 +35,10 @@ impl From<LogIndex> for super::LogIndex {
             ..Self::default()
         };
         for (table_index, table) in old_index.tables.into_iter().enumerate() {
-            let retention = index.get_retention(table_index);
             for (_, run) in table.runs {
                 index.tables[table_index]
-                    .insert_rows(&mut Vec::from_iter(Run::from_version_1(run).iter_rows(0)), retention);
+                    .insert_rows(&mut Vec::from_iter(Run::from_version_1(run).iter_rows(0)));
+                index.run_compactions();
             }
         }
         index

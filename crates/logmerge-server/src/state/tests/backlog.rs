@@ -41,7 +41,7 @@ fn commit_and_view_costs_are_logarithmic_up_to_100_000_trees_and_the_backlog_ret
 
     state.retire_cuts(CUT_COUNT);
     while state.log_index.needs_sweep() {
-        state.log_index.sweep_dead_rows();
+        state.apply_next_command(Command::SweepLogIndex);
     }
     assert_eq!((state.get_backlog_status(), state.get_used_bytes()), (Default::default(), 0));
 }

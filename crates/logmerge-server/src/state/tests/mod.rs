@@ -60,7 +60,9 @@ impl ClusterState {
     }
 
     fn apply_next_command(&mut self, command: Command) -> Output {
-        self.apply(self.applied_index + 1, copy_through_snapshot(&command))
+        let output = self.apply(self.applied_index + 1, copy_through_snapshot(&command));
+        self.log_index.run_compactions();
+        output
     }
 
     fn build_write(&self, segment_id: SegmentId, block_indexes: Range<u32>) -> SegmentWrite {
