@@ -300,8 +300,10 @@ impl State {
             return entries;
         };
         for (part, _) in self.locks.iter_held(&names).take(2 * limit + 1) {
+            let scan =
+                |keys: &KeyRange| self.items.scan(&Changes::new(), keys, limit - entries.len(), self.tick);
             let items =
-                self.items.scan(&Changes::new(), &part, limit - entries.len(), self.tick).unwrap_or_default();
+                scan(&part).or_else(|unknown| scan(&KeyRange::new(part.start, unknown))).unwrap_or_default();
             entries.extend(
                 items
                     .into_iter()

@@ -246,11 +246,12 @@ impl<'a, 'b> GrantBuilder<'a, 'b> {
 }
 
 impl PrefetchSource for GrantBuilder<'_, '_> {
-    /// What other readers keep from being exclusive is taken shared.
+    /// An inode that other readers keep from being exclusive is taken shared.
     fn take_range(&mut self, range: &KeyRange, mode: LockMode) -> Vec<EntryValue> {
-        let mut entries = Vec::new();
-        for mode in
-            [Some(mode), (mode == LockMode::Exclusive).then_some(LockMode::Shared)].into_iter().flatten()
+        let (mut entries, is_inode) = (Vec::new(), range.start.kind() == Some(KeyKind::Inode));
+        for mode in [Some(mode), (is_inode && mode == LockMode::Exclusive).then_some(LockMode::Shared)]
+            .into_iter()
+            .flatten()
         {
             let Some(partition) = self.partitions.try_add_range(range) else { break };
             let policy = partition.get_policy(self.stream.client_id);
@@ -260,7 +261,9 @@ impl PrefetchSource for GrantBuilder<'_, '_> {
             {
                 break;
             }
-            for part in policy.list_free_parts(range, mode) {
+            let mut parts = policy.list_free_parts(range, mode);
+            parts.retain(|part| part == range || !policy.holders.is_held(policy.client_id, part, mode));
+            for part in parts {
                 entries.append(&mut self.add_lock(part, mode, true));
             }
         }

@@ -135,7 +135,12 @@ impl GrantPolicy<'_> {
                 .flatten()
                 .is_some_and(|entry| entry.is_directory())
         };
-        match footprint.siblings.filter(|_| lock.desired == KeyRange::for_directory(fields.inode)) {
+        let is_unawaited =
+            |mode| self.queue.iter_conflicts(self.client_id, &lock.desired, mode).next().is_none();
+        match footprint
+            .siblings
+            .filter(|mode| lock.desired == KeyRange::for_directory(fields.inode) && is_unawaited(*mode))
+        {
             Some(mode) if is_change || !is_walk() => Some((&lock.desired, mode)),
             _ => is_change.then_some((&lock.required, LockMode::Exclusive)),
         }
