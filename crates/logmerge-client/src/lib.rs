@@ -6,6 +6,7 @@
 //! background task commits to the client's log tree.
 
 mod advisory;
+mod appends;
 mod client;
 mod commit;
 mod committed_items;

@@ -19,6 +19,7 @@ pub(crate) struct ClientMetrics {
     pub scans: Counter,
     pub snapshot_scans: Counter,
     pub commits: Counter,
+    pub delegated_appends: Counter,
     pub idle_commits: Counter,
     pub pipelined_commits: Counter,
     pub committed_items: Counter,
@@ -67,6 +68,7 @@ impl ClientMetrics {
                 "Listings read from many log trees without pinning their lock",
             ),
             commits: register("client_commits", "Transactions committed"),
+            delegated_appends: register("client_delegated_appends", "Appends handled for other clients"),
             idle_commits: register(
                 "client_idle_commits",
                 "Commits started by a pause, before another client asked",

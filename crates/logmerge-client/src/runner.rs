@@ -30,9 +30,6 @@ use crate::{BacklogPolicy, ClientError, Operation};
 /// The shard ends a stream whose request lists more locks.
 pub(crate) const MAX_REQUEST_LOCKS: usize = 4096;
 
-/// A load is slow after `lease / SLOW_LOAD_DIVISOR`: 100 ms by default.
-const SLOW_LOAD_DIVISOR: u32 = 100;
-
 /// After this many rounds of loads, an operation pins its locks and items.
 const MAX_UNPINNED_ROUNDS: usize = 8;
 
@@ -221,7 +218,9 @@ impl<'a> Runner<'a> {
         // dirty, so only an operation that may be older than a recent revocation competes with it.
         if let Some(received_time) = misses.revocation_time
             && (!context.requests.has_ticket()
-                || state.get_monotonic_time() > received_time + self.shared.settings().lease / 40)
+                || state.get_monotonic_time()
+                    > received_time
+                        + self.shared.settings().compute_lock_timeouts().revocation_priority_timeout)
         {
             return None;
         }
@@ -246,7 +245,12 @@ impl<'a> Runner<'a> {
     ) -> Result<(), ClientError> {
         let mut loads = std::pin::pin!(self.shared.run_loads(operation_id, loads, &self.blocks));
         loop {
-            match tokio::time::timeout(self.shared.settings().lease / SLOW_LOAD_DIVISOR, &mut loads).await {
+            match tokio::time::timeout(
+                self.shared.settings().compute_lock_timeouts().slow_load_timeout,
+                &mut loads,
+            )
+            .await
+            {
                 Ok(result) => return result,
                 Err(_) => self.shared.state.lock().record_slow_load(operation_id),
             }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use crate::{FormatError, HybridTime};
+use crate::{ClientId, FormatError, HybridTime, InodeNumber, Key, KeyRange};
 
 const _: () = assert!(cfg!(target_endian = "little"), "values are stored in native, little-endian layout");
 
@@ -96,6 +96,8 @@ impl InodeValue {
     pub const LINKABLE: u32 = 8;
     /// The file has only its first chunk, which references no block. Deleting it therefore needs no read.
     pub const HAS_ONLY_INLINE_DATA: u32 = 16;
+    /// The inode may have [`AppendReceipt`] items.
+    pub const HAS_APPEND_RECEIPTS: u32 = 1 << 8;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]
@@ -129,6 +131,34 @@ impl DirectoryTimeValue {
     }
 }
 
+/// The last forwarded append of a client to a file. Its key is that of an xattr whose name no user can set.
+///
+/// Clients whose ids are equal modulo `SLOT_COUNT` share a key, and the higher id takes it over.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]
+#[repr(C, packed)]
+pub struct AppendReceipt {
+    pub client_id: u64,
+    pub number: u64,
+    pub offset: u64,
+}
+
+impl AppendReceipt {
+    pub const SLOT_COUNT: u16 = 1 << 14;
+    /// Sorts after every real name.
+    const NAME_PREFIX: u8 = 0xff;
+
+    pub fn build_key(inode: InodeNumber, client_id: ClientId) -> Key {
+        let [high, low] = (client_id.0 as u16 % Self::SLOT_COUNT).to_be_bytes();
+        Key::for_xattr(inode, &[Self::NAME_PREFIX, high, low])
+    }
+
+    /// The keys of all receipts of `inode`.
+    pub fn build_key_range(inode: InodeNumber) -> KeyRange {
+        KeyRange::new(Key::for_xattr(inode, &[Self::NAME_PREFIX]), KeyRange::for_attributes(inode).end)
+    }
+}
+
+impl FixedValue for AppendReceipt {}
 impl FixedValue for InodeValue {}
 impl FixedValue for EntryValue {}
 impl FixedValue for DirectoryTimeValue {}

@@ -1,12 +1,13 @@
 //! Open files.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::Bytes;
 use logmerge_client::{LockMode, Operation};
 use logmerge_format::{InodeNumber, Sequence};
 
+use crate::appends::MAX_FORWARDED_BYTES;
 use crate::chunks::{CHUNK_BATCH_COUNT, CHUNK_SIZE, compute_end};
 use crate::error::ensure;
 use crate::file_system::Shared;
@@ -67,6 +68,8 @@ pub(crate) struct FileDescription {
     pub inode: InodeNumber,
     pub status: Arc<HandleStatus>,
     pub is_page_writer: AtomicBool,
+    /// The end offset of the last write that was not forwarded.
+    last_write_end: AtomicU64,
 }
 
 impl Drop for FileDescription {
@@ -103,6 +106,20 @@ impl Inode {
         result.and_then(|inode| inode.check_regular().map(|()| inode))
     }
 
+    /// Has all effects of a write of `data`, which is not empty.
+    pub fn write_contents(
+        &mut self,
+        operation: &mut Operation<'_>,
+        offset: u64,
+        data: Bytes,
+        clear_setid: bool,
+    ) -> Result<()> {
+        self.write_range(operation, offset, data)?;
+        self.remove_privileges(operation, clear_setid)?;
+        self.update_mtime_and_ctime(operation);
+        Ok(())
+    }
+
     pub fn open_regular(operation: &mut Operation<'_>, number: InodeNumber) -> Result<InodeNumber> {
         Self::load(operation, number, LockMode::Shared)?.check_regular()?;
         operation.open_inode(number)?;
@@ -126,6 +143,7 @@ impl File {
             inode,
             status: Arc::default(),
             is_page_writer: false.into(),
+            last_write_end: 0.into(),
         };
         Self { description: Arc::new(description), caller: file_system.caller }
     }
@@ -161,7 +179,7 @@ impl File {
         shared.client.run(load_and_inspect).await
     }
 
-    async fn modify_inode<T>(
+    pub(crate) async fn modify_inode<T>(
         &self,
         modify: impl Fn(&mut Operation<'_>, &mut Inode) -> Result<T>,
     ) -> Result<T> {
@@ -229,6 +247,14 @@ impl File {
     pub async fn write_bytes(&self, data: Bytes, mode: WriteMode, clear_setid: bool) -> Result<u64> {
         ensure(data.len() <= MAX_ATOMIC_BYTES, libc::EINVAL)?;
         self.check_writeback(mode)?;
+        let FileDescription { shared, last_write_end, .. } = &*self.description;
+        if mode == WriteMode::Direct(WritePosition::End)
+            && (1..=MAX_FORWARDED_BYTES).contains(&data.len())
+            && shared.client.may_forward_append(self.inode(), last_write_end.load(Ordering::Relaxed))
+            && let Some(offset) = Box::pin(self.forward_append(&data, clear_setid)).await?
+        {
+            return Ok(offset);
+        }
         let is_writeback = matches!(mode, WriteMode::Writeback { .. });
         let write = |operation: &mut Operation<'_>, inode: &mut Inode| {
             let mut data = data.clone();
@@ -242,9 +268,7 @@ impl File {
                 }
             };
             if !data.is_empty() {
-                inode.write_range(operation, offset, data)?;
-                inode.remove_privileges(operation, clear_setid)?;
-                inode.update_mtime_and_ctime(operation);
+                inode.write_contents(operation, offset, data, clear_setid)?;
             }
             Ok((offset, is_writeback.then(|| operation.get_transaction())))
         };
@@ -252,6 +276,7 @@ impl File {
         let status = if is_writeback { &HandleStatus::default() } else { &*self.description.status };
         let (offset, writeback_transaction) =
             self.to_file_system().modify_inode(self.inode(), Some(status), write).await?;
+        last_write_end.store(offset + data.len() as u64, Ordering::Relaxed);
         if let Some(transaction) = writeback_transaction {
             self.description.status.record_change(transaction);
         }

@@ -89,6 +89,7 @@ impl Inode {
         for (key, _) in self.scan_xattrs(operation)? {
             operation.delete(key)?;
         }
+        self.delete_append_receipts(operation)?;
         match self.file_type {
             FileType::Directory => operation.delete(Key::for_directory_time(self.number))?,
             FileType::Symlink => operation.delete(Key::for_symlink(self.number))?,

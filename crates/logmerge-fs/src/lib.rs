@@ -22,6 +22,7 @@
 #![warn(missing_docs)]
 
 mod advisory;
+mod appends;
 mod attributes;
 mod chunks;
 mod create;

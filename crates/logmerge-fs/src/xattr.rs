@@ -6,7 +6,7 @@ use std::os::unix::ffi::OsStrExt;
 use bytes::Bytes;
 use logmerge_client::{LockMode, Operation};
 use logmerge_format::{
-    InodeNumber, InodeValue, KEY_PREFIX_BYTES, Key, KeyKind, KeyRange, MAX_NAME_BYTES, MAX_VALUE_BYTES,
+    AppendReceipt, InodeNumber, InodeValue, KEY_PREFIX_BYTES, Key, KeyRange, MAX_NAME_BYTES, MAX_VALUE_BYTES,
 };
 
 use crate::error::ensure;
@@ -46,7 +46,10 @@ impl Inode {
             return Ok(Vec::new());
         }
         Ok(operation.scan(
-            &KeyRange::for_kind(self.number, KeyKind::Xattr),
+            &KeyRange::new(
+                Key::for_xattr(self.number, &[]),
+                AppendReceipt::build_key_range(self.number).start,
+            ),
             LockMode::Shared,
             MAX_XATTR_COUNT,
         )?)

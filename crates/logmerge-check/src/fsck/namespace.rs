@@ -5,8 +5,8 @@
 
 use libc::{DT_BLK, DT_CHR, DT_DIR, DT_FIFO, DT_LNK, DT_REG, DT_SOCK};
 use logmerge_format::{
-    CHUNK_BYTES, Chunk, DataBlock, DirectoryTimeValue, EntryValue, FixedValue, FormatError, InodeGroup,
-    InodeNumber, InodeValue, Key, KeyFields, KeyKind,
+    AppendReceipt, CHUNK_BYTES, Chunk, DataBlock, DirectoryTimeValue, EntryValue, FixedValue, FormatError,
+    InodeGroup, InodeNumber, InodeValue, Key, KeyFields, KeyKind,
 };
 
 use super::references::Reference;
@@ -132,6 +132,13 @@ impl<'a> NamespaceChecker<'a> {
             KeyKind::Symlink => {
                 self.find_contents(inode, DT_LNK)?.actual_bytes = value.len() as u64;
                 Ok(())
+            }
+            KeyKind::Xattr if AppendReceipt::build_key_range(inode).contains(key) => {
+                AppendReceipt::decode(value)?;
+                ensure_valid(
+                    self.get_inode(inode)?.flags & InodeValue::HAS_APPEND_RECEIPTS != 0,
+                    "inode lacks HAS_APPEND_RECEIPTS",
+                )
             }
             KeyKind::Xattr => ensure_valid(
                 self.get_inode(inode)?.flags & InodeValue::HAS_XATTRS != 0,

@@ -3,20 +3,19 @@
 
 use logmerge_rpc::messages::{ClientMessage, Revocation};
 
-use super::release::{PendingRevocation, needs_range};
+use super::release::{PendingRevocation, RevocationPhase, needs_range};
 use crate::runner::OperationId;
 use crate::state::State;
 
 impl State {
-    /// Loads from unreachable stores fail, and are retried, at intervals of little over half a lease at most.
     fn has_recent_load_failure(&self) -> bool {
-        let window = self.environment.settings.lease * 3 / 4;
+        let window = self.environment.settings.compute_lock_timeouts().load_failure_window;
         self.load_failure_time.is_some_and(|time| self.get_monotonic_time() < time + window)
     }
 
     /// Called periodically by an operation that waits for its loads, and so never by a suspended one.
     pub fn record_slow_load(&mut self, operation_id: Option<OperationId>) {
-        let (now, lease) = (self.get_monotonic_time(), self.environment.settings.lease);
+        let (now, timeouts) = (self.get_monotonic_time(), self.environment.settings.compute_lock_timeouts());
         if self.has_recent_load_failure() {
             // Otherwise each retry of a client that is cut off from the stores would delay others until its failure.
             self.unpin_operation(operation_id);
@@ -29,8 +28,8 @@ impl State {
         // An invalidation waits for the kernel's requests, which may be queued behind those of any other inode.
         self.has_slow_load = self.revocations.first().is_some_and(|oldest| {
             let Revocation { ref required, retained, .. } = oldest.revocation;
-            now > oldest.received_time + lease / 4
-                && (oldest.is_invalidating_metadata
+            now > oldest.received_time + timeouts.extension_delay
+                && (oldest.phase == RevocationPhase::InvalidatingMetadata
                     || self.is_invalidating(required)
                     || context.is_some_and(|context| needs_range(context, required, retained)))
         });
@@ -50,7 +49,7 @@ impl State {
         let awaits_slow_commit = [revocation_time, release_time, credit_time]
             .into_iter()
             .flatten()
-            .any(|time| now > time + lease / 4);
+            .any(|time| now > time + self.environment.settings.compute_lock_timeouts().extension_delay);
         // The update of a path can wait for a third client until its fence. By then, unreachable stores have failed a load.
         let awaits_other_client = !self.has_recent_load_failure()
             && (self.get_unanswered_change_time())
@@ -65,18 +64,12 @@ impl State {
     }
 
     pub fn log_overdue_revocation(&self) {
-        if let Some(PendingRevocation { revocation, received_time, is_invalidating_metadata, .. }) =
-            self.revocations.first()
-            && self.get_monotonic_time() > *received_time + self.environment.settings.lease / 2
+        if let Some(PendingRevocation { revocation, received_time, phase, .. }) = self.revocations.first()
+            && self.get_monotonic_time()
+                > *received_time
+                    + self.environment.settings.compute_lock_timeouts().overdue_revocation_timeout
         {
-            let Revocation { required, retained, .. } = revocation;
-            tracing::warn!(
-                ?required,
-                is_invalidating_metadata,
-                is_invalidating_pages = self.is_invalidating(required),
-                is_pinned = self.is_pinned(required, *retained),
-                needs_commit = self.needs_commit(required, *retained),
-                "another client has waited half of the lease for a lock"
+            tracing::warn!(required = ?revocation.required, ?phase, "another client has waited half of the lease for a lock"
             );
         }
     }

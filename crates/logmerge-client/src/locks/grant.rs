@@ -32,6 +32,7 @@ impl State {
                     reply.send(is_open).ok();
                 }
             }
+            ServerLockMessage::Append(message) => self.apply_append_message(message),
             ServerLockMessage::ProbeWriter(directory) => self.answer_writer_probe(directory),
             ServerLockMessage::DirectoryWalked(directory) => self.commit_for_walker(directory),
         }
@@ -92,6 +93,10 @@ impl State {
         let range_count = grant.locks.len() + grant.transfers.len();
         grant.transfers.into_iter().for_each(|transfer| self.apply_transfer(transfer));
         self.open_elsewhere.extend(grant.open_elsewhere);
+        if grant.is_loan && grant.request_id == 0 {
+            // The name may have arrived first, from another shard, and its operation has then requested the inode.
+            self.resume_satisfied_operations(|_, _| true);
+        }
 
         if let Some(part) = part
             && let Some(context) = self.operations.get_mut(&part.operation_id)

@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use logmerge_format::{InodeNumber, KeyFields, KeyKind, KeyRange};
+use logmerge_format::{KeyFields, KeyKind, KeyRange};
 use logmerge_rpc::messages::{LockMode, Transfer, get_child_range};
 
 use super::offers::Offer;
@@ -15,7 +15,7 @@ use crate::state::State;
 
 /// Ranges that one period records, of each direction.
 const MAX_PERIOD_RANGES: usize = 4096;
-const MAX_EXAMINED_ENTRIES: usize = 8;
+
 /// Periods that end before a lock is reclaimed. A borrower that changes something must commit it first.
 const SHARED_LOAN_PERIODS: usize = 3;
 const WRITABLE_LOAN_PERIODS: usize = 4;
@@ -78,9 +78,7 @@ impl State {
         join_ranges(&mut ranges);
         // Releasing part of a larger held range would split that range.
         ranges.retain(|range| {
-            self.locks.get_mode(&range.end).is_none()
-                && self.locks.exceeds_mode(range, None)
-                && !self.names_own_inode(range)
+            self.locks.get_mode(&range.end).is_none() && self.locks.exceeds_mode(range, None)
         });
         let (idle, busy): (Vec<_>, Vec<_>) =
             ranges.into_iter().partition(|range| self.is_releasable(range, None));
@@ -91,13 +89,6 @@ impl State {
         let transfers = self
             .build_transfers(&Vec::from_iter(exclusive.map(|range| (range.clone(), LockMode::Exclusive))));
         self.release_with_transfers(idle, transfers);
-    }
-
-    /// Whether this client has created an inode with a name in `range`. Its next reader revokes this client in any case.
-    fn names_own_inode(&self, range: &KeyRange) -> bool {
-        let entries =
-            self.list_cached_entries(*get_spanned_inodes(range).start(), range, MAX_EXAMINED_ENTRIES);
-        entries.iter().any(|(_, entry)| self.is_own_group(InodeNumber(entry.inode).group()))
     }
 
     /// Call it at the end of each period.

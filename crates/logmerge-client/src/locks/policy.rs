@@ -210,7 +210,7 @@ impl State {
                 && self.operations.values().all(|context| !context.requests.has_ticket())
             {
                 (revocation.required, revocation.retained) = (KeyRange::for_kind(inode, kind), None);
-                revocation.requester = None;
+                revocation.prefetch = Prefetch::default();
                 *revoked_count = 0;
             }
         }

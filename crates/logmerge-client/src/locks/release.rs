@@ -1,15 +1,7 @@
 //! Revocations and releases.
 //!
-//! First the kernel's names and attributes in the range are invalidated. That may wait for running requests, so
-//! operations continue, but cache nothing more in the kernel. Then the revocation stops new operations from using
-//! its range, and is answered after three steps:
-//!
-//! 1. The operations that have pinned the range finish. They wait for no lock while they hold a pin.
-//! 2. The listener invalidates the pages that the kernel has cached. The kernel waits for its own reads and
-//!    writes meanwhile, so operations may use the range again.
-//! 3. The changes in the range are committed (I2), or their record is sent and the release is an early one.
-//!
-//! No step acquires a lock or credit, so a release never waits for another client or for a merge.
+//! A revocation is answered when it needs none of the [`RevocationPhase`]s. No phase acquires a lock or credit, so a release
+//! never waits for another client or for a merge.
 
 use std::time::Duration;
 
@@ -27,13 +19,27 @@ const MAX_LISTED_PARTS: usize = 4096;
 /// A lock range and the strongest mode that the client keeps on it.
 pub(super) type Restriction = (KeyRange, Option<LockMode>);
 
+/// In their usual order. Operations that run during an invalidation can lead back to an earlier phase.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum RevocationPhase {
+    /// The kernel drops its names and attributes. That may wait for running requests, so operations continue, but cache
+    /// nothing more in the kernel.
+    InvalidatingMetadata,
+    /// New operations cannot use the range, and those that have pinned it finish. They wait for no lock meanwhile.
+    AwaitingPins,
+    /// The listener drops the kernel's pages. That waits for reads and writes, so operations may use the range again.
+    InvalidatingPages,
+    /// The changes in the range are committed (I2), or their record is sent and the release is an early one.
+    AwaitingCommit,
+}
+
 pub(crate) struct PendingRevocation {
     pub shard_id: ShardId,
     pub revocation: Revocation,
     pub received_time: Duration,
     /// The required range before `widen_revocation`.
     original_range: KeyRange,
-    pub(super) is_invalidating_metadata: bool,
+    pub(super) phase: RevocationPhase,
 }
 
 impl PendingRevocation {
@@ -61,10 +67,13 @@ impl State {
             shard_id,
             revocation,
             original_range,
-            is_invalidating_metadata: false,
+            phase: RevocationPhase::InvalidatingMetadata,
             received_time: self.get_monotonic_time(),
         };
         if !self.try_answer_revocation(&mut pending) {
+            if pending.phase == RevocationPhase::InvalidatingMetadata {
+                self.start_needed_commit(&pending.revocation.required, pending.revocation.retained);
+            }
             self.revocations.push(pending);
             self.resume_satisfied_requests();
         }
@@ -73,8 +82,8 @@ impl State {
 
     /// The oldest pending revocation that forbids new use of `range` in `mode`.
     pub fn find_blocking_revocation(&self, range: &KeyRange, mode: LockMode) -> Option<&PendingRevocation> {
-        self.revocations.iter().find(|PendingRevocation { revocation, is_invalidating_metadata, .. }| {
-            !is_invalidating_metadata
+        self.revocations.iter().find(|PendingRevocation { revocation, phase, .. }| {
+            *phase != RevocationPhase::InvalidatingMetadata
                 && !is_permitted(mode, revocation.retained)
                 && revocation.required.overlaps(range)
                 && !self.is_invalidating(&revocation.required)
@@ -116,27 +125,46 @@ impl State {
     }
 
     fn try_answer_revocation(&mut self, pending: &mut PendingRevocation) -> bool {
-        let Revocation { revocation_id, ref required, retained, .. } = pending.revocation;
-        pending.is_invalidating_metadata =
-            self.get_affected_cache(retained).is_some_and(|cache| !cache.invalidate_items(required));
-        if pending.is_invalidating_metadata
-            || self.is_invalidating(required)
-            || self.is_pinned(required, retained)
-        {
-            return false;
+        let phase = self.start_next_phase(&pending.revocation);
+        match phase {
+            Some(phase) => pending.phase = phase,
+            None => self.answer_revocation(pending),
         }
-        // A read during an invalidation may cache a page again, so it is repeated.
+        phase.is_none()
+    }
+
+    /// Returns `None` if the revocation can be answered now.
+    fn start_next_phase(
+        &mut self,
+        &Revocation { ref required, retained, .. }: &Revocation,
+    ) -> Option<RevocationPhase> {
+        if self.get_affected_cache(retained).is_some_and(|cache| !cache.invalidate_items(required)) {
+            return Some(RevocationPhase::InvalidatingMetadata);
+        } else if self.is_invalidating(required) {
+            return Some(RevocationPhase::InvalidatingPages);
+        } else if self.is_pinned(required, retained) {
+            return Some(RevocationPhase::AwaitingPins);
+        }
         let inodes = self.open_inodes.take_cached_inodes(required, retained);
         if self.start_invalidation(inodes, retained) {
             self.signals.state_changed.notify_waiters();
-            return false;
+            return Some(RevocationPhase::InvalidatingPages);
         }
-        if self.needs_commit(required, retained) {
-            if self.items.has_open_changes(required) {
-                self.request_commit();
-            }
-            return false;
+        self.start_needed_commit(required, retained).then_some(RevocationPhase::AwaitingCommit)
+    }
+
+    /// Returns the result of `needs_commit`.
+    fn start_needed_commit(&mut self, range: &KeyRange, retained: Option<LockMode>) -> bool {
+        let needs_commit = self.needs_commit(range, retained);
+        if needs_commit && self.items.has_open_changes(range) {
+            self.request_commit();
         }
+        needs_commit
+    }
+
+    fn answer_revocation(&mut self, pending: &PendingRevocation) {
+        let Revocation { revocation_id, ref required, retained, requester: recipient, .. } =
+            pending.revocation;
         let mut offers = self.choose_offers(&pending.revocation);
         // Of several widened revocations, only the first has locks to release.
         let released =
@@ -146,9 +174,9 @@ impl State {
             if retained == Some(LockMode::Shared) { self.choose_idle_region(required) } else { None };
         self.record_handoff(offers.iter().map(|(range, _)| range));
         let mut transfers = Vec::new();
-        if pending.revocation.requester.is_some() {
+        if recipient.is_some() {
             transfers = self.build_transfers(&offers);
-            if idle_region.is_none() {
+            if idle_region.is_none() && *required == pending.original_range {
                 self.record_lent_ranges(&offers);
             }
         }
@@ -157,19 +185,22 @@ impl State {
         let revocation_id = Some(revocation_id);
         self.release_locks(
             Some(pending.shard_id),
-            Release { revocation_id, ranges, transfers, ..Release::default() },
+            Release { revocation_id, recipient, ranges, transfers, ..Release::default() },
         );
-        true
     }
 
     /// Resumes the operations that wait for locks which another grant has since provided. Their requests may be
     /// queued behind a revocation, whose invalidation waits for them.
     fn resume_satisfied_requests(&mut self) {
-        if self.invalidation_counts.is_empty() {
-            return;
+        if !self.invalidation_counts.is_empty() {
+            self.resume_satisfied_operations(Self::is_invalidating);
         }
+    }
+
+    /// Resumes each operation that has all its locks, among them one for which `is_selected` is true.
+    pub(super) fn resume_satisfied_operations(&mut self, is_selected: impl Fn(&Self, &KeyRange) -> bool) {
         let satisfied = self.operations.iter().filter(|(_, OperationContext { locks, .. })| {
-            locks.iter().any(|(range, _)| self.is_invalidating(range))
+            locks.iter().any(|(range, _)| is_selected(self, range))
                 && locks.iter().all(|(range, mode)| self.is_lock_usable(range, *mode))
         });
         let operation_ids = Vec::from_iter(satisfied.map(|(operation_id, _)| *operation_id));

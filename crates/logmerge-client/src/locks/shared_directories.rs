@@ -1,7 +1,7 @@
 //! This client's part in directories that several clients write.
 
 use logmerge_format::{InodeNumber, Key, KeyRange};
-use logmerge_rpc::messages::{ClientLockMessage, LockMode, WRITER_WINDOWS_PER_LEASE};
+use logmerge_rpc::messages::{ClientLockMessage, LockMode};
 
 use crate::Client;
 use crate::state::State;
@@ -18,7 +18,7 @@ impl State {
     pub fn answer_writer_probe(&mut self, directory: InodeNumber) {
         self.metrics.writer_probes.inc();
         let key = Key::for_directory_time(directory);
-        let window = self.environment.settings.lease / WRITER_WINDOWS_PER_LEASE;
+        let window = self.environment.settings.compute_lock_timeouts().writer_window;
         let window_start = self.read_clock().saturating_sub(window.as_nanos() as u64);
         let is_recent =
             self.items.get_uncommitted(&key).is_some_and(|change| change.ctime > Some(window_start));

@@ -3,13 +3,25 @@
 //! They are copied from the cache of committed items, under a readable lock whose changes have committed when the release
 //! takes effect. So they are what a view would give (I4) and cannot be lost (P6).
 
-use logmerge_format::KeyRange;
+use logmerge_format::{AppendReceipt, Key, KeyKind, KeyRange};
 use logmerge_rpc::messages::{ItemRange, LockMode, MAX_PREFETCHED_INODES, MAX_TRANSFER_BYTES, Transfer};
 
-use super::join_ranges;
 use super::offers::Offer;
+use super::{join_ranges, parse_item_key};
 use crate::loader::validate_value;
 use crate::state::State;
+
+/// Ends `contents` before the receipts of a shared log, which its many readers do not need.
+fn omit_receipts(mut contents: ItemRange) -> ItemRange {
+    let is_receipt = |key: &Key| {
+        key.kind() == Some(KeyKind::Xattr)
+            && AppendReceipt::build_key_range(parse_item_key(key).inode).contains(key)
+    };
+    if let Some(index) = contents.items.iter().position(|(key, _)| is_receipt(key)) {
+        contents.keys.end = contents.items.split_off(index).swap_remove(0).0;
+    }
+    contents
+}
 
 impl State {
     /// Returns the held parts of `offers` with their items. The readable ones have no changes but those of pending records.
@@ -29,7 +41,10 @@ impl State {
                 let Some(keys) = get_keys(&transfer.range) else { continue };
                 let keys = self.cache_record_items(keys);
                 // Halving leaves space for the later transfers.
-                let prefix = self.items.copy_committed_prefix(&keys, remaining_bytes / 2, self.tick);
+                let prefix = self
+                    .items
+                    .copy_committed_prefix(&keys, remaining_bytes / 2, self.tick)
+                    .map(omit_receipts);
                 remaining_bytes -= prefix.as_ref().map_or(0, ItemRange::size_bytes);
                 transfer.contents.extend(prefix);
             }

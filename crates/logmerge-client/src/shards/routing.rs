@@ -6,7 +6,7 @@ use std::time::Duration;
 use logmerge_format::{InodeNumber, Item, Key, KeyKind, KeyRange};
 use logmerge_rpc::messages::{
     ClientChangeMessage, ClientLockMessage, ClientShardMessage, LockMode, LockSpec, Release, ShardId,
-    Transfer, UsedInodes, WRITER_WINDOWS_PER_LEASE,
+    Transfer, UsedInodes,
 };
 use logmerge_runtime::{HashMap, HashSet};
 
@@ -83,6 +83,7 @@ impl State {
     pub fn queue_release(&mut self, release: Release, revoking_shard_id: Option<ShardId>) {
         let Release {
             revocation_id,
+            recipient,
             ranges,
             transfers,
             open_inodes,
@@ -112,7 +113,8 @@ impl State {
         for (shard_id, part) in parts {
             let Some(stream) = self.shards.streams.get_mut(&shard_id) else { continue };
             stream.reported_grant_count = stream.grant_count;
-            let part = Release { grant_count: stream.grant_count, time, awaited_transaction, ..part };
+            let part =
+                Release { grant_count: stream.grant_count, recipient, time, awaited_transaction, ..part };
             let is_deferred = revocation_id.is_none() && awaited_transaction == 0;
             self.shards.queue_message(shard_id, ClientLockMessage::Release(part), is_deferred);
         }
@@ -152,7 +154,7 @@ impl State {
     /// Call it when a shard may start to count this client as an active writer of `directory`.
     pub fn mark_active_writer(&mut self, directory: InodeNumber) {
         let expiry =
-            self.get_monotonic_time() + self.environment.settings.lease / WRITER_WINDOWS_PER_LEASE * 2;
+            self.get_monotonic_time() + self.environment.settings.compute_lock_timeouts().writer_window * 2;
         self.get_directory_notices().active.insert(directory, expiry);
     }
 

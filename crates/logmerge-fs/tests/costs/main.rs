@@ -3,6 +3,7 @@
 //! `DURATION_FACTOR` (1) scale the runs. From `DIRECT_SESSION_LIMIT` (128) clients on, or with a `SHARD_SERVER_COUNT` (0), the locks
 //! leave the leader, and `leader_packets` has no meaning. `RELAY_REQUEST_RATE` and `REBALANCE_MESSAGE_RATE` are the settings.
 
+mod appends;
 mod churn;
 mod harness;
 mod mount;

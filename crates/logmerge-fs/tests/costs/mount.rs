@@ -1,7 +1,8 @@
 //! A client that makes the calls of a mount.
 
 use logmerge_fs::{
-    AttributeChanges, Attributes, DirectoryEntry, FileSystem, FileType, InodeNumber, Options, RenameMode,
+    AttributeChanges, Attributes, DirectoryEntry, File, FileSystem, FileType, InodeNumber, Options,
+    RenameMode,
 };
 use logmerge_rpc::Transport;
 use logmerge_testkit::TestCluster;
@@ -92,6 +93,10 @@ impl Mount {
                 assert_eq!(error.errno(), libc::EEXIST);
             }
         }
+    }
+
+    pub async fn open_file(&self, path: &str) -> File {
+        self.file_system.open(self.find_inode(path).await).await.unwrap()
     }
 
     pub async fn create_symlink(&self, target: &str, path: &str) {

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use logmerge_format::{ClientId, HybridTime, InodeNumber, Key, KeyRange, Sequence};
 use serde::{Deserialize, Serialize};
 
-use super::{Prefetch, RequestId, View};
+use super::{AppendMessage, Prefetch, RequestId, View};
 
 /// The queue position of an operation. The leader assigns it at the operation's first request; lower is served
 /// first. It is valid on one stream.
@@ -52,9 +52,6 @@ pub struct LockSpec {
     pub mode: LockMode,
     pub prefetch: Prefetch,
 }
-
-/// A client counts as writing a directory for one window after a change: 100 ms at the default lease.
-pub const WRITER_WINDOWS_PER_LEASE: u32 = 100;
 
 /// The limit on the sum of [`ItemRange::size_bytes`] in one release or grant.
 pub const MAX_TRANSFER_BYTES: usize = 128 << 10;
@@ -111,7 +108,7 @@ pub struct Transfer {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Grant {
-    /// 0 in the answer to `ReclaimLocks`.
+    /// 0 in the answer to `ReclaimLocks`, and for the `recipient` of a release.
     pub request_id: RequestId,
     pub ticket: Ticket,
     /// The client's mode on each range becomes the union of this mode and the one it holds. Required ranges
@@ -152,6 +149,8 @@ pub struct Revocation {
 pub struct Release {
     /// `None` for a voluntary release.
     pub revocation_id: Option<u64>,
+    /// The `requester` of the revocation. The other shards of a release grant it their `transfers` unasked.
+    pub recipient: Option<ClientId>,
     /// The number of grants that the client had received on this stream. The release has no effect on what
     /// later grants, still in transit, gave it. A client reports a new count with its next lease renewal at the latest.
     pub grant_count: u64,
@@ -188,6 +187,7 @@ pub enum ClientLockMessage {
     /// that lists them as transfers, and that may be delayed until the next message.
     ReclaimLocks(Vec<KeyRange>),
     Release(Release),
+    Append(AppendMessage),
     /// Withdraws inodes that were reported open.
     CloseInodes(Vec<InodeNumber>),
     /// Asks for a view of a lock range, which need not be held. Answered by `View`.
@@ -211,6 +211,7 @@ pub enum ClientLockMessage {
 pub enum ServerLockMessage {
     Grant(Box<Grant>),
     Revoke(Revocation),
+    Append(AppendMessage),
     View {
         request_id: RequestId,
         view: Box<View>,

@@ -12,6 +12,7 @@ macro_rules! impl_from_variant {
 }
 
 mod advisory;
+mod appends;
 mod changes;
 mod commit;
 mod ledger;
@@ -29,6 +30,7 @@ mod status;
 mod view;
 
 pub use advisory::*;
+pub use appends::*;
 pub use changes::*;
 pub use commit::*;
 pub use ledger::*;

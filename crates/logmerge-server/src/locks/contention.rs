@@ -29,9 +29,8 @@ pub(super) struct Contention {
 }
 
 impl Contention {
-    /// A client that keeps writing a directory commits it at least once in each `commit_interval`.
-    pub fn new(commit_interval: Duration) -> Self {
-        Self { window: commit_interval * 2, expired_at: Duration::ZERO, directories: HashMap::default() }
+    pub fn new(window: Duration) -> Self {
+        Self { window, expired_at: Duration::ZERO, directories: HashMap::default() }
     }
 
     pub fn is_contended(&self, directory: InodeNumber) -> bool {

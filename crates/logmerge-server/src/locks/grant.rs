@@ -72,7 +72,17 @@ impl<'a, 'b> GrantBuilder<'a, 'b> {
             self.is_recursive |= lock.prefetch.select_footprint(true).is_recursive;
             self.add_requested_lock(lock, &offered_locks);
         }
-        for (range, mode) in &offered_locks {
+        self.send_with_offers(&offered_locks);
+    }
+
+    /// Lends the free ones of `offered_locks` without a request.
+    pub fn grant_offered_locks(mut self, offered_locks: &[(KeyRange, LockMode)]) {
+        self.grant.is_loan = true;
+        self.send_with_offers(offered_locks);
+    }
+
+    fn send_with_offers(mut self, offered_locks: &[(KeyRange, LockMode)]) {
+        for (range, mode) in offered_locks {
             self.take_range(range, *mode);
         }
         self.send_grant();
@@ -101,8 +111,12 @@ impl<'a, 'b> GrantBuilder<'a, 'b> {
         {
             return;
         }
-        let history = partition.item_cache.record_grant(required, MAX_LOAN_COUNT);
-        let loan = history.filter(|history| history.grant_count < MAX_LOAN_COUNT);
+        // The creator of a name keeps it.
+        let is_absent =
+            required.is_single_name() && partition.item_cache.get_entry(&required.start) == Some(None);
+        let max_loan_count = if is_absent { 0 } else { MAX_LOAN_COUNT };
+        let history = partition.item_cache.record_grant(required, max_loan_count);
+        let loan = history.filter(|history| history.grant_count < max_loan_count);
         self.grant.is_loan |= loan.is_some();
         let offers = offered_locks.iter().filter(|(range, _)| range.contains_range(required));
         let offered_mode = offers.map(|(_, mode)| *mode).reduce(LockMode::union);

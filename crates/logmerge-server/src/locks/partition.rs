@@ -7,13 +7,14 @@ use std::sync::Weak;
 use std::time::{Duration, Instant};
 
 use logmerge_format::{ClientId, InodeGroup, KeyRange};
-use logmerge_rpc::messages::{LockMode, ShardKeys, WRITER_WINDOWS_PER_LEASE};
+use logmerge_rpc::messages::{LockMode, ShardKeys};
 use logmerge_runtime::{Counter, Metrics, Settings};
 use parking_lot::{Mutex, MutexGuard};
 use smallvec::SmallVec;
 
 use super::active_writers::ActiveWriters;
 use super::contention::Contention;
+use super::delegates::Delegates;
 use super::holders::Holders;
 use super::item_cache::ItemCache;
 use super::policy::GrantPolicy;
@@ -89,6 +90,7 @@ pub(super) struct Partition {
     pub reservation: Reservation,
     pub queue: WaitQueue,
     pub contention: Contention,
+    pub delegates: Delegates,
     pub active_writers: ActiveWriters,
     /// By holder and revocation id.
     pub revocations: BTreeMap<(ClientId, u64), Box<PendingRevocation>>,
@@ -121,6 +123,7 @@ pub(super) struct Partitions {
 
 impl Partitions {
     pub fn new(keys: ShardKeys, settings: &Settings, metrics: &Metrics, now: Duration) -> Self {
+        let timeouts = settings.compute_lock_timeouts();
         let item_cache = ItemCache::default();
         let create_partition = |index| Partition {
             holders: Holders::default(),
@@ -128,8 +131,9 @@ impl Partitions {
             pending_reports: PendingReports::default(),
             reservation: Reservation::default(),
             queue: WaitQueue::default(),
-            contention: Contention::new(settings.commit_interval),
-            active_writers: ActiveWriters::new(settings.lease / WRITER_WINDOWS_PER_LEASE, now),
+            contention: Contention::new(timeouts.contention_window),
+            delegates: Delegates::new(timeouts),
+            active_writers: ActiveWriters::new(timeouts.writer_window, now),
             revocations: BTreeMap::new(),
             last_revocation_id: index as u64,
         };

@@ -65,11 +65,7 @@ impl GrantPolicy<'_> {
             return upgrade_if_free();
         }
         let names = KeyRange::for_kind(inode, kind);
-        if *mode == LockMode::Exclusive && self.holders.is_held(self.client_id, &names, LockMode::Shared) {
-            // After a listing, names are removed in order.
-            return (self.extend_range(lock), *mode);
-        }
-        // Otherwise names are unordered in use, so part of a directory would only have to be revoked again.
+        // Names are unordered in use, so part of a directory would only have to be revoked again.
         let mut candidates = [desired, &names].into_iter().filter(|range| desired.contains_range(range));
         let range = candidates.find(|range| range.contains_range(required) && self.is_free(range, *mode));
         (range.unwrap_or(required).clone(), *mode)

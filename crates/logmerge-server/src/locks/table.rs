@@ -18,10 +18,10 @@ use std::time::Duration;
 
 use logmerge_format::{ClientId, InodeGroup, InodeNumber, KeyFields, KeyKind, KeyRange};
 use logmerge_rpc::messages::{
-    ClientReport, ContendedDirectory, LockMode, LockSpec, MAX_CONTENDED_DIRECTORIES, Release, RequestId,
-    ServerLockMessage, ShardKeys, Ticket, Transfer,
+    AppendMessage, ClientReport, ContendedDirectory, LockMode, LockSpec, MAX_CONTENDED_DIRECTORIES, Release,
+    RequestId, ServerLockMessage, ShardKeys, Ticket, Transfer,
 };
-use logmerge_runtime::{Counter, HashMap, Metrics, Settings};
+use logmerge_runtime::{Counter, HashMap, LockTimeouts, Metrics, Settings};
 use parking_lot::{Mutex, RwLock};
 
 use super::evaluation::{Evaluation, UnblockedRequests};
@@ -63,11 +63,7 @@ pub(crate) struct LockTable {
     pub(super) hybrid_time: AtomicU64,
     last_arrival_number: AtomicU64,
     time_nanos: AtomicU64,
-    /// Age of a revocation at which the requests that wait for it stop delaying other requests.
-    stall_timeout: Duration,
-    /// Age of an optional revocation at which its request stops waiting for it.
-    offer_timeout: Duration,
-    commit_interval: Duration,
+    timeouts: LockTimeouts,
     release_steps: Counter,
 }
 
@@ -94,9 +90,7 @@ impl LockTable {
             hybrid_time: AtomicU64::new(0),
             last_arrival_number: AtomicU64::new(0),
             time_nanos: AtomicU64::new(now.as_nanos() as u64),
-            stall_timeout: settings.lease / 20,
-            offer_timeout: settings.lease / 200,
-            commit_interval: settings.commit_interval,
+            timeouts: settings.compute_lock_timeouts(),
             release_steps: metrics.register_metric(
                 "lock_release_steps",
                 "Key ranges that the leader visited to apply releases",
@@ -109,12 +103,12 @@ impl LockTable {
     }
 
     pub(super) fn is_offer_overdue(&self, revocation: &PendingRevocation) -> bool {
-        self.get_time() >= revocation.sent_at + self.offer_timeout
+        self.get_time() >= revocation.sent_at + self.timeouts.offer_timeout
     }
 
     /// Whether what a client changed around `release_time` may be uncommitted.
     pub(super) fn is_recent_release(&self, release_time: Duration) -> bool {
-        self.get_time() < release_time + self.commit_interval
+        self.get_time() < release_time + self.timeouts.uncommitted_window
     }
 
     pub fn set_time(&self, now: Duration) {
@@ -219,6 +213,16 @@ impl LockTable {
         }
     }
 
+    pub fn route_append(&self, stream: &LockStream, message: AppendMessage) {
+        let (client_id, range) = (stream.client_id, KeyRange::for_attributes(message.get_inode()));
+        let mut partitions = self.partitions.lock_set(PartitionSet::for_group(range.start.group()));
+        let Partition { queue, delegates, .. } = partitions.get_for_range(&range);
+        let has_waiting_writer = queue.iter_conflicts(client_id, &range, LockMode::Shared).next().is_some();
+        let (recipient, message) =
+            delegates.route_message(client_id, message, has_waiting_writer, self.get_time());
+        self.send_message(recipient, ServerLockMessage::Append(message));
+    }
+
     pub fn record_directory_commit(&self, client_id: ClientId, directory: InodeNumber) {
         let mut partitions = self.partitions.lock_set(PartitionSet::for_group(directory.group()));
         let partition = partitions.get_for_group(directory.group());
@@ -247,7 +251,10 @@ impl LockTable {
         if let Some(revocation_id) = release.revocation_id {
             return self.answer_revocation(stream, revocation_id, release);
         }
-        let Release { mut ranges, mut transfers, .. } = release;
+        let Release { mut ranges, mut transfers, recipient, .. } = release;
+        let offers = recipient.map(|id| {
+            (id, Vec::from_iter(transfers.iter().map(|transfer| (transfer.range.clone(), transfer.mode))))
+        });
         ranges.sort_by_key(|(range, _)| range.start.group());
         for ranges in ranges.chunk_by(is_same_group) {
             let group = ranges[0].0.start.group();
@@ -256,6 +263,15 @@ impl LockTable {
                 self.restrict_locks(&mut partitions, stream, ranges);
                 self.cache_contents(&mut partitions, extract_group(&mut transfers, group).collect());
             }
+        }
+        if let Some((recipient, offers)) = offers.filter(|(_, offers)| !offers.is_empty()) {
+            let mut partitions = self
+                .partitions
+                .lock_set(PartitionSet::default().with_ranges(offers.iter().map(|(range, _)| range)));
+            let stream = self.streams.read().get(&recipient).filter(|stream| !stream.is_closed()).cloned();
+            stream.inspect(|stream| {
+                GrantBuilder::new(self, &mut partitions, stream).grant_offered_locks(&offers)
+            });
         }
     }
 
@@ -389,6 +405,7 @@ impl LockTable {
             let mut evaluation = Evaluation::start(self, PartitionSet::for_index(index));
             let partition = evaluation.partitions.get_for_index(index);
             partition.contention.remove_expired(now);
+            partition.delegates.remove_expired(now);
             partition
                 .active_writers
                 .advance_time(now, |directory| partition.contention.is_contended(directory));
@@ -407,7 +424,7 @@ impl LockTable {
                 }
                 let oldest_time = status.revocation_times.entry(holder_id).or_insert(pending.sent_at);
                 *oldest_time = pending.sent_at.min(*oldest_time);
-                if now >= pending.sent_at + self.stall_timeout {
+                if now >= pending.sent_at + self.timeouts.stall_timeout {
                     overdue.extend(pending.dependents.iter().filter_map(|waiter| waiter.upgrade()));
                 }
             }

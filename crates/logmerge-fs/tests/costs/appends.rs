@@ -1,0 +1,43 @@
+//! All clients append to one file.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use crate::harness::{CLIENT_COUNT, Harness};
+
+const APPEND_COUNT: u64 = 50;
+const RECORD: [u8; 64] = [1; 64];
+
+async fn append_concurrently(workload: &str, reopens_file: bool) {
+    let harness = &Harness::start([]).await;
+    harness.get_mount(0).write_file("log", 0).await;
+    let append_records = async |client_index, _| {
+        let mount = harness.get_mount(client_index);
+        let mut file = mount.open_file("log").await;
+        for _ in 0..APPEND_COUNT {
+            if reopens_file {
+                file = harness.time_call("open", mount.open_file("log")).await;
+            }
+            harness.time_call("append", file.append(&RECORD)).await.unwrap();
+        }
+    };
+    let (start_time, total_count) = (Instant::now(), APPEND_COUNT * *CLIENT_COUNT as u64);
+    let costs = harness.measure_units(workload, 1, Duration::ZERO, APPEND_COUNT, append_records).await;
+    println!("  appends_per_second={:.0}", total_count as f64 / start_time.elapsed().as_secs_f64());
+    assert_eq!(
+        harness.get_mount(0).get_attributes("log").await.size_bytes,
+        total_count * RECORD.len() as u64
+    );
+    costs.assert_at_most(&[("client_commits", 0.25), ("mean_append", 40.0)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn appends_through_open_files_share_commits() {
+    append_concurrently("appends", false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn appends_that_reopen_the_file_share_commits() {
+    append_concurrently("reopening appends", true).await;
+}
