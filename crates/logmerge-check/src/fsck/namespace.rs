@@ -133,7 +133,7 @@ impl<'a> NamespaceChecker<'a> {
                 self.find_contents(inode, DT_LNK)?.actual_bytes = value.len() as u64;
                 Ok(())
             }
-            KeyKind::Xattr if AppendReceipt::build_key_range(inode).contains(key) => {
+            KeyKind::Xattr if AppendReceipt::build_key_range(inode).contains(&Key::from_bytes(key)) => {
                 AppendReceipt::decode(value)?;
                 ensure_valid(
                     self.get_inode(inode)?.flags & InodeValue::HAS_APPEND_RECEIPTS != 0,

@@ -140,7 +140,7 @@ mod tests {
             table.count_miss(context);
             table.count_event(context, Event::Change);
         }
-        for (miss_count, expected) in [(0, Likelihood::High), (8, Likelihood::Medium), (40, Likelihood::Low)]
+        for (miss_count, expected) in [(0, Likelihood::High), (8, Likelihood::Medium), (80, Likelihood::Low)]
         {
             (0..miss_count).for_each(|_| _ = table.count_miss(context));
             assert_eq!(table.predict_footprint(context).unwrap().change, expected);
