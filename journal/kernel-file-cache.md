@@ -46,6 +46,9 @@ That leaves no edge from a release to another node, which every cycle of the old
 | `stat` showed an old size, although `strace` showed the right one in every reply | Found by experiment: during a local truncation, Linux 7.3 shows its own size. The source of 6.12 does not | `stat` of an open file restores the size first |
 | With `tail -s 0.01 -f` the writer still ran at 2% of its speed | `tail` does not sleep while the file grows, so it took the lock after every write | Time slices |
 | With them, 12% | The writer saw its lock as held while the revocation waited for the commit, so its wait was not measured | A lock that is being revoked counts as lost. Then 54% |
+| Two tests of covered mounts hung under load | Inferred: a release stopped waiting for a slow restoration, whose request then waited for a size that could no longer come | That request takes the lock again |
+| A truncation took an eighth of a lease | It waited for a restoring thread, which waited for a writeback, which the kernel holds back during a truncation | It starts once that thread sleeps |
+| After a partition from the stores, a mount spun and never rejoined (fault seed 9103) | A release repeated its round for a request that was admitted without the lock and waited for the network. No round had anything to wait for | Such requests do not count |
 
 ## Evidence from `/proc`
 

@@ -169,6 +169,8 @@ impl CachedFile {
             if self.lock_state().try_finalize_release(has_timed_out) {
                 return invalidation;
             }
+            drop(invalidation);
+            tokio::task::yield_now().await;
         }
     }
 }

@@ -435,8 +435,9 @@ impl FileState {
     pub fn try_finalize_release(&mut self, has_timed_out: bool) -> bool {
         let has_pages =
             if self.release == Some(None) { self.pages.has_pages() } else { self.has_modifiable_pages() };
-        let is_undisturbed =
-            self.is_quiescent() && self.change_count == 0 && self.restoration.is_none() && !has_pages;
+        // A request that was admitted without the lock may be waiting for the network, or for this release.
+        let is_changing = self.has_locked_requests() && (self.change_count > 0 || self.restoration.is_some());
+        let is_undisturbed = self.is_quiescent() && !is_changing && !has_pages;
         self.is_release_final = has_timed_out || is_undisturbed;
         self.is_release_final
     }

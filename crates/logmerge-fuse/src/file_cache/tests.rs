@@ -127,6 +127,18 @@ fn restoration_that_outlasts_a_release_continues_only_under_the_next_lock() {
 }
 
 #[test]
+fn release_waits_only_for_requests_that_were_admitted_under_the_lock() {
+    let starts: [fn(&mut FileState, bool) -> bool; 2] =
+        [|state, _| state.try_start_change(false).is_some(), FileState::try_start_restoration];
+    for (start, is_locked) in starts.into_iter().flat_map(|start| [(start, false), (start, true)]) {
+        let mut state = if is_locked { open_locked_file(MAPPABLE, Exclusive) } else { open_file(WRITER) };
+        assert_eq!(state.admit_request(&Access::Lock(Exclusive), None), Admission::Admitted { is_locked });
+        assert!(start(&mut state, is_locked) && state.try_start_release(None));
+        assert_eq!(state.try_finalize_release(false), !is_locked);
+    }
+}
+
+#[test]
 fn read_of_a_range_fails_only_once() {
     let mut pages = PageState::default();
     let ranges = [
@@ -265,6 +277,15 @@ fn append_may_have_any_size_since_the_last_write() {
     assert_eq!(offsets.map(|offset| state.size.may_be_append_offset(offset)), [true, true, false, true]);
     record_reply(&mut state, ReplyEffect::Extension, 20);
     assert_eq!(offsets.map(|offset| state.size.may_be_append_offset(offset)), [false, false, true, true]);
+}
+
+#[test]
+fn no_earlier_size_is_forgotten_when_their_list_overflows() {
+    let mut state = open_file(WRITER);
+    (0..1000).for_each(|index| state.size.set_value(KernelSize::Known(10 * index)));
+    assert!((0..1000).all(|index| state.size.may_be_append_offset(10 * index)));
+    state.size.clear_earlier_sizes();
+    assert_eq!([5000, 9990].map(|offset| state.size.may_be_append_offset(offset)), [false, true]);
 }
 
 #[test]
