@@ -18,7 +18,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::client::Shared;
 use crate::commit::run_commits;
 use crate::shards::maintain_connections;
-use crate::state::{Lifecycle, State};
+use crate::state::Lifecycle;
 
 const RELAY_CHECKS_PER_LEASE: u32 = 64;
 /// Checks without a message after which the client looks for another route. That is over two heartbeat gaps.
@@ -27,9 +27,10 @@ const SILENT_RELAY_CHECKS: u32 = 4;
 /// A connection on which a server has said `Ready`.
 pub(crate) struct LeaderConnection {
     server_index: usize,
-    needs_relay: bool,
+    /// The followers through one of which the leader asks to be reached.
+    requested_relays: Vec<u32>,
     /// The server that passes the session on.
-    relay_index: Option<usize>,
+    relay_index: Option<u32>,
     sender: Sender<ClientMessage>,
     receiver: Receiver<ServerMessage>,
 }
@@ -52,10 +53,13 @@ async fn connect_session(
     let address = &shared.transport.server_addresses()[server_index];
     let (sender, mut receiver) = shared.transport.connect(address, service).await?;
     let answer = timeout(shared.settings().lease / 2, receiver.receive()).await;
-    let needs_relay = matches!(answer, Ok(Ok(ServerMessage::ReadyForRelay)));
-    let is_ready = needs_relay || matches!(answer, Ok(Ok(ServerMessage::Ready)));
-    let relay_index = (service == Service::RelayedSession).then_some(server_index);
-    Ok(is_ready.then_some(LeaderConnection { server_index, needs_relay, relay_index, sender, receiver }))
+    let requested_relays = match answer {
+        Ok(Ok(ServerMessage::Ready)) => Vec::new(),
+        Ok(Ok(ServerMessage::ReadyForRelay { relay_indexes })) => relay_indexes,
+        _ => return Ok(None),
+    };
+    let relay_index = (service == Service::RelayedSession).then_some(server_index as u32);
+    Ok(Some(LeaderConnection { server_index, requested_relays, relay_index, sender, receiver }))
 }
 
 /// Connects to one server repeatedly until it is the leader. Fails only if it refuses the handshake.
@@ -78,30 +82,18 @@ fn choose_delay(shared: &Shared, max_delay: Duration) -> Duration {
     max_delay.mul_f64(random as f64 / u64::MAX as f64)
 }
 
-/// A follower that has a shard was neither slow nor down when the map was written, and is preferred as a relay.
-fn has_shard(state: &State, server_index: usize) -> bool {
-    state
-        .shards
-        .map()
-        .shards
-        .iter()
-        .any(|shard| shard.host.id.server_id.voter_index() == Some(server_index as u32))
-}
-
-/// Connects to the leader through a random follower, or through the next one if that does not answer promptly.
+/// Connects to the leader through a random one of `relays`, or through another if that does not answer promptly.
 async fn connect_through_relay(
     shared: &Shared,
     leader_index: usize,
-    is_preferred: impl Fn(&State, usize) -> bool,
+    mut relays: Vec<u32>,
 ) -> Option<LeaderConnection> {
-    let mut relays =
-        Vec::from_iter((0..shared.transport.server_addresses().len()).filter(|index| *index != leader_index));
-    let random = &shared.transport.environment().random;
-    relays.sort_by_cached_key(|index| (!is_preferred(&shared.state.read(), *index), random.generate_u64()));
+    relays.retain(|index| (*index as usize) < shared.transport.server_addresses().len());
+    relays.sort_by_cached_key(|_| shared.transport.environment().random.generate_u64());
     let attempts = [0, 1].map(|attempt_index| {
         let relay_index = relays.get(attempt_index as usize).copied();
         Box::pin(async move {
-            let relay_index = relay_index.ok_or(())?;
+            let relay_index = relay_index.ok_or(())? as usize;
             sleep(shared.settings().lease / 100 * attempt_index).await;
             connect_session(shared, relay_index, Service::RelayedSession).await.ok().flatten().ok_or(())
         })
@@ -111,10 +103,10 @@ async fn connect_through_relay(
 }
 
 /// The clients spread their moves over a quarter of a lease.
-async fn find_relay(shared: &Shared, leader_index: usize) -> LeaderConnection {
+async fn find_relay(shared: &Shared, leader_index: usize, relays: Vec<u32>) -> LeaderConnection {
     loop {
         sleep(choose_delay(shared, shared.settings().lease / 4)).await;
-        if let Some(relayed) = connect_through_relay(shared, leader_index, has_shard).await {
+        if let Some(relayed) = connect_through_relay(shared, leader_index, relays.clone()).await {
             return relayed;
         }
     }
@@ -122,16 +114,18 @@ async fn find_relay(shared: &Shared, leader_index: usize) -> LeaderConnection {
 
 /// If the leader asks for it, replaces `direct` by a connection through a follower, if one answers promptly.
 async fn choose_route(shared: &Shared, direct: LeaderConnection) -> LeaderConnection {
-    if !direct.needs_relay || direct.relay_index.is_some() {
+    if direct.requested_relays.is_empty() || direct.relay_index.is_some() {
         return direct;
     }
-    // An only shard was probably on the previous leader.
-    let is_preferred = |state: &State, index| state.shards.map().shards.len() > 1 && has_shard(state, index);
-    timeout(shared.settings().lease / 10, connect_through_relay(shared, direct.server_index, is_preferred))
-        .await
-        .ok()
-        .flatten()
-        .unwrap_or(direct)
+
+    timeout(
+        shared.settings().lease / 10,
+        connect_through_relay(shared, direct.server_index, direct.requested_relays.clone()),
+    )
+    .await
+    .ok()
+    .flatten()
+    .unwrap_or(direct)
 }
 
 /// Fails if every server refuses the handshake.
@@ -291,21 +285,13 @@ async fn run_stream(
                         (unanswered_renewal_count, search) = (0, None);
                         state.renew_lease(sent_at, leader_time);
                     }
-                    Ok(ServerMessage::ShardMap(map)) => {
-                        state.set_shard_map(map);
-                        let has_shard = |index| has_shard(&state, index);
-                        if relay_index.is_some_and(|index| !has_shard(index))
-                            && (0..shared.transport.server_addresses().len()).any(|index| index != server_index && has_shard(index))
-                        {
-                            relay_search.get_or_insert_with(|| find_relay(shared, server_index).boxed());
-                        }
-                    }
                     Ok(ServerMessage::Ready) => {
                         let delay = choose_delay(shared, lease);
                         relay_search = is_relayed.then(|| find_leader(shared, move |_| Some(delay)).boxed());
                     }
-                    Ok(ServerMessage::ReadyForRelay) => {
-                        relay_search = (!is_relayed).then(|| find_relay(shared, server_index).boxed());
+                    Ok(ServerMessage::ReadyForRelay { relay_indexes }) => {
+                        let needs_move = relay_index.is_none_or(|index| !relay_indexes.contains(&index));
+                        relay_search = needs_move.then(|| find_relay(shared, server_index, relay_indexes).boxed());
                     }
                     Ok(ServerMessage::Fenced { last_applied_transaction }) => {
                         state.set_lease_expiry(Duration::ZERO);

@@ -147,6 +147,7 @@ impl State {
             ServerMessage::RevokeCredit => self.return_all_credit(),
             ServerMessage::SweepOrphans => self.signals.sweep_requested.notify_one(),
 
+            ServerMessage::ShardMap(map) => self.set_shard_map(map),
             ServerMessage::CheckHost(host_id) => self.ping_host(host_id),
             ServerMessage::Advisory(message) => self.apply_advisory_message(message),
 

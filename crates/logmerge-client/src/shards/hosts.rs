@@ -21,13 +21,16 @@ use crate::stream::queue_or_close;
 /// Periods between lease renewals after which an unanswered ping ends its connection, and is reported to the leader.
 const PING_TIMEOUT_PERIODS: u32 = 3;
 
+/// With this many messages from a host in one period, deferred messages will soon share the packet of another.
+const BUSY_MESSAGE_COUNT: u32 = 4;
+
 pub(super) struct Host {
     spec: HostSpec,
     /// Dropping it ends `serve_host`. `None` until that has started.
     task_guard: Option<DropGuard>,
     sender: Option<Sender<ClientHostMessage>>,
-    /// Whether a message has arrived in this period.
-    is_responsive: bool,
+    /// The messages that have arrived in this period.
+    received_count: u32,
     /// The periods since the connection's unanswered ping.
     ping_age: Option<u32>,
     /// Consecutive periods in which the leader has answered and this host has not.
@@ -40,7 +43,7 @@ impl Host {
             spec,
             task_guard: None,
             sender: None,
-            is_responsive: false,
+            received_count: 0,
             ping_age: None,
             unreachable_period_count: 0,
         }
@@ -66,7 +69,7 @@ impl State {
     /// Call it last before each lease renewal. Sends the deferred messages, and checks the silent hosts.
     pub fn finish_shard_period(&mut self, has_leader_answered: bool) {
         self.report_grant_counts();
-        let mut unreachable_ids = Vec::new();
+        let (host_count, mut unreachable_ids) = (self.shards.hosts.len(), Vec::new());
         for (&host_id, host) in &mut self.shards.hosts {
             let is_unreachable = has_leader_answered && (host.sender.is_none() || host.ping_age.is_some());
             host.unreachable_period_count =
@@ -80,13 +83,16 @@ impl State {
             }
             host.ping_age = host.ping_age.map(|age| age + 1);
             let mut streams = self.shards.streams.values().filter(|stream| stream.host_id == host_id);
-            if !std::mem::take(&mut host.is_responsive) && streams.any(|stream| !stream.requests.is_empty()) {
+            let received_count = std::mem::take(&mut host.received_count);
+            if received_count == 0 && streams.any(|stream| !stream.requests.is_empty()) {
                 host.send_ping();
             }
             match &host.sender {
                 Some(sender) if host.ping_age >= Some(PING_TIMEOUT_PERIODS) => sender.close(),
-                Some(sender) => sender.flush_deferred(),
-                None => {}
+                Some(sender) if host_count == 1 || received_count < BUSY_MESSAGE_COUNT => {
+                    sender.flush_deferred()
+                }
+                _ => {}
             }
         }
         unreachable_ids.into_iter().for_each(|host_id| self.send(ClientMessage::HostUnreachable(host_id)));
@@ -181,7 +187,8 @@ async fn serve_host(
                 }
             }
             let host = state.shards.hosts.get_mut(&spec.id)?;
-            (host.is_responsive, host.ping_age, host.unreachable_period_count) = (true, None, 0);
+            host.received_count = host.received_count.saturating_add(1);
+            (host.ping_age, host.unreachable_period_count) = (None, 0);
         };
         tracing::info!(address = spec.address, %error, "connection to a shard host ended");
         shared.sleep_before_retry(failure_count).await;

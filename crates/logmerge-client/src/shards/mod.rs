@@ -67,10 +67,6 @@ pub(crate) struct Shards {
 }
 
 impl Shards {
-    pub fn map(&self) -> &Arc<ShardMap> {
-        &self.map
-    }
-
     pub fn observe_raft_index(&mut self, raft_index: u64) {
         self.raft_index = self.raft_index.max(raft_index);
     }

@@ -103,6 +103,20 @@ async fn locks_leave_the_leader_only_from_the_client_limit() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn followers_have_shards_only_while_there_are_few_shard_servers() {
+    let (cluster, [_client]) =
+        start_with_options(ClusterOptions { shard_server_count: 6, ..ClusterOptions::default() }).await;
+    let mut shard_servers = BTreeSet::from_iter((0..6).map(|index| NodeId::ShardServer(index).to_address()));
+    wait_for_map(&cluster, |map| list_hosts(map) == shard_servers).await;
+    for (index, follower_count) in [(0, 0), (1, 0), (2, 2)] {
+        cluster.drain_shard_server(index).await;
+        shard_servers.remove(&NodeId::ShardServer(index).to_address());
+        sleep(SECOND * 10).await;
+        assert_eq!(list_hosts(&*get_map(&cluster).await).difference(&shard_servers).count(), follower_count);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn idle_client_sends_nothing_to_the_shards() {
     let (cluster, [client]) = start_sharded_cluster().await;
     increment_items(&client, &find_keys::<2>(&cluster, HOST).await).await;

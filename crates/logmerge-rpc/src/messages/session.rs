@@ -99,9 +99,11 @@ pub enum ClientMessage {
 pub enum ServerMessage {
     /// The first message from a server that considers itself the leader. On an open stream, it asks the client to leave its relay.
     Ready,
-    /// Like `Ready`, from a leader so busy that the client should connect through a follower.
-    /// It is also sent on an open stream, whose client then moves to a follower unless it uses one.
-    ReadyForRelay,
+    /// Like `Ready`, from a leader so busy that the client should connect through one of these followers.
+    /// It is also sent on an open stream, whose client then moves unless it uses one of them.
+    ReadyForRelay {
+        relay_indexes: Vec<u32>,
+    },
     /// From a relay that has sent nothing else for a hundredth of a lease, so that its failure is noticed early.
     RelayHeartbeat,
     /// Also a lease renewal, counted from the time at which `Open` was sent.

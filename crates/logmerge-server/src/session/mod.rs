@@ -78,9 +78,17 @@ impl Context {
         client_count.max(other_stream_count) >= settings.direct_session_limit
     }
 
-    fn needs_relays(&self) -> bool {
+    /// Returns `Ready` or `ReadyForRelay`.
+    fn choose_route(&self) -> ServerMessage {
         let settings = &self.environment.settings;
-        settings.relay_sessions && self.relay_policy.is_leader_busy(settings) && self.has_many_clients()
+        let needs_relay =
+            settings.relay_sessions && self.relay_policy.is_leader_busy(settings) && self.has_many_clients();
+        match needs_relay.then(|| self.shards.list_ready_followers()) {
+            Some(relay_indexes) if !relay_indexes.is_empty() => {
+                ServerMessage::ReadyForRelay { relay_indexes }
+            }
+            _ => ServerMessage::Ready,
+        }
     }
 
     fn create_load_reader(&self) -> impl FnOnce(&ClusterState) -> ClusterLoad + use<> {

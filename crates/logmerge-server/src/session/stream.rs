@@ -28,8 +28,7 @@ pub(super) async fn serve_stream(
     mut receiver: StreamReceiver<ClientMessage>,
 ) {
     let id = StreamId { client_id: ClientId::default(), stream_number: 0 };
-    let mut stream =
-        Stream { context, sender, id, has_requested_relay: None, replies: FuturesUnordered::new() };
+    let mut stream = Stream { context, sender, id, last_route: None, replies: FuturesUnordered::new() };
     let Err(error) = tokio::select! {
         biased;
         () = context.leadership.wait_for_end() => Err(NotLeader.into()),
@@ -64,10 +63,6 @@ async fn run_detached<T: Send + 'static, F: Future<Output = Result<T, NotLeader>
     tokio::spawn(create_future(context.clone())).await.unwrap_or(Err(NotLeader))
 }
 
-fn create_route_message(needs_relays: bool) -> ServerMessage {
-    if needs_relays { ServerMessage::ReadyForRelay } else { ServerMessage::Ready }
-}
-
 fn convert_refusal(output: Output) -> StreamError {
     match output {
         Output::Fenced { .. } => StreamError::Fenced,
@@ -81,7 +76,7 @@ struct Stream<'a> {
     sender: StreamSender<ServerMessage, ClientMessage>,
     id: StreamId,
     /// The route that the client was last asked to take on the open stream.
-    has_requested_relay: Option<bool>,
+    last_route: Option<ServerMessage>,
     /// Replies that wait for Raft.
     replies: FuturesUnordered<BoxFuture<'a, Result<ServerMessage, StreamError>>>,
 }
@@ -92,7 +87,7 @@ impl<'a> Stream<'a> {
         receiver: &mut StreamReceiver<ClientMessage>,
     ) -> Result<(SharedLease, mpsc::UnboundedReceiver<ServerMessage>), StreamError> {
         let context = self.context;
-        self.sender.send(&create_route_message(context.needs_relays()))?;
+        self.sender.send(&context.choose_route())?;
         let message = receiver.receive().await?;
         validate_message(&message).map_err(StreamError::Protocol)?;
         let ClientMessage::Open { client_id, stream_number, name, lease, report } = message else {
@@ -196,9 +191,9 @@ impl<'a> Stream<'a> {
                 return Err(StreamError::Fenced);
             }
             ClientMessage::RenewLease { sent_at } => {
-                let needs_relays = context.needs_relays();
-                if self.has_requested_relay.replace(needs_relays) != Some(needs_relays) {
-                    self.sender.send(&create_route_message(needs_relays))?;
+                let route = context.choose_route();
+                if self.last_route.as_ref() != Some(&route) {
+                    self.sender.send(self.last_route.insert(route))?;
                 }
                 if is_superseded() {
                     return Err(StreamError::Superseded);

@@ -24,6 +24,7 @@ use super::planner::plan_shards;
 use crate::server::Roster;
 use crate::state::{ClusterState, Command, ShardLayout};
 
+const FAILURE_MEMORY_LEASES: u32 = 30;
 const MIN_COMPLAINING_CLIENTS: usize = 2;
 
 /// A client that a shard waits for.
@@ -43,6 +44,9 @@ struct HostState {
     /// Until this time the host has no shard because of such complaints.
     exclusion_end_time: Duration,
     exclusion_count: u32,
+    /// How often the host has lost its shards since it last kept them for `FAILURE_MEMORY_LEASES`, and when it last did.
+    failure_count: u32,
+    failure_time: Duration,
 }
 
 #[derive(Default)]
@@ -124,6 +128,8 @@ impl ShardCoordinator {
             complaint_times: BTreeMap::new(),
             exclusion_end_time: Duration::ZERO,
             exclusion_count: 0,
+            failure_count: 0,
+            failure_time: now,
         });
         (host.id, host.report_time) = (host_id, now);
         for report in shards.into_iter().filter(|report| map.get_shard(report.shard_id).is_some()) {
@@ -137,6 +143,16 @@ impl ShardCoordinator {
             (shard.evicted_ids, shard.contended_directories) =
                 (report.evicted_ids, report.contended_directories);
         }
+    }
+
+    /// The server indexes of the followers that are neither slow nor down.
+    pub fn list_ready_followers(&self) -> Vec<u32> {
+        let others =
+            self.roster.list_members().into_iter().filter(|member| member.id != self.host.id.server_id);
+        others
+            .filter(|member| member.condition == ServerCondition::Ready)
+            .filter_map(|member| member.id.voter_index())
+            .collect()
     }
 
     /// Call it when a fence has applied.
@@ -253,7 +269,13 @@ impl ShardCoordinator {
                 || now < host.exclusion_end_time
                 || is_silent && !tolerates_silence
             {
-                host.usable_time = now + *lease / 2;
+                // A host that is slow only while it has shards would otherwise get and lose them every few seconds.
+                if assigned.is_some() && now >= host.usable_time {
+                    let is_repeated =
+                        now < std::mem::replace(&mut host.failure_time, now) + *lease * FAILURE_MEMORY_LEASES;
+                    host.failure_count = if is_repeated { host.failure_count + 1 } else { 1 };
+                }
+                host.usable_time = now + *lease / 2 * 2u32.pow(host.failure_count.clamp(1, 4) - 1);
             } else if let Some(assigned) = assigned.filter(|assigned| assigned.id == host.id) {
                 current.push(assigned.clone());
             } else if now >= host.usable_time && !is_silent && may_add_hosts {
@@ -263,8 +285,13 @@ impl ShardCoordinator {
         let client_limit =
             if map.shards.len() > 1 { direct_session_limit / 2 } else { *direct_session_limit };
         current.append(&mut candidates);
-        let has_shard_server = current.iter().any(|host| host.id.server_id.voter_index().is_none());
-        if current.is_empty() || client_count < client_limit && !has_shard_server {
+        let is_voter = |host: &HostSpec| host.id.server_id.voter_index().is_some();
+        let shard_server_count = current.iter().filter(|host| !is_voter(host)).count();
+        // Every commit waits for followers, so they are spared when that costs at most a quarter of the hosts.
+        let follower_count = self.host.context.transport.server_addresses().len() - 1;
+        let min_ratio = if map.shards.iter().any(|shard| is_voter(&shard.host)) { 3 } else { 2 };
+        current.retain(|host| !is_voter(host) || shard_server_count < min_ratio * follower_count);
+        if current.is_empty() || client_count < client_limit && shard_server_count == 0 {
             let own = members.into_iter().find(|member| member.id == self.host.id.server_id);
             return vec![HostSpec {
                 id: self.host.id,
@@ -276,7 +303,8 @@ impl ShardCoordinator {
 
     /// Returns `None` if the map is to stay.
     fn plan_layout(&self, map: &ShardMap, hosts: &[HostSpec]) -> Option<ShardLayout> {
-        let (settings, shards) = (self.settings(), &self.reports.lock().shards);
+        let (now, settings, Reports { shards, hosts: host_states }) =
+            (self.get_time(), self.settings(), &*self.reports.lock());
         let mut host_rates = BTreeMap::<HostId, f64>::new();
         let is_measured = map.shards.iter().all(|spec| {
             let shard = shards.get(&spec.id).filter(|shard| !shard.is_recovering);
@@ -287,7 +315,14 @@ impl ShardCoordinator {
             is_measured && host_rates.values().any(|rate| *rate > settings.rebalance_message_rate as f64);
         let get_samples = |shard_id| shards[&shard_id].load.list_samples();
         let host_ids = Vec::from_iter(hosts.iter().map(|host| host.id));
-        let plan = plan_shards(map, &host_ids, is_busy.then_some(&get_samples));
+        // A host that has recently lost its shards may have been overloaded.
+        let get_handicap = |id: &HostId| {
+            let host = host_states
+                .get(&id.server_id)
+                .filter(|host| now < host.failure_time + settings.lease * FAILURE_MEMORY_LEASES);
+            host.map_or(0.0, |host| 0.25 * f64::from(host.failure_count.min(2)))
+        };
+        let plan = plan_shards(map, &host_ids, get_handicap, is_busy.then_some(&get_samples));
         if plan
             .iter()
             .map(|(start, id)| (start, id))
