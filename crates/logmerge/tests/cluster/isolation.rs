@@ -60,3 +60,13 @@ pub fn run_as_ordinary_user(test: impl FnOnce()) {
         run_in_own_process(test)
     }
 }
+
+/// Returns whether the kernel is older than `version`, and then reports the test as skipped.
+pub fn is_skipped_before_linux(version: [u32; 2]) -> bool {
+    let release = std::fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
+    let is_older = release.split('.').map_while(|number| number.parse::<u32>().ok()).lt(version);
+    if is_older {
+        println!("skipped: the kernel is too old (release={}, required={version:?})", release.trim());
+    }
+    is_older
+}

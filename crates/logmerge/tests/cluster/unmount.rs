@@ -47,9 +47,8 @@ fn plain_umount_returns_after_the_commit() {
 
 #[test]
 fn syncfs_returns_after_the_commit() {
-    let release = std::fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
-    if release.split('.').map_while(|number| number.parse::<u32>().ok()).lt([6, 18]) {
-        return eprintln!("skipped: the kernel forwards syncfs from Linux 6.18 on (release={release})");
+    if crate::isolation::is_skipped_before_linux([6, 18]) {
+        return;
     }
     run_as_root(|| assert_command_commits("sync --file-system extra"));
 }

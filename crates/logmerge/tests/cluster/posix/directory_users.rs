@@ -67,10 +67,8 @@ fn assert_only_open_directory_stays_used(cluster: &Cluster, directory: &File) {
 
 #[test]
 fn unreferenced_directories_are_pruned_after_their_locks_are_released() {
-    let release = fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
-    let version = Vec::from_iter(release.split('.').take(2).map(|part| part.parse::<u32>().unwrap()));
-    if version < vec![6, 18] {
-        return println!("skipped: the kernel lacks FUSE_NOTIFY_PRUNE");
+    if crate::isolation::is_skipped_before_linux([6, 18]) {
+        return;
     }
     run_in_own_process(|| {
         let cluster = start_cluster("");

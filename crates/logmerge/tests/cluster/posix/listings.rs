@@ -73,6 +73,9 @@ fn listed_names_and_attributes_follow_local_and_remote_changes() {
 
 #[test]
 fn name_of_an_unchanged_file_is_cached_and_follows_its_replacement() {
+    if crate::isolation::is_skipped_before_linux([6, 5]) {
+        return;
+    }
     let cluster = start_cluster("4s");
     cluster.run_script("echo old > mnt/1/file; echo newer > mnt/1/replacement");
     let read_size = || cluster.get_path("mnt/0/file").metadata().unwrap().len();
