@@ -107,3 +107,9 @@ copied, and 10 map entries for directory times. `measure_apply` has that shape. 
 - A view costs half as much again, since it scans a tail and searches about five runs. That work is divided among the shards; applying is not.
 - In `measure_log_index` at 3,000 trees, a commit fell from 40 to 19 µs in private directories and from 543 to 104 µs in a shared one. The index grew from 14.5 to 16.3, and from 9.8 to 13.4, bytes a file.
 - A snapshot of this state has 75 MB and takes 0.17 s of CPU time, every 15 s. The voters' thresholds now differ by 3% each, so that they seldom write one together.
+
+### Compaction outside the lock
+
+On separate machines at 113,600 files/s (804d7c2), applying took 27 to 48% of a core, or 1.5 to 2.4 ms for each Raft entry. Every commit waited for that, and a view waited 0.3 ms on average on a shard server and up to 0.9 on a follower.
+Publishing a clone for readers after each entry would have made every entry copy the tails that it touches. Instead a command now only appends. The apply thread merges, splits and sweeps after it has sent the
+entry's outcomes, under the read lock, and takes the write lock only to exchange partitions. It does so at the same point on every replica, so their states stay equal byte for byte.

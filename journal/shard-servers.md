@@ -32,8 +32,11 @@ The options were compared on paper.
 | Entries through a tree before they commit, and commit notices from the leader to each | One hop instead of two, but 8,000 more messages a second at the leader, and uncommitted entries to discard |
 | **Committed entries through a two-level tree** | Chosen. Any replica can be a source, since committed entries are the same everywhere. It costs 1 to 2 ms more than a direct feed |
 
-The followers have the entries anyway, so they are the first relays. They used to hear of a commit with the next entry, up to 10 ms later. With shard
-servers they hear at once, which doubles their messages.
+The followers have the entries anyway, so they are the first relays. They used to hear of a commit with the next entry, up to 10 ms later. A follower
+that holds a shard or passes the log on must hear at once, which doubles the followers' messages.
+
+The leader first fed six members, as in the roofline. On separate machines (804d7c2, 113,600 files/s), commits were fewer and larger than assumed: 5,300 a second, and 2.5 MB/s of log. The
+leader was 37% busy, and the followers, which also relayed sessions and held shards, were the limit. It now feeds 16, and starts an entry every 2 ms instead of 3. Neither change was timed by itself.
 
 The leader probes each member five times a second and plans the tree from the answers. One figure decides a member's condition: the time until it
 confirms the leader's applied index. It covers a slow link, a slow source and a slow processor. A slow source also delays its subscribers, so

@@ -26,4 +26,15 @@ Limiting the number of running tasks instead would need the workers' speed, and 
 **Later rewrites.** Rewriting a leaf at half instead of an eighth [had saved](merge-trade-offs.md#rewriting-leaves-against-leaf-deltas) 36% of merge writes, and was rejected because deleted files could then keep half of a full file
 system. It now applies only while the stores are busy and at most half full, so they can keep a quarter at worst, and a quiet cluster is unchanged.
 
+Both together, timed alternately on a quiet 32-core machine, three runs each: 128 library clients of three threads, six stores, 24 workers and two shard servers, with
+`bench churn --rate 15000 --time-scale 0.2 --warmup 28s --duration 30s`. The bytes are the second change's. We attribute the latency to the first, but did not time it alone.
+
+| | First lookup p50, ms | p99 | Merge writes, MB | Merge reads | Most unmerged MiB |
+|---|---|---|---|---|---|
+| 804d7c2 | 7.0, 8.0, 7.7 | 54, 54, 50 | 790 | 1,245 | 435 |
+| e998bc9 | 9.2, 7.3, 7.9 | 20, 13, 14 | 632 | 1,303 | 729 |
+
+**Longer rounds.** On separate machines, 24 stores were 45% busy at 45,000 files/s (804d7c2), which leaves 40 little slack at 120,000. So busy stores also double the merge interval.
+By arithmetic that saves another fifth of the transfers, for twice the unmerged bytes. It was not measured by itself. A default of 20 s would have slowed the return of space on every cluster.
+
 **Not changed:** `inline_data_limit=512B` would cut the transfers to about a third, but doubles the stores' requests, sends each free through Raft, and adds a round trip to each first read.

@@ -334,3 +334,17 @@ async fn recovery_without_a_minority_needs_no_confirmation_and_loses_nothing() {
     assert_consistent(&cluster, &["kept", "later"]).await;
     assert_eq!(cluster.get_status().await.last_rollback_time, None);
 }
+
+#[tokio::test(start_paused = true)]
+async fn shard_server_discards_the_commands_that_a_recovery_lost() {
+    let options = ClusterOptions { shard_server_count: 1, ..ClusterOptions::default() };
+    let (cluster, client) = start_with_stopped_survivor(options).await;
+    commit_file(&client, "lost").await;
+    let old_id = cluster.get_status().await.shard_servers[0].id;
+    recover_from_survivor(&cluster).await;
+
+    let has_new_id = |status: &ClusterStatus| matches!(&status.shard_servers[..], [server] if server.id > old_id && server.load.shards > 0);
+    cluster.wait_for_status(has_new_id).await;
+    commit_file(&client, "new").await;
+    assert_consistent(&cluster, &["kept", "new"]).await;
+}

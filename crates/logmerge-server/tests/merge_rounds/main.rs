@@ -320,3 +320,22 @@ async fn routine_round_spreads_its_tasks_until_a_merge_is_requested() {
     assert_eq!(count_attempts() - initial_count, task_count);
     fixture.merge_and_verify().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn busy_stores_double_the_merge_interval_for_one_round() {
+    let mut options = create_options();
+    let merge_interval = LEASE / 10;
+    options.settings = Settings { merge_interval, ..Settings::default() };
+    let mut fixture = Fixture::start(ClusterOptions { worker_count: 1, ..options }).await;
+    let mut cut_times = Vec::new();
+    // The first round has 4 MB for three stores.
+    for (cut_number, item_count) in (1..).zip([1_000, 1, 1]) {
+        fixture.commit_items(0..item_count, Some(4_000)).await.unwrap();
+        fixture.cluster.wait_for_status(|status| status.merge.last_cut_number == cut_number).await;
+        cut_times.push(tokio::time::Instant::now());
+    }
+    let intervals =
+        cut_times.windows(2).map(|pair| (pair[1] - pair[0]).div_duration_f64(merge_interval).round());
+    assert_eq!(Vec::from_iter(intervals), [2.0, 1.0]);
+    fixture.merge_and_verify().await;
+}

@@ -48,3 +48,11 @@ pub async fn run(Arguments { listen, daemon }: Arguments, options: &GlobalOption
     server.shutdown().await;
     Ok(())
 }
+
+#[test]
+fn address_needs_a_host_and_a_port_that_other_nodes_can_reach() {
+    for address in ["host", "host:", ":7402", "host:0", "0.0.0.0:7402", "[::]:7402"] {
+        assert!(parse_address(address).is_err(), "address={address}");
+    }
+    assert!(parse_address("host:7402").is_ok() && parse_address("[::1]:7402").is_ok());
+}

@@ -140,3 +140,22 @@ fn separately_formatted_nodes_form_a_cluster() {
     cluster.run_command("cluster up . --mounts 2");
     assert_eq!(cluster.run_script("echo text > mnt/0/file; cat mnt/1/file"), "text\n");
 }
+
+#[test]
+fn shard_servers_join_show_their_load_and_leave() {
+    let cluster = Cluster::start("");
+    cluster.run_script("echo first > mnt/0/file");
+    assert!(cluster.run_command("cluster up . --shard-servers 2").contains("processes started: 2\n"));
+    let count_loaded_servers = || {
+        let status = cluster.run_command("status");
+        status.lines().filter(|line| line.contains("up, no vote") && line.contains("shards")).count()
+    };
+    wait_until(|| count_loaded_servers() == 2);
+    assert!(cluster.run_command("top --once --interval 100ms").contains("lock messages/s"));
+
+    cluster.run_script("echo second >> mnt/1/file");
+    cluster.send_signal("shard-server-0", Signal::TERM);
+    wait_until(|| cluster.get_status()["shard_servers"].as_array().unwrap().len() == 1);
+    assert_eq!(cluster.run_script("cat mnt/0/file"), "first\nsecond\n");
+    cluster.run_command("cluster down .");
+}
