@@ -37,4 +37,7 @@ Both together, timed alternately on a quiet 32-core machine, three runs each: 12
 **Longer rounds.** On separate machines, 24 stores were 45% busy at 45,000 files/s (804d7c2), which leaves 40 little slack at 120,000. So busy stores also double the merge interval.
 By arithmetic that saves another fifth of the transfers, for twice the unmerged bytes. It was not measured by itself. A default of 20 s would have slowed the return of space on every cluster.
 
+Two smaller changes rest on arithmetic alone. A new leader also paces the round that it resumes on busy stores. And a sync that covers a commit takes at most 1 MiB of large requests instead of 4, which is 5 ms
+instead of 19 at 220 MB/s.
+
 **Not changed:** `inline_data_limit=512B` would cut the transfers to about a third, but doubles the stores' requests, sends each free through Raft, and adds a round trip to each first read.

@@ -85,7 +85,8 @@ impl RoundRunner {
         self.apply_command(MergeCommand::CloseAllAttempts).await?;
         loop {
             self.dispatcher.reset_round();
-            let Round { cut_number, is_routine } = self.wait_for_round(merge_request).await?;
+            let Round { cut_number, mut is_routine } = self.wait_for_round(merge_request).await?;
+            let is_resumed = self.leadership.read(|state| state.round.get_cut_number().is_some());
             let start_time = Instant::now();
             self.dispatcher.table = self.plan_tasks(cut_number).await?;
             let table = &mut self.dispatcher.table;
@@ -94,6 +95,8 @@ impl RoundRunner {
                 table.rewrite_policy = RewritePolicy::SaveWrites;
                 self.next_cut_time = self.next_cut_time.max(start_time + cut_interval * 2);
                 cut_interval *= 2;
+                // After an election, the clients need the stores to catch up.
+                is_routine |= is_resumed;
             }
             if is_routine {
                 let task_interval = compute_task_interval(cut_interval, table.count_queued_tasks());

@@ -14,6 +14,8 @@ use crate::protocol::{Block, ReadResult, RequestError};
 const MAX_QUEUE_BYTES: u64 = 256 << 20;
 /// The bytes that a batch takes from each of the two queues.
 const BATCH_BYTES: u64 = 4 << 20;
+/// The bytes of large requests in a batch that also has small ones, whose commits wait for all of it.
+const MIXED_BATCH_BYTES: u64 = 1 << 20;
 const SMALL_REQUEST_BYTES: u64 = 128 << 10;
 
 struct WriteRequest {
@@ -32,9 +34,9 @@ struct RequestQueue {
 }
 
 impl RequestQueue {
-    fn drain_into(&mut self, batch: &mut Vec<WriteRequest>) {
+    fn drain_into(&mut self, batch: &mut Vec<WriteRequest>, limit_bytes: u64) {
         let initial_bytes = self.size_bytes;
-        while initial_bytes - self.size_bytes < BATCH_BYTES
+        while initial_bytes - self.size_bytes < limit_bytes
             && let Some(request) = self.requests.pop_front()
         {
             self.size_bytes -= sum_footprints(&request.blocks);
@@ -92,8 +94,9 @@ impl BlockStorage {
             {
                 let mut queues = self.write_queue.lock();
                 queues.batch_number += 1;
-                queues.small.drain_into(&mut batch);
-                queues.large.drain_into(&mut batch);
+                queues.small.drain_into(&mut batch, BATCH_BYTES);
+                let limit_bytes = if batch.is_empty() { BATCH_BYTES } else { MIXED_BATCH_BYTES };
+                queues.large.drain_into(&mut batch, limit_bytes);
                 if batch.is_empty() {
                     queues.is_job_running = false;
                     return;
