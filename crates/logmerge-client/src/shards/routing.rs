@@ -168,7 +168,9 @@ impl State {
             };
             let (now, notices) = (self.get_monotonic_time(), self.get_directory_notices());
             let is_active = notices.active.remove(&directory).is_some_and(|expiry| now < expiry);
-            let is_due = notices.notified.insert(directory);
+            // A directory whose other names this client holds is not contended.
+            let is_due = notices.notified.insert(directory)
+                && self.locks.get_mode(&Key::for_entry(directory, &[])) != Some(LockMode::Exclusive);
             // The first part has the directory's time.
             for (index, (shard_id, _)) in
                 self.shards.map.split_range(&KeyRange::for_inodes(directory, directory)).enumerate()

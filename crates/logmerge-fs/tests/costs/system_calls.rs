@@ -97,8 +97,6 @@ async fn count_steps(
 #[tokio::test(start_paused = true)]
 async fn system_calls_stay_within_their_round_trips() {
     let (harness, mut exceeded) = (&Harness::start([]).await, Vec::new());
-    // A merge would free blocks, and add the round trips of a new view to some call.
-    harness.cluster.set_merge_paused(true).await;
     for (call, limits) in STEP_LIMITS {
         // A merge during a call would make its view stale.
         harness.cluster.merge_and_wait().await;

@@ -15,8 +15,7 @@ use super::LockMode;
 
 /// The most inodes that move with the names of one directory and its descendants.
 pub const MAX_PREFETCHED_INODES: usize = 256;
-/// The limits of rule 3: on the directories that it examines, and on the entries and subdirectories of each.
-const MAX_WALKED_DIRECTORIES: usize = 6;
+/// The limits of rule 3 on the entries and subdirectories of a directory.
 const MAX_WALKED_ENTRIES: usize = 8;
 const MAX_WALKED_SUBDIRECTORIES: usize = 3;
 
@@ -107,7 +106,7 @@ impl Footprint {
             let entries = source.take_range(&KeyRange::for_directory(directory), mode);
             self.follow_entries(source, entries, mode);
         } else {
-            take_subdirectories(source, directory);
+            take_subdirectories(source, directory, MAX_WALKED_ENTRIES);
         }
     }
 
@@ -119,7 +118,7 @@ impl Footprint {
             let child = InodeNumber(entry.inode);
             if entry.is_directory() && !self.is_recursive {
                 source.take_range(&KeyRange::for_attributes(child), LockMode::Shared);
-                take_subdirectories(source, child);
+                take_subdirectories(source, child, 1);
             } else {
                 entries.extend(source.take_range(&KeyRange::for_inodes(child, child), mode));
             }
@@ -127,13 +126,13 @@ impl Footprint {
     }
 }
 
-/// Applies rule 3, breadth first.
-fn take_subdirectories(source: &mut impl PrefetchSource, directory: InodeNumber) {
+/// Applies rule 3, breadth first, to as many directories as each may have entries.
+fn take_subdirectories(source: &mut impl PrefetchSource, directory: InodeNumber, max_entry_count: usize) {
     let mut directories = vec![directory];
-    for index in 0..MAX_WALKED_DIRECTORIES {
+    for index in 0..max_entry_count {
         let Some(&directory) = directories.get(index) else { return };
-        let mut entries = source.list_entries(directory, MAX_WALKED_ENTRIES + 1);
-        let is_small = entries.len() <= MAX_WALKED_ENTRIES;
+        let mut entries = source.list_entries(directory, max_entry_count + 1);
+        let is_small = entries.len() <= max_entry_count;
         entries.retain(|(_, entry)| is_small && entry.is_directory());
         for (name, _) in entries.iter().filter(|_| entries.len() <= MAX_WALKED_SUBDIRECTORIES) {
             for entry in source.take_range(&KeyRange::for_key(name.clone()), LockMode::Shared) {
