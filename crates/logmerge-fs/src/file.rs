@@ -13,7 +13,7 @@ use crate::error::ensure;
 use crate::file_system::Shared;
 use crate::inode::Inode;
 use crate::losses::HandleStatus;
-use crate::{AttributeChanges, Attributes, Caller, Error, FileSystem, Result};
+use crate::{AttributeChanges, Attributes, Caller, Error, ErrorKind, FileSystem, Result};
 
 /// The longest read, write or append that is one atomic operation. Longer ones are split.
 pub const MAX_ATOMIC_BYTES: usize = 1 << 20;
@@ -25,7 +25,7 @@ pub enum WritePosition {
     Offset(u64),
     /// At the end of the file, which is determined under the exclusive lock.
     End,
-    /// Like `End`, but the write fails with `EAGAIN` unless the file has this size.
+    /// Like `End`, but the write fails with [`ErrorKind::UnexpectedSize`] unless the file has this size.
     EndAt(u64),
 }
 
@@ -34,7 +34,9 @@ impl WritePosition {
         match self {
             Self::Offset(offset) => Ok(offset),
             Self::End => Ok(size_bytes),
-            Self::EndAt(offset) => ensure(offset == size_bytes, libc::EAGAIN).map(|()| offset),
+            Self::EndAt(offset) => {
+                (offset == size_bytes).then_some(offset).ok_or(ErrorKind::UnexpectedSize.into())
+            }
         }
     }
 }
@@ -100,7 +102,10 @@ impl Inode {
     ) -> Result<Self> {
         let result = Self::load(operation, number, mode);
         if result.as_ref().is_err_and(|error| error.errno() == libc::ESTALE) {
-            return Err(Error::new(libc::EIO, format!("open file was lost in a fence (inode={number})")));
+            return Err(Error::with_kind(
+                ErrorKind::Fenced,
+                format!("open file was lost in a fence (inode={number})"),
+            ));
         }
         status.check_usable(number)?;
         result.and_then(|inode| inode.check_regular().map(|()| inode))

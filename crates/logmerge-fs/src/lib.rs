@@ -48,7 +48,7 @@ pub use advisory::{FileLock, LockOwner};
 pub use bytes::Bytes;
 pub use cursors::TEMPORARY_DIRECTORY;
 pub use directory::Directory;
-pub use error::{Error, Result};
+pub use error::{Error, ErrorKind, Result};
 pub use file::{File, MAX_ATOMIC_BYTES, WriteMode, WritePosition};
 pub use file_system::{Caller, FileSystem, Kernel, Options, Usage};
 pub use logmerge_client::{

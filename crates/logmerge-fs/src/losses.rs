@@ -17,7 +17,7 @@ use parking_lot::{Mutex, MutexGuard};
 use thread_local::ThreadLocal;
 use tokio::time::{Duration, Instant};
 
-use crate::{Error, Result};
+use crate::{Error, ErrorKind, Result};
 
 /// Callers and inodes remembered for lost transactions. Past it, the oldest transaction is forgotten (I12).
 const MAX_SUBJECT_COUNT: usize = 1 << 20;
@@ -226,7 +226,7 @@ impl LossTracker {
         let message = format!(
             "a fence discarded changes that precede this rename or removal (caller_id={caller_id}, source={source:?})"
         );
-        Error::new(libc::EIO, message)
+        Error::with_kind(ErrorKind::Fenced, message)
     }
 
     pub fn list_inodes(&self, status: TransactionStatus) -> BTreeSet<InodeNumber> {
@@ -285,7 +285,7 @@ impl HandleStatus {
         if changes.is_failed || changes.has_lost_lock || changes.uncommitted.iter().any(is_lost) {
             let message =
                 format!("handle lost a change or a lock in a fence; reopen the file (inode={inode})");
-            return Err(Error::new(libc::EIO, message));
+            return Err(Error::with_kind(ErrorKind::Fenced, message));
         }
         Ok(())
     }

@@ -9,7 +9,7 @@ use crate::error::ensure;
 use crate::inode::{Entry, Inode};
 use crate::losses::Removal;
 use crate::orphans::Cleanup;
-use crate::{FileSystem, Result, UnlinkedInode};
+use crate::{ErrorKind, FileSystem, Result, UnlinkedInode};
 
 impl FileSystem {
     /// Removes a name that is not a directory. A file stays usable while any client has it open.
@@ -22,7 +22,7 @@ impl FileSystem {
         self.remove_entry(parent, name.as_ref(), true, None).await.map(drop)
     }
 
-    /// [`rmdir`](Self::rmdir) if `is_directory`, otherwise [`unlink`](Self::unlink). Fails with `EBUSY` if
+    /// [`rmdir`](Self::rmdir) if `is_directory`, otherwise [`unlink`](Self::unlink). Fails with [`ErrorKind::DirectoryMoved`] if
     /// `expected_directory` has another name by now.
     pub async fn remove_entry(
         &self,
@@ -83,7 +83,7 @@ impl FileSystem {
     }
 }
 
-/// Fails with `EBUSY` if the directory `expected` still has a name and `entry` does not name it.
+/// Fails with [`ErrorKind::DirectoryMoved`] if the directory `expected` still has a name and `entry` does not name it.
 pub(crate) fn check_expected_directory(
     operation: &mut Operation<'_>,
     expected: Option<InodeNumber>,
@@ -92,7 +92,8 @@ pub(crate) fn check_expected_directory(
     match expected.filter(|expected| entry.is_none_or(|entry| entry.inode != *expected)) {
         Some(moved) => {
             let inode = Inode::find(operation, moved, LockMode::Shared)?;
-            ensure(inode.is_none_or(|inode| inode.value.link_count == 0), libc::EBUSY)
+            let has_name = inode.is_some_and(|inode| inode.value.link_count > 0);
+            if has_name { Err(ErrorKind::DirectoryMoved.into()) } else { Ok(()) }
         }
         None => Ok(()),
     }

@@ -28,7 +28,7 @@ pub struct RenameRequest<'a> {
     pub mode: RenameMode,
     /// `RENAME_WHITEOUT`: leaves the character device 0:0, with this owner, at `source`. Ignored by an exchange.
     pub whiteout_owner: Option<Owner>,
-    /// The directory that was at `target`. The rename fails with `EBUSY` if it has another name by now.
+    /// The directory that was at `target`. The rename fails with [`DirectoryMoved`](crate::ErrorKind::DirectoryMoved) if it has another name by now.
     pub expected_directory: Option<InodeNumber>,
     /// The directories that the rename probably moves. Their move lock is requested together with the rename's other locks.
     pub probable_directories: [Option<InodeNumber>; 2],

@@ -100,8 +100,11 @@ async fn corrupt_section_is_read_from_another_replica_or_fails() {
         (0..3)
             .filter(|index| *index != chunk_index)
             .for_each(|index| assert!(cluster.corrupt_blocks(index, expected)));
-        let result = file.read_at(offset as u64, expected.len()).await.map_err(|error| error.errno());
-        assert_eq!(result.as_deref(), if chunk_index < 3 { Ok(expected) } else { Err(&libc::EIO) });
+        let result = file.read_at(offset as u64, expected.len()).await.map_err(|error| error.kind());
+        assert_eq!(
+            result.as_deref(),
+            if chunk_index < 3 { Ok(expected) } else { Err(&logmerge_fs::ErrorKind::Corruption) }
+        );
     }
 }
 

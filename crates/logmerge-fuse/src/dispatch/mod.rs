@@ -106,7 +106,7 @@ impl ReplyContext<'_> {
                     self.state.directories.retries.handle_stale_error(thread_id, error, timeout),
                 );
             }
-            libc::EIO => tracing::warn!(%error, thread_id, "request failed"),
+            libc::EIO => tracing::warn!(%error, kind = ?error.kind(), thread_id, "request failed"),
             _ => {}
         }
         Errno::from_i32(error.errno())

@@ -79,11 +79,7 @@ impl OpenFiles {
                 .await;
             let write = file.write_bytes(request.data.clone(), WriteMode::Direct(position), clear_setid);
             match change.apply_operation(write).await {
-                Err(error)
-                    if error.errno() == libc::EAGAIN && position == WritePosition::EndAt(request.offset) =>
-                {
-                    is_outdated = true
-                }
+                Err(error) if error.kind() == logmerge_fs::ErrorKind::UnexpectedSize => is_outdated = true,
                 result => break result?,
             }
         };

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use fuser::RequestId;
 use logmerge_fs::{
-    Attributes, Caller, Error, FileSystem, FileType, InodeNumber, Owner, RenameMode, RenameOutcome,
-    RenameRequest, Result,
+    Attributes, Caller, Error, ErrorKind, FileSystem, FileType, InodeNumber, Owner, RenameMode,
+    RenameOutcome, RenameRequest, Result,
 };
 use rustix::thread::CapabilitySet;
 
@@ -153,10 +153,11 @@ impl KernelNames {
         if result.as_ref().is_err_and(|error| error.errno() == libc::EPERM && is_exempt()) {
             result = remove(caller.with_caller(Caller { uid: 0, ..caller.caller() })).await;
         }
-        match result.as_ref().map_err(Error::errno) {
-            // The kernel's directory has moved.
-            Err(libc::EBUSY) => return Err(self.directories.restart_call(caller.caller().id, None)),
-            Err(libc::ESTALE) => {}
+        match result.as_ref().map_err(Error::kind) {
+            Err(ErrorKind::DirectoryMoved) => {
+                return Err(self.directories.restart_call(caller.caller().id, None));
+            }
+            Err(ErrorKind::Posix(libc::ESTALE)) => {}
             _ => self.directories.retries.finish_retry(caller.caller().id),
         }
         result
