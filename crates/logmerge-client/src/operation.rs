@@ -274,6 +274,11 @@ impl Operation<'_> {
         }
     }
 
+    /// Whether an earlier call of the closure may have waited for a lock.
+    pub fn has_waited(&self) -> bool {
+        self.context.is_some()
+    }
+
     /// The transaction that receives this operation's writes.
     pub fn get_transaction(&self) -> TransactionHandle {
         self.state.items.open.handle.clone()

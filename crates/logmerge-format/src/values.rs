@@ -98,6 +98,10 @@ impl InodeValue {
     pub const HAS_ONLY_INLINE_DATA: u32 = 16;
     /// The inode may have [`AppendReceipt`] items.
     pub const HAS_APPEND_RECEIPTS: u32 = 1 << 8;
+    /// The inode has, or once had, an access ACL.
+    pub const HAS_ACCESS_ACL: u32 = 64;
+    /// The directory has, or once had, a default ACL.
+    pub const HAS_DEFAULT_ACL: u32 = 128;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]

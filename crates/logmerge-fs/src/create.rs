@@ -149,7 +149,7 @@ impl FileSystem {
         ensure(!target.is_empty(), libc::ENOENT)?;
         ensure(target.len() <= MAX_SYMLINK_BYTES, libc::ENAMETOOLONG)?;
         ensure(!target.contains(&0), libc::EINVAL)?;
-        let options = CreateOptions { permissions: 0o777, owner };
+        let options = CreateOptions { permissions: 0o777, umask: 0, owner };
         self.create_node(parent, name.as_ref(), FileType::Symlink, options, |operation, inode| {
             inode.value.size_bytes = target.len() as u64;
             Ok(operation.put(Key::for_symlink(inode.number), Bytes::copy_from_slice(target))?)
@@ -220,7 +220,7 @@ impl FileSystem {
         operation: &mut Operation<'_>,
         directory: &Inode,
         file_type: FileType,
-        CreateOptions { mut permissions, owner }: CreateOptions,
+        CreateOptions { mut permissions, umask, owner }: CreateOptions,
     ) -> Result<Inode> {
         let mut owner = owner.unwrap_or(self.shared.default_owner);
         if directory.value.mode & libc::S_ISGID != 0 {
@@ -230,6 +230,7 @@ impl FileSystem {
             }
         }
         let number = operation.allocate_inode()?;
-        Ok(Inode::new(operation, number, file_type, permissions, owner))
+        let mut inode = Inode::new(operation, number, file_type, permissions, owner);
+        inode.inherit_acls(operation, directory, umask).map(|()| inode)
     }
 }

@@ -21,6 +21,7 @@
 
 #![warn(missing_docs)]
 
+mod acl;
 mod advisory;
 mod appends;
 mod attributes;
@@ -44,6 +45,7 @@ mod types;
 mod walks;
 mod xattr;
 
+pub use acl::AclKind;
 pub use advisory::{FileLock, LockOwner};
 pub use bytes::Bytes;
 pub use cursors::TEMPORARY_DIRECTORY;

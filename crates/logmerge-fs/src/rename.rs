@@ -178,7 +178,7 @@ impl FileSystem {
             if let owner @ Some(_) = request.whiteout_owner
                 && mode != RenameMode::Exchange
             {
-                let options = CreateOptions { permissions: 0, owner };
+                let options = CreateOptions { permissions: 0, umask: 0, owner };
                 self.link_new_inode(operation, parent, &source_key, FileType::CharacterDevice, options)?
                     .store(operation)?;
             }

@@ -115,15 +115,17 @@ impl Owner {
 /// Bare permission bits convert to this type: `file_system.mkdir(parent, "name", 0o755)`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CreateOptions {
-    /// The low 12 bits of `st_mode`. No umask is applied.
+    /// The low 12 bits of `st_mode`.
     pub permissions: u32,
+    /// Removed from `permissions`, unless the directory has a default ACL.
+    pub umask: u32,
     /// `None` is [`Options::owner`](crate::Options::owner).
     pub owner: Option<Owner>,
 }
 
 impl From<u32> for CreateOptions {
     fn from(permissions: u32) -> Self {
-        Self { permissions, owner: None }
+        Self { permissions, umask: 0, owner: None }
     }
 }
 

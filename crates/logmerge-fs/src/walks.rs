@@ -9,6 +9,9 @@ use logmerge_format::{InodeNumber, Key};
 use crate::inode::{Entry, Inode};
 use crate::{Attributes, DirectoryEntry, FileSystem, FileType, InodePin, Result};
 
+/// Attributes with an ACL are not cached for `lease / UNCACHED_ACL_DIVISOR` after a change: 1 s by default.
+const UNCACHED_ACL_DIVISOR: u32 = 10;
+
 /// The result of [`FileSystem::lookup_for_walk`].
 pub struct WalkEntry {
     /// A directory's mtime and ctime may omit changes to its entries, so clients that write in it are not disturbed.
@@ -96,6 +99,13 @@ impl FileSystem {
         let (now, ctime) = (self.environment().clock.get_wall_time_nanos(), inode.value.ctime);
         let ctime = Duration::new(ctime.seconds.max(0) as u64, ctime.nanoseconds);
         let age = Duration::from_nanos(now).saturating_sub(ctime);
+        // A kernel forgets an ACL before a GETATTR, but not before every lookup. Another thread can cache the old one again while
+        // that GETATTR overlaps the change.
+        let has_attributes = has_attributes
+            && (!inode.may_have_stale_acl(operation)
+                || name.is_none()
+                    && !operation.has_waited()
+                    && age > self.environment().settings.lease / UNCACHED_ACL_DIVISOR);
         operation.issue_permit(PermitRequest {
             inode: inode.number,
             is_directory: inode.is_directory(),

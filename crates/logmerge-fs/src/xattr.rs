@@ -11,7 +11,7 @@ use logmerge_format::{
 
 use crate::error::ensure;
 use crate::inode::Inode;
-use crate::{Error, FileSystem, Result, XattrMode};
+use crate::{AclKind, Error, FileSystem, Result, XattrMode};
 
 /// Attributes per inode. 256 names of 255 bytes and a terminator fill the 64 KiB that `listxattr` can return.
 pub const MAX_XATTR_COUNT: usize = 256;
@@ -22,7 +22,6 @@ fn validate_name(name: &OsStr) -> Result<&[u8]> {
     let name = name.as_bytes();
     ensure((1..=MAX_NAME_BYTES).contains(&name.len()), libc::ERANGE)?;
     ensure(!name.contains(&0), libc::EINVAL)?;
-    // `system.` holds ACLs, which would be stored but not enforced.
     let namespaces: [&[u8]; 3] = [b"user.", b"security.", b"trusted."];
     ensure(namespaces.iter().any(|namespace| name.starts_with(namespace)), libc::EOPNOTSUPP)?;
     Ok(name)
@@ -34,7 +33,7 @@ pub(crate) fn extract_name(key: &Key) -> OsString {
 }
 
 impl Inode {
-    fn find_xattr(&self, operation: &mut Operation<'_>, name: &[u8]) -> Result<Option<Bytes>> {
+    pub fn find_xattr(&self, operation: &mut Operation<'_>, name: &[u8]) -> Result<Option<Bytes>> {
         if !self.has_flag(InodeValue::HAS_XATTRS) {
             return Ok(None);
         }
@@ -55,6 +54,23 @@ impl Inode {
         )?)
     }
 
+    pub fn store_xattr(
+        &mut self,
+        operation: &mut Operation<'_>,
+        name: &[u8],
+        value: Bytes,
+        mode: XattrMode,
+    ) -> Result<()> {
+        let (key, mut others) = (Key::for_xattr(self.number, name), self.scan_xattrs(operation)?);
+        let exists = others.extract_if(.., |(other_key, _)| *other_key == key).count() > 0;
+        ensure(mode != XattrMode::Create || !exists, libc::EEXIST)?;
+        ensure(mode != XattrMode::Replace || exists, libc::ENODATA)?;
+        let total_bytes = value.len() + others.iter().map(|(_, value)| value.len()).sum::<usize>();
+        ensure(others.len() < MAX_XATTR_COUNT && total_bytes <= MAX_XATTR_TOTAL_BYTES, libc::ENOSPC)?;
+        self.value.flags |= InodeValue::HAS_XATTRS;
+        Ok(operation.put(key, value)?)
+    }
+
     /// Returns whether the attribute existed.
     pub fn delete_xattr(&self, operation: &mut Operation<'_>, name: &[u8]) -> Result<bool> {
         let exists = self.find_xattr(operation, name)?.is_some();
@@ -68,10 +84,17 @@ impl Inode {
 impl FileSystem {
     /// Fails with `ENODATA` if the attribute does not exist.
     pub async fn get_xattr(&self, inode: InodeNumber, name: impl AsRef<OsStr>) -> Result<Bytes> {
-        let name = validate_name(name.as_ref())?;
-        self.run(|operation| Inode::load(operation, inode, LockMode::Shared)?.find_xattr(operation, name))
-            .await?
-            .ok_or(Error::from_errno(libc::ENODATA))
+        let (name, acl_kind) = (name.as_ref(), AclKind::from_xattr_name(name.as_ref()));
+        let name = if acl_kind.is_some() { name.as_bytes() } else { validate_name(name)? };
+        self.run(|operation| {
+            let inode = Inode::load(operation, inode, LockMode::Shared)?;
+            match acl_kind {
+                Some(kind) => inode.read_acl(operation, kind),
+                None => inode.find_xattr(operation, name),
+            }
+        })
+        .await?
+        .ok_or(Error::from_errno(libc::ENODATA))
     }
 
     /// Returns the attribute names in byte order.
@@ -82,7 +105,7 @@ impl FileSystem {
         Ok(items.iter().map(|(key, _)| extract_name(key)).collect())
     }
 
-    /// Sets an attribute in the `user`, `security` or `trusted` namespace. Fails with `E2BIG` for a value over
+    /// Sets an attribute in the `user`, `security` or `trusted` namespace, or an [ACL](Self::set_acl). Fails with `E2BIG` for a value over
     /// 64 KiB, and with `ENOSPC` past [`MAX_XATTR_COUNT`] or [`MAX_XATTR_TOTAL_BYTES`].
     pub async fn set_xattr(
         &self,
@@ -91,25 +114,23 @@ impl FileSystem {
         value: &[u8],
         mode: XattrMode,
     ) -> Result<()> {
-        let key = Key::for_xattr(inode, validate_name(name.as_ref())?);
+        if let Some(kind) = AclKind::from_xattr_name(name.as_ref()) {
+            return self.set_acl(inode, kind, value, false).await;
+        }
+        let name = validate_name(name.as_ref())?;
         ensure(value.len() <= MAX_VALUE_BYTES, libc::E2BIG)?;
         let value = Bytes::copy_from_slice(value);
         self.modify_inode(inode, None, |operation, inode| {
-            let mut others = inode.scan_xattrs(operation)?;
-            let exists = others.extract_if(.., |(other_key, _)| *other_key == key).count() > 0;
-            ensure(mode != XattrMode::Create || !exists, libc::EEXIST)?;
-            ensure(mode != XattrMode::Replace || exists, libc::ENODATA)?;
-            let total_bytes = value.len() + others.iter().map(|(_, value)| value.len()).sum::<usize>();
-            ensure(others.len() < MAX_XATTR_COUNT && total_bytes <= MAX_XATTR_TOTAL_BYTES, libc::ENOSPC)?;
-            inode.value.flags |= InodeValue::HAS_XATTRS;
-            inode.update_ctime(operation);
-            Ok(operation.put(key.clone(), value.clone())?)
+            inode.store_xattr(operation, name, value.clone(), mode)
         })
         .await
     }
 
     /// Fails with `ENODATA` if the attribute does not exist.
     pub async fn remove_xattr(&self, inode: InodeNumber, name: impl AsRef<OsStr>) -> Result<()> {
+        if let Some(kind) = AclKind::from_xattr_name(name.as_ref()) {
+            return self.set_acl(inode, kind, &[], false).await;
+        }
         let name = validate_name(name.as_ref())?;
         self.modify_inode(inode, None, |operation, inode| {
             operation.use_delete_credit();

@@ -63,7 +63,7 @@ async fn clock_that_is_years_ahead_moves_file_times_by_a_minute_and_they_recover
 async fn setgid_and_sticky_directories_apply_to_children() {
     let (_cluster, [client]) = start_cluster().await;
     let build_options =
-        |permissions, uid, gid| CreateOptions { permissions, owner: Some(Owner { uid, gid }) };
+        |permissions, uid, gid| CreateOptions { permissions, umask: 0, owner: Some(Owner { uid, gid }) };
     let parent = client.mkdir(ROOT, "project", build_options(0o3777, 1, 50)).await.unwrap().inode;
     let child = client.mkdir(parent, "child", build_options(0o755, 2, 2)).await.unwrap();
     assert_eq!((child.uid, child.gid, child.permissions), (2, 50, 0o2755));
@@ -103,7 +103,8 @@ async fn xattr_limits_give_errno_and_keep_existing_values() {
         ("user.0", (1 << 16) + 1, XattrMode::Replace, libc::E2BIG),
         ("user.0", 1, XattrMode::Create, libc::EEXIST),
         ("user.absent", 1, XattrMode::Replace, libc::ENODATA),
-        ("system.posix_acl_access", 1, XattrMode::Create, libc::EOPNOTSUPP),
+        ("system.nfs4_acl", 1, XattrMode::Create, libc::EOPNOTSUPP),
+        ("system.posix_acl_access", 12, XattrMode::Create, libc::EINVAL),
         (&long_name, 1, XattrMode::Create, libc::ERANGE),
     ] {
         assert_eq!(get_errno(set_xattr(name, length, mode).await), errno, "name={name}");

@@ -180,14 +180,14 @@ impl Filesystem for Adapter {
         name: &OsStr,
         file_type: FileType,
         mode: Mode,
-        _umask: Mode,
+        umask: Mode,
         device: u32,
         owner: Owner,
         _: &[SecurityContext<'_>],
         reply: ReplyEntry,
     ) {
         let (parent, name) = (self.to_inode(parent), name.to_owned());
-        let (file_type, options) = (from_fuse_file_type(file_type), to_create_options(mode, owner));
+        let (file_type, options) = (from_fuse_file_type(file_type), to_create_options(mode, umask, owner));
         self.respond(Ordinary, request, reply, send_entry, |context| async move {
             context.names.create_node(&context.caller, (parent, &name), file_type, device, options).await
         });
@@ -199,7 +199,7 @@ impl Filesystem for Adapter {
         parent: INodeNo,
         name: &OsStr,
         mode: Mode,
-        _umask: Mode,
+        umask: Mode,
         owner: Owner,
         _: &[SecurityContext<'_>],
         reply: ReplyEntry,
@@ -208,7 +208,7 @@ impl Filesystem for Adapter {
         self.respond(Ordinary, request, reply, send_entry, |context| async move {
             context
                 .names
-                .create_directory(&context.caller, (parent, &name), to_create_options(mode, owner))
+                .create_directory(&context.caller, (parent, &name), to_create_options(mode, umask, owner))
                 .await
         });
     }
@@ -290,7 +290,7 @@ impl Filesystem for Adapter {
         parent: INodeNo,
         name: &OsStr,
         mode: Mode,
-        _umask: Mode,
+        umask: Mode,
         flags: OpenFlags,
         clear_setid: bool,
         owner: Owner,
@@ -298,7 +298,7 @@ impl Filesystem for Adapter {
         reply: ReplyCreate,
     ) {
         let (parent, name) = (self.to_inode(parent), name.to_owned());
-        let options = to_create_options(mode, owner);
+        let options = to_create_options(mode, umask, owner);
         self.respond(Ordinary, request, reply, send_created, |context| async move {
             context.names.create_file(&context.caller, (parent, &name), options, flags, clear_setid).await
         });
@@ -309,14 +309,14 @@ impl Filesystem for Adapter {
         request: &Request,
         parent: INodeNo,
         mode: Mode,
-        _umask: Mode,
+        umask: Mode,
         flags: OpenFlags,
         _clear_setid: bool,
         owner: Owner,
         _: &[SecurityContext<'_>],
         reply: ReplyCreate,
     ) {
-        let (parent, options) = (self.to_inode(parent), to_create_options(mode, owner));
+        let (parent, options) = (self.to_inode(parent), to_create_options(mode, umask, owner));
         self.respond(Ordinary, request, reply, send_created, |context| async move {
             context.names.create_unnamed_file(&context.caller, parent, options, flags).await
         });
@@ -514,7 +514,7 @@ impl Filesystem for Adapter {
         value: &[u8],
         flags: XattrFlags,
         _position: u32,
-        _clear_setgid: bool,
+        clears_setgid: bool,
         reply: ReplyEmpty,
     ) {
         let mode = match flags {
@@ -526,7 +526,10 @@ impl Filesystem for Adapter {
         let (name, value) = (name.to_owned(), value.to_owned());
         let inode = self.record_inode_lock(inode);
         self.respond(Ordinary, request, reply, send_empty, |context| async move {
-            context.caller.set_xattr(inode, &name, &value, mode).await
+            match logmerge_fs::AclKind::from_xattr_name(&name) {
+                Some(kind) => context.caller.set_acl(inode, kind, &value, clears_setgid).await,
+                None => context.caller.set_xattr(inode, &name, &value, mode).await,
+            }
         });
     }
 

@@ -99,8 +99,12 @@ pub fn to_owner(owner: fuser::Owner) -> Owner {
     Owner { uid: owner.uid, gid: owner.gid }
 }
 
-pub fn to_create_options(mode: Mode, owner: fuser::Owner) -> CreateOptions {
-    CreateOptions { permissions: mode.bits().into(), owner: Some(to_owner(owner)) }
+pub fn to_create_options(mode: Mode, umask: Mode, owner: fuser::Owner) -> CreateOptions {
+    CreateOptions {
+        permissions: mode.bits().into(),
+        umask: umask.bits().into(),
+        owner: Some(to_owner(owner)),
+    }
 }
 
 pub fn to_posix_lock(

@@ -17,6 +17,9 @@ pub fn negotiate_features(options: &MountOptions, config: &mut KernelConfig) -> 
     let mut features = InitFlags::FUSE_FLOCK_LOCKS
             | InitFlags::FUSE_DO_READDIRPLUS
             | InitFlags::FUSE_PARALLEL_DIROPS
+            | InitFlags::FUSE_POSIX_ACL
+            // A default ACL replaces the umask.
+            | InitFlags::FUSE_DONT_MASK
             // A target never changes and an inode number is never reused.
             | InitFlags::FUSE_CACHE_SYMLINKS;
     features.set(InitFlags::FUSE_POSIX_LOCKS, !options.local_posix_locks);

@@ -185,3 +185,59 @@ fn unprivileged_change_clears_set_id_bits_that_another_node_set() {
         chown 1001 mnt/1/file; assert_stat mnt/2/file '1001:0 777'",
     );
 }
+
+#[test]
+fn acl_change_applies_at_once_on_other_nodes() {
+    run_user_script(
+        "mkdir -p mnt/0/a/b; echo contents > mnt/0/a/b/file
+        exec 5< mnt/1/a/b/file
+        for path in a a/b a/b/file; do for round in 1 2 3; do
+            run_as 1003 'read line < mnt/1/a/b/file'
+            setfacl -m u:1003:- mnt/0/$path; ln mnt/0/a/b/file mnt/0/a/b/link
+            assert_denied 1003 'cat mnt/1/a/b/link'
+            assert_denied 1003 'cat mnt/1/a/b/file'
+            run_as 1001 'read line < mnt/1/a/b/file'
+            setfacl -b mnt/0/$path; rm mnt/0/a/b/link
+        done; done
+        setfacl -m g:2000:rw,o::- mnt/0/a/b/file
+        assert_stat mnt/1/a/b/file '0:0 660'
+        run_as 1001 'echo more >> mnt/1/a/b/file'
+        chmod g-w mnt/2/a/b/file
+        assert_denied 1001 'echo more >> mnt/1/a/b/file'
+        getfacl -cn mnt/1/a/b/file | grep -x 'mask::r--'
+        assert_denied 1001 'setfacl -m u:1001:rwx mnt/1/a/b/file'
+        chown 1003 mnt/0/a/b/file; chmod 2750 mnt/0/a/b/file
+        run_as 1003 'setfacl -m u:1001:r mnt/1/a/b/file'
+        assert_stat mnt/2/a/b/file '1003:0 760'",
+    );
+}
+
+#[test]
+fn default_acl_is_inherited_and_replaces_the_umask() {
+    run_user_script(
+        r#"assert_acl() { [[ $(getfacl -cnE "$1" | xargs) == "$2" ]] || { getfacl "$1"; echo "expected=$2"; exit 1; }; }
+        mkdir mnt/0/project mnt/0/plain; setfacl -d -m g:2000:rwx,o::- mnt/0/project; setfacl -d -m o::r mnt/0/plain
+        umask 077
+        mkdir mnt/1/project/run; touch mnt/2/project/run/log mnt/1/plain/file mnt/1/file; ln -s log mnt/1/project/run/link
+        assert_stat mnt/0/file '0:0 600'
+        assert_stat mnt/0/project/run/link '0:0 777'
+        assert_acl mnt/0/plain/file 'user::rw- group::rw- other::r--'
+        assert_acl mnt/0/project/run/log 'user::rw- group::rwx group:2000:rwx mask::rw- other::---'
+        run_as 1001 'echo line >> mnt/0/project/run/log'
+        assert_denied 1003 'ls mnt/0/project/run'
+        setfacl -k mnt/0/project/run; touch mnt/1/project/run/later
+        assert_acl mnt/2/project/run/later 'user::rw- group::--- other::---'"#,
+    );
+}
+
+#[test]
+fn copying_programs_keep_acls() {
+    run_user_script(
+        r#"echo contents > mnt/2/source; chmod 640 mnt/2/source; setfacl -m u:1003:rw mnt/2/source
+        cp -p mnt/2/source mnt/0/cp; rsync -aA mnt/2/source mnt/0/rsync
+        python3 -c 'import shutil; shutil.copy2("mnt/2/source", "mnt/0/copy2")'
+        for name in cp rsync copy2; do
+            [[ $(getfacl -cn mnt/1/$name | xargs) == 'user::rw- user:1003:rw- group::r-- mask::rw- other::---' ]] || exit 1
+        done"#,
+    );
+}
