@@ -10,6 +10,7 @@
 //! A **pipelined** commit runs steps 1 to 3 while the previous record has no outcome, so that a reader or an `fsync` does
 //! not wait for two commits. It extends that record's root, and the leader refuses it if it refuses that record. One
 //! record then repeats both transactions, since an early release of either takes effect when any later record applies.
+//! A commit of any size may run during step 5 of the previous one.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -198,9 +199,8 @@ impl Commit {
     }
 
     /// Whether the open transaction may be frozen before this commit has finished.
-    fn permits_pipelining(&self, items: &Items) -> bool {
-        let is_small =
-            |transaction: &OpenTransaction| transaction.compute_size_bytes() <= MAX_PIPELINED_BYTES;
+    fn permits_pipelining(&self, items: &Items, max_bytes: u64) -> bool {
+        let is_small = |transaction: &OpenTransaction| transaction.compute_size_bytes() <= max_bytes;
         // An empty transaction is reported as committed when it is frozen, and only a published block can be released.
         items.open.change_count > 0
             && is_small(&items.open)
@@ -288,12 +288,16 @@ async fn wait_for_commit_signal(shared: &Shared, timeout: Option<Duration>) {
 }
 
 /// Freezes the open transaction when its commit is requested and can be pipelined after `previous`.
-async fn wait_for_pipelined_transaction(shared: &Shared, previous: &Commit) -> Arc<FrozenTransaction> {
+async fn wait_for_pipelined_transaction(
+    shared: &Shared,
+    previous: &Commit,
+    max_bytes: u64,
+) -> Arc<FrozenTransaction> {
     loop {
         let idle_delay = {
             let mut state = shared.state.lock();
             let idle_delay = state.poll_idle_commit();
-            if state.items.open.is_commit_requested && previous.permits_pipelining(&state.items) {
+            if state.items.open.is_commit_requested && previous.permits_pipelining(&state.items, max_bytes) {
                 shared.metrics.pipelined_commits.inc();
                 return state.freeze_transaction().expect("a pipelined transaction has changes");
             }
@@ -321,10 +325,7 @@ fn build_items(
 impl Committer {
     /// Commits `transaction` and those that are pipelined after it.
     async fn commit_transactions(&mut self, transaction: Arc<FrozenTransaction>) {
-        if self.tree.is_some() && !self.can_extend_tree() {
-            self.abandon_tree();
-        }
-        let mut next = Some(self.start_attempt(Commit::new(transaction)).await);
+        let mut next = Some(self.start_commit(transaction).await);
         while let Some(Attempt { mut commit, record }) = next.take() {
             let result = match record {
                 Ok(record) => Ok(self.finish_attempt(&commit, record, &mut next).await),
@@ -355,6 +356,14 @@ impl Committer {
         }
     }
 
+    /// Every earlier record has applied.
+    async fn start_commit(&mut self, transaction: Arc<FrozenTransaction>) -> Attempt {
+        if self.tree.is_some() && !self.can_extend_tree() {
+            self.abandon_tree();
+        }
+        self.start_attempt(Commit::new(transaction)).await
+    }
+
     fn can_extend_tree(&self) -> bool {
         self.tree.is_some_and(|tree| {
             Some(tree.id) > self.shared.state.lock().last_finalized_tree
@@ -370,24 +379,38 @@ impl Committer {
         pipelined: &mut Option<Attempt>,
     ) -> CommitOutcome {
         let shared = self.shared.clone();
-        let outcome = {
-            let mut finish = std::pin::pin!(async {
-                let outcome = record.wait_for_outcome().await;
-                if matches!(outcome, CommitOutcome::Applied { .. }) {
-                    finish_commit(&shared, commit, &record.items).await;
-                }
-                outcome
-            });
-            tokio::select! {
-                biased;
-                outcome = &mut finish => outcome,
-                transaction = wait_for_pipelined_transaction(&shared, commit), if self.can_extend_tree() => {
-                    let (outcome, attempt) = futures::join!(finish, self.start_attempt(Commit::new(transaction)));
-                    *pipelined = Some(attempt);
+        let is_applied = |outcome| matches!(outcome, CommitOutcome::Applied { .. });
+        let outcome = tokio::select! {
+            biased;
+            outcome = record.wait_for_outcome() => outcome,
+            transaction = wait_for_pipelined_transaction(&shared, commit, MAX_PIPELINED_BYTES), if self.can_extend_tree() => {
+                let finish = async {
+                    let outcome = record.wait_for_outcome().await;
+                    if is_applied(outcome) {
+                        finish_commit(&shared, commit, &record.items).await;
+                    }
                     outcome
-                }
+                };
+                let (outcome, attempt) = futures::join!(finish, self.start_attempt(Commit::new(transaction)));
+                *pipelined = Some(attempt);
+                outcome
             }
         };
+        self.record_outcome(&record, outcome);
+        if is_applied(outcome) && pipelined.is_none() {
+            let mut finish = std::pin::pin!(finish_commit(&shared, commit, &record.items));
+            tokio::select! {
+                biased;
+                () = &mut finish => {}
+                transaction = wait_for_pipelined_transaction(&shared, commit, u64::MAX) => {
+                    *pipelined = Some(futures::join!(finish, self.start_commit(transaction)).1);
+                }
+            }
+        }
+        outcome
+    }
+
+    fn record_outcome(&mut self, record: &SentRecord, outcome: CommitOutcome) {
         if let CommitOutcome::Applied { tree_id } = outcome {
             self.tree.get_or_insert(LogTree {
                 id: tree_id,
@@ -396,7 +419,6 @@ impl Committer {
             });
             self.unsealed_segments.retain(|segment_id| !record.sealed_segments.contains(segment_id));
         }
-        outcome
     }
 
     /// Discards every block of `commit` after a store's `error` or a refusal.

@@ -9,7 +9,8 @@ use crate::client::Shared;
 use crate::locks::parse_item_key;
 
 /// Items moved in one hold of the state lock.
-const BATCH_ITEM_COUNT: usize = 64;
+const BATCH_ITEM_COUNT: usize = 16;
+const YIELD_BATCH_COUNT: usize = 16;
 /// A larger commit is divided among tasks, by shard.
 const TASK_ITEM_COUNT: usize = 8192;
 
@@ -26,23 +27,26 @@ impl Shared {
             items.iter().map(|item| sharding.get_index(parse_item_key(&item.key).inode) as u32);
         let mut positions = Vec::from_iter(shard_indexes.zip(0..));
         positions.sort_by_key(|(shard_index, _)| *shard_index);
-        let (mut parts, mut tasks) = (positions.chunks(TASK_ITEM_COUNT), JoinSet::new());
-        let first_part = parts.next().unwrap_or_default();
-        for part in parts {
+        if items.len() <= TASK_ITEM_COUNT {
+            return self.cache_items(client_id, items, &positions).await;
+        }
+        let mut tasks = JoinSet::new();
+        for part in positions.chunks(TASK_ITEM_COUNT) {
             let (shared, items, part) = (self.clone(), items.clone(), part.to_vec());
             tasks.spawn(async move { shared.cache_items(client_id, &items, &part).await });
         }
-        self.cache_items(client_id, items, first_part).await;
         tasks.join_all().await;
     }
 
     async fn cache_items(&self, client_id: Option<ClientId>, items: &[Item], positions: &[ItemPosition]) {
         for (batch_index, batch) in positions.chunks(BATCH_ITEM_COUNT).enumerate() {
-            if batch_index > 0 && batch_index.is_multiple_of(4) {
+            if batch_index > 0 && batch_index.is_multiple_of(YIELD_BATCH_COUNT) {
+                self.state.evict_committed_items();
                 tokio::task::yield_now().await;
             }
             self.cache_batch(client_id, items, batch);
         }
+        self.state.evict_committed_items();
     }
 
     /// Does nothing after a fence of `client_id`, which an aborted task may outlast.
@@ -57,7 +61,6 @@ impl Shared {
                     state.tick,
                 ));
             }
-            state.evict_committed_items();
         }
         if !remaining_items.is_empty() {
             let state = &mut *self.state.lock();

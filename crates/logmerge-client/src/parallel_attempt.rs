@@ -73,9 +73,10 @@ impl Shared {
         };
         drop(access);
         if has_grown_cache && matches!(outcome, ParallelOutcome::Finished) {
-            state.evict_committed_items();
-            if state.items.take_tick_request() {
-                drop(state);
+            let needs_tick = state.items.take_tick_request();
+            drop(state);
+            self.state.evict_committed_items();
+            if needs_tick {
                 self.state.lock().advance_tick();
             }
         }

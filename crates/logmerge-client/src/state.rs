@@ -243,13 +243,12 @@ impl State {
         self.operations.values().filter_map(|context| context.pinned_tick).min().unwrap_or(self.tick + 1)
     }
 
-    /// The part of `evict_cache_entries` that needs no exclusive access.
-    pub fn evict_committed_items(&self) {
-        self.items.evict_committed_items(|| self.get_protected_tick());
-    }
-
     pub fn evict_cache_entries(&mut self) {
-        self.evict_committed_items();
+        self.items.evict_committed_items(
+            self.items.take_eviction_budget(),
+            || self.get_protected_tick(),
+            || false,
+        );
         if self.items.views.is_generation_full() {
             self.items.views.start_generation(self.get_protected_tick());
         }

@@ -46,6 +46,16 @@ impl StateLock {
             .unwrap_or_else(|| self.state.read().unwrap_or_else(PoisonError::into_inner))
     }
 
+    /// Evicts with shared access, which it gives up whenever a writer waits.
+    pub fn evict_committed_items(&self) {
+        let mut step_budget = self.read().items.take_eviction_budget();
+        while step_budget > 0 {
+            let (state, has_writer) = (self.read(), || self.waiting_writer_count.load(Relaxed) > 0);
+            step_budget =
+                state.items.evict_committed_items(step_budget, || state.get_protected_tick(), has_writer);
+        }
+    }
+
     /// Stops every operation of the client until the guard is dropped.
     pub fn lock(&self) -> StateGuard<'_> {
         self.waiting_writer_count.fetch_add(1, Relaxed);

@@ -14,7 +14,7 @@ use crate::locks::to_lock_range;
 /// Entries that eviction may visit for each insertion. It bounds the time that one call takes.
 const STEPS_PER_INSERTION: usize = 32;
 /// Entries visited in one hold of a shard's lock.
-const MAX_LOCKED_STEPS: usize = 128;
+const MAX_LOCKED_STEPS: usize = 32;
 
 /// Insertions after which the tick advances, even if nothing else happens.
 const TICK_INSERTION_COUNT: usize = 1024;
@@ -61,12 +61,22 @@ impl Items {
         count.try_update(Relaxed, Relaxed, |count| (count >= TICK_INSERTION_COUNT).then_some(0)).is_ok()
     }
 
+    /// The steps that the insertions since the last call allow.
+    pub fn take_eviction_budget(&self) -> usize {
+        let insertion_count = self.eviction.insertion_count.swap(0, Relaxed);
+        self.eviction.tick_insertion_count.fetch_add(insertion_count, Relaxed);
+        insertion_count * STEPS_PER_INSERTION
+    }
+
     /// Shrinks the cache toward its capacity. What was used at or after the protected tick stays. The caller holds no shard.
-    pub fn evict_committed_items(&self, get_protected_tick: impl FnOnce() -> u64) {
+    /// Returns the remaining budget if `is_interrupted` ends it, and otherwise 0.
+    pub fn evict_committed_items(
+        &self,
+        mut step_budget: usize,
+        get_protected_tick: impl FnOnce() -> u64,
+        is_interrupted: impl Fn() -> bool,
+    ) -> usize {
         let eviction = &self.eviction;
-        let insertion_count = eviction.insertion_count.swap(0, Relaxed);
-        eviction.tick_insertion_count.fetch_add(insertion_count, Relaxed);
-        let mut step_budget = insertion_count * STEPS_PER_INSERTION;
         let protected_tick = std::cell::LazyCell::new(get_protected_tick);
         let mut empty_shard_count = 0;
         while step_budget > 0 && eviction.get_excess_bytes() > 0 && empty_shard_count < 2 * self.shards.len()
@@ -97,6 +107,10 @@ impl Items {
             }
             step_budget -= step_count;
             empty_shard_count = if step_count == 0 { empty_shard_count + 1 } else { 0 };
+            if step_count > 0 && is_interrupted() {
+                return step_budget;
+            }
         }
+        0
     }
 }

@@ -102,7 +102,7 @@ fn size_stays_near_capacity_under_continuous_insertion() {
                 tick,
             );
             assert!(items.get_shard(&hot_key).get_committed(&hot_key, tick).is_some(), "tick={tick}");
-            items.evict_committed_items(|| tick + 1);
+            items.evict_committed_items(items.take_eviction_budget(), || tick + 1, || false);
             let excess_bytes = items.eviction.get_excess_bytes();
             assert!(excess_bytes < (1 << 20) / 12, "tick={tick}, excess_bytes={excess_bytes}");
         }
