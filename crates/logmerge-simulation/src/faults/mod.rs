@@ -61,6 +61,8 @@ pub enum FaultKind {
     OneWayPartition,
     /// The target's requests arrive, and its connections are reset before the replies do.
     LostReplies,
+    /// One link after another stalls briefly, so that streams overtake each other and servers lag without losing their shards.
+    StalledLinks,
     /// The clients' connections are reset many times, so that reports race with commits, releases and each other.
     RepeatedResets,
     ClockJump,
@@ -81,7 +83,7 @@ pub enum FaultKind {
 
 impl FaultKind {
     /// A repeated kind is more frequent.
-    const CHOICES: [Self; 23] = [
+    const CHOICES: [Self; 25] = [
         Self::Kill,
         Self::Kill,
         Self::PowerLoss,
@@ -95,6 +97,8 @@ impl FaultKind {
         Self::OneWayPartition,
         Self::LostReplies,
         Self::RepeatedResets,
+        Self::StalledLinks,
+        Self::StalledLinks,
         Self::ClockJump,
         Self::StaggeredOutage,
         Self::MergePause,
@@ -272,6 +276,10 @@ impl<'a> FaultInjector<'a> {
             (RepeatedResets, _) => {
                 self.record_fault(fault);
                 self.reset_client_connections(duration, random).await;
+            }
+            (StalledLinks, _) => {
+                self.record_fault(fault);
+                self.stall_links(random).await;
             }
             (ClockJump, _) => {
                 self.record_fault(fault);

@@ -27,6 +27,28 @@ impl FaultInjector<'_> {
         }
     }
 
+    pub(super) async fn stall_links(&self, random: &mut Random) {
+        let (network, end_time) = (self.cluster.network(), self.scheduler.get_time() + LEASE);
+        let is_server =
+            |target: &&Target| matches!(target, Target::Node(NodeId::Server(_) | NodeId::ShardServer(_)));
+        let servers = Vec::from_iter(self.targets.iter().filter(is_server).map(|server| server.to_host()));
+        let clients = Vec::from_iter((0..self.clients.get_count()).map(Clients::format_host));
+        while self.scheduler.get_time() < end_time {
+            let server = servers.choose(random).expect("there is a server");
+            let links = match random.random() {
+                true => Vec::from_iter(servers.iter().map(|source| (source, server))),
+                false => Vec::from_iter(clients.iter().map(|destination| (server, destination))),
+            };
+            links
+                .iter()
+                .for_each(|(source, destination)| network.add_partition(Some(source), Some(destination)));
+            sleep(random.random_range(LEASE / 100..LEASE / 25)).await;
+            links
+                .iter()
+                .for_each(|(source, destination)| network.remove_partition(Some(source), Some(destination)));
+        }
+    }
+
     pub(super) async fn partition_network(
         &self,
         Fault { kind, target, duration }: Fault,
