@@ -2,8 +2,8 @@
 
 use logmerge_rpc::messages::{AdvisoryAction, AdvisoryLock, ClientAdvisoryMessage, ServerAdvisoryMessage};
 
+use crate::session::stream::PendingRequest;
 use crate::state::State;
-use crate::stream::PendingRequest;
 use crate::{Client, ClientError};
 
 impl State {

@@ -63,7 +63,7 @@ impl Client {
         let key = Key::for_inode(inode);
         // The delegate would wait for the invalidation of the listener's cache, which may wait for this append.
         if self.get_lock_mode(inode) == Some(LockMode::Exclusive)
-            || self.shared.state.read().open_inodes.is_cached(inode)
+            || self.shared.state.read().process.open_inodes.is_cached(inode)
         {
             return false;
         }
@@ -72,7 +72,7 @@ impl Client {
         let window_start = Timestamp::from(state.read_clock().saturating_sub(window.as_nanos() as u64));
         let value = state
             .items
-            .get(&Changes::new(), &key, state.tick)
+            .get(&Changes::new(), &key, state.process.tick())
             .flatten()
             .filter(|_| state.is_lock_usable(&KeyRange::for_attributes(inode), LockMode::Shared));
         (value.and_then(|value| InodeValue::decode(&value.bytes).ok())).is_none_or(
@@ -83,7 +83,8 @@ impl Client {
     /// Returns `None` if the client has no lease, or has an advisory lock. A fence would not stop an append under that lock.
     pub fn allocate_append_id(&self, inode: InodeNumber) -> Option<AppendId> {
         let mut state = self.shared.state.lock();
-        (state.get_monotonic_time() < state.lease_expiry && state.advisory_locks.is_empty()).then_some(())?;
+        (state.get_monotonic_time() < state.process.lease.expiry() && state.advisory_locks.is_empty())
+            .then_some(())?;
         Some(AppendId { inode, sender: state.client_id?, number: state.advance_tick() })
     }
 
@@ -97,13 +98,13 @@ impl Client {
         let (sender, receiver) = oneshot::channel();
         {
             let state = self.shared.state.lock();
-            if state.lifecycle != Lifecycle::Running {
+            if state.process.lifecycle() != Lifecycle::Running {
                 return Err(ClientError::Closed);
             }
             let mut replies = state.signals.appends.replies.lock();
             replies.retain(|_, (_, reply)| !reply.is_closed());
             replies.insert(append.id.inode, (append.id, sender));
-            let time = state.hybrid_clock.get_latest_time();
+            let time = state.process.hybrid_clock.get_latest_time();
             state.send_append_message(AppendMessage::Request { append: append.clone(), time });
         }
         let timeout = self.shared.settings().compute_lock_timeouts().append_retry_interval;
@@ -123,7 +124,7 @@ pub(crate) async fn run_delegated_appends(shared: Arc<Shared>) {
         state.send_append_message(AppendMessage::Reply {
             id,
             outcome,
-            time: state.hybrid_clock.get_latest_time(),
+            time: state.process.hybrid_clock.get_latest_time(),
         });
     };
     let requests =

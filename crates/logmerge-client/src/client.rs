@@ -17,12 +17,11 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::data::DataCache;
-use crate::loader::ReadRetries;
 use crate::metrics::ClientMetrics;
-use crate::runner::Runner;
+use crate::operations::loader::ReadRetries;
+use crate::operations::runner::Runner;
 use crate::shards::ShardRequest;
-use crate::state::{Lifecycle, Signals, State};
-use crate::state_lock::StateLock;
+use crate::state::{Lifecycle, Signals, State, StateLock};
 use crate::{ClientError, ClientListener, Operation, listener, session};
 
 /// Writes no longer count as progress after this many retries of commits, since every attempt may fail.
@@ -83,7 +82,7 @@ impl Shared {
                 if let Some(value) = condition(&mut state) {
                     return Ok(value);
                 }
-                if state.lifecycle == Lifecycle::Closed {
+                if state.process.lifecycle() == Lifecycle::Closed {
                     return Err(ClientError::Closed);
                 }
                 self.signals.state_changed.notified()
@@ -152,7 +151,7 @@ impl Client {
     }
 
     pub fn set_listener(&self, listener: Weak<dyn ClientListener>) {
-        self.shared.state.lock().listener = Some(listener);
+        self.shared.state.lock().process.listener = Some(listener);
     }
 
     pub fn transport(&self) -> &Transport {
@@ -226,33 +225,30 @@ impl Client {
         handle.wait_for_commit().await?;
         self.shared
             .wait_until(|state| {
-                if state.lifecycle == Lifecycle::Draining {
+                if state.process.lifecycle() == Lifecycle::Draining {
                     state.advance_lifecycle(Lifecycle::Unregistering);
                     state.send(ClientMessage::Close);
                 }
-                (state.lifecycle == Lifecycle::Closed).then_some(())
+                (state.process.lifecycle() == Lifecycle::Closed).then_some(())
             })
             .await
     }
 
     /// Reverses one [`Operation::open_inode`].
     pub fn close_inode(&self, inode: InodeNumber) {
-        if self.shared.state.read().open_inodes.try_close_locally(inode) {
+        if self.shared.state.read().process.open_inodes.try_close_locally(inode) {
             return;
         }
         let mut state = self.shared.state.lock();
-        if state.open_inodes.close_inode(inode) {
+        if state.process.open_inodes.close_inode(inode) {
             state.send_to_shard(&Key::for_inode(inode), ClientLockMessage::CloseInodes(vec![inode]));
         }
     }
 
     /// Makes each lease expire `margin` early. `observer` gets each expiry, on the environment's monotonic clock, before
-    /// an operation relies on it. It is called under the client's mutex.
+    /// an operation relies on it. It is called under the client's state lock.
     pub fn set_lease_observer(&self, margin: Duration, observer: impl Fn(Duration) + Send + Sync + 'static) {
-        let mut state = self.shared.state.lock();
-        (state.lease_margin, state.lease_observer) = (margin, Box::new(observer));
-        let expiry = state.lease_expiry.saturating_sub(margin);
-        state.set_lease_expiry(expiry);
+        self.shared.state.lock().process.lease.set_observer(margin, Box::new(observer));
     }
 
     /// Whether another client has reported `inode` open. A client that holds the inode's lock reports nothing,

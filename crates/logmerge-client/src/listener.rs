@@ -46,7 +46,7 @@ pub(crate) struct Invalidation {
 
 impl Shared {
     pub fn get_listener(&self) -> Option<Arc<dyn ClientListener>> {
-        self.state.read().listener.as_ref()?.upgrade()
+        self.state.read().process.listener.as_ref()?.upgrade()
     }
 
     async fn run_invalidation(&self, Invalidation { inodes, retained }: Invalidation) {

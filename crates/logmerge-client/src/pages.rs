@@ -11,20 +11,20 @@ impl Operation<'_> {
     pub fn lock_for_listener(&mut self, inode: InodeNumber, mode: LockMode) -> Result<(), Blocked> {
         self.get(&Key::for_inode(inode), mode)?;
         // Other operations run during an invalidation, but this one would have it repeated.
-        if self.state.invalidation_counts.contains_key(&inode) {
+        if self.state.process.invalidations.contains(inode) {
             return Err(self.mark_blocked());
         }
-        self.state.open_inodes.mark_cached(inode, mode);
+        self.state.process.open_inodes.mark_cached(inode, mode);
         Ok(())
     }
 
     /// Declares that this operation writes modified pages of `inode` back. If an invalidation waits for it, it is
     /// admitted on a full file system.
     pub fn declare_writeback(&mut self, inode: InodeNumber) {
-        if self.state.invalidation_counts.contains_key(&inode)
+        if self.state.process.invalidations.contains(inode)
             && let Ok(state) = self.get_exclusive_state()
         {
-            state.is_writing_back = true;
+            state.revocation_delays.record_writeback();
             self.use_delete_credit();
         }
     }
@@ -33,14 +33,14 @@ impl Operation<'_> {
 impl Client {
     /// Extends the deadline of the revocations that wait for an invalidation.
     pub fn report_invalidation_progress(&self) {
-        self.shared.state.lock().is_writing_back = true;
+        self.shared.state.lock().revocation_delays.record_writeback();
     }
 
     /// The lock that a new operation could use. A hint, since it may be revoked at any time.
     pub fn get_lock_mode(&self, inode: InodeNumber) -> Option<LockMode> {
         let (state, key) = (self.shared.state.read(), Key::for_inode(inode));
         let revocation = state.revocations.iter().find(|pending| pending.revocation.required.contains(&key));
-        match revocation.filter(|_| !state.invalidation_counts.contains_key(&inode)) {
+        match revocation.filter(|_| !state.process.invalidations.contains(inode)) {
             Some(pending) => pending.revocation.retained,
             None => state.locks.get_mode(&key),
         }

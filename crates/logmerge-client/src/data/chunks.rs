@@ -12,8 +12,8 @@ use logmerge_rpc::messages::LockMode;
 use super::BlockPart;
 use super::splice::{create_zeros, needs_rewrite, splice_extent};
 use crate::items::{Change, Value};
-use crate::loader::Load;
-use crate::locks::parse_item_key;
+use crate::keys::parse_item_key;
+use crate::operations::loader::Load;
 use crate::{Blocked, Operation};
 
 const CHUNK_SIZE: u64 = CHUNK_BYTES as u64;

@@ -9,8 +9,8 @@ use logmerge_rpc::messages::LockMode;
 use super::DataCache;
 use crate::Operation;
 use crate::items::Changes;
-use crate::loader::Load;
-use crate::locks::parse_item_key;
+use crate::keys::parse_item_key;
+use crate::operations::loader::Load;
 
 const MAX_SIBLING_COUNT: usize = 63;
 
@@ -48,7 +48,7 @@ impl Operation<'_> {
         for sibling in entries.into_iter().map(|(_, entry)| InodeNumber(entry.inode)) {
             let (key, lock_range) =
                 (Key::new(sibling, fields.kind, fields.suffix), KeyRange::for_attributes(sibling));
-            match state.items.get(&Changes::new(), &key, state.tick) {
+            match state.items.get(&Changes::new(), &key, state.process.tick()) {
                 None if state.locks.is_held(&lock_range, LockMode::Shared) => {
                     loads.push(Load::Sibling { key, slot: state.get_view_slot(&lock_range), reads_blocks })
                 }

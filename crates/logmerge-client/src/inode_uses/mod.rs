@@ -99,7 +99,7 @@ impl Client {
     }
 
     pub fn list_open_inodes(&self) -> Vec<InodeNumber> {
-        self.shared.state.lock().open_inodes.to_vec()
+        self.shared.state.lock().process.open_inodes.to_vec()
     }
 }
 
@@ -158,7 +158,7 @@ impl State {
         self.repeat_move_requests(&is_reported);
         self.repeat_announcements(&is_reported);
         let used_inodes = self.inode_uses.table.lock().list_reported_inodes();
-        let inodes = used_inodes.into_iter().chain(self.open_inodes.to_vec());
+        let inodes = used_inodes.into_iter().chain(self.process.open_inodes.to_vec());
         self.inode_uses.changes.queue_recheck(inodes.filter(|inode| is_reported(*inode)));
     }
 

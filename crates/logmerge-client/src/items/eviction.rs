@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 
 use super::Items;
 use super::committed::{CacheGrowth, EvictionTicks};
-use crate::locks::to_lock_range;
+use crate::keys::to_lock_range;
 
 /// Entries that eviction may visit for each insertion. It bounds the time that one call takes.
 const STEPS_PER_INSERTION: usize = 32;

@@ -37,8 +37,9 @@ pub(crate) use value::{Value, choose_newer_time, decode_directory_time};
 use views::ViewCache;
 pub(crate) use views::ViewSlot;
 
-use crate::inode_shards::{MAX_SHARD_COUNT, Sharding};
-use crate::locks::{get_required_range, get_spanned_inodes, iter_protected_ranges, parse_item_key};
+use crate::keys::{
+    MAX_SHARD_COUNT, Sharding, get_required_range, get_spanned_inodes, iter_protected_ranges, parse_item_key,
+};
 
 /// Views get one part in this many of `item_cache_size`.
 const VIEW_CACHE_DIVISOR: usize = 8;

@@ -13,7 +13,7 @@ use logmerge_rpc::messages::{DirectorySources, View};
 use rangemap::RangeMap;
 use tokio::sync::OnceCell;
 
-use crate::inode_shards::{MAX_SHARD_COUNT, Sharding};
+use crate::keys::{MAX_SHARD_COUNT, Sharding};
 
 pub(crate) struct ViewSlot {
     /// The range to request if `view` is empty.

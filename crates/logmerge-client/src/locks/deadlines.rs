@@ -1,16 +1,38 @@
 //! Extends the deadlines of revocations that wait for slow stores. A client that makes no progress gets no extension, so it
 //! is fenced unless the leader sees a store outage.
 
+use std::time::Duration;
+
 use logmerge_rpc::messages::{ClientMessage, Revocation};
 
 use super::release::{PendingRevocation, RevocationPhase, needs_range};
-use crate::runner::OperationId;
+use crate::operations::runner::OperationId;
 use crate::state::State;
 
+#[derive(Default)]
+pub(crate) struct RevocationDelays {
+    /// An invalidation has caused a writeback since the last lease renewal.
+    is_writing_back: bool,
+    /// A slow load has delayed a revocation since the last lease renewal.
+    has_slow_load: bool,
+    /// When a load last failed because no replica was available.
+    load_failure_time: Option<Duration>,
+}
+
+impl RevocationDelays {
+    pub fn record_writeback(&mut self) {
+        self.is_writing_back = true;
+    }
+}
+
 impl State {
+    pub fn record_load_failure(&mut self) {
+        self.revocation_delays.load_failure_time = Some(self.get_monotonic_time());
+    }
+
     fn has_recent_load_failure(&self) -> bool {
         let window = self.environment.settings.compute_lock_timeouts().load_failure_window;
-        self.load_failure_time.is_some_and(|time| self.get_monotonic_time() < time + window)
+        self.revocation_delays.load_failure_time.is_some_and(|time| self.get_monotonic_time() < time + window)
     }
 
     /// Called periodically by an operation that waits for its loads, and so never by a suspended one.
@@ -21,12 +43,12 @@ impl State {
             self.unpin_operation(operation_id);
             return self.answer_revocations();
         }
-        if self.has_slow_load {
+        if self.revocation_delays.has_slow_load {
             return;
         }
         let context = operation_id.and_then(|id| self.operations.get(&id));
         // An invalidation waits for the kernel's requests, which may be queued behind those of any other inode.
-        self.has_slow_load = self.revocations.first().is_some_and(|oldest| {
+        self.revocation_delays.has_slow_load = self.revocations.first().is_some_and(|oldest| {
             let Revocation { ref required, retained, .. } = oldest.revocation;
             now > oldest.received_time + timeouts.extension_delay
                 && (oldest.phase == RevocationPhase::InvalidatingMetadata
@@ -54,8 +76,9 @@ impl State {
         let awaits_other_client = !self.has_recent_load_failure()
             && (self.get_unanswered_change_time())
                 .is_some_and(|time| (time + lease * 2 / 3..time + lease * 3).contains(&now));
-        let has_slow_load = std::mem::take(&mut self.has_slow_load);
-        if ((std::mem::take(&mut self.is_writing_back) || awaits_other_client) && can_commit)
+        let has_slow_load = std::mem::take(&mut self.revocation_delays.has_slow_load);
+        if ((std::mem::take(&mut self.revocation_delays.is_writing_back) || awaits_other_client)
+            && can_commit)
             || (awaits_slow_commit && has_write_progress)
             || has_slow_load
         {

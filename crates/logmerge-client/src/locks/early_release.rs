@@ -142,7 +142,7 @@ impl State {
                 keys.end = excess.key.clone();
             }
             for item in items.iter().take_while(|item| item.key < keys.end) {
-                self.items.insert_committed_item(item, self.tick);
+                self.items.insert_committed_item(item, self.process.tick());
             }
         }
         keys
@@ -155,7 +155,7 @@ mod tests {
     use logmerge_runtime::{Environment, Settings};
 
     use super::*;
-    use crate::locks::get_required_range;
+    use crate::keys::get_required_range;
     use crate::metrics::ClientMetrics;
     use crate::state::Signals;
 

@@ -7,7 +7,7 @@ use logmerge_rpc::messages::{Grant, LockMode, ServerLockMessage, ShardId};
 use tokio::sync::oneshot;
 
 use crate::items::ViewSlot;
-use crate::runner::{OperationId, UnlockedTime};
+use crate::operations::runner::{OperationId, UnlockedTime};
 use crate::shards::{GrantedPart, RequestHistory, ShardRequest};
 use crate::state::State;
 
@@ -65,7 +65,7 @@ impl State {
             is_loan = grant.is_loan,
             "locks granted"
         );
-        self.max_sequence = self.max_sequence.max(grant.max_sequence);
+        self.process.observe_sequence(grant.max_sequence);
         self.observe_time(grant.time);
         self.scan_locks.record_grant(&grant);
         let tick = self.advance_tick();

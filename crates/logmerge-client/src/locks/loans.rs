@@ -10,7 +10,7 @@ use logmerge_format::{KeyFields, KeyKind, KeyRange};
 use logmerge_rpc::messages::{LockMode, Transfer, get_child_range};
 
 use super::offers::Offer;
-use super::{get_spanned_inodes, is_single_name, join_ranges};
+use crate::keys::{get_spanned_inodes, is_single_name, join_ranges};
 use crate::state::State;
 
 /// Ranges that one period records, of each direction.

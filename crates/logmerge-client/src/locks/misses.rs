@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use smallvec::SmallVec;
 
 use super::footprints::{Event, FootprintTable, MissContext, compute_name_shape};
-use super::parse_item_key;
+use crate::keys::parse_item_key;
 
 const MAX_MISSES: usize = 1024;
 const MAX_WATCHES: usize = 4096;

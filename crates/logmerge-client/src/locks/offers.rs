@@ -10,8 +10,8 @@ use logmerge_rpc::messages::{
 use logmerge_runtime::HashSet;
 
 use super::policy::{BLOCK_INODE_COUNT, REGION_INODE_COUNT};
-use super::{get_spanned_inodes, join_ranges};
 use crate::items::Changes;
+use crate::keys::{get_spanned_inodes, join_ranges};
 use crate::state::State;
 
 /// A directory that is being written is offered repeatedly only up to this many entries.
@@ -127,7 +127,7 @@ impl OfferBuilder<'_> {
         let (names, adjacent_mode) =
             (names.intersect(desired).unwrap_or(names), self.state.locks.get_mode(&required.end));
         if let Some(requester) = requester {
-            let cached = self.state.items.get(&Changes::new(), &required.start, self.state.tick);
+            let cached = self.state.items.get(&Changes::new(), &required.start, self.state.process.tick());
             let mut footprint = prefetch.select_footprint(!matches!(cached, Some(None)));
             let (entry, usage) = (self.state.get_cached_entry(&required.start), &self.state.lock_usage);
             let child = entry.map(|entry| InodeNumber(entry.inode));
@@ -300,8 +300,9 @@ impl State {
             return entries;
         };
         for (part, _) in self.locks.iter_held(&names).take(2 * limit + 1) {
-            let scan =
-                |keys: &KeyRange| self.items.scan(&Changes::new(), keys, limit - entries.len(), self.tick);
+            let scan = |keys: &KeyRange| {
+                self.items.scan(&Changes::new(), keys, limit - entries.len(), self.process.tick())
+            };
             let items =
                 scan(&part).or_else(|unknown| scan(&KeyRange::new(part.start, unknown))).unwrap_or_default();
             entries.extend(
@@ -322,11 +323,11 @@ impl State {
     }
 
     pub(super) fn get_cached_entry(&self, name: &Key) -> Option<EntryValue> {
-        EntryValue::decode(&self.items.get(&Changes::new(), name, self.tick)??.bytes).ok()
+        EntryValue::decode(&self.items.get(&Changes::new(), name, self.process.tick())??.bytes).ok()
     }
 
     pub(super) fn is_cached_directory(&self, inode: InodeNumber) -> bool {
-        let value = self.items.get(&Changes::new(), &Key::for_inode(inode), self.tick).flatten();
+        let value = self.items.get(&Changes::new(), &Key::for_inode(inode), self.process.tick()).flatten();
         let value = value.and_then(|value| InodeValue::decode(&value.bytes).ok());
         value.is_some_and(|value| value.mode >> 12 == u32::from(EntryValue::DIRECTORY_FILE_TYPE))
     }

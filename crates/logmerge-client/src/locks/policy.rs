@@ -11,8 +11,8 @@ use logmerge_runtime::HashMap;
 use super::misses::MissHistory;
 use super::name_prefixes::MissedNames;
 use super::used_inodes::UsedInodes;
-use super::{get_spanned_inodes, is_single_name, parse_item_key};
 use crate::items::{Changes, FrozenChanges};
+use crate::keys::{get_spanned_inodes, is_single_name, parse_item_key};
 use crate::state::State;
 
 /// Neighbouring inodes are locked, and their views requested, in aligned blocks of this many.
@@ -201,7 +201,7 @@ impl State {
             && is_single_name(&revocation.required)
             && self.locks.get_mode(end).is_some()
             && self.locks.exceeds_mode(&revocation.required, revocation.retained)
-            && self.items.get(&Changes::new(), start, self.tick).flatten().is_none()
+            && self.items.get(&Changes::new(), start, self.process.tick()).flatten().is_none()
         {
             let revoked_count = self.lock_usage.revoked_absent_names.entry(inode).or_default();
             *revoked_count += 1;

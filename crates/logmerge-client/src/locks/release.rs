@@ -8,9 +8,9 @@ use std::time::Duration;
 use logmerge_format::{InodeNumber, KeyKind, KeyRange};
 use logmerge_rpc::messages::{LockMode, Release, Revocation, ShardId, Transfer};
 
-use super::is_single_name;
 use super::offers::get_retained_mode;
-use crate::runner::OperationContext;
+use crate::keys::is_single_name;
+use crate::operations::runner::OperationContext;
 use crate::state::State;
 
 /// The most held parts by which a release replaces its revoked range.
@@ -92,20 +92,12 @@ impl State {
 
     /// Every revocation of an inode waits for its invalidation, whichever of them started it.
     pub(super) fn is_invalidating(&self, range: &KeyRange) -> bool {
-        let counts = &self.invalidation_counts;
-        !counts.is_empty()
-            && range
-                .get_locked_inodes()
-                .is_some_and(|(first, last)| counts.range(first..=last).next().is_some())
+        self.process.invalidations.overlaps(range)
     }
 
     /// Resumes the revocations that wait for an invalidation which has finished.
     pub fn finish_invalidation(&mut self, inodes: &[InodeNumber]) {
-        for inode in inodes {
-            if let Some(count @ 2..) = self.invalidation_counts.remove(inode) {
-                self.invalidation_counts.insert(*inode, count - 1);
-            }
-        }
+        self.process.invalidations.remove_inodes(inodes);
         self.signals.state_changed.notify_waiters();
         self.answer_revocations();
     }
@@ -145,7 +137,7 @@ impl State {
         } else if self.is_pinned(required, retained) {
             return Some(RevocationPhase::AwaitingPins);
         }
-        let inodes = self.open_inodes.take_cached_inodes(required, retained);
+        let inodes = self.process.open_inodes.take_cached_inodes(required, retained);
         if self.start_invalidation(inodes, retained) {
             self.signals.state_changed.notify_waiters();
             return Some(RevocationPhase::InvalidatingPages);
@@ -192,7 +184,7 @@ impl State {
     /// Resumes the operations that wait for locks which another grant has since provided. Their requests may be
     /// queued behind a revocation, whose invalidation waits for them.
     fn resume_satisfied_requests(&mut self) {
-        if !self.invalidation_counts.is_empty() {
+        if !self.process.invalidations.is_empty() {
             self.resume_satisfied_operations(Self::is_invalidating);
         }
     }
@@ -244,7 +236,7 @@ impl State {
 
     /// Whether `range` can be restricted to `retained` at once, and contains no unallocated inode.
     pub(super) fn is_releasable(&self, range: &KeyRange, retained: Option<LockMode>) -> bool {
-        self.open_inodes.iter_locked(range).next().is_none()
+        self.process.open_inodes.iter_locked(range).next().is_none()
             && !self.is_invalidating(range)
             && !self.needs_commit(range, retained)
             && !self.is_pinned_or_requested_again(range, retained)
@@ -294,11 +286,13 @@ impl State {
         if let Some(held_parts) = release.revocation_id.and_then(|_| self.list_held_names(&ranges[0])) {
             release.ranges.splice(..1, held_parts);
         }
-        let open_inodes =
-            ranges.iter().flat_map(|(range, _)| self.open_inodes.iter_locked(range)).collect::<Vec<_>>();
-        self.open_inodes.mark_reported(&open_inodes);
+        let open_inodes = ranges
+            .iter()
+            .flat_map(|(range, _)| self.process.open_inodes.iter_locked(range))
+            .collect::<Vec<_>>();
+        self.process.open_inodes.mark_reported(&open_inodes);
         self.queue_release(
-            Release { open_inodes, time: self.hybrid_clock.get_latest_time(), ..release },
+            Release { open_inodes, time: self.process.hybrid_clock.get_latest_time(), ..release },
             revoking_shard_id,
         );
         for (range, retained) in ranges {

@@ -8,8 +8,8 @@ use logmerge_format::{InodeGroup, InodeNumber, KeyRange};
 use logmerge_rpc::messages::{Grant, LockMode, Revocation};
 use logmerge_runtime::HashSet;
 
-use super::join_ranges;
 use super::policy::REGION_INODE_COUNT;
+use crate::keys::join_ranges;
 use crate::state::State;
 
 const MAX_SCANNED_GROUPS: usize = 1 << 16;

@@ -7,8 +7,8 @@ use logmerge_format::{AppendReceipt, Key, KeyKind, KeyRange};
 use logmerge_rpc::messages::{ItemRange, LockMode, MAX_PREFETCHED_INODES, MAX_TRANSFER_BYTES, Transfer};
 
 use super::offers::Offer;
-use super::{join_ranges, parse_item_key};
-use crate::loader::validate_value;
+use crate::keys::{join_ranges, parse_item_key};
+use crate::operations::loader::validate_value;
 use crate::state::State;
 
 /// Ends `contents` before the receipts of a shared log, which its many readers do not need.
@@ -43,7 +43,7 @@ impl State {
                 // Halving leaves space for the later transfers.
                 let prefix = self
                     .items
-                    .copy_committed_prefix(&keys, remaining_bytes / 2, self.tick)
+                    .copy_committed_prefix(&keys, remaining_bytes / 2, self.process.tick())
                     .map(omit_receipts);
                 remaining_bytes -= prefix.as_ref().map_or(0, ItemRange::size_bytes);
                 transfer.contents.extend(prefix);
@@ -58,7 +58,7 @@ impl State {
             // The read that loads an invalid item reports it.
             if items.iter().all(|(key, value)| validate_value(key, value).is_ok()) {
                 self.metrics.transferred_items.inc_by(items.len() as u64);
-                self.items.insert_loaded_range(&keys, items, self.tick);
+                self.items.insert_loaded_range(&keys, items, self.process.tick());
             }
         }
     }

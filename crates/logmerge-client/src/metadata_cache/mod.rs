@@ -12,7 +12,7 @@ use logmerge_format::{InodeNumber, Key, KeyRange};
 use logmerge_rpc::messages::LockMode;
 
 pub use self::permit::{CachePermit, CacheTtls, PermitExpiry};
-use crate::locks::get_required_range;
+use crate::keys::get_required_range;
 use crate::state::State;
 use crate::{Client, Operation};
 
@@ -58,7 +58,7 @@ pub trait MetadataCache: Send + Sync {
 
 impl Client {
     pub fn set_metadata_cache(&self, cache: Arc<dyn MetadataCache>) {
-        self.shared.state.lock().metadata_cache = Some(cache);
+        self.shared.state.lock().process.metadata_cache = Some(cache);
     }
 
     pub fn resume_revocations(&self) {
@@ -71,14 +71,14 @@ impl Operation<'_> {
     /// it creates them.
     pub fn issue_permit(&self, mut request: PermitRequest<'_>) -> CachePermit {
         let state = &self.state;
-        let cache = state.metadata_cache.as_ref().filter(|_| {
+        let cache = state.process.metadata_cache.as_ref().filter(|_| {
             state.remains_readable(&Key::for_inode(request.inode))
                 && request.name.is_none_or(|(key, _)| state.remains_readable(key))
         });
         let Some(cache) = cache else { return CachePermit::default() };
         request.has_attributes &=
             !request.is_directory || state.remains_readable(&Key::for_directory_time(request.inode));
-        cache.issue_permit(&request, state.lease_expiry).unwrap_or_default()
+        cache.issue_permit(&request, state.process.lease.expiry()).unwrap_or_default()
     }
 
     /// Calls `read`, and requests nothing that it lacks. The operation then finishes even if `read` has failed.
@@ -91,14 +91,14 @@ impl Operation<'_> {
 
     /// See [`MetadataCache::record_rename`]. The operation must have locked both entries, which name `inodes`.
     pub fn record_rename(&self, keys: [&Key; 2], inodes: [InodeNumber; 2]) {
-        if let Some(cache) = &self.state.metadata_cache {
+        if let Some(cache) = &self.state.process.metadata_cache {
             cache.record_rename(keys, inodes);
         }
     }
 
     /// Whether [`Self::get_directory_time`] needs no request to the leader.
     pub fn is_directory_time_readable(&mut self, directory: InodeNumber) -> bool {
-        let (key, tick) = (Key::for_directory_time(directory), self.state.tick);
+        let (key, tick) = (Key::for_directory_time(directory), self.state.process.tick());
         self.state.remains_readable(&key)
             && self.lock_shard(directory, crate::items::ShardMode::Read).is_ok()
             && (self.state.get_shard(&key).get_committed(&key, tick).is_some()
@@ -114,7 +114,8 @@ impl State {
 
     /// The cache, if a client that keeps only `retained` must invalidate it.
     pub fn get_affected_cache(&self, retained: Option<LockMode>) -> Option<&dyn MetadataCache> {
-        self.metadata_cache
+        self.process
+            .metadata_cache
             .as_deref()
             .filter(|_| !retained.is_some_and(|mode| mode.includes(LockMode::Shared)))
     }

@@ -15,8 +15,8 @@ use tokio::time::sleep;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::client::Shared;
+use crate::session::stream::queue_or_close;
 use crate::state::State;
-use crate::stream::queue_or_close;
 
 /// Periods between lease renewals after which an unanswered ping ends its connection, and is reported to the leader.
 const PING_TIMEOUT_PERIODS: u32 = 3;

@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
 use super::{ShardRequest, Shards};
-use crate::runner::OperationId;
+use crate::operations::runner::OperationId;
 use crate::state::State;
 
 /// Requests without progress after which an operation pins its parts.

@@ -86,7 +86,7 @@ impl Shards {
         if let Some(ShardStream { sender, .. }) = self.streams.get(&shard_id) {
             let message =
                 ClientHostMessage::Shard { shard_id, raft_index: self.raft_index, message: message.into() };
-            crate::stream::queue_or_close(sender, &message, is_deferred);
+            crate::session::stream::queue_or_close(sender, &message, is_deferred);
         }
     }
 
@@ -126,7 +126,7 @@ impl State {
             let start = Box::new(StreamStart { client_id, stream_number: self.advance_tick(), report });
             let message =
                 ClientHostMessage::Open { shard_id: shard.id, raft_index: self.shards.raft_index, start };
-            crate::stream::queue_or_close(&sender, &message, false);
+            crate::session::stream::queue_or_close(&sender, &message, false);
             let requests = HashMap::default();
             let stream = ShardStream {
                 host_id: shard.host.id,
@@ -154,16 +154,16 @@ impl State {
         let report = ClientReport {
             locks: self.locks.iter_held(&KeyRange::for_all_keys()).filter_map(clip_lock).collect(),
             released: released.collect(),
-            open_inodes: self.open_inodes.to_vec().into_iter().filter(is_in_shard).collect(),
+            open_inodes: self.process.open_inodes.to_vec().into_iter().filter(is_in_shard).collect(),
             open_elsewhere: open_elsewhere.copied().filter(is_in_shard).collect(),
             used_inodes: self
                 .list_used_inodes()
                 .into_iter()
                 .filter(|inodes| keys.clip_range(&inodes.to_lock_range()).is_some())
                 .collect(),
-            time: self.hybrid_clock.get_latest_time(),
+            time: self.process.hybrid_clock.get_latest_time(),
         };
-        self.open_inodes.mark_reported(&report.open_inodes);
+        self.process.open_inodes.mark_reported(&report.open_inodes);
         report
     }
 

@@ -20,9 +20,9 @@ use tokio::sync::oneshot;
 use crate::client::Shared;
 use crate::data::LoadedBlocks;
 use crate::items::Change;
-use crate::loader::{Load, ReadRetries};
-use crate::operation::{Misses, StateAccess};
-use crate::parallel_attempt::ParallelOutcome;
+use crate::operations::loader::{Load, ReadRetries};
+use crate::operations::parallel_attempt::ParallelOutcome;
+use crate::operations::{Misses, StateAccess};
 use crate::shards::RequestHistory;
 use crate::state::{Lifecycle, State};
 use crate::{BacklogPolicy, ClientError, Operation};
@@ -124,7 +124,7 @@ impl<'a> Runner<'a> {
         }
         self.shared.metrics.exclusive_calls.inc();
         let state = &mut *self.shared.state.lock();
-        if state.lifecycle != Lifecycle::Running {
+        if state.process.lifecycle() != Lifecycle::Running {
             return Err(ClientError::Closed);
         }
         let start_tick = state.advance_tick();
@@ -275,7 +275,7 @@ impl<'a> Runner<'a> {
                         let mut state = self.shared.state.lock();
                         state.unpin_operation(operation_id);
                         if matches!(error, BlockError::Unavailable(_)) {
-                            state.load_failure_time = Some(state.get_monotonic_time());
+                            state.record_load_failure();
                         }
                         state.answer_revocations();
                     }
@@ -307,7 +307,7 @@ impl Operation<'_> {
     fn try_body(&mut self, body: &mut Body<'_>) -> Result<(), Blocker> {
         // No lock is released while the state is locked, so the operation takes effect within the lease (I10).
         let time = self.state.get_monotonic_time();
-        if time >= self.state.lease_expiry {
+        if time >= self.state.process.lease.expiry() {
             return Err(Blocker::Lease);
         }
         let is_successful = body(self);

@@ -4,6 +4,9 @@
 //! server that says `Ready`, so a slow leader loses no clients and a dead one is replaced as soon as its
 //! successor is elected.
 
+mod rejoin;
+pub(crate) mod stream;
+
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -173,7 +176,7 @@ pub(crate) async fn run_session(shared: Arc<Shared>, mut connection: LeaderConne
             let client_id = state.client_id;
             state.confirm_applied_records(last_applied_transaction);
             let lost_advisory_locks = state.reset_registration();
-            if state.lifecycle != Lifecycle::Running {
+            if state.process.lifecycle() != Lifecycle::Running {
                 return state.advance_lifecycle(Lifecycle::Closed);
             }
             tracing::warn!(
@@ -188,7 +191,7 @@ pub(crate) async fn run_session(shared: Arc<Shared>, mut connection: LeaderConne
             listener.handle_fence(lost_advisory_locks);
         }
         shared.state.lock().invalidate_open_inodes();
-        Box::pin(crate::rejoin::wait_for_stores(&shared)).await;
+        Box::pin(self::rejoin::wait_for_stores(&shared)).await;
         connection = find_leader(&shared, |_| None).await;
     }
 }
@@ -294,7 +297,7 @@ async fn run_stream(
                         relay_search = needs_move.then(|| find_relay(shared, server_index, relay_indexes).boxed());
                     }
                     Ok(ServerMessage::Fenced { last_applied_transaction }) => {
-                        state.set_lease_expiry(Duration::ZERO);
+                        state.process.lease.end_after_fence();
                         return StreamEnd::Fenced { last_applied_transaction };
                     }
                     end @ (Ok(ServerMessage::NotLeader { .. }) | Err(_)) => {

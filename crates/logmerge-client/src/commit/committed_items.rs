@@ -6,7 +6,7 @@ use logmerge_format::{ClientId, Item};
 use tokio::task::JoinSet;
 
 use crate::client::Shared;
-use crate::locks::parse_item_key;
+use crate::keys::parse_item_key;
 
 /// Items moved in one hold of the state lock.
 const BATCH_ITEM_COUNT: usize = 16;
@@ -58,14 +58,14 @@ impl Shared {
                 remaining_items.extend(state.items.insert_committed_items(
                     run[0].0 as usize,
                     run_items,
-                    state.tick,
+                    state.process.tick(),
                 ));
             }
         }
         if !remaining_items.is_empty() {
             let state = &mut *self.state.lock();
             for item in remaining_items.into_iter().filter(|_| state.client_id == client_id) {
-                state.items.insert_committed_item(item, state.tick);
+                state.items.insert_committed_item(item, state.process.tick());
             }
         }
     }

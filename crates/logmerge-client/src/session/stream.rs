@@ -1,6 +1,6 @@
 //! The current stream to the leader: its requests, and the effect of each message on the state.
 //!
-//! Messages are sent and applied under the state mutex, so the leader sees the client's state changes in order.
+//! Messages are sent and applied under the state lock, so the leader sees the client's state changes in order.
 
 use logmerge_format::InodeNumber;
 use logmerge_rpc::Sender;
@@ -62,7 +62,7 @@ impl State {
             self.queue_message(&pending.message, false);
         }
 
-        if self.lifecycle == Lifecycle::Unregistering {
+        if self.process.lifecycle() == Lifecycle::Unregistering {
             self.send(ClientMessage::Close);
         }
         self.signals.state_changed.notify_waiters();

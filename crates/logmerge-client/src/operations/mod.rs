@@ -1,28 +1,33 @@
 //! One call of an operation's closure. It changes no item until [`Operation::apply_effects`].
 
-use std::ops::Deref;
+mod access;
+mod effects;
+pub(crate) mod loader;
+mod parallel_attempt;
+pub(crate) mod runner;
+pub(crate) mod snapshot;
+
 use std::sync::Arc;
 use std::time::Duration;
 
+pub(crate) use access::StateAccess;
 use bytes::Bytes;
 use logmerge_format::{
     DirectoryTimeValue, FixedValue, HybridTime, InodeNumber, Key, KeyFields, KeyKind, KeyRange,
     MAX_KEY_BYTES, MAX_VALUE_BYTES, Timestamp,
 };
-use logmerge_rpc::messages::{Credit, LockMode};
+use logmerge_rpc::messages::LockMode;
 use smallvec::SmallVec;
 
 use crate::client::Shared;
-use crate::credit::add_credit;
 use crate::data::LoadedBlocks;
 use crate::inodes::get_group_tail;
 use crate::items::{
-    CacheGrowth, Change, Changes, Shard, ShardLocks, ShardMode, TransactionGrowth, Value, ViewSlot,
-    choose_newer_time, decode_directory_time,
+    CacheGrowth, Change, Changes, ShardMode, Value, ViewSlot, choose_newer_time, decode_directory_time,
 };
-use crate::loader::Load;
-use crate::locks::{get_required_range, get_required_scan_range, iter_protected_ranges, parse_item_key};
-use crate::runner::{MAX_REQUEST_LOCKS, OperationContext, UnlockedTime};
+use crate::keys::{get_required_range, get_required_scan_range, iter_protected_ranges, parse_item_key};
+use crate::operations::loader::Load;
+use crate::operations::runner::{MAX_REQUEST_LOCKS, OperationContext, UnlockedTime};
 use crate::state::State;
 use crate::{Blocked, TransactionHandle, ViewReader};
 
@@ -52,45 +57,6 @@ pub(crate) struct Misses {
     /// The number of inodes that the operation had allocated when there were no more.
     pub exhausted_inode_count: Option<usize>,
     pub loads: Vec<Load>,
-}
-
-#[expect(clippy::large_enum_variant, reason = "the large variant is the usual one, and is on the stack")]
-pub(crate) enum StateAccess<'a> {
-    Shared(&'a State, ShardLocks<'a>),
-    Exclusive(&'a mut State),
-}
-
-impl Deref for StateAccess<'_> {
-    type Target = State;
-
-    fn deref(&self) -> &State {
-        match self {
-            Self::Shared(state, _) => state,
-            Self::Exclusive(state) => state,
-        }
-    }
-}
-
-impl StateAccess<'_> {
-    /// Returns `None` after a conflict.
-    fn lock_shard(&mut self, inode: InodeNumber, mode: ShardMode) -> Option<&Shard> {
-        match self {
-            Self::Shared(_, locks) => locks.lock_shard(inode, mode),
-            Self::Exclusive(state) => Some(state.items.get_shard_mut(inode)),
-        }
-    }
-
-    /// The shard of `key`, which the operation has locked.
-    pub fn get_shard(&mut self, key: &Key) -> &Shard {
-        self.lock_shard(parse_item_key(key).inode, ShardMode::Read).expect("the shard is locked")
-    }
-
-    fn get_shard_mut(&mut self, inode: InodeNumber) -> &mut Shard {
-        match self {
-            Self::Shared(_, locks) => locks.lock_shard_mut(inode).expect("the shard is locked for writing"),
-            Self::Exclusive(state) => state.items.get_shard_mut(inode),
-        }
-    }
 }
 
 /// Reads see the operation's own writes. Each call takes the lock that it needs.
@@ -224,7 +190,7 @@ impl Operation<'_> {
             self.get_exclusive_state()?.prefetch_inode_group(index + 1);
         }
         self.lock_range(KeyRange::for_inodes(inode, inode), LockMode::Exclusive)?;
-        let tick = self.state.tick;
+        let tick = self.state.process.tick();
         // The later inodes have no committed item either, locked or not: no transaction is frozen while an operation runs.
         let shard = self.state.get_shard_mut(inode);
         if [Key::for_inode(inode), Key::for_data(inode, 0)]
@@ -252,7 +218,7 @@ impl Operation<'_> {
     }
 
     pub fn is_open_here(&self, inode: InodeNumber) -> bool {
-        self.state.open_inodes.contains(inode) || self.opened_inodes.contains(&inode)
+        self.state.process.open_inodes.contains(inode) || self.opened_inodes.contains(&inode)
     }
 
     /// Locks the inode exclusively. A report by another client is confirmed with the leader.
@@ -437,7 +403,7 @@ impl<'a> Operation<'a> {
         mode: LockMode,
     ) -> Result<Option<Option<Value>>, Blocked> {
         self.lock_key(key, mode.union(LockMode::Shared))?;
-        let tick = self.state.tick;
+        let tick = self.state.process.tick();
         Ok(self.state.get_shard(key).get(&self.writes, key, tick))
     }
 
@@ -453,7 +419,7 @@ impl<'a> Operation<'a> {
 
     /// Returns the committed value of `key`, which the item cache lacks.
     fn load_item(&mut self, key: &Key) -> Result<Option<Bytes>, Blocked> {
-        let (inode, tick) = (parse_item_key(key).inode, self.state.tick);
+        let (inode, tick) = (parse_item_key(key).inode, self.state.process.tick());
         self.lock_shard(inode, ShardMode::Write)?;
         let value = self.shared.load_from_cached_nodes(&self.state, key).ok_or_else(|| {
             self.add_view_load(&get_required_range(key), |slot| Load::Item(key.clone(), slot))
@@ -494,7 +460,7 @@ impl<'a> Operation<'a> {
             return Ok(Vec::new());
         }
         self.lock_range(get_required_scan_range(range), mode.union(LockMode::Shared))?;
-        let tick = self.state.tick;
+        let tick = self.state.process.tick();
         self.state.get_shard(&range.start).scan(&self.writes, range, limit, tick).map_err(|start| {
             self.request_range_load(KeyRange::new(start, range.end.clone()), limit.max(MIN_SCAN_LOAD_COUNT))
         })
@@ -527,7 +493,7 @@ impl<'a> Operation<'a> {
             }
             None => {
                 self.lock_key(key, mode.union(LockMode::Shared))?;
-                let tick = self.state.tick;
+                let tick = self.state.process.tick();
                 self.state.get_shard(key).get_committed(key, tick).map_or_else(|| self.load_item(key), Ok)?
             }
         };
@@ -553,73 +519,5 @@ impl<'a> Operation<'a> {
     pub(crate) fn buffer_change(&mut self, key: Key, change: Change) {
         assert!(key.as_bytes().len() < MAX_KEY_BYTES, "key is too long (key={key})");
         self.writes.insert(key, Change { uses_delete_credit: self.uses_delete_credit, ..change });
-    }
-
-    /// The most credit that the writes can need.
-    pub(crate) fn compute_cost(&self) -> Credit {
-        let mut cost = Credit::default();
-        for (key, change) in &self.writes {
-            add_credit(&mut cost, change.compute_credit(key, self.shared.settings()));
-        }
-        cost
-    }
-
-    /// Reserves `cost`. Returns `false` if the state is shared and the writes would need more credit or fill the transaction.
-    pub(crate) fn reserve_cost(&self, cost: Credit) -> bool {
-        if self.writes.is_empty() {
-            return true;
-        }
-        let State { items, credit, .. } = &*self.state;
-        let total = items.open_growth.add_growth(self.compute_reservation(1, cost));
-        let size_bytes = items.open.compute_size_bytes().saturating_add_signed(total.compute_size_bytes());
-        let is_reserved = matches!(self.state, StateAccess::Exclusive(_))
-            || size_bytes <= self.shared.settings().dirty_limit.as_u64()
-                && credit.is_ample(cost, total.credit);
-        if !is_reserved {
-            items.open_growth.add_growth(self.compute_reservation(-1, cost));
-        }
-        is_reserved
-    }
-
-    fn compute_reservation(&self, sign: i64, cost: Credit) -> TransactionGrowth {
-        let mut growth = TransactionGrowth::default();
-        growth.add_changes(sign * self.writes.len() as i64, cost);
-        growth
-    }
-
-    /// Makes the operation take effect at the monotonic `time`. `cost` must be reserved.
-    pub(crate) fn apply_effects(&mut self, cost: Credit, time: Duration) {
-        self.inode_indexes.clear();
-        self.opened_inodes.iter().for_each(|inode| self.state.open_inodes.open_inode(*inode));
-        if self.writes.is_empty() {
-            return;
-        }
-        let state = &*self.state;
-        if let Some(cache) = &state.metadata_cache {
-            cache.record_writes(&mut self.writes.keys());
-        }
-        let (settings, tick, mut growth) =
-            (self.shared.settings(), state.tick, self.compute_reservation(-1, cost));
-        for change in std::mem::take(&mut self.writes) {
-            let shard = self.state.get_shard_mut(parse_item_key(&change.0).inode);
-            shard.apply_change(change, self.time, &mut growth, settings, tick);
-        }
-        let items = &self.state.items;
-        items.open_growth.add_growth(growth);
-        if items.open_growth.record_write_time(time) && items.open.first_write_time.is_none() {
-            self.state.signals.commit_needed.notify_one();
-        }
-        if let StateAccess::Exclusive(state) = &mut self.state {
-            state.collect_operation_totals();
-            if state.items.open.is_full(settings) {
-                state.request_commit();
-            }
-            state.prefetch_credit(cost);
-        }
-    }
-
-    /// Returns the inodes of a call that has not taken effect.
-    pub(crate) fn return_inodes(&mut self) {
-        self.inode_indexes.drain(..).rev().for_each(|index| self.state.free_inodes.return_index(index));
     }
 }

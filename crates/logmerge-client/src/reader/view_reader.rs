@@ -12,7 +12,7 @@ use logmerge_btree::NodeReader;
 use logmerge_format::{BlockError, IndexUnit, InodeNumber, Item, Key, KeyRange, Sequence};
 use logmerge_rpc::messages::{DirectorySources, LogSource, View};
 
-use crate::MergedCursor;
+use super::MergedCursor;
 
 pub struct ViewReader<'a> {
     nodes: &'a NodeReader,

@@ -7,9 +7,9 @@ use crate::Operation;
 use crate::client::Shared;
 use crate::data::LoadedBlocks;
 use crate::items::ShardLocks;
-use crate::loader::Load;
-use crate::operation::{Misses, StateAccess};
-use crate::runner::{Blocker, Body};
+use crate::operations::loader::Load;
+use crate::operations::runner::{Blocker, Body};
+use crate::operations::{Misses, StateAccess};
 use crate::state::Lifecycle;
 
 /// After this many conflicts in one attempt, the operation takes the state exclusively.
@@ -35,7 +35,7 @@ impl Shared {
         mut has_missed: bool,
     ) -> ParallelOutcome {
         let state = self.state.read();
-        if state.lifecycle != Lifecycle::Running {
+        if state.process.lifecycle() != Lifecycle::Running {
             return ParallelOutcome::NeedsContext;
         }
         let mut access = StateAccess::Shared(&state, ShardLocks::new(&state.items));

@@ -16,8 +16,9 @@ use tokio::time::Instant;
 use crate::client::Shared;
 use crate::data::{BlockPart, LoadedBlocks};
 use crate::items::{CacheGrowth, Change, Shard, ViewSlot, choose_newer_time};
-use crate::locks::{get_required_range, get_required_scan_range, get_view_bounds};
-use crate::runner::{OperationId, UnlockedTime};
+use crate::keys::{get_required_range, get_required_scan_range};
+use crate::locks::get_view_bounds;
+use crate::operations::runner::{OperationId, UnlockedTime};
 use crate::shards::ShardRequest;
 use crate::state::State;
 use crate::{ClientError, ViewReader};
@@ -274,10 +275,10 @@ impl Shared {
         insert: impl FnOnce(&mut Shard, u64) -> CacheGrowth,
     ) -> bool {
         let state = self.state.read();
-        let mut shard = state.items.lock_shard(crate::locks::parse_item_key(&required.start).inode);
+        let mut shard = state.items.lock_shard(crate::keys::parse_item_key(&required.start).inode);
         let is_current = state.items.views.get(required) == Some(slot);
         if is_current {
-            state.items.record_cache_growth(insert(&mut shard, state.tick));
+            state.items.record_cache_growth(insert(&mut shard, state.process.tick()));
         }
         is_current
     }

@@ -12,6 +12,9 @@
 //! record then repeats both transactions, since an early release of either takes effect when any later record applies.
 //! A commit of any size may run during step 5 of the previous one.
 
+mod committed_items;
+pub(crate) mod idle_commits;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,8 +31,8 @@ use tokio::sync::oneshot;
 use crate::TransactionHandle;
 use crate::client::Shared;
 use crate::items::{Change, FrozenTransaction, Items, OpenTransaction};
+use crate::session::stream::PendingRequest;
 use crate::state::State;
-use crate::stream::PendingRequest;
 
 /// More segment ids are requested when fewer than this remain.
 const PREFETCH_SEGMENT_COUNT: usize = 2;
@@ -68,7 +71,7 @@ impl State {
             Some(frozen) => frozen.contents.handle.clone(),
             None => {
                 let handle = TransactionHandle::default();
-                handle.set_outcome(Some(self.last_commit_sequence));
+                handle.set_outcome(Some(self.process.last_commit_sequence()));
                 handle
             }
         }
@@ -110,7 +113,7 @@ impl State {
         {
             self.metrics.commits.inc();
             self.metrics.committed_items.inc_by(pending.items.len() as u64);
-            self.last_commit_sequence = pending.sequence;
+            self.process.record_commit(pending.sequence);
             for frozen in self.items.frozen.iter().take_while(|frozen| frozen.sequence <= pending.sequence) {
                 frozen.contents.handle.set_outcome(Some(pending.sequence));
             }
@@ -132,12 +135,12 @@ impl State {
         self.signals.state_changed.notify_waiters();
         if contents.change_count == 0 {
             assert!(contents.released_blocks.is_empty(), "blocks released without a change");
-            contents.handle.set_outcome(Some(self.last_commit_sequence));
+            contents.handle.set_outcome(Some(self.process.last_commit_sequence()));
             self.answer_revocations();
             return None;
         }
-        self.max_sequence += 1;
-        Some(self.items.freeze_changes(contents, self.max_sequence, self.hybrid_clock.get_latest_time()))
+        let sequence = self.process.issue_sequence();
+        Some(self.items.freeze_changes(contents, sequence, self.process.hybrid_clock.get_latest_time()))
     }
 }
 

@@ -29,7 +29,7 @@ pub(crate) async fn wait_for_stores(shared: &Shared) {
     tokio::select! {
         biased;
         () = wait_for_connectivity => {}
-        _ = shared.wait_until(|state| (state.lifecycle != Lifecycle::Running).then_some(())) => {}
+        _ = shared.wait_until(|state| (state.process.lifecycle() != Lifecycle::Running).then_some(())) => {}
     }
 }
 

@@ -14,8 +14,8 @@ use logmerge_format::{Key, KeyRange};
 use logmerge_rpc::messages::{LockMode, View};
 
 use crate::items::ViewSlot;
-use crate::loader::{Load, ReadRetries};
-use crate::locks::parse_item_key;
+use crate::keys::parse_item_key;
+use crate::operations::loader::{Load, ReadRetries};
 use crate::{Blocked, Client, ClientError, Operation, ViewReader};
 
 /// A directory in at least this many log trees is listed from a snapshot.
@@ -82,7 +82,7 @@ impl Operation<'_> {
             return Ok(self.take_snapshot(range, None, view.map(|(view, _)| view)));
         }
         self.lock_range(range.clone(), LockMode::Shared)?;
-        let tick = self.state.tick;
+        let tick = self.state.process.tick();
         if let Ok(items) = self.state.get_shard(&range.start).scan(&self.writes, range, limit, tick) {
             return Ok(Scan::Items(items.into_iter().map(|(key, value)| (key, value.bytes)).collect()));
         }

@@ -1,0 +1,197 @@
+//! Everything that the client's [lock](StateLock) protects. Methods on it never wait.
+
+mod hybrid_clock;
+mod lease;
+mod lock;
+mod process;
+mod signals;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+pub(crate) use lock::StateLock;
+use logmerge_format::{ClientId, HybridTime, InodeNumber, SegmentId, TreeId};
+use logmerge_rpc::messages::AdvisoryLock;
+use logmerge_runtime::{Environment, HashMap};
+pub(crate) use process::Lifecycle;
+use process::ProcessState;
+pub(crate) use signals::Signals;
+
+use crate::commit::PendingRecord;
+use crate::commit::idle_commits::IdleCommits;
+use crate::credit::CreditAccount;
+use crate::inode_uses::InodeUses;
+use crate::inodes::FreeInodes;
+use crate::items::Items;
+use crate::listener::Invalidation;
+use crate::locks::{
+    EarlyReleases, Loans, LockCache, LockUsage, OfferHistory, PendingRevocation, RevocationDelays, ScanLocks,
+};
+use crate::metrics::ClientMetrics;
+use crate::operations::runner::{OperationContext, OperationId};
+use crate::session::stream::Stream;
+use crate::shards::Shards;
+
+/// A fence replaces all of it but `process`.
+pub(crate) struct State {
+    pub environment: Environment,
+    pub metrics: ClientMetrics,
+    pub signals: Arc<Signals>,
+    pub process: ProcessState,
+
+    pub client_id: Option<ClientId>,
+    /// Holds what belongs to one connection to the leader.
+    pub stream: Option<Stream>,
+    pub inode_uses: InodeUses,
+    pub shards: Shards,
+    pub locks: LockCache,
+    pub lock_usage: LockUsage,
+    pub loans: Loans,
+    pub idle_commits: IdleCommits,
+    pub early_releases: EarlyReleases,
+    pub scan_locks: ScanLocks,
+    pub offer_history: OfferHistory,
+    pub items: Items,
+    pub credit: CreditAccount,
+    pub free_inodes: FreeInodes,
+    pub free_segments: VecDeque<SegmentId>,
+    /// Exclusively locked inodes that another client had open at the time of the grant.
+    pub open_elsewhere: BTreeSet<InodeNumber>,
+    pub advisory_locks: Vec<AdvisoryLock>,
+    /// The operations that have been blocked and have not finished.
+    pub operations: HashMap<OperationId, OperationContext>,
+    /// At most two, oldest first.
+    pub pending_records: Vec<PendingRecord>,
+    /// The tick at which the last committed transaction had moved to the item cache.
+    pub last_commit_tick: u64,
+    pub last_finalized_tree: Option<TreeId>,
+    /// Oldest first.
+    pub revocations: Vec<PendingRevocation>,
+    pub revocation_delays: RevocationDelays,
+}
+
+impl State {
+    pub fn new(environment: Environment, metrics: ClientMetrics, signals: Arc<Signals>) -> Self {
+        Self {
+            items: Items::new(&environment.settings),
+            environment,
+            metrics,
+            signals,
+            process: ProcessState::default(),
+            client_id: None,
+            shards: Shards::default(),
+            locks: LockCache::default(),
+            lock_usage: LockUsage::default(),
+            loans: Loans::default(),
+            idle_commits: IdleCommits::default(),
+            early_releases: EarlyReleases::default(),
+            scan_locks: ScanLocks::default(),
+            inode_uses: InodeUses::default(),
+            offer_history: OfferHistory::default(),
+            credit: CreditAccount::default(),
+            free_inodes: FreeInodes::default(),
+            free_segments: VecDeque::new(),
+            open_elsewhere: BTreeSet::new(),
+            advisory_locks: Vec::new(),
+            operations: HashMap::default(),
+            pending_records: Vec::new(),
+            last_commit_tick: 0,
+            last_finalized_tree: None,
+            stream: None,
+            revocations: Vec::new(),
+            revocation_delays: RevocationDelays::default(),
+        }
+    }
+
+    /// Discards everything that belongs to the fenced client id, and returns the lost advisory locks.
+    pub fn reset_registration(&mut self) -> Vec<AdvisoryLock> {
+        self.process.lease.clear_expiry();
+        let rejoining = Self {
+            process: std::mem::take(&mut self.process),
+            inode_uses: self.inode_uses.reset_registration(),
+            ..Self::new(self.environment.clone(), self.metrics.clone(), self.signals.clone())
+        };
+        let Self { items: Items { open, frozen, .. }, advisory_locks, .. } =
+            std::mem::replace(self, rejoining);
+        for transaction in frozen {
+            transaction.contents.handle.set_outcome(None);
+        }
+        open.handle
+            .set_outcome(open.first_write_time.is_none().then_some(self.process.last_commit_sequence()));
+        advisory_locks
+    }
+
+    pub fn advance_lifecycle(&mut self, lifecycle: Lifecycle) {
+        self.process.advance_lifecycle(lifecycle);
+        self.signals.state_changed.notify_waiters();
+    }
+
+    pub fn advance_tick(&mut self) -> u64 {
+        self.process.advance_tick()
+    }
+
+    pub fn get_monotonic_time(&self) -> Duration {
+        self.environment.clock.get_monotonic_time()
+    }
+
+    pub fn renew_lease(&mut self, sent_at: Duration, leader_time: HybridTime) {
+        let Environment { clock, settings, .. } = &self.environment;
+        self.process.hybrid_clock.record_leader_time(&**clock, leader_time, settings.lease);
+        self.process.lease.extend_to(sent_at + settings.lease);
+        self.signals.state_changed.notify_waiters();
+    }
+
+    pub fn observe_time(&self, time: HybridTime) {
+        self.process.hybrid_clock.observe_time(&*self.environment.clock, time);
+    }
+
+    /// Returns a hybrid time above every earlier one.
+    pub fn read_clock(&self) -> HybridTime {
+        self.process.hybrid_clock.issue_time(&*self.environment.clock)
+    }
+
+    /// Brings the fields up to date that operations change only through atomic counters.
+    pub fn collect_operation_totals(&mut self) {
+        self.items.open.collect_growth(&mut self.items.open_growth, &mut self.credit.available);
+        self.free_inodes.remove_taken_inodes();
+    }
+
+    /// Eviction keeps what an operation has used since it pinned its locks, so that it finishes with any cache size.
+    pub fn get_protected_tick(&self) -> u64 {
+        self.operations
+            .values()
+            .filter_map(|context| context.pinned_tick)
+            .min()
+            .unwrap_or(self.process.tick() + 1)
+    }
+
+    pub fn evict_cache_entries(&mut self) {
+        self.items.evict_committed_items(
+            self.items.take_eviction_budget(),
+            || self.get_protected_tick(),
+            || false,
+        );
+        if self.items.views.is_generation_full() {
+            self.items.views.start_generation(self.get_protected_tick());
+        }
+    }
+
+    /// Queues a call of the listener. Returns `false` if there is nothing to invalidate.
+    pub fn start_invalidation(
+        &mut self,
+        inodes: Vec<InodeNumber>,
+        retained: Option<crate::LockMode>,
+    ) -> bool {
+        if self.process.listener.is_none() || inodes.is_empty() {
+            return false;
+        }
+        self.process.invalidations.add_inodes(&inodes);
+        self.signals.invalidations.send(Invalidation { inodes, retained }).is_ok()
+    }
+
+    pub fn invalidate_open_inodes(&mut self) {
+        let inodes = self.process.open_inodes.take_all_cached_inodes();
+        self.start_invalidation(inodes, None);
+    }
+}

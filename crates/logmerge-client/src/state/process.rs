@@ -1,0 +1,78 @@
+//! The part of the state that survives a fence.
+
+use std::sync::{Arc, Weak};
+
+use logmerge_format::Sequence;
+
+use super::hybrid_clock::HybridClock;
+use super::lease::Lease;
+use crate::inodes::{OpenInodes, RunningInvalidations};
+use crate::{ClientListener, MetadataCache};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Lifecycle {
+    #[default]
+    Running,
+    /// Operations are refused, and the last commit is under way.
+    Draining,
+    Unregistering,
+    Closed,
+}
+
+#[derive(Default)]
+pub(crate) struct ProcessState {
+    pub listener: Option<Weak<dyn ClientListener>>,
+    pub metadata_cache: Option<Arc<dyn MetadataCache>>,
+    pub hybrid_clock: HybridClock,
+    pub lease: Lease,
+    pub open_inodes: OpenInodes,
+    pub invalidations: RunningInvalidations,
+    lifecycle: Lifecycle,
+    tick: u64,
+    /// The highest sequence that the client has issued or seen.
+    max_sequence: Sequence,
+    last_commit_sequence: Sequence,
+}
+
+impl ProcessState {
+    pub fn lifecycle(&self) -> Lifecycle {
+        self.lifecycle
+    }
+
+    pub(super) fn advance_lifecycle(&mut self, lifecycle: Lifecycle) {
+        self.lifecycle = self.lifecycle.max(lifecycle);
+    }
+
+    /// A logical clock that orders cache use and provides unique ids.
+    pub fn tick(&self) -> u64 {
+        self.tick
+    }
+
+    pub(super) fn advance_tick(&mut self) -> u64 {
+        self.tick += 1;
+        self.tick
+    }
+
+    pub fn observe_sequence(&mut self, sequence: Sequence) {
+        self.max_sequence = self.max_sequence.max(sequence);
+    }
+
+    /// Returns a sequence above every one that was issued or observed.
+    pub fn issue_sequence(&mut self) -> Sequence {
+        self.max_sequence += 1;
+        self.max_sequence
+    }
+
+    pub fn last_commit_sequence(&self) -> Sequence {
+        self.last_commit_sequence
+    }
+
+    pub fn record_commit(&mut self, sequence: Sequence) {
+        let expected = self.last_commit_sequence..=self.max_sequence;
+        assert!(
+            expected.contains(&sequence),
+            "commit is out of order (sequence={sequence}, expected={expected:?})"
+        );
+        self.last_commit_sequence = sequence;
+    }
+}
