@@ -14,8 +14,10 @@ use tokio::time::{Instant, sleep};
 
 use super::Leader;
 
-/// A round trip counts as slow from `lease / SLOW_ROUND_TRIP_DIVISOR`: 40 ms by default.
-const SLOW_ROUND_TRIP_DIVISOR: u32 = 250;
+/// It does not scale with the lease, since a busy machine causes shorter delays.
+const SLOW_ROUND_TRIP: Duration = Duration::from_millis(40);
+/// A measurement takes the shortest of this many calls. The first includes the handshake.
+const PING_COUNT: usize = 4;
 const CHECKS_PER_LEASE: u32 = 50;
 /// Consecutive checks that must find the round trip slow: 1.6 s by default.
 const SLOW_CHECK_COUNT: u32 = 8;
@@ -31,10 +33,13 @@ pub(super) async fn measure_quorum_round_trip(transport: &Transport, own_index: 
             address,
             Service::Server,
         );
-        // The first call includes the handshake.
-        client.call(&ServerRequest::Ping, timeout).await.ok()?.ok()?;
-        let start_time = Instant::now();
-        client.call(&ServerRequest::Ping, timeout).await.ok().map(|_| start_time.elapsed())
+        let mut round_trip = Duration::MAX;
+        for _ in 0..PING_COUNT {
+            let start_time = Instant::now();
+            client.call(&ServerRequest::Ping, timeout).await.ok()?.ok()?;
+            round_trip = round_trip.min(start_time.elapsed());
+        }
+        Some(round_trip)
     };
     let mut measurements = FuturesUnordered::new();
     for (server_index, address) in (0..).zip(addresses) {
@@ -50,10 +55,9 @@ pub(super) async fn measure_quorum_round_trip(transport: &Transport, own_index: 
 impl Leader {
     /// Returns after stepping down.
     pub(super) async fn monitor_quorum_round_trip(&self) -> Result<(), NotLeader> {
-        let slow_round_trip = self.lease() / SLOW_ROUND_TRIP_DIVISOR;
         sleep(self.lease() * MIN_TERM_LEASES).await;
         loop {
-            self.wait_until_quorum_is_late(slow_round_trip).await;
+            self.wait_until_quorum_is_late().await;
             let (own_round_trip, responses) = tokio::join!(
                 measure_quorum_round_trip(&self.transport, self.server_index),
                 self.call_voters(&ServerRequest::MeasureQuorumRoundTrip)
@@ -64,7 +68,7 @@ impl Leader {
             });
             if let Some((round_trip, successor_index)) = round_trips.min()
                 && own_round_trip
-                    .is_some_and(|own_round_trip| own_round_trip > round_trip * 2 + slow_round_trip)
+                    .is_some_and(|own_round_trip| own_round_trip > round_trip * 2 + SLOW_ROUND_TRIP)
             {
                 tracing::warn!(
                     ?own_round_trip,
@@ -78,7 +82,7 @@ impl Leader {
         }
     }
 
-    async fn wait_until_quorum_is_late(&self, delay_limit: Duration) {
+    async fn wait_until_quorum_is_late(&self) {
         let mut slow_count = 0;
         while slow_count < SLOW_CHECK_COUNT {
             sleep(self.lease() / CHECKS_PER_LEASE).await;
@@ -86,7 +90,7 @@ impl Leader {
             timely_voters.retain(|member| {
                 member.id.voter_index().is_some()
                     && member.condition != ServerCondition::Down
-                    && member.delay < delay_limit
+                    && member.delay < SLOW_ROUND_TRIP
             });
             let has_majority = timely_voters.len() > self.transport.server_addresses().len() / 2;
             slow_count = if has_majority { 0 } else { slow_count + 1 };
