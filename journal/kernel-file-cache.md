@@ -49,6 +49,7 @@ That leaves no edge from a release to another node, which every cycle of the old
 | Two tests of covered mounts hung under load | Inferred: a release stopped waiting for a slow restoration, whose request then waited for a size that could no longer come | That request takes the lock again |
 | A truncation took an eighth of a lease | It waited for a restoring thread, which waited for a writeback, which the kernel holds back during a truncation | It starts once that thread sleeps |
 | After a partition from the stores, a mount spun and never rejoined (fault seed 9103) | A release repeated its round for a request that was admitted without the lock and waited for the network. No round had anything to wait for | Such requests do not count |
+| A mapping missed its own thread's `pwrite`, in 8 of 46 runs of `invalidation_does_not_deadlock_with_reads_writes_faults_and_renames` under load | A write held back fills only if its pages were cached. A fault and a write that had both waited for the lock then ran together | Every write holds them back. Then 0 of 40 |
 
 ## Evidence from `/proc`
 

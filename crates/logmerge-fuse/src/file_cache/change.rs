@@ -8,7 +8,6 @@ use tokio::time::timeout;
 
 use super::admission::RequestGuard;
 use super::grace_period::wait_for_own_threads;
-use super::invalidation::Invalidation;
 use super::pages::{WHOLE_FILE, round_to_pages};
 use super::size::{KernelSize, ReplyEffect, UnappliedReply, is_unbounded_offset};
 use super::state::{Access, FileState};
@@ -56,6 +55,15 @@ struct WaitingChange<'a>(&'a CachedFile);
 impl Drop for WaitingChange<'_> {
     fn drop(&mut self) {
         self.0.lock_state().waiting_change_count -= 1;
+    }
+}
+
+/// Holds back the fills of the pages that a change makes outdated.
+pub struct WrittenPages(CachedFile);
+
+impl Drop for WrittenPages {
+    fn drop(&mut self) {
+        self.0.update_state(|state| state.pages.written_range = None);
     }
 }
 
@@ -123,8 +131,9 @@ impl FileChange {
 
     /// Writes back and drops the pages that a change of `length` bytes at `offset`, or at the end, makes outdated. They are not
     /// filled until the result is dropped.
-    pub async fn invalidate_pages(&self, offset: Option<u64>, length: u64) -> Option<Invalidation> {
-        let (range, is_last_page) = {
+    pub async fn invalidate_pages(&self, offset: Option<u64>, length: u64) -> WrittenPages {
+        let written_pages = WrittenPages(self.file().clone());
+        let cached_pages = {
             let mut state = self.file().lock_state();
             let size_bytes = state.size.get_known_bytes();
             let range = match (&self.kind, offset.or(size_bytes)) {
@@ -132,19 +141,23 @@ impl FileChange {
                 (_, Some(offset)) => round_to_pages(offset..offset.saturating_add(length)),
                 (_, None) => WHOLE_FILE,
             };
+            let may_be_cached = state.pages.start_write(&range);
             let is_needed = match self.kind {
                 ChangeKind::Buffered(_) => {
                     state.add_buffered_write(range.clone(), self.file().kernel().file_system.fence_count())
                 }
-                _ => state.pages.may_be_cached(&range),
+                _ => may_be_cached,
             };
             let is_last_page = size_bytes.is_none_or(|size_bytes| size_bytes < range.end);
-            is_needed.then_some((range, is_last_page))?
+            is_needed.then_some((range, is_last_page))
         };
-        Some(Box::pin(self.drop_pages(range, is_last_page)).await)
+        if let Some((range, is_last_page)) = cached_pages {
+            Box::pin(self.drop_pages(range, is_last_page)).await;
+        }
+        written_pages
     }
 
-    async fn drop_pages(&self, range: Range<u64>, is_last_page: bool) -> Invalidation {
+    async fn drop_pages(&self, range: Range<u64>, is_last_page: bool) {
         let file = self.file();
         let invalidation = file.start_invalidation(range, |_| true).await;
         if let Some(page) = self.get_locked_page() {
@@ -156,7 +169,6 @@ impl FileChange {
         if is_last_page {
             file.wait_for_users().await;
         }
-        invalidation
     }
 
     /// Runs the library's `operation`, which has no effect if it fails.

@@ -52,6 +52,8 @@ pub struct PageState {
     /// The ctime of the file whose contents those pages have.
     untracked_ctime: Option<Timestamp>,
     invalidated_range: Option<Range<u64>>,
+    /// The pages of the running write. A fill could read them before it is applied.
+    pub written_range: Option<Range<u64>>,
     running_pass: Option<Range<u64>>,
     started_pass_count: u64,
     /// Contains every READ since the last WRITE through the page cache.
@@ -119,7 +121,10 @@ impl PageState {
         let overlaps = |other: &Option<Range<u64>>| {
             other.as_ref().is_some_and(|other| intersect_ranges(other, range).is_some())
         };
-        match (overlaps(&self.running_pass), overlaps(&self.invalidated_range)) {
+        match (
+            overlaps(&self.running_pass),
+            overlaps(&self.invalidated_range) || overlaps(&self.written_range),
+        ) {
             (true, _) => Conflict::Pass(self.started_pass_count),
             (false, true) => Conflict::Invalidation,
             (false, false) => Conflict::None,
@@ -183,6 +188,12 @@ impl PageState {
     /// lacks the data. Returns whether that is possible for a WRITE of `range`.
     pub fn take_recent_reads(&mut self, range: &Range<u64>) -> bool {
         self.recent_reads.take().is_some_and(|reads| intersect_ranges(&reads, range).is_some())
+    }
+
+    /// Holds back the fills of `range`. Returns whether it may be cached, or be filled for the sake of another range's pass.
+    pub fn start_write(&mut self, range: &Range<u64>) -> bool {
+        self.written_range = Some(range.clone());
+        self.may_be_cached(range) || self.invalidated_range.is_some()
     }
 
     /// Returns `false` during another invalidation.

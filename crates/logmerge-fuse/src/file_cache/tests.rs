@@ -139,6 +139,19 @@ fn release_waits_only_for_requests_that_were_admitted_under_the_lock() {
 }
 
 #[test]
+fn write_holds_back_the_fills_of_pages_that_were_not_cached_but_no_release() {
+    let mut state = open_locked_file(MAPPABLE, Exclusive);
+    let [read, other_read] = [0, 1].map(|index| start_read(&state, get_page(index)));
+    assert_eq!(state.admit_request(&read, None), ADMITTED);
+    assert!(!state.pages.start_write(&get_page(0)) && !state.try_add_read(&read, 0));
+    assert_eq!(
+        [read, other_read].map(|read| state.admit_request(&read, None)),
+        [Admission::Blocked, ADMITTED]
+    );
+    assert!(state.pages.try_start_invalidation(&WHOLE_FILE));
+}
+
+#[test]
 fn read_of_a_range_fails_only_once() {
     let mut pages = PageState::default();
     let ranges = [
