@@ -165,7 +165,7 @@ impl Context {
                 Some(_) = fences.next() => continue,
                 _ = interval.tick() => {}
                 Ok(()) = map_changes.changed() => {
-                    self.state.lock().broadcast_message(&ServerMessage::ShardMap(self.shards.get_map()));
+                    self.state.lock().announce_shard_map(self.shards.get_map());
                 }
             }
             // With many clients, unpaced Raft entries would be 40% of the leader's packets.

@@ -4,10 +4,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use logmerge_format::{ClientId, TreeId};
-use logmerge_rpc::messages::{ClientAdvisoryMessage, ClientMessage, ServerMessage, SessionReport};
+use logmerge_rpc::messages::{ClientAdvisoryMessage, ClientMessage, ServerMessage, SessionReport, ShardMap};
 use logmerge_runtime::{HashMap, Settings};
 use tokio::sync::mpsc;
 
@@ -39,6 +40,27 @@ pub(super) enum StreamError {
     Protocol(String),
 }
 
+/// Keeps the start of the shards' wait for one client, since a new shard repeats its predecessor's requests.
+#[derive(Default)]
+struct ShardWait {
+    /// Of the last tick.
+    start_time: Option<Duration>,
+    /// `start_time` at the last change of the shard map, and the time until which a new wait continues that one.
+    interrupted: Option<(Duration, Duration)>,
+}
+
+impl ShardWait {
+    fn update_start_time(&mut self, reported_time: Option<Duration>) -> Option<Duration> {
+        self.start_time = reported_time.map(|reported_time| match self.interrupted {
+            Some((start_time, continuation_end)) if reported_time <= continuation_end => {
+                start_time.min(reported_time)
+            }
+            _ => reported_time,
+        });
+        self.start_time
+    }
+}
+
 struct ClientState {
     lease: SharedLease,
     stream_number: Option<u64>,
@@ -48,6 +70,7 @@ struct ClientState {
     deferred: Vec<AdvisoryRequest>,
     /// No wait of a shard for this client counts from before this time.
     deadline_start_time: Duration,
+    shard_wait: ShardWait,
     /// Of the last `CheckHost`.
     host_check_time: Duration,
 }
@@ -106,6 +129,7 @@ impl SoftState {
                 outgoing: None,
                 deferred: Vec::new(),
                 deadline_start_time: self.advanced_at,
+                shard_wait: ShardWait::default(),
                 host_check_time: Duration::ZERO,
             },
         );
@@ -285,7 +309,8 @@ impl SoftState {
                 client.host_check_time = now;
                 client.send_message(ServerMessage::CheckHost(wait.host_id));
             }
-            let shard_time = wait.map(|wait| wait.start_time.max(client.deadline_start_time));
+            let shard_time = client.shard_wait.update_start_time(wait.map(|wait| wait.start_time));
+            let shard_time = shard_time.map(|time| time.max(client.deadline_start_time));
             let revocation_time = shard_time.into_iter().chain(wait_times.get(&client_id).copied()).min();
             let mut lease = client.lease.lock();
             lease.check_revocation_deadline(now, revocation_time);
@@ -304,6 +329,16 @@ impl SoftState {
             self.announced_tree_id = last_finalized_tree_id;
             self.broadcast_message(&ServerMessage::TreesFinalized { last_tree_id: last_finalized_tree_id });
         }
+    }
+
+    pub fn announce_shard_map(&mut self, map: Arc<ShardMap>) {
+        let continuation_end = self.advanced_at + self.lease_duration / 10;
+        for ShardWait { start_time, interrupted } in
+            self.clients.values_mut().map(|client| &mut client.shard_wait)
+        {
+            *interrupted = start_time.map(|time| (time, continuation_end)).or(*interrupted);
+        }
+        self.broadcast_message(&ServerMessage::ShardMap(map));
     }
 
     pub fn broadcast_message(&self, message: &ServerMessage) {
