@@ -28,3 +28,5 @@ calls take 1.54 to 1.65 s under a lease of 1.5 s.
 The checks run before the random workloads, in which every client shares keys with every other.
 
 A seed then hung for another reason. A stream that ended while its registration was being applied left a client without a lease, which could never be fenced.
+
+With lock shards, 18 of 3,000 seeds failed the limit of two leases: a shard that moved repeated its revocation, which restarted the deadline. The leader now continues a wait across a change of the map.

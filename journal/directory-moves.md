@@ -128,6 +128,9 @@ The kernel forgets nothing by itself. `FUSE_NOTIFY_PRUNE` drops only dentries wi
 that lookups found. A negative dentry is a reference too and has no node id. `inval_entry` would drop it, but it races with a create of that name, whose open file
 would then show as deleted. On the directory itself, `inval_entry` breaks `getcwd` and detaches mounts. So `inval_entry` is not used.
 
+Directories with negative dentries therefore accumulate, as all do before Linux 6.18. Reconfiguring the superblock without a change calls `shrink_dcache_sb` on every kernel. That also drops
+the pages of all closed files, so it runs only above 8,192 reported directories. A `churn` mount at 120 files a second would reach that in about 11 minutes.
+
 ### Move locks without a cluster-wide lock
 
 The cycle check needed every client's pending renames in one place, which lock shards do not have. Now each user accepts a move, in the order of hybrid times.
@@ -142,4 +145,8 @@ The cycle check needed every client's pending renames in one place, which lock s
 One case got weaker. Two mounts may both be in a retry caused by a third rename, and each may then rename a directory that the other's processes refer to. Neither can restart,
 and one must return first. The younger mount then answers before its dentry has moved, so its `getcwd` is old until its own rename returns. Only a lock over all retries avoids that.
 
-A move with a user now takes four round trips instead of three, and one without takes one instead of two.
+A retry at first accepted older moves as soon as it needed a move lock itself. Its rename then failed with `ESTALE` if the directory that it replaced was moved, in 1 of 3 runs of 200 rounds.
+It now accepts them only after 25 ms, or after an eighth of a lease if it replaces a directory.
+
+A move with a user takes four round trips instead of three, and one without takes one instead of two. In `churn --observers` the two of the move lock followed the two of the revocation, and a publication
+took three times as long as a file's rename into a shared directory. A mount knows the directory beforehand, so it now requests both together, and the shard also asks the holders of the directory's lock.

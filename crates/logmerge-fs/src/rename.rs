@@ -124,6 +124,7 @@ impl FileSystem {
             *move_lock =
                 self.shared.client.prefetch_move_lock(request.probable_directories.into_iter().flatten());
         }
+        move_lock.iter_mut().filter(|_| expected_directory.is_some()).for_each(MoveLock::extend_exclusion);
         let rename = |operation: &mut Operation<'_>| {
             Entry::declare_change(operation, parent, &source_key);
             Entry::declare_change(operation, new_parent, &target_key);

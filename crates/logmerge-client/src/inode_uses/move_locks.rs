@@ -28,6 +28,8 @@ use crate::{Client, ClientError, Operation};
 const MAX_DEFERRAL_LEASES: u32 = 2;
 /// A retry lock that waits for a user gives up its position after `lease / REQUEUE_DIVISOR`, if it delays others.
 const REQUEUE_DIVISOR: u32 = 50;
+/// Two retry locks that need each other's acceptance wait for `lease / EXCLUSION_DIVISOR`.
+const EXCLUSION_DIVISOR: u32 = 400;
 /// A retry lock stops waiting when no earlier move has ended for `lease / STALLED_MOVE_DIVISOR`.
 const STALLED_MOVE_DIVISOR: u32 = 4;
 
@@ -113,6 +115,8 @@ impl MoveLocks {
 pub struct MoveLock {
     shared: Arc<Shared>,
     time: HybridTime,
+    /// How long a retry lock waits for further directories before it accepts older moves.
+    exclusion_timeout: Duration,
 }
 
 impl Client {
@@ -181,7 +185,11 @@ impl MoveLock {
         let (clock_time, locks) = (state.read_clock(), &mut state.inode_uses.move_locks);
         locks.latest_time = clock_time.max(locks.latest_time + 1);
         locks.local.insert(locks.latest_time, phase);
-        Self { shared: shared.clone(), time: locks.latest_time }
+        Self {
+            shared: shared.clone(),
+            time: locks.latest_time,
+            exclusion_timeout: shared.settings().lease / EXCLUSION_DIVISOR,
+        }
     }
 
     fn set_phase(&self, phase: LocalPhase) {
@@ -191,10 +199,19 @@ impl MoveLock {
         state.signals.state_changed.notify_waiters();
     }
 
-    /// Replaces this lock's directories, and waits until their users have accepted. A retry lock then accepts older moves.
+    /// For a retry that would fail if another client moved a directory first.
+    pub fn extend_exclusion(&mut self) {
+        self.exclusion_timeout = self.shared.settings().lease / STALLED_MOVE_DIVISOR / 2;
+    }
+
+    /// Replaces this lock's directories, and waits until their users have accepted. If that takes long, a retry lock starts
+    /// accepting older moves, whose clients may be waiting for it.
     pub async fn lock_directories(&self, directories: &[InodeNumber]) -> Result<(), ClientError> {
         if self.shared.state.lock().inode_uses.move_locks.local[&self.time] == LocalPhase::Retrying {
-            self.set_phase(LocalPhase::MovingInRetry);
+            match timeout(self.exclusion_timeout, self.request_directories(directories)).await {
+                Ok(result) => return result,
+                Err(_) => self.set_phase(LocalPhase::MovingInRetry),
+            }
         }
         self.request_directories(directories).await
     }
