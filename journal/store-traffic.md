@@ -41,3 +41,5 @@ Two smaller changes rest on arithmetic alone. A new leader also paces the round 
 instead of 19 at 220 MB/s.
 
 **Not changed:** `inline_data_limit=512B` would cut the transfers to about a third, but doubles the stores' requests, sends each free through Raft, and adds a round trip to each first read.
+
+The series `mass-delete` and `scattered-delete` were repeated after these changes: 12.3 and 27.5 bytes a file, and 1,031 bytes written for each delete.
