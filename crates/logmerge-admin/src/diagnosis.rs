@@ -65,6 +65,9 @@ pub fn list_problems(status: &ClusterStatus, settings: &Settings) -> Vec<String>
             ServerCondition::Ready => continue,
             ServerCondition::Slow => "is slow or catching up. If this lasts, check its network and its load.",
             ServerCondition::Draining => "is passing its lock shards on before it stops.",
+            ServerCondition::Unreachable => {
+                "was unreachable for clients. Check its address and the firewalls, and restart it."
+            }
             ServerCondition::Down => {
                 "does not answer the leader. Start it, or check its address and the firewalls. Otherwise it is \
                  removed after six leases."

@@ -95,6 +95,7 @@ pub fn format_nodes(status: &ClusterStatus) -> impl Iterator<Item = String> {
             ServerCondition::Slow => "SLOW",
             ServerCondition::Draining => "draining",
             ServerCondition::Down => "DOWN",
+            ServerCondition::Unreachable => "UNREACHABLE",
         };
         let load = format_shard_load(&server.load);
         format_row(&format_server_label(server.id), format!("{}  {state}, no vote{load}", server.address))

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use logmerge_format::{EntryValue, FixedValue, InodeGroup, KeyKind, KeyRange};
-use logmerge_rpc::messages::ShardMap;
+use logmerge_rpc::messages::{ServerCondition, ShardMap};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::*;
@@ -246,6 +246,8 @@ async fn shard_servers_that_no_client_can_reach_lose_their_shards() {
     }
     timeout(SECOND * 10, increment_items(&client, &keys)).await.unwrap();
     assert_eq!(get_counter(&client, "client_fences"), 0);
+    let conditions = cluster.get_status().await.shard_servers.into_iter().map(|server| server.condition);
+    assert_eq!(Vec::from_iter(conditions), [ServerCondition::Unreachable; 3]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -39,6 +39,8 @@ pub enum ServerCondition {
     /// It exits when it has no lock shard.
     Draining,
     Down,
+    /// Only in the status: the server is ready, but has lost its lock shards because clients could not reach it.
+    Unreachable,
 }
 
 /// The work of one server's lock shards.

@@ -80,7 +80,9 @@ impl Leader {
         }
         status.healthy = status.blocking_clients.iter().all(|client| !client.overdue)
             && status.servers.iter().all(|server| server.caught_up)
-            && status.shard_servers.iter().all(|server| server.condition == ServerCondition::Ready)
+            && status.shard_servers.iter().all(|server| {
+                matches!(server.condition, ServerCondition::Ready | ServerCondition::Unreachable)
+            })
             && status.stores.iter().all(|store| store.caught_up);
         status
     }
@@ -120,7 +122,10 @@ impl Leader {
             members.map(|Member { id, address, condition, feed_source, delay, load }| ShardServerStatus {
                 id,
                 address,
-                condition,
+                condition: match condition {
+                    ServerCondition::Ready if self.shards.is_excluded(id) => ServerCondition::Unreachable,
+                    condition => condition,
+                },
                 source: feed_source,
                 delay_seconds: delay.as_secs_f64(),
                 load,

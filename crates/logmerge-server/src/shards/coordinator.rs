@@ -155,6 +155,15 @@ impl ShardCoordinator {
             .collect()
     }
 
+    /// Whether the server has no shard because clients could not reach it.
+    pub fn is_excluded(&self, server_id: ServerId) -> bool {
+        self.reports
+            .lock()
+            .hosts
+            .get(&server_id)
+            .is_some_and(|host| self.get_time() < host.exclusion_end_time)
+    }
+
     /// Call it when a fence has applied.
     pub fn notify_fence(&self) {
         self.host.state_change_awaited.notify_one();
