@@ -36,6 +36,9 @@ A new shard that lacks a report must not grant what that client may hold, and th
 
 Losing a host together with a client still stalls, for 1.1 leases, those keys of that host that no other client holds. A standby would need a round trip before each grant, and was not built.
 
+With real processes on one loaded host (a development build, 200 library clients at 1,500 files/s, 7 shard servers), new shards finished their recovery 60 to 150 ms after their map. The longest operation took 1.3 s when the leader
+was stopped, 1.1 s when a host was, and 0.13 s when one was drained. A stall of 1.2 s as the stopped host returned is unexplained, and did not recur in a second run.
+
 ## Requests over several shards
 
 The plan was wound-wait by (hybrid time, client id). That needs priorities in revocations. Taking the parts in map order has no cycle and changes no message, and only an operation that has lost its locks twice does it.

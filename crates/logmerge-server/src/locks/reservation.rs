@@ -79,6 +79,8 @@ impl LockTable {
 
     /// The locks and open inodes of each of `client_ids`. All streams are closed.
     pub fn build_reports(&self, client_ids: &[ClientId]) -> BTreeMap<ClientId, ClientReport> {
+        // A thread that saw an open stream may still be adding locks, also to partitions below those that it has locked.
+        self.partitions.lock_each().for_each(drop);
         let mut reports = BTreeMap::from_iter(client_ids.iter().map(|id| (*id, ClientReport::default())));
         for index in 0..PARTITION_COUNT {
             let mut partitions = self.partitions.lock_set(PartitionSet::for_index(index));
