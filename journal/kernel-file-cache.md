@@ -43,7 +43,7 @@ That leaves no edge from a release to another node, which every cycle of the old
 |---|---|---|
 | Legacy mode hung in `extending_writes_and_reads_during_remote_truncations_wait_for_no_timeout` | Stacks: a write waited for its own page. Wrong guess: that the kernel keeps a page locked only if the write ends inside it. It also does if the write starts inside it | Any partly written last page counts as locked |
 | After a fence, a READ waited forever | The fence invalidated a restoration whose thread was waiting for that READ's page | Further threads join the restoration |
-| `stat` showed an old size, although `strace` showed the right one in every reply | Found by experiment: during a local truncation, Linux 7.3 shows its own size. The source of 6.12 does not | `stat` of an open file restores the size first |
+| `stat` showed an old size, although `strace` showed the right one in every reply | Found by experiment: during a local truncation, Linux 7.3 shows its own size. The source of 6.12 does not | `stat` of an open file restores the size first. It also waits until a running resize has been applied; without that, about 1 round in 100 still failed |
 | With `tail -s 0.01 -f` the writer still ran at 2% of its speed | `tail` does not sleep while the file grows, so it took the lock after every write | Time slices |
 | With them, 12% | The writer saw its lock as held while the revocation waited for the commit, so its wait was not measured | A lock that is being revoked counts as lost. Then 54% |
 | Two tests of covered mounts hung under load | Inferred: a release stopped waiting for a slow restoration, whose request then waited for a size that could no longer come | That request takes the lock again |

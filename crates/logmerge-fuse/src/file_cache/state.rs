@@ -482,8 +482,12 @@ impl FileState {
         self.is_protected() || self.handles.total > 0 && is_outdated
     }
 
-    /// Whether a caller that is shown `size_bytes` can then fault in the last page.
+    /// Whether a caller that is shown `size_bytes` can then fault in the last page, and no resize makes the kernel show an older size.
     pub fn is_size_visible(&self, size_bytes: u64) -> bool {
+        let is_pending = self.change_count > 0 && self.size.get_known_bytes() != Some(size_bytes);
+        if self.is_resizing && (is_pending || self.size.previous_bytes().is_some()) {
+            return false;
+        }
         self.size.get_known_bytes().filter(|_| self.has_reachable_pages).is_none_or(|kernel_bytes| {
             (kernel_bytes >= size_bytes || self.change_count == 0)
                 && self
