@@ -257,6 +257,11 @@ impl FileChange {
         })
     }
 
+    /// Called if the watchdog has made the kernel refuse that reply.
+    pub fn cancel_assignment(&self) {
+        self.file().update_state(|state| state.size.cancel_reply());
+    }
+
     /// Called before a request fails because its offset may be an outdated size. The offset of its retry cannot be one.
     pub async fn prepare_retry(&self) {
         let file = self.file();

@@ -162,6 +162,14 @@ impl SizeState {
         (self.unapplied_reply, self.previous_bytes) = (None, None);
     }
 
+    /// The kernel has refused the last reply.
+    pub fn cancel_reply(&mut self) {
+        if self.previous_bytes.is_some() {
+            self.forget_value();
+        }
+        self.confirm_reply();
+    }
+
     pub fn confirm_reply_if(&mut self, predicate: impl FnOnce(UnappliedReply) -> bool) {
         if self.unapplied_reply.is_some_and(predicate) {
             self.confirm_reply();

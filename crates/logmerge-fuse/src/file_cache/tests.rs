@@ -258,6 +258,29 @@ fn stat_shows_a_new_size_only_once_the_kernel_has_it() {
 }
 
 #[test]
+fn stat_waits_until_a_truncation_has_replaced_an_outdated_size() {
+    for old_size in [KernelSize::Known(10), KernelSize::Unbounded] {
+        let mut state = open_file(WRITER);
+        state.size.set_value(old_size);
+        state.is_resizing = true;
+        record_reply(&mut state, ReplyEffect::Assignment, 20);
+        assert!(!state.is_size_visible(20));
+        state.size.record_observation(state.size.version(), 20);
+        assert!(state.is_size_visible(20));
+    }
+}
+
+#[test]
+fn no_page_is_filled_between_a_refused_assignment_and_its_retry() {
+    let mut state = open_locked_file(READER, Shared);
+    state.size.forget_value();
+    record_reply(&mut state, ReplyEffect::Assignment, 20);
+    state.size.cancel_reply();
+    state.confirm_earlier_requests();
+    assert!(!state.try_add_read(&start_read(&state, get_page(0)), 0));
+}
+
+#[test]
 fn next_open_keeps_pages_only_if_nothing_can_have_changed_them() {
     for (kind, ctime, has_change, expected) in [
         (READER, 1, false, true),

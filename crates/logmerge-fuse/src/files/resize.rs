@@ -55,10 +55,13 @@ impl OpenFiles {
         assignment: &Assignment,
         encode_reply: impl FnOnce(&Attributes) -> EncodedReply<'static>,
     ) -> Option<bool> {
-        assignment
-            .change
-            .is_protected()
-            .then(|| self.try_send_reply(assignment.phase, encode_reply(&assignment.attributes), &[]))
+        let Assignment { attributes, change, phase } = assignment;
+        let is_sent =
+            change.is_protected().then(|| self.try_send_reply(*phase, encode_reply(attributes), &[]))?;
+        if !is_sent {
+            change.cancel_assignment();
+        }
+        Some(is_sent)
     }
 
     pub async fn change_attributes(
