@@ -10,7 +10,7 @@ use super::size::{ReplyEffect, UnappliedReply};
 use super::state::{Access, Admission, FileState};
 use super::table::CachedFile;
 use crate::linux::notifications::POLL_INTERVAL;
-use crate::linux::process::ProgressProbe;
+use crate::linux::process::{ProgressProbe, identify_sleep};
 
 /// A request that is in the way of a pass delays the release by as much.
 const PASS_DELAY: Duration = Duration::from_millis(2);
@@ -143,7 +143,14 @@ impl CachedFile {
             };
             tokio::task::yield_now().await;
             probe.wait_while(POLL_INTERVAL, is_unapplied).await;
-            self.update_state(|state| state.size.confirm_reply_if(|current| current == reply));
+            let is_late = reply.time.elapsed() >= self.kernel().get_caller_timeout()
+                && identify_sleep(reply.thread_id).is_some();
+            self.update_state(|state| {
+                if is_late && state.size.unapplied_reply() == Some(reply) {
+                    state.record_late_threads();
+                }
+                state.size.confirm_reply_if(|current| current == reply)
+            });
         }
     }
 

@@ -80,7 +80,10 @@ impl CachedFile {
         let access = match kind {
             ChangeKind::Direct | ChangeKind::Allocation => Access::Lock(LockMode::Exclusive),
             ChangeKind::Buffered(_) | ChangeKind::Truncation => Access::BlockingChange,
-            ChangeKind::Assignment | ChangeKind::Creation => Access::Lock(LockMode::Shared),
+            // The caller then waits for the READ requests, so they must need no stronger lock.
+            ChangeKind::Assignment | ChangeKind::Creation => {
+                Access::Lock(self.lock_state().get_page_lock_mode())
+            }
         };
         let request = self.admit_request(&access).await?;
         // A restoring thread may be waiting for the page that a buffered write has locked.

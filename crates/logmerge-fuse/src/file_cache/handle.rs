@@ -136,6 +136,19 @@ impl CacheHandle {
         }
     }
 
+    /// Fails if a thread that is waiting for a page of this READ would then zero a part of its `bytes`. That unlocks the page, and
+    /// the kernel repeats a failed readahead.
+    pub async fn check_no_late_zeroing(&self, bytes: Range<u64>) -> Result<()> {
+        let is_safe = |state: &FileState| !state.may_be_zeroed(&bytes);
+        if is_safe(&self.file.lock_state()) || Box::pin(self.file.wait_for_callers(is_safe)).await {
+            return Ok(());
+        }
+        Err(Error::new(
+            libc::EIO,
+            format!("a thread is applying an outdated size (inode={})", self.file.inode),
+        ))
+    }
+
     /// Called if the file ends at or before `end_offset`, within the pages of `read`. The kernel pads them with zeros. Returns
     /// `false` if it may take those for data, because its size may be larger. The read must then be repeated.
     pub async fn accepts_padding(&self, read: &PageRead, end_offset: u64) -> bool {

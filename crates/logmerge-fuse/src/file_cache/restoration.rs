@@ -98,7 +98,7 @@ impl CachedFile {
         let (is_locked, request) = (request.is_locked, request.clone());
         let attempt = tokio::spawn(async move {
             let result = request.file.attempt_restoration(is_locked, caller_id).await;
-            request.file.update_state(|state| state.restoration = None);
+            request.file.update_state(FileState::finish_restoration);
             tokio::spawn(async move {
                 sleep(MIN_HOLD_TIME).await;
                 drop(request);

@@ -113,6 +113,9 @@ pub struct FileState {
     /// Such requests that have not been admitted yet.
     pub waiting_change_count: u32,
     pub restoration: Option<Restoration>,
+    /// Sizes past which a caller, and a restoring thread, may yet zero a page although the lock has been lost since their reply.
+    late_assigned_bytes: Option<u64>,
+    late_restored_bytes: Option<u64>,
     /// A thread may be within a write through the page cache.
     pub has_buffered_write: bool,
     /// Whether an OPEN for reading has been answered, so that requests can lock pages.
@@ -140,6 +143,8 @@ impl FileState {
             is_resizing: false,
             waiting_change_count: 0,
             restoration: None,
+            late_assigned_bytes: None,
+            late_restored_bytes: None,
             has_buffered_write: false,
             has_reachable_pages: false,
             has_had_page_read: false,
@@ -189,7 +194,9 @@ impl FileState {
     pub fn needs_lock_to_add(&self, kind: HandleKind) -> bool {
         kind.is_mappable()
             && self.handles.mappable == 0
-            && (self.pages.has_pages() || self.restoration.is_some())
+            && (self.pages.has_pages()
+                || self.restoration.is_some()
+                || self.lock.is_some() && self.has_unapplied_assignment())
     }
 
     pub fn add_handle(&mut self, kind: HandleKind) {
@@ -224,6 +231,21 @@ impl FileState {
     pub fn confirm_earlier_requests(&mut self) {
         self.size.confirm_reply_if(|reply| reply.effect != ReplyEffect::Creation);
         self.has_buffered_write = false;
+        self.late_assigned_bytes = None;
+    }
+
+    /// Called when the lock may be lost before the threads that have been given a size have applied it.
+    pub fn record_late_threads(&mut self) {
+        let assigned_bytes = self.size.get_known_bytes().filter(|_| self.has_unapplied_assignment());
+        let restored_bytes = self.restoration.and_then(|restoration| Some(restoration.offer?.0));
+        self.late_assigned_bytes = self.late_assigned_bytes.or(assigned_bytes);
+        self.late_restored_bytes = self.late_restored_bytes.or(restored_bytes);
+    }
+
+    /// Whether such a thread would zero a part of `bytes`, which start at a page.
+    pub fn may_be_zeroed(&self, bytes: &Range<u64>) -> bool {
+        let mut sizes = self.late_assigned_bytes.into_iter().chain(self.late_restored_bytes);
+        sizes.any(|size_bytes| bytes.contains(&size_bytes) && !size_bytes.is_multiple_of(get_page_bytes()))
     }
 
     /// Whether no thread is in kernel code that the running release would break.
@@ -333,7 +355,9 @@ impl FileState {
 
     /// Whether the next release is certain to wait for an assignment.
     pub fn accepts_assignment(&self, release_count: u64) -> bool {
-        self.finished_release_count == release_count && !self.is_release_final
+        self.finished_release_count == release_count
+            && !self.is_release_final
+            && (self.handles.mappable == 0 || self.has_lock(LockMode::Exclusive))
     }
 
     pub fn has_unapplied_assignment(&self) -> bool {
@@ -371,6 +395,11 @@ impl FileState {
             self.restoration = Some(Restoration::default());
         }
         is_possible
+    }
+
+    /// Called when its threads have exited.
+    pub fn finish_restoration(&mut self) {
+        (self.restoration, self.late_restored_bytes) = (None, None);
     }
 
     pub fn has_restoring_thread(&self) -> bool {
@@ -438,6 +467,9 @@ impl FileState {
         // A request that was admitted without the lock may be waiting for the network, or for this release.
         let is_changing = self.has_locked_requests() && (self.change_count > 0 || self.restoration.is_some());
         let is_undisturbed = self.is_quiescent() && !is_changing && !has_pages;
+        if has_timed_out {
+            self.record_late_threads();
+        }
         self.is_release_final = has_timed_out || is_undisturbed;
         self.is_release_final
     }

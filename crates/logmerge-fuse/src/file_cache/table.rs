@@ -145,6 +145,7 @@ impl SharedFile {
         let mut state = self.state.lock();
         let outage_count = self.kernel().count_outages();
         if self.outage_count.swap(outage_count, Ordering::Relaxed) != outage_count && state.is_protected() {
+            state.record_late_threads();
             state.size.forget_value();
         }
         state

@@ -281,6 +281,38 @@ fn no_page_is_filled_between_a_refused_assignment_and_its_retry() {
 }
 
 #[test]
+fn assignment_needs_the_lock_of_the_reads_that_its_caller_waits_for() {
+    for (kind, mode, expected) in
+        [(READER, Shared, true), (MAPPABLE, Shared, false), (MAPPABLE, Exclusive, true)]
+    {
+        assert_eq!(open_locked_file(kind, mode).accepts_assignment(0), expected);
+    }
+}
+
+#[test]
+fn page_with_an_old_end_is_not_filled_until_a_late_thread_has_left() {
+    let finishes: [fn(&mut FileState); 2] =
+        [FileState::confirm_earlier_requests, FileState::finish_restoration];
+    for (is_restoration, finish) in [false, true].into_iter().zip(finishes) {
+        let mut state = open_locked_file(READER, Shared);
+        if is_restoration {
+            assert!(state.try_start_restoration(true) && state.prepare_restoring_thread());
+            state.choose_refreshed_size(10);
+        } else {
+            record_reply(&mut state, ReplyEffect::Assignment, 10);
+        }
+        assert!(!state.may_be_zeroed(&(0..11)));
+        assert!(state.try_start_release(None) && state.try_finalize_release(true));
+        assert_eq!(
+            [0..10, 0..11, get_page(1)].map(|bytes| state.may_be_zeroed(&bytes)),
+            [false, true, false]
+        );
+        finish(&mut state);
+        assert!(!state.may_be_zeroed(&(0..11)));
+    }
+}
+
+#[test]
 fn next_open_keeps_pages_only_if_nothing_can_have_changed_them() {
     for (kind, ctime, has_change, expected) in [
         (READER, 1, false, true),

@@ -54,6 +54,7 @@ impl OpenFiles {
                     .read_slices(offset, length, mode)
                     .await?;
                 let read_length: usize = slices.iter().map(Bytes::len).sum();
+                open_file.cache.check_no_late_zeroing(offset..offset + read_length as u64).await?;
                 if (read_length == length
                     || open_file.cache.accepts_padding(&read, offset + read_length as u64).await)
                     && self.try_send_reply(phase, EncodedReply::for_fields(request_id, &[]), &slices)
