@@ -33,3 +33,19 @@ threads are busy. On a loaded machine, a third of their profile was the wake-up 
 
 A mount that gets 100 files a second sees bursts of about 12 requests. A score that rises by 1 for each short wait and is halved by each long one
 peaks at twice the burst length, so with a threshold of 64 such a mount never polls.
+
+That did not bring a lightly loaded mount down to 1 ms per file. Each of its 13 or 14 requests wakes two idle cores and runs with cold caches.
+On separate machines that were 26% busy, at 67 `churn` files/s per mount, 08b0916 took 1.9 to 2.3 ms: 1.2 in the FUSE threads and 0.9 in the runtime's.
+`--runtime-threads 1` lowered the runtime's wake-ups from 5.0 to 2.9 per file, and its CPU time by 7% (one run of a debug build on a loaded machine).
+It is not the default, since it [slows a sequential write](fuse-thread-placement.md).
+
+## 24 mounts on one machine
+
+No gain was shown. `private`, files/s in three runs of 4 s; the virtual machine waited for its host's cores in several of them.
+
+| 5523b82 | New | Without placement | Without placement or polling |
+|---|---|---|---|
+| 15,700, 23,800, 22,200 | 29,300, 13,300, 24,900 | 33,700, 19,700, 21,000 | 23,400, 19,700, 23,200 |
+
+24 callers and 24 polling threads need 48 cores. Not measured: a follower that keeps `SCHED_IDLE` when it is unpinned, and polls. No core would then halt,
+and any caller could preempt it.
