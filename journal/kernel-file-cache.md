@@ -50,6 +50,9 @@ That leaves no edge from a release to another node, which every cycle of the old
 | A truncation took an eighth of a lease | It waited for a restoring thread, which waited for a writeback, which the kernel holds back during a truncation | It starts once that thread sleeps |
 | After a partition from the stores, a mount spun and never rejoined (fault seed 9103) | A release repeated its round for a request that was admitted without the lock and waited for the network. No round had anything to wait for | Such requests do not count |
 | A mapping missed its own thread's `pwrite`, in 8 of 46 runs of `invalidation_does_not_deadlock_with_reads_writes_faults_and_renames` under load | A write held back fills only if its pages were cached. A fault and a write that had both waited for the lock then ran together | Every write holds them back. Then 0 of 40 |
+| After a stop, `sendfile` returned the padding of the last page | The size of a SETATTR reply that the watchdog had cancelled counted as applied once its retry started | It is forgotten. Then 0 of 24 runs |
+| Two nodes append through `O_RDWR`, and a reader found zeros after an old end: 11 times in 80 s | The caller of a SETATTR waited under the shared lock for a READ that needed the exclusive one. The release timed out, and the caller later zeroed newer data | It takes the READ's lock. Then none in 120 s. After any timeout or outage, a READ that such a thread waits for fails |
+| The same workload hung if the mount was stopped repeatedly | A dump of the state: a write waited for a READ's page, the READ for a restoration, and that for the write | The READ fails |
 
 ## Evidence from `/proc`
 

@@ -121,7 +121,12 @@ impl CacheHandle {
     pub async fn admit_page_read(&self, read: &mut PageRead) -> Result<LockMode> {
         let (file, kernel) = (&self.file, self.file.kernel());
         loop {
-            let _request = file.admit_with_true_size(read.thread_id, Some(&read.access)).await?;
+            let _request = tokio::select! {
+                biased;
+                request = file.admit_with_true_size(read.thread_id, Some(&read.access)) => request?,
+                // This unlocks the pages, and the kernel repeats a failed readahead.
+                () = self.wait_for_deadlock(&read.access) => return Err(Error::from_errno(libc::ETIMEDOUT)),
+            };
             let mut state = file.lock_state();
             let had_pages = state.pages.has_pages();
             if state.try_add_read(&read.access, kernel.file_system.fence_count()) {
@@ -132,6 +137,16 @@ impl CacheHandle {
                 }
                 read.size_version = state.size.version();
                 return Ok(state.get_page_lock_mode());
+            }
+        }
+    }
+
+    async fn wait_for_deadlock(&self, access: &Access) {
+        loop {
+            let number = self.file.wait_for(|state| state.find_blocked_pass(access)).await;
+            let progress = self.file.wait_until(|state| state.find_blocked_pass(access) != Some(number));
+            if timeout(self.file.kernel().get_caller_timeout(), progress).await.is_err() {
+                return;
             }
         }
     }

@@ -334,6 +334,14 @@ impl FileState {
             && self.pages.try_add_read(range.clone(), *arrival_pass_count, fence_count)
     }
 
+    /// The number of the pass that may close a wait cycle after an outage: the READ of `access` waits for a restoration, that for
+    /// a change, and the change for the pass.
+    pub fn find_blocked_pass(&self, access: &Access) -> Option<u64> {
+        let Access::Read { range, .. } = access else { return None };
+        let Conflict::Pass(number) = self.pages.find_conflict(range) else { return None };
+        (self.change_count > 0 && self.size.get_known_bytes().is_none()).then_some(number)
+    }
+
     /// Records the pages of a WRITE through the page cache. Returns whether that request must drop them.
     pub fn add_buffered_write(&mut self, range: Range<u64>, fence_count: u64) -> bool {
         let may_be_outdated = self.pages.take_recent_reads(&range) || self.size.get_known_bytes().is_none();

@@ -313,6 +313,18 @@ fn page_with_an_old_end_is_not_filled_until_a_late_thread_has_left() {
 }
 
 #[test]
+fn read_closes_a_cycle_with_the_pass_of_a_write_only_after_an_outage() {
+    let mut state = open_locked_file(MAPPABLE, Exclusive);
+    let reads = [0, 1].map(|index| start_read(&state, get_page(index)));
+    fill_pages(&mut state, get_page(0));
+    state.start_change();
+    assert!(state.pages.try_start_invalidation(&get_page(0)) && state.pages.start_pass().is_some());
+    assert_eq!(state.find_blocked_pass(&reads[0]), None);
+    state.size.forget_value();
+    assert_eq!(reads.map(|read| state.find_blocked_pass(&read)), [Some(1), None]);
+}
+
+#[test]
 fn next_open_keeps_pages_only_if_nothing_can_have_changed_them() {
     for (kind, ctime, has_change, expected) in [
         (READER, 1, false, true),
