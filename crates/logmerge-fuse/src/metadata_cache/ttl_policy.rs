@@ -63,10 +63,15 @@ impl TtlPolicy {
         let caches_name = source.is_some_and(|source| match source {
             NameSource::Listing => true,
             NameSource::Creation => self.add_file_credit(),
+            // Otherwise each rename or removal of a new directory by its creator would wait for the TTL.
+            NameSource::Lookup if request.is_directory => {
+                self.can_expire_names
+                    || request.age >= self.max_ttl
+                    || self.file_credit.load(Ordering::Relaxed) >= 0
+            }
             // Nodes that keep replacing one file would each wait for the others' TTLs.
             NameSource::Lookup => {
-                request.is_directory
-                    || self.add_file_credit() && allows_long_names && (ttl == max_ttl || is_repeated())
+                self.add_file_credit() && allows_long_names && (ttl == max_ttl || is_repeated())
             }
         });
         // Both items of a permit have one expiry.
