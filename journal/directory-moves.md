@@ -150,3 +150,18 @@ It now accepts them only after 25 ms, or after an eighth of a lease if it replac
 
 A move with a user takes four round trips instead of three, and one without takes one instead of two. In `churn --observers` the two of the move lock followed the two of the revocation, and a publication
 took three times as long as a file's rename into a shared directory. A mount knows the directory beforehand, so it now requests both together, and the shard also asks the holders of the directory's lock.
+
+### Results
+
+`scripts/measure-independence` at 45b9394. The hosts were overloaded, so only the ratios mean anything.
+
+| Scenario | 5523b82 | Now |
+|---|---|---|
+| `dead-observer`, longest call | 11.1 s | 0.023 s |
+| `publication` on 4, 16 and 48 mounts, against the rate without the rename; three runs | 7% and 3%, one run | 71 to 73%, 71 to 83%, and 63 to 72% |
+| The same on 4 and 16 mounts before the move lock overlapped the revocation; one run | | 47% and 49% |
+| The same with `--legacy-kernel`; one run | | 2% and 5% |
+
+Old kernels have two further costs. The revocation waited for the TTL of the directory's name. Such a mount now stops caching the names of directories younger than a second once that has
+happened, which gave 7% and 10%. And without pruning, every user must move its dentry between its own renames. One publisher alone then takes twice the time of the remote `stat` for its rename. But in this scenario
+each mount uses its neighbour's directory, so the renames form chains, and four mounts ran one at a time. Each restart also rechecks eight recently moved directories, which is the next cost to remove.

@@ -36,3 +36,5 @@ later view or among the lister's own uncommitted changes. So the stream continue
 | 0 | 3,561 | 3,964 |
 | 4 | 1,493 | 3,545 |
 | 16 | 212 | 2,001 |
+
+Three runs of 45b9394 on a virtual machine whose host took most of its CPU time gave 4,000, 1,129 and 4,000 with 4 listers, and 706, 614 and 2,777 with 16. The last run lost the least CPU time.
