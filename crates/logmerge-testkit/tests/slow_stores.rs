@@ -98,8 +98,12 @@ async fn client_with_a_suspended_read_is_fenced_while_its_other_reads_progress()
     let other_writer = connect_client(&cluster, "other-writer").await;
     other_writer.write("/other", vec![2; 8 * MIB]).await.unwrap();
     other_writer.close().await.unwrap();
+    // Only a read that has requested its lock pins it.
+    let file = reader.open_path("/input").await.unwrap();
+    writer.set_attributes(file.inode(), Default::default()).await.unwrap();
+    writer.commit().await.unwrap();
     limit_bandwidth(&cluster, &STORES, MIB / 4);
-    let mut suspended_read = std::pin::pin!(reader.read("/input"));
+    let mut suspended_read = std::pin::pin!(file.read_at(0, MIB));
     timeout(LEASE / 2, &mut suspended_read).await.unwrap_err();
     tokio::select! {
         biased;
