@@ -13,7 +13,8 @@ Only the second was built; the comparison is an argument, not a measurement.
 1. Async operations that await each lock in key order. They need local locks as well, an undo log for cancellation, and
    a restart anyway when a lock is discovered out of order.
 2. A synchronous closure under one mutex, with buffered writes, restarted after each miss. Atomicity and cancellation
-   need no further code. The cost is that one client's operations do not run in parallel.
+   need no further code. The cost is that one client's operations do not run in parallel, which
+   [parallel-operations.md](parallel-operations.md) later changed.
 
 ## Decisions
 

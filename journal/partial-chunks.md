@@ -39,6 +39,15 @@ Bytes that all nodes of the simulated cluster sent, merging and Raft included (`
 
 After 40 overwrites of each chunk, the files occupied 1.35 and 1.30 times their length.
 
+`dd` of 1 GiB through mounts on one 32-core virtual machine, in MB/s: the median and the range of three alternating runs. The adapter also changed between these
+commits. The medians are lower, but the noise exceeds the differences.
+
+| | 5523b82 | af185ff |
+|---|---|---|
+| Write and `fsync` | 510 (360 to 520) | 480 (310 to 550) |
+| Cold read | 1,140 (710 to 1,190) | 910 (480 to 1,040) |
+| Cold read with `O_DIRECT` | 1,160 (750 to 1,210) | 1,070 (790 to 1,320) |
+
 ## Open
 
 A reader that takes 4 KiB of every 64 used to get readahead, and now waits for each read.
