@@ -40,7 +40,20 @@ leader was 37% busy, and the followers, which also relayed sessions and held sha
 
 The leader probes each member five times a second and plans the tree from the answers. One figure decides a member's condition: the time until it
 confirms the leader's applied index. It covers a slow link, a slow source and a slow processor. A slow source also delays its subscribers, so
-it loses them after two late probes, and counts as slow only after eight.
+it loses them after two late probes, and counts as slow only after 20.
+
+## Hosts that fell behind the log
+
+On 1,000 mounts with 24 three-core shard servers (08b0916), a dozen hosts in turn counted as slow for about 2.4 s, and each move of their shards cost more than it cured. On the worse machines applying was
+55 to 71% busy in wall time with 31 to 38% of a core, so the thread was mostly waiting for a processor or for readers, and messages waited up to 130 s each second for the log. These changes were made together:
+
+| Change | Reason |
+|---|---|
+| A commit sweeps two rows for each of its own instead of eight, and the leader pauses between its steps | By arithmetic, each retirement added 0.75 of a core for 2 s, on every server at once |
+| The threads that receive and apply the log run at niceness -10 | Every message on the host waits for them |
+| A shard server answers probes on its own thread | A shard's recovery blocked them for over a second, and the host counted as down |
+| Slow after 20 late probes instead of 8 | 1.6 s is shorter than a recovery |
+| A late host keeps its direct feed, and followers relay first | Two late probes rearranged the whole second level, onto hosts that were busy while the followers were 19% busy |
 
 ## Slow and silent nodes
 
@@ -67,3 +80,4 @@ The leader of four clients had grown from 43 to 663 MiB in 46 minutes. At 5523b8
 
 It was no leak, but two bounded structures that fill slowly. A follower's growth is the Raft log, which takes 1.5 times its size on disk and was first purged in minute 9.
 The leader's levelled off in minute 4. Its only large cache was that of released items, 128 MiB by a count that omitted most of its overhead; we did not profile the heap.
+With the new cache and `raft_log_size=8MiB`, the same load left the followers at 58 MiB and the leader at about 170 from minute 4 to minute 5 (anonymous memory, a debug build).

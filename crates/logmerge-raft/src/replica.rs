@@ -214,7 +214,7 @@ impl<S: StateMachine> Replica<S> {
         let applied = Arc::new(ReplicaState::new(transport.environment()));
         let shared = Arc::new(Shared {
             raft_thread: start_thread("raft")?,
-            apply_thread: start_thread("apply")?,
+            apply_thread: executor.start_priority_thread("apply").map_err(convert_error)?,
             feed_source: FeedSource::start(transport.environment(), StateReader(applied.clone()))
                 .map_err(convert_error)?,
             identity,

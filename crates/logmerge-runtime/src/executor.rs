@@ -27,6 +27,19 @@ impl Executor {
         Ok(TaskThread { handle, runtime })
     }
 
+    /// Like [`Self::start_thread`], for work that many other threads wait for. Without `CAP_SYS_NICE` or a sufficient
+    /// `RLIMIT_NICE`, the thread keeps the priority of the process.
+    pub fn start_priority_thread(self, name: &str) -> io::Result<TaskThread> {
+        const NICENESS: i32 = -10;
+        let thread = self.start_thread(name)?;
+        if let Some(runtime) = &thread.runtime {
+            runtime.spawn(async {
+                rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICENESS)
+            });
+        }
+        Ok(thread)
+    }
+
     /// Runs the long computation `job` without delaying the other tasks of the caller's thread.
     pub async fn run_blocking<T: Send + 'static>(self, job: impl FnOnce() -> T + Send + 'static) -> T {
         if self == Self::Simulated {

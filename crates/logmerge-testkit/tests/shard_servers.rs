@@ -82,7 +82,7 @@ async fn leader_sends_each_entry_to_fourteen_of_thirty_shard_servers_and_sends_n
 
 #[tokio::test(start_paused = true)]
 async fn slow_relay_loses_its_subscribers_before_they_count_as_slow() {
-    let cluster = start_cluster(20, Settings::default()).await;
+    let cluster = start_cluster(24, Settings::default()).await;
     let relay = find_relay(&cluster).await;
     cluster.network().set_send_delay(&relay.to_host(), Duration::from_millis(100));
     assert_ne!(list_lagging_servers(&cluster).await, []);
@@ -101,7 +101,7 @@ async fn slow_relay_loses_its_subscribers_before_they_count_as_slow() {
 
 #[tokio::test(start_paused = true)]
 async fn election_costs_no_snapshot_and_no_registration() {
-    let cluster = start_cluster(20, Settings::default()).await;
+    let cluster = start_cluster(24, Settings::default()).await;
     let list_ids =
         |status: ClusterStatus| Vec::from_iter(status.shard_servers.iter().map(|server| server.id));
     let expected = (list_ids(cluster.get_status().await), cluster.sum_counters()["feed_sent_snapshots"]);
@@ -141,7 +141,7 @@ async fn isolated_shard_server_catches_up_or_rejoins_under_a_new_id() {
 
 #[tokio::test(start_paused = true)]
 async fn drained_relay_is_removed_after_its_subscribers_have_moved() {
-    let cluster = start_cluster(20, Settings::default()).await;
+    let cluster = start_cluster(24, Settings::default()).await;
     let relay @ NodeId::ShardServer(index) = find_relay(&cluster).await else { unreachable!() };
     cluster.drain_shard_server(index).await;
     assert_eq!(list_lagging_servers(&cluster).await, []);

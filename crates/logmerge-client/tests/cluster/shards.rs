@@ -171,7 +171,7 @@ async fn uncommitted_change_survives_the_loss_or_restart_of_its_host() {
 async fn slow_host_loses_its_shards_and_gets_some_back() {
     let (cluster, [_client]) = start_sharded_cluster().await;
     cluster.network().set_send_delay(&HOST.to_host(), SECOND / 10);
-    timeout(SECOND * 3, wait_for_move(&cluster, HOST)).await.unwrap();
+    timeout(SECOND * 5, wait_for_move(&cluster, HOST)).await.unwrap();
     let map = get_map(&cluster).await;
     sleep(SECOND * 30).await;
     assert_eq!(get_map(&cluster).await, map);

@@ -34,7 +34,7 @@ impl<S: StateMachine> FeedSource<S> {
         Ok(Arc::new(Self {
             environment: environment.clone(),
             state,
-            thread: environment.executor.start_thread("feed")?,
+            thread: environment.executor.start_priority_thread("feed")?,
             snapshot_permit: tokio::sync::Mutex::default(),
             sent_entry_count: metrics
                 .register_metric("feed_sent_entries", "Raft entries sent to shard servers"),

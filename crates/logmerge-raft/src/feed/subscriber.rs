@@ -37,7 +37,7 @@ impl<S: StateMachine> NonVotingReplica<S> {
         let environment = transport.environment();
         let state = StateReader(Arc::new(ReplicaState::new(environment)));
         let feed_source = FeedSource::start(environment, state.clone())?;
-        let apply_thread = environment.executor.start_thread("apply")?;
+        let apply_thread = environment.executor.start_priority_thread("apply")?;
         let (source_address, source_changes) = watch::channel(None);
         let (updates, update_receiver) = mpsc::channel(MAX_UNAPPLIED_MESSAGES);
         let mut tasks = JoinSet::new();

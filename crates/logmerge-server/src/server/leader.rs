@@ -177,11 +177,21 @@ impl Leader {
         self.store_health.lock().get(&store_id).map_or(self.start_time, |health| health.report_time).elapsed()
     }
 
-    /// Proposes one step at a time, so that commits are applied between the steps.
+    /// Proposes one step at a time, so that commits are applied between the steps. While commits arrive and the index is
+    /// far from its limit, it leaves most of the sweep to them.
     pub async fn sweep_log_index(&self) -> Result<(), NotLeader> {
+        let limit_bytes = self.transport.environment().settings.log_index_limit.as_u64();
         loop {
             while self.leadership.read(ClusterState::needs_log_index_sweep) {
+                let commit_count = self.leadership.read_async(ClusterState::commit_count).await;
                 self.leadership.propose(Command::SweepLogIndex).await?;
+                let can_wait = move |state: &ClusterState| {
+                    state.commit_count() > commit_count
+                        && state.get_backlog_status().index_bytes < limit_bytes / 8
+                };
+                if self.leadership.read_async(can_wait).await {
+                    tokio::time::sleep(self.lease() / 200).await;
+                }
             }
             tokio::time::sleep(self.lease() / 20).await;
         }

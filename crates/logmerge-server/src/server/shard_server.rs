@@ -12,6 +12,7 @@ use logmerge_rpc::messages::{
     ServerError, ServerId, ServerProbe, ServerProbeAnswer, ServerRequest, ServerResponse,
 };
 use logmerge_rpc::{Incoming, Listener, Role, RpcError, ServerClient, Service, Transport};
+use logmerge_runtime::TaskThread;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
@@ -38,6 +39,8 @@ struct Process {
     address: String,
     nonce: u64,
     drain_requested: CancellationToken,
+    /// Answers the leader, so that a server whose shards are busy does not count as down.
+    probe_thread: TaskThread,
 }
 
 /// What a shard server runs under one id.
@@ -63,6 +66,8 @@ impl ShardServer {
             let process = Arc::new(Process {
                 leader: ServerClient::new(transport.clone()),
                 nonce: transport.environment().random.generate_u64(),
+                probe_thread: (transport.environment().executor.start_priority_thread("probes"))
+                    .map_err(ServerFailure::StartThread)?,
                 drain_requested: CancellationToken::new(),
                 transport,
                 address,
@@ -184,10 +189,12 @@ impl Registration {
             Service::ShardControl => self.shard_host.serve_server(incoming).await,
             Service::Feed => self.replica.feed_source().serve_subscriber(incoming).await,
             Service::Server => {
-                let role = incoming.role;
-                incoming
-                    .serve_requests(MAX_CONCURRENT_REQUESTS, |request| self.handle_request(role, request))
-                    .await;
+                let (role, registration) = (incoming.role, self.clone());
+                let serve = async move |incoming: Incoming| {
+                    let handle_request = |request| registration.handle_request(role, request);
+                    incoming.serve_requests(MAX_CONCURRENT_REQUESTS, handle_request).await;
+                };
+                incoming.serve_on_thread(&self.process.probe_thread, serve).await;
             }
             service => {
                 tracing::warn!(

@@ -11,23 +11,35 @@ use logmerge_rpc::messages::ServerId;
 /// 500 packets a second at 120,000 files a second.
 const LEADER_FAN_OUT: usize = 16;
 
-/// `peers` are the other members in id order, each with whether it can relay. Returns the source of each shard server.
+/// Shard servers are busier than followers, so they relay only if each relay would otherwise have more subscribers.
+const RELAY_FAN_OUT: usize = 4;
+
+pub(super) struct FeedNode {
+    pub id: ServerId,
+    pub can_relay: bool,
+    pub may_need_snapshot: bool,
+}
+
+/// `peers` are the other members in id order. Returns the source of each shard server.
 pub(super) fn plan_feed_tree(
     leader_id: ServerId,
-    peers: impl Iterator<Item = (ServerId, bool)>,
+    peers: impl Iterator<Item = FeedNode>,
 ) -> BTreeMap<ServerId, ServerId> {
     let (mut sources, mut relay_ids, mut leaf_ids) = (BTreeMap::new(), Vec::new(), Vec::new());
-    for (id, can_relay) in peers {
+    let mut follower_count = 0;
+    for FeedNode { id, can_relay, may_need_snapshot } in peers {
         if id.voter_index().is_some() {
-            relay_ids.extend(can_relay.then_some(id));
-        } else if can_relay && relay_ids.len() < LEADER_FAN_OUT {
-            relay_ids.push(id);
+            follower_count += 1;
+        } else if !may_need_snapshot && follower_count + sources.len() < LEADER_FAN_OUT {
             sources.insert(id, leader_id);
         } else {
-            // This includes the servers that need a snapshot, which would cost the leader the most.
             leaf_ids.push(id);
+            continue;
         }
+        relay_ids.extend(can_relay.then_some(id));
     }
+    let relaying_follower_count = relay_ids.partition_point(|id| id.voter_index().is_some());
+    relay_ids.truncate(relaying_follower_count.max(leaf_ids.len().div_ceil(RELAY_FAN_OUT)));
     if relay_ids.is_empty() {
         relay_ids.push(leader_id);
     }
@@ -43,14 +55,17 @@ mod tests {
     fn tree_has_two_levels_a_bounded_fan_out_and_no_unhealthy_relay() {
         let (leader_id, unhealthy_ids) = (ServerId(0), [ServerId(2), ServerId(1000)]);
         let ids = (1..5).chain(1000..1030).map(ServerId);
-        let sources = plan_feed_tree(leader_id, ids.map(|id| (id, !unhealthy_ids.contains(&id))));
+        let sources = plan_feed_tree(
+            leader_id,
+            ids.map(|id| FeedNode { id, can_relay: !unhealthy_ids.contains(&id), may_need_snapshot: false }),
+        );
         let count_subscribers = |source_id| sources.values().filter(|id| **id == source_id).count();
-        assert_eq!((sources.len(), count_subscribers(leader_id)), (30, 13));
+        assert_eq!((sources.len(), count_subscribers(leader_id)), (30, 12));
         for source_id in sources.values() {
             assert!(sources.get(source_id).is_none_or(|id| *id == leader_id), "source_id={source_id}");
             assert!(
                 !unhealthy_ids.contains(source_id)
-                    && (*source_id == leader_id || count_subscribers(*source_id) <= 2)
+                    && (*source_id == leader_id || count_subscribers(*source_id) <= RELAY_FAN_OUT)
             );
         }
     }

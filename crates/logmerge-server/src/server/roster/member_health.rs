@@ -12,8 +12,9 @@ use tokio::time::Instant;
 pub(super) const ROUNDS_PER_LEASE: u32 = 50;
 /// Consecutive late rounds after which a member's subscribers get another source.
 const RELAY_LATE_ROUNDS: u32 = 2;
-/// Consecutive late rounds after which a member is slow. Those of a slow source's subscribers end sooner.
-const SLOW_LATE_ROUNDS: u32 = 8;
+/// Consecutive late rounds after which a member is slow. Moving its shards is costly, so this outlasts a burst of load,
+/// a shard's recovery and the replacement of a slow source.
+const SLOW_LATE_ROUNDS: u32 = 20;
 /// Consecutive timely rounds after which a member that was late is used again.
 const RECOVERY_ROUNDS: u32 = 10;
 /// Rounds without an answer after which a member is down.
@@ -117,6 +118,10 @@ impl MemberHealth {
         } else {
             ServerCondition::Ready
         }
+    }
+
+    pub fn may_need_snapshot(&self) -> bool {
+        self.is_catching_up
     }
 
     /// Whether the member may be the source of a shard server.

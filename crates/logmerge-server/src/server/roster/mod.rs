@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::MissedTickBehavior;
 
-use self::feed_tree::plan_feed_tree;
+use self::feed_tree::{FeedNode, plan_feed_tree};
 use self::member_health::{MemberHealth, ROUNDS_PER_LEASE, compute_delay_limit};
 use super::ServerContext;
 use crate::{ClusterState, Command};
@@ -168,8 +168,12 @@ impl Roster {
         let can_relay = |id: ServerId, peer: &Peer| {
             peer.health.can_relay() && id.voter_index().is_none_or(|index| voters[index as usize].caught_up)
         };
-        let sources =
-            plan_feed_tree(self.context.server_id, peers.iter().map(|(&id, peer)| (id, can_relay(id, peer))));
+        let nodes = peers.iter().map(|(&id, peer)| FeedNode {
+            id,
+            can_relay: can_relay(id, peer),
+            may_need_snapshot: peer.health.may_need_snapshot(),
+        });
+        let sources = plan_feed_tree(self.context.server_id, nodes);
         let is_follower = |id: &ServerId| id.voter_index().is_some() && *id != self.context.server_id;
         self.leadership.set_prompt_commit_notices(sources.values().chain(&shard_host_ids).any(is_follower));
         let source_addresses: BTreeMap<ServerId, String> = (sources.iter())

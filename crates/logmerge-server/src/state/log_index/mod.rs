@@ -4,8 +4,8 @@
 //!    not depend on the number of trees and cuts.
 //! 2. Trees retire in id order, so a retirement only raises `last_retired_tree_id`. Readers skip the rows at or
 //!    below it, which are **dead**.
-//! 3. After a retirement, a **sweep** removes the dead rows in bounded steps. The leader proposes one step per Raft round
-//!    trip, which commits can outrun, so they also take steps in proportion to their own rows.
+//! 3. After a retirement, a **sweep** removes the dead rows in bounded steps. Commits take steps in proportion to
+//!    their own rows, and the leader proposes further ones.
 //! 4. A command only appends rows and requests steps. Merging runs and sweeping are done by **compactions**, which follow
 //!    its Raft entry and delay neither its outcome nor a view.
 
@@ -33,10 +33,11 @@ const MAX_COMMIT_INODES: u64 = 1 << 24;
 /// A 56-byte entry in a map node that is 60% full.
 const TIME_ENTRY_BYTES: u64 = 96;
 /// The rows that one step of a sweep reads, in about half a millisecond.
-const SWEEP_STEP_ROWS: usize = if cfg!(test) { 256 } else { 32_768 };
+const SWEEP_STEP_ROWS: usize = if cfg!(test) { 256 } else { 16_384 };
 const SWEEP_STEP_EXPLICIT_TIMES: usize = SWEEP_STEP_ROWS / 16;
-/// During a sweep, commits sweep this many rows for each one that they add.
-const SWEPT_ROWS_PER_ADDED_ROW: usize = 8;
+/// During a sweep, commits sweep this many rows for each one that they add. Under a steady load, a sweep then takes
+/// most of a merge round. A faster one would make every server fall behind the log while it lasts.
+const SWEPT_ROWS_PER_ADDED_ROW: usize = 2;
 
 // Indexes into `LogIndex::tables`.
 /// A row for each tree and inode.
