@@ -20,7 +20,8 @@ A sender that gets no reply must learn whether its append was committed.
 | One item lists all senders | Rejected: every commit rewrites 1,000 entries |
 | **A receipt item for each sender, in the append's transaction** | Messages need no delivery guarantee, and the shard's state is only a hint |
 
-Receipts stay until the file is deleted, so their keys are client ids modulo 16,384. A sender that finds the receipt of a higher id in its slot cannot know its outcome, and returns `EIO`.
+Receipts stay until the file is deleted, so their keys are client ids modulo 16,384. The first client keeps a key, and any other appends under the lock. At first
+the higher id took it over; an audit found that the older client then got `EIO` for good.
 
 - After a timeout the sender forwards again. Taking the lock instead would put all 600 in its queue, and the next delegate behind them.
 - The sender first commits its own changes. Otherwise "task done" could survive in the log while the task's output is lost.

@@ -10,14 +10,14 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use logmerge_client::{LockMode, Operation};
-use logmerge_format::{AppendReceipt, FixedValue, InodeNumber, InodeValue};
+use logmerge_format::{AppendReceipt, ClientId, FixedValue, InodeNumber, InodeValue, Key};
 use logmerge_rpc::messages::{AppendId, AppendOutcome, ForwardedAppend};
 use logmerge_runtime::HashMap;
 
 use crate::error::ensure;
 use crate::file_system::Shared;
 use crate::inode::Inode;
-use crate::{Error, File, Result};
+use crate::{File, Result};
 
 /// A longer append is worth a commit of its own, and would load the server.
 pub(crate) const MAX_FORWARDED_BYTES: usize = 16 << 10;
@@ -37,9 +37,12 @@ impl AppendMutexes {
 }
 
 impl Inode {
-    /// Applies `append` unless it has a receipt, and returns its offset.
-    fn append_once(&mut self, operation: &mut Operation<'_>, append: &ForwardedAppend) -> Result<u64> {
-        let AppendId { sender, number, .. } = append.id;
+    /// Returns the key that `sender` has or gets, and its receipt. Fails with `EUSERS` if it can get none.
+    fn find_append_receipt(
+        &self,
+        operation: &mut Operation<'_>,
+        sender: ClientId,
+    ) -> Result<(Key, Option<AppendReceipt>)> {
         let (key, mut receipt) = (AppendReceipt::build_key(self.number, sender), None);
         if self.has_flag(InodeValue::HAS_APPEND_RECEIPTS) {
             receipt = operation
@@ -47,15 +50,16 @@ impl Inode {
                 .map(|value| AppendReceipt::decode(&value))
                 .transpose()?;
         }
-        let offset = match receipt.filter(|receipt| (receipt.client_id, receipt.number) >= (sender.0, number))
-        {
-            Some(receipt) if (receipt.client_id, receipt.number) == (sender.0, number) => receipt.offset,
-            Some(_) => {
-                return Err(Error::new(
-                    libc::EIO,
-                    format!("a later append has replaced the receipt (id={:?})", append.id),
-                ));
-            }
+        ensure(receipt.is_none_or(|receipt| receipt.client_id == sender.0), libc::EUSERS)?;
+        Ok((key, receipt))
+    }
+
+    /// Applies `append` unless it has a receipt, and returns its offset.
+    fn append_once(&mut self, operation: &mut Operation<'_>, append: &ForwardedAppend) -> Result<u64> {
+        let AppendId { sender, number, .. } = append.id;
+        let (key, receipt) = self.find_append_receipt(operation, sender)?;
+        let offset = match receipt.filter(|receipt| receipt.number >= number) {
+            Some(receipt) => ensure(receipt.number == number, libc::ECANCELED).map(|()| receipt.offset)?,
             None => {
                 let offset = self.value.size_bytes;
                 self.write_contents(operation, offset, append.data.clone(), append.clear_setid)?;
@@ -123,7 +127,11 @@ impl File {
         }
         match outcome {
             Some(AppendOutcome::Committed { offset }) => Ok(Some(offset)),
-            _ => self.modify_inode(|operation, inode| inode.append_once(operation, &append)).await.map(Some),
+            _ => match self.modify_inode(|operation, inode| inode.append_once(operation, &append)).await {
+                // A key never changes its client, so no delegate has applied the append or will.
+                Err(error) if error.errno() == libc::EUSERS => Ok(None),
+                result => result.map(Some),
+            },
         }
     }
 }
