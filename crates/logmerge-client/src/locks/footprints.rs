@@ -30,6 +30,7 @@ pub(super) enum Event {
     SiblingChange,
     ChildUse,
     ChildChange,
+    ChildListing,
     Listing,
 }
 
@@ -62,7 +63,8 @@ impl Counts {
             changes_name: self.get_likelihood(Event::NameChange) > Likelihood::Low,
             siblings: predict_mode(Event::SiblingUse, Event::SiblingChange, 2),
             children: predict_mode(Event::ChildUse, Event::ChildChange, 4),
-            is_recursive: is_frequent(Event::Listing, 4),
+            is_recursive: is_frequent(Event::Listing, 2),
+            lists_children: is_frequent(Event::ChildListing, 4),
         }
     }
 }

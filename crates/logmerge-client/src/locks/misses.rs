@@ -26,6 +26,8 @@ const MAX_FOUND_INODES: usize = 16;
 const LISTED_NAME_THRESHOLD: u32 = 8;
 /// Consecutive misses on present names after which the next name is expected to be present.
 const PRESENT_NAME_THRESHOLD: u32 = 8;
+/// A client traverses a directory if it uses more names than this for each miss.
+const NAMES_PER_MISS: u32 = 4;
 const FILTER_WORD_COUNT: usize = 256;
 
 /// Counts distinct names approximately. A rename alternates between two.
@@ -69,7 +71,8 @@ struct Watch {
     observers: SmallVec<[Observer; 2]>,
     used_names: NameCounter,
     changed_names: NameCounter,
-    name_miss_count: u32,
+    /// The used names that do not count as traversed.
+    discounted_name_count: u32,
     /// Consecutive misses on names that were present.
     present_name_count: u32,
     /// The last child that needed a load of its inode item, and of its data.
@@ -94,9 +97,9 @@ impl Watch {
 #[derive(Clone, Default)]
 pub(super) struct FoundInode {
     inode: InodeNumber,
-    name: Key,
+    pub name: Key,
     pub footprint: Footprint,
-    /// The names of its directory that were used without a miss.
+    /// The names of its directory that were used, less `NAMES_PER_MISS` for each that was a miss.
     pub traversed_name_count: u32,
 }
 
@@ -210,7 +213,8 @@ impl MissHistory {
             (&mut *self.history.lock(), parse_item_key(name));
         let watch = self.watch_inode(&mut history.watches, directory);
         watch.used_names.add_name(name);
-        watch.name_miss_count += 1;
+        watch.discounted_name_count =
+            watch.used_names.count.min(watch.discounted_name_count.saturating_add(NAMES_PER_MISS));
         if mode == LockMode::Shared {
             // Another client has changed the name, so what follows is no result of an earlier lookup.
             watch.observers.retain(|observer| {
@@ -303,10 +307,10 @@ impl MissHistory {
         self.watch_inode(&mut history.watches, directory).is_listed = true;
         history.count_events(directory, |footprints, observer, miss| {
             if miss.name.is_some() {
-                return SmallVec::from_slice(&[
-                    if observer.is_child { Event::ChildUse } else { Event::SiblingUse },
-                    Event::Listing,
-                ]);
+                return SmallVec::from_slice(&match observer.is_child {
+                    true => [Event::ChildUse, Event::ChildListing],
+                    false => [Event::SiblingUse, Event::Listing],
+                });
             }
             if let Some(context) = miss.pending_context.take_if(|_| entry_count > 0) {
                 miss.contexts = footprints.count_miss(context);
@@ -354,7 +358,8 @@ impl MissHistory {
         let (use_count, change_count, is_listed) =
             (watch.used_names.count, watch.changed_names.count, watch.is_listed);
         let is_walk = !is_listed && entry.is_some_and(|entry| entry.is_directory());
-        let traversed_name_count = if is_walk { 0 } else { use_count.saturating_sub(watch.name_miss_count) };
+        let traversed_name_count =
+            if is_walk { 0 } else { use_count.saturating_sub(watch.discounted_name_count) };
         let (mut footprint, mut resolved_miss_number) = (Footprint::default(), None);
         history.count_events(directory, |footprints, observer, miss| {
             let is_missed_name = miss.name.as_ref() == Some(name);

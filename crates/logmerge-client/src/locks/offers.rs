@@ -262,7 +262,7 @@ impl State {
     /// Chooses what to release together with the required range of `revocation`.
     pub(super) fn choose_offers(&mut self, revocation: &Revocation) -> Vec<Offer> {
         let Revocation { required, requester, .. } = revocation;
-        let is_recursive = revocation.prefetch.select_footprint(true).is_recursive;
+        let is_recursive = revocation.prefetch.select_footprint(true).has_listing();
         let mut builder = OfferBuilder { state: self, required, is_recursive, offers: Vec::new() };
         match required.start.parse_fields() {
             Some(fields) if required.is_single_name() => builder.add_name_offers(fields.inode, revocation),

@@ -5,10 +5,10 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
 use logmerge_format::{InodeGroup, InodeNumber, Key, KeyFields, KeyKind, KeyRange};
-use logmerge_rpc::messages::{LockMode, LockSpec, Prefetch, Revocation};
+use logmerge_rpc::messages::{Grant, LockMode, LockSpec, Prefetch, Revocation};
 use logmerge_runtime::HashMap;
 
-use super::misses::MissHistory;
+use super::misses::{FoundInode, MissHistory};
 use super::name_prefixes::MissedNames;
 use super::used_inodes::UsedInodes;
 use crate::items::{Changes, FrozenChanges};
@@ -17,8 +17,11 @@ use crate::state::State;
 
 /// Neighbouring inodes are locked, and their views requested, in aligned blocks of this many.
 pub(super) const BLOCK_INODE_COUNT: u64 = u64::BITS as u64;
-/// Names of one directory, used without a miss, at which a miss on the next one's inode requests its block, and its region.
-const TRAVERSED_NAME_THRESHOLDS: [u32; 2] = [2, 16];
+/// Traversed names of a directory at which a miss on the next one's inode requests the adjacent ones, and its region.
+const TRAVERSAL_THRESHOLD: u32 = 2;
+const LARGE_TRAVERSAL_THRESHOLD: u32 = 32;
+/// Consecutive grants without items from which a client is taken to read files that nobody is using.
+const COLD_GRANT_THRESHOLD: u32 = 3;
 /// Lock misses on inodes of another client's group, within one period, at which whole regions are requested.
 const REGION_MISS_THRESHOLD: u32 = 24;
 /// Revocations of absent names in one directory, within `ABSENT_NAME_PERIODS`, at which all its names are released.
@@ -48,6 +51,8 @@ pub(crate) struct LockUsage {
     /// The lock misses on inodes of each group in this period.
     group_miss_counts: HashMap<InodeGroup, u32>,
     pub misses: MissHistory,
+    /// Consecutive grants that came with a view and no items.
+    cold_grant_count: u32,
     /// The names that lacked a lock, or a view of their own.
     pub missed_names: MissedNames,
     /// For each directory, the number of its absent names that were revoked in this period.
@@ -65,6 +70,15 @@ impl LockUsage {
         if mode == LockMode::Exclusive && is_single_name(range) {
             self.single_names[0].push(range.start.clone());
         }
+    }
+
+    pub fn record_grant_contents(&mut self, grant: &Grant) {
+        let has_items = grant.transfers.iter().any(|transfer| !transfer.contents.is_empty());
+        self.cold_grant_count = if has_items {
+            0
+        } else {
+            self.cold_grant_count.saturating_add((!grant.locks.is_empty()).into())
+        };
     }
 
     fn start_period(&mut self) {
@@ -117,7 +131,7 @@ impl State {
     pub(super) fn build_lock_spec(&mut self, required: KeyRange, mode: LockMode) -> LockSpec {
         let (KeyFields { inode, kind, .. }, misses) =
             (parse_item_key(&required.start), &self.lock_usage.misses);
-        let mut traversed_name_count = 0;
+        let mut inodes = None;
         let prefetch = match kind {
             _ if self.locks.is_held(&required, mode) => Prefetch::default(),
             KeyKind::DirectoryEntry if required.is_single_name() => {
@@ -127,17 +141,58 @@ impl State {
             KeyKind::DirectoryTime if mode == LockMode::Shared => misses.record_time_miss(inode),
             KeyKind::Inode => {
                 let mut found = misses.find_inode(inode);
-                traversed_name_count = found.traversed_name_count;
-                found.footprint.siblings =
-                    (traversed_name_count >= TRAVERSED_NAME_THRESHOLDS[0]).then_some(mode);
+                inodes = Some(self.choose_adjacent_inodes(inode, mode, &mut found));
                 Prefetch { absent: None, present: Some(found.footprint) }
             }
             _ => Prefetch::default(),
         };
         let desired = (self.choose_prefix_range(&required))
             .or_else(|| self.choose_scan_range(&required, mode))
-            .unwrap_or_else(|| self.choose_desired_range(&required, mode, traversed_name_count));
+            .unwrap_or_else(|| self.choose_desired_range(&required, mode, inodes));
         LockSpec { required, desired, mode, prefetch }
+    }
+
+    /// The inodes to desire with a missing one. Those of other directories would be separated from their names, and cause
+    /// further misses, so a busy client in a small directory desires only its own.
+    fn choose_adjacent_inodes(
+        &mut self,
+        inode: InodeNumber,
+        mode: LockMode,
+        found: &mut FoundInode,
+    ) -> KeyRange {
+        let miss_count = self.lock_usage.group_miss_counts.entry(inode.group()).or_default();
+        *miss_count += 1;
+        let is_frequent = *miss_count >= REGION_MISS_THRESHOLD && !self.is_own_group(inode.group());
+        let is_traversal = found.traversed_name_count >= TRAVERSAL_THRESHOLD;
+        let is_cold = self.lock_usage.cold_grant_count >= COLD_GRANT_THRESHOLD;
+        let (range, includes_used_inodes) = match found.name.parse_fields().filter(|_| !is_cold) {
+            _ if found.traversed_name_count >= LARGE_TRAVERSAL_THRESHOLD => {
+                (KeyRange::for_aligned_inodes(inode, REGION_INODE_COUNT), true)
+            }
+            None if is_frequent || is_traversal => {
+                (KeyRange::for_aligned_inodes(inode, REGION_INODE_COUNT), false)
+            }
+            Some(fields) if is_traversal => (self.find_sibling_run(fields.inode, inode), true),
+            _ => (KeyRange::for_inodes(inode, inode), false),
+        };
+        found.footprint.siblings = includes_used_inodes.then_some(mode);
+        range
+    }
+
+    /// The consecutive inodes around `inode` that all have cached names in `directory`.
+    fn find_sibling_run(&self, directory: InodeNumber, inode: InodeNumber) -> KeyRange {
+        let entries = self.list_cached_entries(
+            directory,
+            &KeyRange::for_directory(directory),
+            BLOCK_INODE_COUNT as usize,
+        );
+        let is_sibling = |other: &InodeNumber| {
+            other.group() == inode.group()
+                && entries.iter().any(|(_, entry)| InodeNumber(entry.inode) == *other)
+        };
+        let first = (0..inode.0).rev().map(InodeNumber).take_while(is_sibling).last();
+        let last = (inode.0 + 1..).map(InodeNumber).take_while(is_sibling).last();
+        KeyRange::for_inodes(first.unwrap_or(inode), last.unwrap_or(inode))
     }
 
     /// Takes precedence over a scan, whose group is not free while other clients hold many names of the directory.
@@ -154,7 +209,7 @@ impl State {
         &mut self,
         required: &KeyRange,
         mode: LockMode,
-        traversed_name_count: u32,
+        inodes: Option<KeyRange>,
     ) -> KeyRange {
         if let Some(unallocated) = self.free_inodes.iter_ranges().find(|range| range.contains_range(required))
         {
@@ -168,20 +223,7 @@ impl State {
         match kind {
             KeyKind::DirectoryEntry => KeyRange::for_directory(inode),
             KeyKind::DirectoryTime if mode != LockMode::Shared => KeyRange::for_directory(inode),
-            KeyKind::Inode if self.locks.is_held(required, mode) => KeyRange::for_inodes(inode, inode),
-            KeyKind::Inode => {
-                let miss_count = self.lock_usage.group_miss_counts.entry(inode.group()).or_default();
-                *miss_count += 1;
-                let is_frequent = *miss_count >= REGION_MISS_THRESHOLD && !self.is_own_group(inode.group());
-                let inode_count = match TRAVERSED_NAME_THRESHOLDS
-                    .map(|threshold| is_frequent || traversed_name_count >= threshold)
-                {
-                    [_, true] => REGION_INODE_COUNT,
-                    [true, _] => BLOCK_INODE_COUNT,
-                    _ => 1,
-                };
-                KeyRange::for_aligned_inodes(inode, inode_count)
-            }
+            KeyKind::Inode => inodes.unwrap_or_else(|| KeyRange::for_inodes(inode, inode)),
             // Otherwise each removal of an open directory would cost a request.
             KeyKind::Orphan => match fields.parse_numeric_suffix().map(InodeNumber) {
                 Some(orphan) if self.is_own_group(orphan.group()) && self.is_cached_directory(orphan) => {

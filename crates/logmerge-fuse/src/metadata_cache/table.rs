@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use logmerge_format::{InodeNumber, KEY_PREFIX_BYTES, Key, KeyFields, KeyKind, KeyRange};
+use logmerge_format::{InodeNumber, Key, KeyFields, KeyKind, KeyRange};
 use logmerge_fs::{CachePermit, CacheTtls, NameSource, PermitExpiry, PermitRequest};
 use parking_lot::MutexGuard;
 use smallvec::SmallVec;
@@ -202,9 +202,11 @@ impl CacheTable {
                 name_keys.extend(names.map(|((_, key), _)| key.clone()));
             }
         };
-        let [start_prefix, end_prefix] =
-            [&range.start, &range.end].map(|key| key.as_bytes().get(..KEY_PREFIX_BYTES - 1));
-        match range.start.parse_fields().filter(|_| start_prefix == end_prefix) {
+        match range
+            .start
+            .parse_fields()
+            .filter(|fields| range.end <= KeyRange::for_inodes(fields.inode, fields.inode).end)
+        {
             Some(fields) => visit_shard(self.0.lock_shard(fields.inode)),
             None => self.0.iter_shards().for_each(visit_shard),
         }

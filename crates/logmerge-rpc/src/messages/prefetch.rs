@@ -38,8 +38,10 @@ pub struct Footprint {
     pub siblings: Option<LockMode>,
     /// The mode for the names in the required name's directory inode, and for their inodes.
     pub children: Option<LockMode>,
-    /// The client lists directories, so it also uses the subdirectories among those siblings and children.
+    /// The client lists the directory, so it also uses the trees below the siblings.
     pub is_recursive: bool,
+    /// The same for the children.
+    pub lists_children: bool,
 }
 
 /// The footprints for a required name that turns out to be absent or present. `None` if the client has no history of that
@@ -66,6 +68,14 @@ pub trait PrefetchSource {
 }
 
 impl Footprint {
+    pub fn has_listing(&self) -> bool {
+        self.is_recursive || self.lists_children
+    }
+
+    fn to_child_footprint(self) -> Self {
+        Self { is_recursive: self.lists_children, ..self }
+    }
+
     /// Takes what follows the required `name` of `directory`, which moves in `mode`. `entry` is its value, if known.
     pub fn follow_name(
         &self,
@@ -78,7 +88,7 @@ impl Footprint {
         if let Some(entry) = entry {
             let child = InodeNumber(entry.inode);
             let entries = source.take_range(&get_child_range(&entry, mode), mode);
-            self.follow_entries(source, entries, mode);
+            self.to_child_footprint().follow_entries(source, entries, mode);
             if entry.is_directory() {
                 self.follow_directory(source, child);
             }
@@ -104,7 +114,7 @@ impl Footprint {
     pub fn follow_directory(&self, source: &mut impl PrefetchSource, directory: InodeNumber) {
         if let Some(mode) = self.children {
             let entries = source.take_range(&KeyRange::for_directory(directory), mode);
-            self.follow_entries(source, entries, mode);
+            self.to_child_footprint().follow_entries(source, entries, mode);
         } else {
             take_subdirectories(source, directory, MAX_WALKED_ENTRIES);
         }

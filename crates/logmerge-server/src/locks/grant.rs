@@ -69,7 +69,7 @@ impl<'a, 'b> GrantBuilder<'a, 'b> {
                 || !partition.holders.is_held(client_id, &lock.required, lock.mode)
         });
         for lock in &locks {
-            self.is_recursive |= lock.prefetch.select_footprint(true).is_recursive;
+            self.is_recursive |= lock.prefetch.select_footprint(true).has_listing();
             self.add_requested_lock(lock, &offered_locks);
         }
         self.send_with_offers(&offered_locks);
