@@ -29,7 +29,11 @@ the higher id took it over; an audit found that the older client then got `EIO` 
 
 ## Detecting contention
 
-Both first attempts stayed in the slow state that they were to end.
+The first three attempts stayed in the slow state that they were to end.
 
 1. A client that had just appended still held the lock, under a pending revocation. It took that for no contention and queued for the lock again.
 2. The shard forwarded from four changes of sender in 100 ms. But moving the lock allows only three on a real network. A waiting writer now counts too.
+3. A client asked the shard only if the file had changed within a second. 600 real mounts that started together on an idle file therefore all queued for the lock, and made 52 appends
+   a second for the whole run. Now it asks unless it made the last append itself. An occasional append to another node's file pays one round trip for that.
+
+Through 8 mounts on a loaded host, with debug builds, processes that open the file for each append went from 72 to 3,499 a second (one run each).

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
-use logmerge_format::{FixedValue, InodeNumber, InodeValue, Key, KeyRange, Timestamp};
+use logmerge_format::{FixedValue, InodeNumber, InodeValue, Key, KeyRange};
 use logmerge_rpc::messages::{
     AppendId, AppendMessage, AppendOutcome, ClientLockMessage, ForwardedAppend, LockMode,
 };
@@ -67,17 +67,14 @@ impl Client {
         {
             return false;
         }
-        let state = &mut *self.shared.state.lock();
-        let window = self.shared.settings().compute_lock_timeouts().delegate_timeout;
-        let window_start = Timestamp::from(state.read_clock().saturating_sub(window.as_nanos() as u64));
+        let state = self.shared.state.lock();
         let value = state
             .items
             .get(&Changes::new(), &key, state.process.tick())
             .flatten()
             .filter(|_| state.is_lock_usable(&KeyRange::for_attributes(inode), LockMode::Shared));
-        (value.and_then(|value| InodeValue::decode(&value.bytes).ok())).is_none_or(
-            |InodeValue { size_bytes, mtime, .. }| size_bytes != own_size_bytes && mtime >= window_start,
-        )
+        (value.and_then(|value| InodeValue::decode(&value.bytes).ok()))
+            .is_none_or(|InodeValue { size_bytes, .. }| size_bytes != own_size_bytes)
     }
 
     /// Returns `None` if the client has no lease, or has an advisory lock. A fence would not stop an append under that lock.

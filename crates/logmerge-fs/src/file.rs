@@ -148,7 +148,7 @@ impl File {
             inode,
             status: Arc::default(),
             is_page_writer: false.into(),
-            last_write_end: 0.into(),
+            last_write_end: u64::MAX.into(),
         };
         Self { description: Arc::new(description), caller: file_system.caller }
     }

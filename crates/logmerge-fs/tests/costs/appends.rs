@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use tokio::time::Instant;
+use tokio::sync::Barrier;
+use tokio::time::{Instant, sleep};
 
 use crate::harness::{CLIENT_COUNT, Harness};
 
@@ -12,9 +13,13 @@ const RECORD: [u8; 64] = [1; 64];
 async fn append_concurrently(workload: &str, reopens_file: bool) {
     let harness = &Harness::start([]).await;
     harness.get_mount(0).write_file("log", 0).await;
+    // All clients start at once, on a file that has been idle.
+    let barrier = Barrier::new(*CLIENT_COUNT);
+    sleep(Duration::from_secs(5)).await;
     let append_records = async |client_index, _| {
         let mount = harness.get_mount(client_index);
         let mut file = mount.open_file("log").await;
+        barrier.wait().await;
         for _ in 0..APPEND_COUNT {
             if reopens_file {
                 file = harness.time_call("open", mount.open_file("log")).await;
@@ -29,7 +34,7 @@ async fn append_concurrently(workload: &str, reopens_file: bool) {
         harness.get_mount(0).get_attributes("log").await.size_bytes,
         total_count * RECORD.len() as u64
     );
-    costs.assert_at_most(&[("client_commits", 0.25), ("mean_append", 40.0)]);
+    costs.assert_at_most(&[("client_commits", 0.25), ("mean_append", 40.0), ("append", 100.0)]);
 }
 
 #[tokio::test(start_paused = true)]
