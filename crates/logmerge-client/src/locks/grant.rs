@@ -72,12 +72,13 @@ impl State {
         let tick = self.advance_tick();
         let view = Arc::new(grant.view);
         self.shards.observe_raft_index(view.applied_index);
-        // Without a current view, the first read requests one.
-        let (is_view_current, mut slot) = (self.shards.has_own_commits(&view), None);
+        let mut slot = None;
         for (range, mode) in &grant.locks {
             // Replacing the view of a range that is already readable would discard the loads in progress.
             let needs_view = mode.includes(LockMode::Shared) && !self.locks.is_held(range, LockMode::Shared);
-            if needs_view && !is_view_current {
+            if needs_view && !self.shards.has_own_commits(&view, range) {
+                // The first read requests a newer view.
+
                 self.items.views.remove_range(range);
             } else if needs_view {
                 let slot = slot.get_or_insert_with(|| {
@@ -113,7 +114,13 @@ impl State {
                 let written = self.items.get_uncommitted(&Key::for_directory_time(directory));
                 context.unlocked_times.insert(
                     directory,
-                    UnlockedTime::Unread { view: is_view_current.then(|| view.clone()), written },
+                    UnlockedTime::Unread {
+                        view: self
+                            .shards
+                            .has_own_commits(&view, &KeyRange::for_kind(directory, KeyKind::DirectoryTime))
+                            .then(|| view.clone()),
+                        written,
+                    },
                 );
             }
         }

@@ -137,7 +137,11 @@ impl State {
                 self.add_inode_group(group);
             }
             ServerMessage::Committed { transaction_number, outcome, raft_index } => {
-                self.shards.record_commit(raft_index);
+                if let Some(record) =
+                    self.pending_records.iter().find(|record| record.transaction_number == transaction_number)
+                {
+                    self.shards.record_commit(raft_index, &record.items);
+                }
                 self.apply_commit_outcome(transaction_number, outcome);
             }
             ServerMessage::TreesFinalized { last_tree_id } => {

@@ -6,12 +6,13 @@
 
 mod hosts;
 mod lock_requests;
+mod recent_commits;
 mod routing;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use logmerge_format::{InodeNumber, Key, KeyRange};
+use logmerge_format::{InodeNumber, Item, Key, KeyRange};
 use logmerge_rpc::Sender;
 use logmerge_rpc::messages::{
     ClientHostMessage, ClientLockMessage, ClientReport, ClientShardMessage, HostId, LockMode, ReleasedLocks,
@@ -24,6 +25,7 @@ use self::hosts::Host;
 pub(crate) use self::hosts::maintain_connections;
 pub(crate) use self::lock_requests::{GrantedPart, RequestHistory};
 use self::lock_requests::{LockWait, WaitId};
+use self::recent_commits::RecentCommits;
 use self::routing::DirectoryNotices;
 use crate::ClientError;
 use crate::client::Shared;
@@ -54,8 +56,7 @@ pub(crate) struct Shards {
     map: Arc<ShardMap>,
     /// The highest that the client has seen.
     raft_index: u64,
-    /// Includes the last commit whose outcome has arrived.
-    commit_index: u64,
+    recent_commits: RecentCommits,
     /// Those of the map.
     hosts: BTreeMap<HostId, Host>,
     /// One for each shard whose host is connected.
@@ -71,21 +72,41 @@ impl Shards {
         self.raft_index = self.raft_index.max(raft_index);
     }
 
-    pub fn record_commit(&mut self, raft_index: u64) {
-        self.commit_index = self.commit_index.max(raft_index);
+    pub fn record_commit(&mut self, raft_index: u64, items: &[Item]) {
+        self.recent_commits.add_commit(raft_index, items);
         self.observe_raft_index(raft_index);
     }
 
-    /// Whether `view` satisfies I4. A grant can arrive after the outcome of a later commit.
-    pub fn has_own_commits(&self, view: &View) -> bool {
-        view.applied_index >= self.commit_index
+    /// Whether `view` satisfies I4 for the lock range `range`. A grant can arrive after the outcome of a later commit.
+    pub fn has_own_commits(&self, view: &View, range: &KeyRange) -> bool {
+        view.applied_index >= self.recent_commits.find_index(range)
+    }
+
+    /// The index that a host must reach before it handles `message`. All later messages to that host wait meanwhile.
+    fn choose_raft_index(&self, message: &ClientShardMessage) -> u64 {
+        let ClientShardMessage::Lock(message) = message else { return 0 };
+        match message {
+            ClientLockMessage::Release(release) => release
+                .ranges
+                .iter()
+                .map(|(range, _)| self.recent_commits.find_index(range))
+                .max()
+                .unwrap_or(0),
+            // `has_own_commits` checks the view of each grant.
+            ClientLockMessage::RequestLocks { .. }
+            | ClientLockMessage::ReclaimLocks(_)
+            | ClientLockMessage::CloseInodes(_)
+            | ClientLockMessage::WriterProbed { .. } => 0,
+            _ => self.raft_index,
+        }
     }
 
     /// A message that cannot be sent is dropped: its stream has ended, and the next report supersedes it.
     fn queue_message(&self, shard_id: ShardId, message: impl Into<ClientShardMessage>, is_deferred: bool) {
         if let Some(ShardStream { sender, .. }) = self.streams.get(&shard_id) {
+            let message = message.into();
             let message =
-                ClientHostMessage::Shard { shard_id, raft_index: self.raft_index, message: message.into() };
+                ClientHostMessage::Shard { shard_id, raft_index: self.choose_raft_index(&message), message };
             crate::session::stream::queue_or_close(sender, &message, is_deferred);
         }
     }

@@ -171,12 +171,44 @@ async fn uncommitted_change_survives_the_loss_or_restart_of_its_host() {
 async fn slow_host_loses_its_shards_and_gets_some_back() {
     let (cluster, [_client]) = start_sharded_cluster().await;
     cluster.network().set_send_delay(&HOST.to_host(), SECOND / 10);
-    timeout(SECOND * 5, wait_for_move(&cluster, HOST)).await.unwrap();
+    timeout(SECOND * 7, wait_for_move(&cluster, HOST)).await.unwrap();
     let map = get_map(&cluster).await;
     sleep(SECOND * 30).await;
     assert_eq!(get_map(&cluster).await, map);
     cluster.network().set_send_delay(&HOST.to_host(), Duration::ZERO);
     wait_for_map(&cluster, |map| list_hosts(map).contains(&HOST.to_address())).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn hosts_that_are_slow_by_turns_cause_at_most_one_eviction() {
+    let (cluster, [_client]) = start_sharded_cluster().await;
+    let change_count = sum_counter(&cluster, "shard_map_changes");
+    // The second change gives the evicted host shards again.
+    for (slow_seconds, expected_count) in [(1, 0), (9, 2)] {
+        for host in (0..3).map(|index| NodeId::ShardServer(index).to_host()) {
+            cluster.network().set_send_delay(&host, SECOND / 10);
+            sleep(SECOND * slow_seconds).await;
+            cluster.network().set_send_delay(&host, Duration::ZERO);
+        }
+        assert_eq!(sum_counter(&cluster, "shard_map_changes") - change_count, expected_count);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn lagging_host_delays_no_lock_whose_commits_it_has() {
+    let (cluster, [writer, reader]) = start_sharded_cluster().await;
+    let ([key], [other_key]) = (find_keys(&cluster, HOST).await, find_keys(&cluster, OTHER_HOST).await);
+    put_item(&writer, &key, "value").await;
+    writer.commit().await.unwrap();
+    sleep(SECOND).await;
+    let read = async {
+        for client in [&writer, &reader] {
+            put_item(client, &other_key, "value").await;
+            client.commit().await.unwrap();
+        }
+        timeout(SECOND / 20, get_item(&reader, &key)).await
+    };
+    assert_eq!(run_with_lagging_host(&cluster, read).await.unwrap().unwrap(), "value");
 }
 
 #[tokio::test(start_paused = true)]

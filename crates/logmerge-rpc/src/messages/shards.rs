@@ -4,8 +4,8 @@
 //!    all older streams of those keys, also of earlier shards.
 //! 2. Unanswered requests and revocations end with their stream. The client sends its requests again, and the shard its
 //!    revocations.
-//! 3. Each message carries the highest Raft index that its client has seen, and the host reaches that index first. So the
-//!    view of a grant includes the commits of all previous holders.
+//! 3. A release carries a Raft index that includes its client's commits of those keys, and a report or a request for a view the
+//!    highest that the client has seen. The host reaches it first, so a view includes the commits of all previous holders.
 //! 4. A release of changed items follows the outcome of their commit, or names the record that must apply first.
 
 use logmerge_format::{ClientId, HybridTime, InodeNumber, KeyRange};

@@ -44,6 +44,13 @@ impl Slots {
         slot
     }
 
+    /// Returns a copy in which only `slots` are live.
+    pub fn select_slots(&self, slots: impl Iterator<Item = Slot>) -> Self {
+        let mut live_bits = vec![0; self.live_bits.len()];
+        slots.map(Slot::to_word).for_each(|word| live_bits[word.index as usize] |= word.bits);
+        Self { client_ids: self.client_ids.clone(), live_bits, free_slots: BTreeSet::new() }
+    }
+
     pub fn retire_slot(&mut self, slot: Slot) {
         self.live_bits[slot.to_word().index as usize] &= !slot.to_word().bits;
     }

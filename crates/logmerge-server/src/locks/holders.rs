@@ -60,14 +60,17 @@ impl Holders {
         held_parts.map(|(keys, set)| (keys, LiveHolders { set, slots: &self.slots }))
     }
 
-    pub fn iter_locks(&self) -> impl Iterator<Item = (ClientId, Range<&Key>, LockMode)> {
+    pub fn list_locks(&self, client_ids: &[ClientId]) -> Vec<(ClientId, KeyRange, LockMode)> {
+        let slots =
+            &self.slots.select_slots(client_ids.iter().filter_map(|id| self.by_client.get(id).copied()));
         let parts =
             self.by_group.values().flat_map(|boundaries| boundaries.iter().zip(boundaries.keys().skip(1)));
-        parts.flat_map(|((start, set), end)| {
-            LiveHolders { set, slots: &self.slots }
+        let locks = parts.flat_map(|((start, set), end)| {
+            LiveHolders { set, slots }
                 .iter_clients()
-                .filter_map(move |id| Some((id, start..end, set.mode?)))
-        })
+                .filter_map(move |id| Some((id, KeyRange::new(start.clone(), end.clone()), set.mode?)))
+        });
+        locks.collect()
     }
 
     pub fn has_conflict(&self, client_id: ClientId, range: &KeyRange, mode: LockMode) -> bool {

@@ -84,9 +84,9 @@ impl LockTable {
         let mut reports = BTreeMap::from_iter(client_ids.iter().map(|id| (*id, ClientReport::default())));
         for index in 0..PARTITION_COUNT {
             let mut partitions = self.partitions.lock_set(PartitionSet::for_index(index));
-            for (client_id, keys, mode) in partitions.get_for_index(index).holders.iter_locks() {
+            for (client_id, range, mode) in partitions.get_for_index(index).holders.list_locks(client_ids) {
                 if let Some(report) = reports.get_mut(&client_id) {
-                    report.locks.push((KeyRange::new(keys.start.clone(), keys.end.clone()), mode));
+                    report.locks.push((range, mode));
                 }
             }
         }

@@ -146,7 +146,7 @@ impl Server {
                 get_leader_index,
             );
             let node = Arc::new(Node {
-                shard_host: ShardHost::new(context.clone()),
+                shard_host: ShardHost::new(context.clone()).map_err(ServerFailure::StartThread)?,
                 context,
                 session_threads: ThreadPool::start(executor, "sessions", follower_count * relay_thread_count)
                     .map_err(ServerFailure::StartThread)?,

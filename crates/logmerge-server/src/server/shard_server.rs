@@ -160,7 +160,7 @@ impl Registration {
         };
         let context = ServerContext::new(transport, server_id, replica.state().clone(), get_leader_index);
         Ok(Self {
-            shard_host: ShardHost::new(context.clone()),
+            shard_host: ShardHost::new(context.clone()).map_err(ServerFailure::StartThread)?,
             process,
             context,
             replica,

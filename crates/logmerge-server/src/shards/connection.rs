@@ -6,14 +6,14 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::task::Poll;
 
-use futures::StreamExt;
+use futures::{FutureExt, StreamExt};
 use logmerge_format::{KeyKind, KeyRange};
 use logmerge_rpc::messages::{
     ClientHostMessage, ClientLockMessage, ClientShardMessage, Grant, Release, ServerHostMessage,
     ServerLockMessage, ServerShardMessage, ShardId, StreamStart,
 };
 use logmerge_rpc::{Incoming, Receiver, RpcError, Sender};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::error::Elapsed;
 use tokio::time::{Instant, timeout};
 
@@ -42,10 +42,49 @@ struct ShardStream {
     lock_stream: Arc<LockStream>,
     outgoing: mpsc::UnboundedReceiver<ServerShardMessage>,
     held_releases: HeldReleases,
+    /// Completes when the first held release may take effect.
+    outcome: Option<oneshot::Receiver<()>>,
     revocation_sampler: LatencySampler,
 }
 
+enum StreamEvent {
+    OutcomeApplied,
+    /// `None` at the end of the stream.
+    Outgoing(Option<ServerShardMessage>),
+}
+
 impl ShardStream {
+    fn poll_event(&mut self, context: &mut std::task::Context<'_>) -> Poll<StreamEvent> {
+        match self.outcome.take_if(|outcome| outcome.poll_unpin(context).is_ready()) {
+            Some(_) => Poll::Ready(StreamEvent::OutcomeApplied),
+            None => self.outgoing.poll_recv(context).map(StreamEvent::Outgoing),
+        }
+    }
+
+    fn watch_next_outcome(&mut self, host: &ShardHost) {
+        if let Some(transaction_number) = self.held_releases.get_next_transaction() {
+            self.outcome.get_or_insert_with(|| {
+                host.outcomes.watch_outcome(self.lock_stream.client_id, transaction_number)
+            });
+        }
+    }
+
+    async fn apply_held_releases(&mut self, host: &ShardHost) -> Result<(), ConnectionError> {
+        let (shard_id, client_id) = (self.shard.id, self.lock_stream.client_id);
+        let read_outcomes = move |state: &ClusterState| {
+            let outcomes = (state.applied_index(), state.get_applied_transactions(client_id));
+            state.shard_map().get_shard(shard_id).map(|_| outcomes)
+        };
+        let outcomes = read_state_at(host, self.shard.get_min_view_index(), read_outcomes).await?;
+        let Some((raft_index, applied_numbers)) = outcomes else { return Ok(()) };
+        self.shard.raise_min_view_index(raft_index);
+        while let Some(message) = self.held_releases.pop_message(&applied_numbers) {
+            self.apply_message(host, message.into())?;
+        }
+        self.watch_next_outcome(host);
+        Ok(())
+    }
+
     fn check_protocol(&self, result: Result<(), String>) -> Result<(), ConnectionError> {
         result.inspect_err(|_| self.shard.evict_client(&self.lock_stream)).map_err(ConnectionError::Protocol)
     }
@@ -62,8 +101,7 @@ struct Connection<'a> {
     host: &'a ShardHost,
     sender: Sender<ServerHostMessage>,
     streams: Vec<ShardStream>,
-    /// No held release may take effect in the states below this index.
-    next_outcome_index: u64,
+
     grant_sampler: LatencySampler,
 }
 
@@ -72,13 +110,8 @@ pub(super) async fn serve_client(host: &ShardHost, incoming: Incoming) {
     let _count_guard = scopeguard::guard((), |()| _ = host.context.load.client_count.dec());
     let peer_address = incoming.peer_address.clone();
     let (sender, receiver) = incoming.into_channel();
-    let mut connection = Connection {
-        host,
-        sender,
-        streams: Vec::new(),
-        next_outcome_index: 0,
-        grant_sampler: LatencySampler::default(),
-    };
+    let mut connection =
+        Connection { host, sender, streams: Vec::new(), grant_sampler: LatencySampler::default() };
     match connection.exchange_messages(receiver).await {
         Err(ConnectionError::Protocol(reason)) => {
             tracing::error!(peer_address, reason, "a client violated the protocol")
@@ -97,11 +130,11 @@ fn complete_grant(grant: &mut Grant, state: &ClusterState, max_name_count: usize
     grant.time = grant.time.max(state.max_time());
 }
 
-/// Returns a stream's index and its next message, which is `None` at its end.
-async fn receive_outgoing(streams: &mut [ShardStream]) -> (usize, Option<ServerShardMessage>) {
+/// Returns a stream's index and its next event.
+async fn wait_for_stream_event(streams: &mut [ShardStream]) -> (usize, StreamEvent) {
     poll_fn(|context| {
         let poll_stream = |(index, stream): (usize, &mut ShardStream)| {
-            stream.outgoing.poll_recv(context).map(|message| (index, message))
+            stream.poll_event(context).map(|event| (index, event))
         };
         streams.iter_mut().enumerate().map(poll_stream).find(Poll::is_ready).unwrap_or(Poll::Pending)
     })
@@ -130,15 +163,12 @@ impl Connection<'_> {
                 Some((leader_index, changes))
             }));
         loop {
-            let awaits_outcome = self.streams.iter().any(|stream| !stream.held_releases.is_empty());
             tokio::select! {
                 biased;
-                () = host.context.state.wait_for_index(self.next_outcome_index), if awaits_outcome => {
-                    self.apply_held_releases().await?;
-                }
-                (index, message) = receive_outgoing(&mut self.streams) => match message {
-                    Some(message) => self.send_message(index, message).await?,
-                    None => drop(self.streams.remove(index)),
+                (index, event) = wait_for_stream_event(&mut self.streams) => match event {
+                    StreamEvent::OutcomeApplied => self.streams[index].apply_held_releases(host).await?,
+                    StreamEvent::Outgoing(Some(message)) => self.send_message(index, message).await?,
+                    StreamEvent::Outgoing(None) => drop(self.streams.remove(index)),
                 },
                 message = receiver.receive() => match message? {
                     ClientHostMessage::Open { shard_id, raft_index, start } => {
@@ -172,7 +202,14 @@ impl Connection<'_> {
         let lock_stream = shard.open_stream(start, sender, || host.context.state.read(ClusterState::clone));
         let (lock_stream, (held_releases, revocation_sampler)) =
             (lock_stream.ok_or(ConnectionError::Refused)?, Default::default());
-        self.streams.push(ShardStream { shard, lock_stream, outgoing, held_releases, revocation_sampler });
+        self.streams.push(ShardStream {
+            shard,
+            lock_stream,
+            outgoing,
+            held_releases,
+            outcome: None,
+            revocation_sampler,
+        });
         Ok(())
     }
 
@@ -216,28 +253,9 @@ impl Connection<'_> {
         if !stream.held_releases.must_hold(&message) {
             return stream.apply_message(host, message.into());
         }
-        self.next_outcome_index = 0;
         let result = stream.held_releases.hold_message(message);
+        stream.watch_next_outcome(host);
         stream.check_protocol(result)
-    }
-
-    async fn apply_held_releases(&mut self) -> Result<(), ConnectionError> {
-        let applied_index = self.host.context.state.applied_index();
-        self.next_outcome_index = applied_index + 1;
-        for stream in self.streams.iter_mut().filter(|stream| !stream.held_releases.is_empty()) {
-            let (shard_id, client_id) = (stream.shard.id, stream.lock_stream.client_id);
-            let read_outcomes = move |state: &ClusterState| {
-                let outcomes = (state.applied_index(), state.get_applied_transactions(client_id));
-                state.shard_map().get_shard(shard_id).map(|_| outcomes)
-            };
-            let outcomes = read_state_at(self.host, applied_index, read_outcomes).await?;
-            let Some((raft_index, applied_numbers)) = outcomes else { continue };
-            stream.shard.raise_min_view_index(raft_index);
-            while let Some(message) = stream.held_releases.pop_message(&applied_numbers) {
-                stream.apply_message(self.host, message.into())?;
-            }
-        }
-        Ok(())
     }
 
     async fn send_message(

@@ -39,7 +39,7 @@ pub(super) struct Handover {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum LeaderRequest {
-    Report { host_id: HostId, shards: Vec<ShardReport> },
+    Report { host_id: HostId, applied_index: u64, shards: Vec<ShardReport> },
     GetReadIndex,
 }
 
@@ -64,7 +64,8 @@ pub(super) type ControlClient = RpcClient<ControlRequest, ControlResponse>;
 /// A host's way to the current leader's coordinator.
 pub(super) struct LeaderClient {
     /// By server index.
-    voters: Vec<ControlClient>,
+    /// Reports have their own connections, whose tasks run on the thread that sends them.
+    voters: Vec<[ControlClient; 2]>,
     pub leader_index: watch::Sender<Option<u32>>,
     pub local_coordinator: Mutex<Weak<ShardCoordinator>>,
     lease: Duration,
@@ -75,7 +76,8 @@ pub(super) struct LeaderClient {
 
 impl LeaderClient {
     pub fn new(ServerContext { transport, .. }: &ServerContext) -> Self {
-        let create_client = |address| RpcClient::new(transport.clone(), address, Service::ShardControl);
+        let create_client =
+            |address| [(); 2].map(|()| RpcClient::new(transport.clone(), address, Service::ShardControl));
         Self {
             voters: transport.server_addresses().iter().map(create_client).collect(),
             leader_index: watch::Sender::new(None),
@@ -98,10 +100,12 @@ impl LeaderClient {
         let Some(leader_index) = *leader_changes.borrow_and_update() else {
             return ControlResponse::Unavailable;
         };
+        let client =
+            &self.voters[leader_index as usize][usize::from(matches!(request, LeaderRequest::Report { .. }))];
         let request = ControlRequest::Leader(request);
         tokio::select! {
             biased;
-            result = self.voters[leader_index as usize].call(&request, self.lease / 4) => {
+            result = client.call(&request, self.lease / 4) => {
                 result.unwrap_or(ControlResponse::Unavailable)
             }
             _ = leader_changes.changed() => ControlResponse::Unavailable,

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use logmerge_format::ClientId;
@@ -25,6 +26,8 @@ use crate::server::Roster;
 use crate::state::{ClusterState, Command, ShardLayout};
 
 const FAILURE_MEMORY_LEASES: u32 = 30;
+/// A host with this multiple of the mean load is relieved however recently the map has changed.
+const LARGE_IMBALANCE_RATIO: f64 = 1.7;
 const MIN_COMPLAINING_CLIENTS: usize = 2;
 
 /// A client that a shard waits for.
@@ -37,6 +40,10 @@ pub(crate) struct AwaitedClient {
 struct HostState {
     id: HostId,
     report_time: Duration,
+    /// An index that the host has not reported yet, and when the leader had it.
+    lag_marker: (u64, Duration),
+    /// The last time at which it was not slow, or was recovering a shard.
+    timely_time: Duration,
     /// The host gets no shard before this time.
     usable_time: Duration,
     /// When each client last said that it cannot reach the host.
@@ -62,6 +69,8 @@ struct ShardState {
 #[derive(Default)]
 struct Reports {
     hosts: BTreeMap<ServerId, HostState>,
+    /// The host that last lost its shards for being slow, and when.
+    slow_eviction: Option<(ServerId, Duration)>,
     /// Only of the current map.
     shards: BTreeMap<ShardId, ShardState>,
 }
@@ -72,12 +81,21 @@ pub(crate) struct ShardCoordinator {
     roster: Arc<Roster>,
     map: watch::Sender<Arc<ShardMap>>,
     reports: Mutex<Reports>,
+    /// Whether a client is late with its renewals and cannot be fenced yet. A failed handover would then stall a new shard.
+    pub has_silent_client: AtomicBool,
 }
 
 impl ShardCoordinator {
     pub fn new(host: Arc<ShardHost>, leadership: Leadership<ClusterState>, roster: Arc<Roster>) -> Arc<Self> {
         let map = watch::Sender::new(leadership.read(|state| state.shard_map().clone()));
-        let coordinator = Arc::new(Self { host, leadership, roster, map, reports: Mutex::default() });
+        let coordinator = Arc::new(Self {
+            host,
+            leadership,
+            roster,
+            map,
+            reports: Mutex::default(),
+            has_silent_client: false.into(),
+        });
         *coordinator.host.leader.local_coordinator.lock() = Arc::downgrade(&coordinator);
         coordinator
     }
@@ -107,8 +125,8 @@ impl ShardCoordinator {
 
     pub(super) async fn handle_request(&self, request: LeaderRequest) -> ControlResponse {
         match request {
-            LeaderRequest::Report { host_id, shards } => {
-                self.record_report(host_id, shards);
+            LeaderRequest::Report { host_id, applied_index, shards } => {
+                self.record_report(host_id, applied_index, shards);
                 ControlResponse::Done
             }
             LeaderRequest::GetReadIndex => match self.leadership.check_leader_lease().await {
@@ -118,12 +136,14 @@ impl ShardCoordinator {
         }
     }
 
-    fn record_report(&self, host_id: HostId, shards: Vec<ShardReport>) {
+    fn record_report(&self, host_id: HostId, applied_index: u64, shards: Vec<ShardReport>) {
         let reports = &mut *self.reports.lock();
         let (now, map) = (self.get_time(), self.get_map());
         let host = reports.hosts.entry(host_id.server_id).or_insert_with(|| HostState {
             id: host_id,
             report_time: now,
+            lag_marker: (0, now),
+            timely_time: now,
             usable_time: now + self.settings().lease / 10,
             complaint_times: BTreeMap::new(),
             exclusion_end_time: Duration::ZERO,
@@ -132,6 +152,9 @@ impl ShardCoordinator {
             failure_time: now,
         });
         (host.id, host.report_time) = (host_id, now);
+        if applied_index >= host.lag_marker.0 {
+            host.lag_marker = (self.host.context.state.applied_index(), now);
+        }
         for report in shards.into_iter().filter(|report| map.get_shard(report.shard_id).is_some()) {
             let shard = reports.shards.entry(report.shard_id).or_default();
             let to_awaited = |(client_id, age)| {
@@ -216,24 +239,34 @@ impl ShardCoordinator {
         let lease = self.settings().lease;
         let [mut tick_time, mut resume_time, mut change_time] = [self.get_time(); 3];
         let (mut rebalance_time, mut majority_time) = (change_time + lease / 2, change_time);
+        let mut small_gain_interval = lease / 2;
         loop {
             let (now, map) = (self.get_time(), self.get_map());
             if now > std::mem::replace(&mut tick_time, now) + lease / 20 {
                 resume_time = now;
             }
             let assigned_ids = BTreeSet::from_iter(map.shards.iter().map(|shard| shard.host.id));
+            let is_settled = !self.has_silent_client.load(Ordering::Relaxed)
+                && !self.reports.lock().shards.values().any(|shard| shard.is_recovering);
             // The hosts need time to find a new leader, and a leader that was paused to read their reports.
-            let hosts =
-                self.choose_hosts(&map, now < resume_time + lease / 5, now >= change_time + lease / 5);
+            let hosts = self.choose_hosts(
+                &map,
+                now < resume_time + lease / 5,
+                is_settled && now >= change_time + lease / 5,
+            );
             let chosen_ids = BTreeSet::from_iter(hosts.iter().map(|host| host.id));
             // If most hosts seem to fail at once, this leader may be at fault, and the move would overload the others.
             if assigned_ids.difference(&chosen_ids).count() <= (assigned_ids.len() / 2).max(2) {
                 majority_time = now;
             }
             let is_postponed = now > majority_time && now < majority_time + lease / 5;
-            if !is_postponed && (chosen_ids != assigned_ids || now >= rebalance_time) {
+            if !is_postponed && (chosen_ids != assigned_ids || is_settled && now >= rebalance_time) {
                 rebalance_time = now + lease / 10;
-                if let Some(layout) = self.plan_layout(&map, &hosts) {
+                let corrects_small_imbalance = now >= change_time + small_gain_interval;
+                if let Some(layout) = self.plan_layout(&map, &hosts, corrects_small_imbalance) {
+                    let was_stable = now > change_time + small_gain_interval + lease * 3;
+                    small_gain_interval =
+                        if was_stable { lease / 2 } else { (small_gain_interval * 2).min(lease * 12) };
                     self.write_map(layout).await?;
                     change_time = self.get_time();
                     rebalance_time = change_time + lease / 2;
@@ -258,7 +291,7 @@ impl ShardCoordinator {
         let (now, Settings { lease, direct_session_limit, .. }) = (self.get_time(), self.settings());
         let (members, client_count) =
             (self.roster.list_members(), self.leadership.read(|state| state.get_clients().len()));
-        let hosts = &mut self.reports.lock().hosts;
+        let Reports { hosts, slow_eviction, shards } = &mut *self.reports.lock();
         hosts.retain(|server_id, _| members.iter().any(|member| member.id == *server_id));
         exclude_unreachable_host(hosts, client_count, now, *lease);
 
@@ -273,11 +306,28 @@ impl ShardCoordinator {
                 current.extend(assigned.filter(|_| may_be_usable).cloned());
                 continue;
             };
-            let is_silent = now > host.report_time + *lease / 10;
-            if member.condition != ServerCondition::Ready
-                || now < host.exclusion_end_time
-                || is_silent && !tolerates_silence
+            let is_silent = now > host.report_time + *lease / 10 || now > host.lag_marker.1 + *lease / 4;
+            let is_failed = is_silent && !tolerates_silence
+                || member.condition == ServerCondition::Draining
+                || now < host.exclusion_end_time;
+            let mut own_shards = map.shards.iter().filter(|shard| shard.host.id == host.id);
+            let is_recovering =
+                own_shards.any(|spec| shards.get(&spec.id).is_none_or(|shard| shard.is_recovering));
+            if member.condition == ServerCondition::Ready || is_recovering {
+                host.timely_time = now;
+            }
+            // Under a high load, hosts are slow by turns, and each move makes others slower. So they keep their shards unless it lasts.
+            let has_shards = assigned.is_some_and(|assigned| assigned.id == host.id);
+            if has_shards
+                && !is_failed
+                && now > host.timely_time + *lease / 4
+                && slow_eviction.is_none_or(|(_, time)| now > time + *lease * 3)
             {
+                *slow_eviction = Some((member.id, now));
+            }
+            let is_evicted =
+                slow_eviction.is_some_and(|(id, time)| id == member.id && time > host.timely_time);
+            if is_failed || is_evicted || !has_shards && member.condition != ServerCondition::Ready {
                 // A host that is slow only while it has shards would otherwise get and lose them every few seconds.
                 if assigned.is_some() && now >= host.usable_time {
                     let is_repeated =
@@ -311,8 +361,13 @@ impl ShardCoordinator {
     }
 
     /// Returns `None` if the map is to stay.
-    fn plan_layout(&self, map: &ShardMap, hosts: &[HostSpec]) -> Option<ShardLayout> {
-        let (now, settings, Reports { shards, hosts: host_states }) =
+    fn plan_layout(
+        &self,
+        map: &ShardMap,
+        hosts: &[HostSpec],
+        corrects_small_imbalance: bool,
+    ) -> Option<ShardLayout> {
+        let (now, settings, Reports { shards, hosts: host_states, .. }) =
             (self.get_time(), self.settings(), &*self.reports.lock());
         let mut host_rates = BTreeMap::<HostId, f64>::new();
         let is_measured = map.shards.iter().all(|spec| {
@@ -324,6 +379,13 @@ impl ShardCoordinator {
             is_measured && host_rates.values().any(|rate| *rate > settings.rebalance_message_rate as f64);
         let get_samples = |shard_id| shards[&shard_id].load.list_samples();
         let host_ids = Vec::from_iter(hosts.iter().map(|host| host.id));
+        let total_rate: f64 = host_rates.values().sum();
+        let is_overloaded = |rate: &f64| rate * host_ids.len() as f64 > LARGE_IMBALANCE_RATIO * total_rate;
+        let has_same_hosts = BTreeSet::from_iter(map.shards.iter().map(|shard| &shard.host.id))
+            == BTreeSet::from_iter(&host_ids);
+        if has_same_hosts && !corrects_small_imbalance && !host_rates.values().any(is_overloaded) {
+            return None;
+        }
         // A host that has recently lost its shards may have been overloaded.
         let get_handicap = |id: &HostId| {
             let host = host_states

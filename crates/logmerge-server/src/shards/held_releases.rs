@@ -18,13 +18,14 @@ fn get_awaited_transaction(message: &ClientLockMessage) -> u64 {
 }
 
 impl HeldReleases {
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+    /// The record that the first message waits for.
+    pub fn get_next_transaction(&self) -> Option<u64> {
+        self.0.front().map(get_awaited_transaction)
     }
 
     pub fn must_hold(&self, message: &ClientLockMessage) -> bool {
         get_awaited_transaction(message) > 0
-            || !self.is_empty()
+            || !self.0.is_empty()
                 && matches!(message, ClientLockMessage::Release(_) | ClientLockMessage::CloseInodes(_))
     }
 

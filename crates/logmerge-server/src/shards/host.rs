@@ -11,15 +11,19 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use logmerge_rpc::Incoming;
 use logmerge_rpc::messages::{HostId, ShardId};
-use logmerge_runtime::Environment;
+use logmerge_runtime::{Environment, TaskThread};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, MissedTickBehavior, sleep};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::connection::serve_client;
-use super::control::{ControlRequest, ControlResponse, LeaderClient, LeaderRequest, REPORTS_PER_LEASE};
+use super::control::{
+    ControlRequest, ControlResponse, LeaderClient, LeaderRequest, REPORTS_PER_LEASE, ShardReport,
+};
 use super::metrics::ShardMetrics;
+use super::outcomes::OutcomeWatcher;
 use super::recovery::recover_shard;
 use super::shard::Shard;
 use crate::ClusterState;
@@ -43,6 +47,12 @@ pub(crate) struct ShardHost {
     pub(super) context: ServerContext,
     pub(super) leader: LeaderClient,
     pub(super) metrics: ShardMetrics,
+    pub(super) outcomes: OutcomeWatcher,
+    /// The reports that have not been sent, and the time of the last tick.
+    pending_reports: Mutex<(Vec<ShardReport>, Instant)>,
+    reports_built: Notify,
+    /// Sends the reports, so that a burst of lock work does not make the host seem down.
+    report_thread: TaskThread,
     /// Notified when a map or a fence in the replicated state is to take effect at once.
     pub(super) state_change_awaited: Notify,
     /// The last id in the newest map whose shards have started.
@@ -52,17 +62,21 @@ pub(crate) struct ShardHost {
 
 impl ShardHost {
     /// Serves nothing unless [`Self::run`] is polled.
-    pub fn new(context: ServerContext) -> Arc<Self> {
+    pub fn new(context: ServerContext) -> std::io::Result<Arc<Self>> {
         let environment = context.transport.environment();
-        Arc::new(Self {
+        Ok(Arc::new(Self {
             id: HostId { server_id: context.server_id, incarnation: environment.random.generate_u64() },
             leader: LeaderClient::new(&context),
             metrics: ShardMetrics::register(&environment.metrics),
             state_change_awaited: Notify::new(),
             applied_shard_id: watch::Sender::default(),
             shards: Mutex::default(),
+            outcomes: OutcomeWatcher::default(),
+            reports_built: Notify::new(),
+            pending_reports: Mutex::new((Vec::new(), Instant::now())),
+            report_thread: environment.executor.start_thread("shard-reports")?,
             context,
-        })
+        }))
     }
 
     pub(super) fn environment(&self) -> &Environment {
@@ -75,7 +89,19 @@ impl ShardHost {
             let shards = std::mem::take(&mut *self.shards.lock());
             shards.active.values().for_each(|(shard, _)| shard.stop());
         });
-        futures::join!(self.follow_state(), self.follow_leader(), self.run_timers());
+        let [reporting_host, watching_host] = [self.clone(), self.clone()];
+        let tasks = [
+            self.report_thread.handle().spawn(async move {
+                futures::join!(reporting_host.follow_leader(), reporting_host.send_reports());
+            }),
+            tokio::spawn(async move { watching_host.outcomes.run(&watching_host.context.state).await }),
+        ];
+        tokio::select! {
+            biased;
+            (result, ..) = futures::future::select_all(tasks.map(AbortOnDropHandle::new)) => logmerge_rpc::resume_panic(result),
+            () = self.follow_state() => {}
+            () = self.run_timers() => {}
+        }
     }
 
     pub async fn serve_client(&self, incoming: Incoming) {
@@ -185,13 +211,8 @@ impl ShardHost {
         let mut interval = tokio::time::interval(settings.lease / TICKS_PER_LEASE);
         interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut tick_time, mut resume_time) = (clock.get_monotonic_time(), Duration::ZERO);
-        let (mut reports, mut tick_count) = (FuturesUnordered::new(), 0);
-        loop {
-            tokio::select! {
-                biased;
-                Some(_) = reports.next() => continue,
-                _ = interval.tick() => tick_count = (tick_count + 1) % (TICKS_PER_LEASE / REPORTS_PER_LEASE),
-            }
+        for is_report_due in (0..TICKS_PER_LEASE / REPORTS_PER_LEASE).map(|index| index == 0).cycle() {
+            interval.tick().await;
             let now = clock.get_monotonic_time();
             // This process could not receive messages meanwhile, so all deadlines start anew.
             if now > std::mem::replace(&mut tick_time, now) + settings.lease / 8 {
@@ -199,9 +220,35 @@ impl ShardHost {
             }
             let shards = self.list_shards();
             self.run_tick(&shards, now);
-            if tick_count == 0 {
-                let shards = shards.iter().map(|shard| shard.build_report(now, resume_time)).collect();
-                reports.push(self.leader.call_leader(LeaderRequest::Report { host_id: self.id, shards }));
+            if is_report_due {
+                let reports = shards.iter().map(|shard| shard.build_report(now, resume_time)).collect();
+                *self.pending_reports.lock() = (reports, Instant::now());
+                self.reports_built.notify_one();
+            }
+        }
+    }
+
+    /// Sends empty reports while the timers are late, until they have been blocked for half a lease.
+    async fn send_reports(&self) {
+        let (lease, mut calls) = (self.environment().settings.lease, FuturesUnordered::new());
+        let max_interval = lease / REPORTS_PER_LEASE * 3 / 2;
+        let mut deadline = Instant::now() + max_interval;
+        loop {
+            tokio::select! {
+                biased;
+                Some(_) = calls.next() => continue,
+                () = self.reports_built.notified() => {}
+                () = tokio::time::sleep_until(deadline) => {}
+            }
+            deadline = Instant::now() + max_interval;
+            let (shards, tick_time) = &mut *self.pending_reports.lock();
+            if tick_time.elapsed() < lease / 2 {
+                let (applied_index, shards) = (self.context.state.applied_index(), std::mem::take(shards));
+                calls.push(self.leader.call_leader(LeaderRequest::Report {
+                    host_id: self.id,
+                    applied_index,
+                    shards,
+                }));
             }
         }
     }
@@ -217,7 +264,7 @@ impl ShardHost {
         let mut hosted = self.shards.lock();
         std::iter::from_fn(|| hosted.recoveries.try_join_next()).for_each(logmerge_rpc::resume_panic);
         let expired =
-            Vec::from_iter(hosted.stopped.extract_if(.., |stopped| stopped.1.elapsed() > lease / 4));
+            Vec::from_iter(hosted.stopped.extract_if(.., |stopped| stopped.1.elapsed() > lease / 2));
         // A draining server exits at zero, so it stays for the handover.
         load.shard_count.set(hosted.active.len().max(hosted.stopped.len().min(1)) as i64);
         drop(hosted);

@@ -8,6 +8,7 @@ mod held_releases;
 mod host;
 mod load;
 mod metrics;
+mod outcomes;
 mod planner;
 mod recovery;
 mod shard;

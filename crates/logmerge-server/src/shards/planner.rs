@@ -7,7 +7,7 @@
 use logmerge_format::{Key, KeyKind};
 use logmerge_rpc::messages::{HostId, ShardId, ShardKey, ShardMap};
 
-const MAX_SHARDS_PER_HOST: usize = 4;
+const MAX_SHARDS_PER_HOST: usize = 8;
 /// Without measured load, each shard has one sample for every this many group hashes.
 const HASHES_PER_SAMPLE: usize = 64;
 /// These are fractions of the mean load of a host.
@@ -134,14 +134,12 @@ impl Plan {
         Some(())
     }
 
-    /// Joins the two neighbours for which that moves least load.
+    /// Joins the two neighbours that have least load, since both must be recovered.
     fn join_intervals(&mut self) {
-        let get_moved_load = |index: &usize| {
-            let [lower, upper] = [index - 1, *index].map(|index| &self.intervals[index]);
-            if lower.host_index == upper.host_index { 0.0 } else { lower.sum_load().min(upper.sum_load()) }
-        };
+        let get_joint_load =
+            |index: &usize| self.intervals[index - 1].sum_load() + self.intervals[*index].sum_load();
         let index = (1..self.intervals.len())
-            .min_by(|left, right| get_moved_load(left).total_cmp(&get_moved_load(right)));
+            .min_by(|left, right| get_joint_load(left).total_cmp(&get_joint_load(right)));
         let index = index.expect("there are two intervals");
         let upper = self.intervals.remove(index);
         let lower = &mut self.intervals[index - 1];

@@ -32,7 +32,7 @@ pub(super) async fn recover_shard(host: &ShardHost, shard: &Shard) {
                 biased;
                 () = wait_for_reports(shard) => {}
                 _ = take_over_clients(host, shard) => {}
-                () = sleep(lease / 10) => {}
+                () = sleep(lease / 6) => {}
             }
             break;
         }

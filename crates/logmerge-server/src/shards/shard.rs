@@ -366,7 +366,10 @@ impl Shard {
 
     /// No wait counts from before `resume_time`.
     pub fn build_report(&self, now: Duration, resume_time: Duration) -> ShardReport {
-        let contended_directories = self.locks.list_contended_directories();
+        // Applying the reports keeps a large partition locked for seconds.
+        let is_collecting = self.is_collecting.load(Ordering::Acquire);
+        let contended_directories =
+            if is_collecting { Vec::new() } else { self.locks.list_contended_directories() };
         let state = self.state.lock();
         let waits = (state.lock_status.revocation_times.iter().map(|(id, time)| (*id, *time)))
             .chain(state.inode_users.iter_awaited_clients())
