@@ -22,7 +22,7 @@ fn run_mount_script(script: &str) -> Cluster {
     std::fs::write(cluster.get_path("script"), format!("{FUNCTIONS}{script}")).unwrap();
     cluster.run_script(&format!(
         r#"mkdir extra; timeout 300 unshare --mount bash -euc "$(< script)" "{}""#,
-        env!("CARGO_BIN_EXE_logmerge")
+        cluster.create_command("").get_program().display()
     ));
     cluster
 }
