@@ -29,18 +29,18 @@ two, but their writers would then wait for a client that never used them.
 
 ## Workflows
 
-Milliseconds in the calls of one task. Each column includes those before it.
+Milliseconds in the calls of one task. Each column includes those before it, except that the final build has no idle commits.
 
 | | Before | Item cache | Footprints | Idle commits | Final | Lock requests |
 |---|---|---|---|---|---|---|
-| Step directories | 124 | 117 | 79 | 71 | 69 | 23 → 14 |
-| Rule directories | 117 | 115 | 96 | 84 | 85 | 25 → 20 |
-| Nested directories | 205 | 181 | 65 | 60 | 47 | 44 → 11 |
-| Message queues | 43 | 43 | 33 | 34 | 30 | 7.7 → 6.0 |
-| Scatter and gather | 218 | 200 | 132 | 116 | 97 | 45 → 19 |
-| Monitored directories | 76 | 76 | 57 | 47 | 47 | 15 → 11 |
+| Step directories | 124 | 117 | 79 | 71 | 77 | 23 → 14 |
+| Rule directories | 117 | 115 | 96 | 84 | 96 | 25 → 20 |
+| Nested directories | 205 | 181 | 65 | 60 | 52 | 44 → 11 |
+| Message queues | 43 | 43 | 33 | 34 | 31 | 7.7 → 5.9 |
+| Scatter and gather | 218 | 200 | 132 | 116 | 105 | 45 → 21 |
+| Monitored directories | 76 | 76 | 57 | 47 | 57 | 15 → 10 |
 
-Long-lived `churn` went from 0.61 to 0.53 requests a file and its first lookup from 13.6 / 20 to 12.7 / 16 ms (mean / p99). `pipeline` went from 13.1 to 9.4 requests a task.
+Long-lived `churn` went from 0.61 to 0.53 requests a file and its first lookup from 13.6 / 20 to 12.8 / 16 ms (mean / p99). `pipeline` went from 13.1 to 9.1 requests a task.
 
 **Item cache.** An offer had been kept under the exact range of its revocation, with a special case for each shape of offer, and a request that revoked several holders got the items of
 the last only. Now a partition caches any released item while nobody can write it. Tags and the offer's lifetime rules went, and a release that is split over shards needs nothing more.
@@ -55,7 +55,8 @@ by the lowercase words of the missed name, since `.exitcode` and `S17.bam` are u
 | Read the caller's system call from `/proc` | Exact for `unlink`, but it says nothing about the next call |
 | Make the predicted range required | The call would wait for a commit, or a dead client, that it does not need. Hence optional revocations |
 
-**Idle commits** gain about a tenth and cost 25 to 70% more commits. They are off in `churn`, where others take a tenth of the files, and in `private`.
+**Idle commits** started after a pause of 1 ms, on a client whose new files were mostly taken by others. They gained about a tenth here, for 25 to 70% more commits. On one real host they gained
+nothing (below), so they were deleted. Their last commit is a6c3b06; they were never compared on a real network.
 
 Wrong guesses:
 
@@ -97,7 +98,30 @@ Milliseconds for 1,000 files of 100 bytes to 13 KB in 25 directories: `find`, th
 | Is idle | 96, 1,126, 266 | 28, 1,072, 138 | 28, 224, 134 |
 | Has unmounted | 70, 1,122, 186 | 72, 1,124, 190 | 72, 288, 184 |
 
-A copy is now 4 to 6 round trips for each directory. Readahead follows the directory and not the inode numbers, so a consumer of one file in each directory reads nothing extra.
+The final build takes 38, 244 and 156 in the last row. A copy is now 4 to 6 round trips for each directory. Readahead follows the directory and not the inode numbers, so a consumer of one file in each directory reads nothing extra.
+
+## One real host
+
+24 mounts and 24 callers on a quiet 32-core machine, three alternating runs of 3 or 4 s. A Python script made the calls of five of the workflows, without their pauses. e950569 also has other changes to
+the mount and the client.
+
+| Tasks a second | 5523b82 | e950569 | The same without idle commits |
+|---|---|---|---|
+| Step directories | 332 to 346 | 383 to 390 | 383 to 398 |
+| Rule directories | 489 to 514 | 451 to 466 | 456 to 466 |
+| Nested directories | 296 to 310 | 389 to 413 | 400 to 410 |
+| Message queues | 1,337 to 1,347 | 1,904 to 1,934 | 1,931 to 1,967 |
+| Scatter and gather | 286 to 291 | 339 to 345 | 355 to 361 |
+| Open, append, close | 231 to 241 | 3,299 to 3,599 | |
+| `bench pipeline --threads 8` | 408 to 595 | **337 to 369** | 371 to 402 |
+| First lookup p50 in `churn --rate 4000`, ms | 3.9 to 4.0 | 4.3 to 4.8 | |
+
+The gains are far below the simulated ones, and two rows got worse. A round trip is cheap here, and the commits remain. The host was half idle, and 30% of its busy samples were in the two kernel functions that end
+a wake-up or a thread switch. **The commit itself was not shortened.**
+
+The loss in `pipeline` was a feedback loop that no cost test had, since it needs many tasks at once on each node. A miss on one file of a task took the 64 inodes around it, which belonged to other tasks. Those were
+then no longer with their names, and missed in turn: 6 inode requests and 300 released ranges a task. Listing one task directory had also counted as listing its siblings. A busy client now takes only the adjacent
+inodes of the same small directory. The mounts' CPU time for a task went from 47 to 29 ms, against 32 at 5523b82 (one run each, on a loaded host). The table was not measured again.
 
 ## Not built
 

@@ -20,7 +20,6 @@ pub(crate) struct ClientMetrics {
     pub snapshot_scans: Counter,
     pub commits: Counter,
     pub delegated_appends: Counter,
-    pub idle_commits: Counter,
     pub pipelined_commits: Counter,
     pub committed_items: Counter,
     pub commit_retries: Counter,
@@ -69,10 +68,6 @@ impl ClientMetrics {
             ),
             commits: register("client_commits", "Transactions committed"),
             delegated_appends: register("client_delegated_appends", "Appends handled for other clients"),
-            idle_commits: register(
-                "client_idle_commits",
-                "Commits started by a pause, before another client asked",
-            ),
             pipelined_commits: register(
                 "client_pipelined_commits",
                 "Commits started before the outcome of the previous one",

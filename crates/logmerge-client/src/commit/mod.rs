@@ -13,10 +13,8 @@
 //! A commit of any size may run during step 5 of the previous one.
 
 mod committed_items;
-pub(crate) mod idle_commits;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use async_trait::async_trait;
 use logmerge_btree::{TreeOptions, insert_items};
@@ -131,7 +129,6 @@ impl State {
     /// Starts a new open transaction. Returns the previous one, unless its changes cancelled each other.
     fn freeze_transaction(&mut self) -> Option<Arc<FrozenTransaction>> {
         let contents = std::mem::take(&mut self.items.open);
-        self.idle_commits.record_freeze(self.free_inodes.get(0));
         self.signals.state_changed.notify_waiters();
         if contents.change_count == 0 {
             assert!(contents.released_blocks.is_empty(), "blocks released without a change");
@@ -263,7 +260,6 @@ async fn wait_for_transaction(shared: &Shared) -> Arc<FrozenTransaction> {
     loop {
         let remaining = {
             let mut state = shared.state.lock();
-            let idle_delay = state.poll_idle_commit();
             let deadline =
                 state.items.open.first_write_time.map(|time| time + shared.settings().commit_interval);
             let remaining = deadline.map(|deadline| deadline.saturating_sub(state.get_monotonic_time()));
@@ -276,17 +272,13 @@ async fn wait_for_transaction(shared: &Shared) -> Arc<FrozenTransaction> {
                     }
                 }
             }
-            idle_delay.or(remaining)
+            remaining
         };
-        wait_for_commit_signal(shared, remaining).await;
-    }
-}
-
-async fn wait_for_commit_signal(shared: &Shared, timeout: Option<Duration>) {
-    let needed = shared.signals.commit_needed.notified();
-    match timeout {
-        Some(timeout) => drop(tokio::time::timeout(timeout, needed).await),
-        None => needed.await,
+        let needed = shared.signals.commit_needed.notified();
+        match remaining {
+            Some(remaining) => drop(tokio::time::timeout(remaining, needed).await),
+            None => needed.await,
+        }
     }
 }
 
@@ -297,16 +289,14 @@ async fn wait_for_pipelined_transaction(
     max_bytes: u64,
 ) -> Arc<FrozenTransaction> {
     loop {
-        let idle_delay = {
+        {
             let mut state = shared.state.lock();
-            let idle_delay = state.poll_idle_commit();
             if state.items.open.is_commit_requested && previous.permits_pipelining(&state.items, max_bytes) {
                 shared.metrics.pipelined_commits.inc();
                 return state.freeze_transaction().expect("a pipelined transaction has changes");
             }
-            idle_delay
-        };
-        wait_for_commit_signal(shared, idle_delay).await;
+        }
+        shared.signals.commit_needed.notified().await;
     }
 }
 

@@ -99,7 +99,7 @@ impl LockUsage {
         self.used_inodes.is_recently_used(inodes)
     }
 
-    pub fn is_recently_written(&self, inode: InodeNumber) -> bool {
+    pub(super) fn is_recently_written(&self, inode: InodeNumber) -> bool {
         self.used_inodes.is_recently_written(inode..=inode)
     }
 }
@@ -201,7 +201,7 @@ impl State {
     }
 
     /// Whether this client allocates inodes from `group`.
-    pub fn is_own_group(&self, group: InodeGroup) -> bool {
+    fn is_own_group(&self, group: InodeGroup) -> bool {
         self.free_inodes.iter_ranges().any(|range| range.start.group() == group)
     }
 
@@ -306,7 +306,6 @@ impl State {
         self.release_borrowed_locks();
         self.reclaim_lent_locks();
         self.offer_history.start_period();
-        self.idle_commits.start_period();
         self.lock_usage.start_period();
         self.lock_usage.single_names.swap(0, 1);
         let names = std::mem::take(&mut self.lock_usage.single_names[0]);

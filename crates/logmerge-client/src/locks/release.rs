@@ -164,7 +164,6 @@ impl State {
         offers.insert(0, (released.clone(), retained.unwrap_or(LockMode::Exclusive)));
         let idle_region =
             if retained == Some(LockMode::Shared) { self.choose_idle_region(required) } else { None };
-        self.record_handoff(offers.iter().map(|(range, _)| range));
         let mut transfers = Vec::new();
         if recipient.is_some() {
             transfers = self.build_transfers(&offers);

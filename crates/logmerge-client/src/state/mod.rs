@@ -19,7 +19,6 @@ use process::ProcessState;
 pub(crate) use signals::Signals;
 
 use crate::commit::PendingRecord;
-use crate::commit::idle_commits::IdleCommits;
 use crate::credit::CreditAccount;
 use crate::inode_uses::InodeUses;
 use crate::inodes::FreeInodes;
@@ -48,7 +47,6 @@ pub(crate) struct State {
     pub locks: LockCache,
     pub lock_usage: LockUsage,
     pub loans: Loans,
-    pub idle_commits: IdleCommits,
     pub early_releases: EarlyReleases,
     pub scan_locks: ScanLocks,
     pub offer_history: OfferHistory,
@@ -84,7 +82,6 @@ impl State {
             locks: LockCache::default(),
             lock_usage: LockUsage::default(),
             loans: Loans::default(),
-            idle_commits: IdleCommits::default(),
             early_releases: EarlyReleases::default(),
             scan_locks: ScanLocks::default(),
             inode_uses: InodeUses::default(),
