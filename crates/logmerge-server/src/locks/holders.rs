@@ -96,7 +96,7 @@ impl Holders {
         range: &KeyRange,
         mode: LockMode,
     ) -> SmallVec<[(KeyRange, LockMode); 1]> {
-        self.by_client.entry(client_id).or_insert_with(|| self.slots.allocate_slot(client_id));
+        self.get_or_allocate_slot(client_id);
         let mut granted = SmallVec::<[(KeyRange, LockMode); 1]>::new();
         self.update_modes(client_id, range, |start, held| {
             let mode = held.map_or(mode, |held| held.union(mode));
@@ -111,6 +111,58 @@ impl Holders {
         });
         granted.reverse();
         granted
+    }
+
+    pub fn has_group(&self, group: InodeGroup) -> bool {
+        self.by_group.contains_key(&group)
+    }
+
+    /// Gives `group`, which has no locks, `locks`, which are in order of their start. That takes no search of the map. `stand_in_id`
+    /// gets every key in the strongest mode that they leave possible. Returns `false`, and adds no lock, if two of them conflict.
+    pub fn build_group(
+        &mut self,
+        group: InodeGroup,
+        locks: &[(ClientId, &(KeyRange, LockMode))],
+        stand_in_id: Option<ClientId>,
+    ) -> bool {
+        let KeyRange { start, end } = KeyRange::for_group(group);
+        let mut parts = Vec::from([start, end].map(|key| (key, HolderSet::default())));
+        // Returns the index of the part that starts at `key`, which is not below `index`.
+        let split_at = |parts: &mut Vec<(Key, HolderSet)>, mut index: usize, key: &Key| {
+            index += parts[index..].iter().take_while(|part| part.0 < *key).count();
+            if parts[index].0 != *key {
+                parts.insert(index, (key.clone(), parts[index - 1].1.clone()));
+            }
+            index
+        };
+        let mut start_index = 0;
+        for &(client_id, (range, mode)) in locks {
+            let slot = self.get_or_allocate_slot(client_id);
+            start_index = split_at(&mut parts, start_index, &range.start);
+            let end_index = split_at(&mut parts, start_index, &range.end);
+            for (_, set) in &mut parts[start_index..end_index] {
+                let mode = set.get_mode(slot).map_or(*mode, |held| held.union(*mode));
+                if (LiveHolders { set, slots: &self.slots }).iter_conflicts(client_id, mode).next().is_some()
+                {
+                    return false;
+                }
+                set.set_mode(&self.slots, slot, Some(mode));
+            }
+        }
+        if let Some(slot) = stand_in_id.map(|client_id| self.get_or_allocate_slot(client_id)) {
+            for (_, set) in
+                parts.iter_mut().rev().skip(1).filter(|part| part.1.mode != Some(LockMode::Exclusive))
+            {
+                set.set_mode(&self.slots, slot, set.mode.or(Some(LockMode::Exclusive)));
+            }
+        }
+        parts.dedup_by(|next, previous| next.1 == previous.1);
+        self.by_group.insert(group, parts.into_iter().skip_while(|part| part.1.mode.is_none()).collect());
+        true
+    }
+
+    fn get_or_allocate_slot(&mut self, client_id: ClientId) -> Slot {
+        *self.by_client.entry(client_id).or_insert_with(|| self.slots.allocate_slot(client_id))
     }
 
     /// Restricts the client's locks, except on the keys of grants that are `in_transit`. Returns the number of visited ranges.
@@ -263,6 +315,46 @@ mod tests {
         holders.add_lock(ClientId(600), &get_range(1), LockMode::Shared);
         assert!(holders.by_client[&ClientId(600)] < holders.by_client[&ClientId(0)], "slots are reused");
         assert!(holders.is_held(ClientId(0), &get_range(600), LockMode::Shared));
+    }
+
+    #[test]
+    fn built_group_equals_one_whose_locks_were_added_singly() {
+        let (mut random, group, mut built_count) = (StdRng::seed_from_u64(1), InodeGroup(1), 0);
+        for round in 0..3_000 {
+            let mut locks = Vec::from_iter((0..random.random_range(1..7)).map(|_| {
+                let first = random.random_range(0..12);
+                let last = if random.random_bool(0.1) { u16::MAX } else { first + random.random_range(0..3) };
+                let mode =
+                    [LockMode::Shared, LockMode::Shared, LockMode::ConcurrentWrite, LockMode::Exclusive]
+                        [random.random_range(0..4)];
+                let range =
+                    KeyRange::for_inodes(InodeNumber::new(group, first), InodeNumber::new(group, last));
+                (ClientId(random.random_range(1..4)), (range, mode))
+            }));
+            locks.sort_by(|left, right| left.1.0.start.cmp(&right.1.0.start));
+            let (stand_in_id, [mut expected, mut built]) =
+                ((round % 2 == 0).then_some(ClientId(0)), [(); 2].map(|()| Holders::default()));
+            stand_in_id.map(|id| expected.add_lock(id, &KeyRange::for_group(group), LockMode::Exclusive));
+            let is_compatible = locks.iter().all(|(client_id, (range, mode))| {
+                expected.restrict_locks(
+                    ClientId(0),
+                    &[(range.clone(), (*mode != LockMode::Exclusive).then_some(*mode))],
+                    &RangeSet::new(),
+                );
+                !expected.has_conflict(*client_id, range, *mode)
+                    && !expected.add_lock(*client_id, range, *mode).is_empty()
+            });
+            let references = Vec::from_iter(locks.iter().map(|(client_id, lock)| (*client_id, lock)));
+            assert_eq!(built.build_group(group, &references, stand_in_id), is_compatible);
+            if is_compatible {
+                built_count += 1;
+                assert_eq!(built.count_ranges(), expected.count_ranges());
+                (0..4).for_each(|id| {
+                    assert_eq!(built.list_locks(&[ClientId(id)]), expected.list_locks(&[ClientId(id)]))
+                });
+            }
+        }
+        assert!((1000..2900).contains(&built_count), "built_count={built_count}");
     }
 
     #[test]

@@ -34,14 +34,21 @@ impl PendingReports {
             reports.iter().flat_map(|(client_id, locks)| locks.iter().map(|lock| (*client_id, lock))),
         );
         locks.sort_by_key(|(_, (range, _))| &range.start);
-        for (client_id, (range, mode)) in locks {
-            reservation.admit_lock(holders, range, *mode);
-            if holders.has_conflict(client_id, range, *mode) {
-                self.conflicts.insert(client_id, range.clone());
-            } else {
-                holders.add_lock(client_id, range, *mode);
-                if *mode != LockMode::Shared {
-                    item_cache.remove_items(range);
+        for locks in locks.chunk_by(|left, right| left.1.0.start.group() == right.1.0.start.group()) {
+            let group = locks[0].1.0.start.group();
+            if reservation.try_build_group(holders, group, locks) {
+                item_cache.remove_items(&KeyRange::for_group(group));
+                continue;
+            }
+            for &(client_id, (range, mode)) in locks {
+                reservation.admit_lock(holders, range, *mode);
+                if holders.has_conflict(client_id, range, *mode) {
+                    self.conflicts.insert(client_id, range.clone());
+                } else {
+                    holders.add_lock(client_id, range, *mode);
+                    if *mode != LockMode::Shared {
+                        item_cache.remove_items(range);
+                    }
                 }
             }
         }

@@ -30,6 +30,21 @@ impl Reservation {
         }
     }
 
+    /// Calls [`Holders::build_group`], unless `group` has locks or has had any during the reservation.
+    pub fn try_build_group(
+        &mut self,
+        holders: &mut Holders,
+        group: InodeGroup,
+        locks: &[(ClientId, &(KeyRange, LockMode))],
+    ) -> bool {
+        let is_used =
+            holders.has_group(group) || self.0.as_ref().is_some_and(|groups| groups.contains(&group));
+        let is_built =
+            !is_used && holders.build_group(group, locks, self.0.is_some().then_some(UNREPORTED_CLIENTS));
+        self.0.iter_mut().for_each(|groups| groups.extend(is_built.then_some(group)));
+        is_built
+    }
+
     /// Gives up what conflicts with a reported lock.
     pub fn admit_lock(&mut self, holders: &mut Holders, range: &KeyRange, mode: LockMode) {
         if self.0.is_some() {

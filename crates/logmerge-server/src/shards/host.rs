@@ -228,7 +228,7 @@ impl ShardHost {
         }
     }
 
-    /// Sends empty reports while the timers are late, until they have been blocked for half a lease.
+    /// Sends empty reports while the timers are late, until they have been blocked for a lease.
     async fn send_reports(&self) {
         let (lease, mut calls) = (self.environment().settings.lease, FuturesUnordered::new());
         let max_interval = lease / REPORTS_PER_LEASE * 3 / 2;
@@ -242,7 +242,7 @@ impl ShardHost {
             }
             deadline = Instant::now() + max_interval;
             let (shards, tick_time) = &mut *self.pending_reports.lock();
-            if tick_time.elapsed() < lease / 2 {
+            if tick_time.elapsed() < lease {
                 let (applied_index, shards) = (self.context.state.applied_index(), std::mem::take(shards));
                 calls.push(self.leader.call_leader(LeaderRequest::Report {
                     host_id: self.id,
