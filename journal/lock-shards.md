@@ -70,6 +70,30 @@ per message to 1.52 to 1.55. It was not adopted.
 
 Allocating each new inode from a group in its directory's shard would save `pipeline` its second request. It was not built: a hot directory's shards contain no other group, and a rebalancer would chase its own effect.
 
+## Moves caused moves
+
+08b0916 ran on 5 servers, 24 three-core shard servers and 48 stores, through mounts. At 40,500 files/s on 600, a first lookup took 23.7 ms at p50 and 87 at p99. A host with 100 ms of delay cost nothing, and one that was cut off
+about 1.5 s. Three other runs failed, without a wrong answer:
+
+| Run | Result | Cause |
+|---|---|---|
+| 121,000 files/s offered on 1,000 mounts | About 100,000, and after 48 s a collapse to 5,000 to 30,000 | Hosts were slow by turns, for 2.4 s each. Each lost its shards, which slowed others, and the map changed every 1 to 2 s |
+| The same with `--observers` | No progress for 20 s | One shard had 470,000 ranges. Applying its reports made each new host seem down, so it moved on before it served |
+| The leader and 8 of 600 mounts cut off | Calls of 12 and 19 s | Not established, since the servers' logs were lost. It does not occur in the simulation. Probably a move whose handover failed, and then that loop |
+
+The wrong guess was that a move is cheap enough to be the answer to any slowness. A second feedback made hosts slow: every message waited for the newest index that its client had seen. On one host 135 connections waited on
+average, each of 390 entries a second woke them all, and its apply thread was busy 65% of the time on 32% of a core.
+
+f2d03f5 made these changes together. None has a figure of its own:
+
+- A request waits for no index, and a release only for its client's last commit of those keys. One task watches the outcomes of all held releases.
+- A host reports from its own thread, so lock work does not look like a failure.
+- One slow host at most loses its shards in three leases, after 6.5 s, and never while it recovers a shard. Nothing moves voluntarily during a recovery or while a client is silent.
+- Corrections of a small imbalance back off to 12 leases. The limit of four shards for each host had forced a join at every eviction, and is now eight.
+
+A recovered group is also built in one pass. 840,000 reported locks of one directory took 4.4 s, or 6.3 with a reservation, and now 2.5 and 2.2 (a development build on an overloaded host, one run each).
+That is still serial and still seconds: shards are split by their messages and not by their size.
+
 ## Checks
 
 `shard_model` explores 0.7 million states for one move and three grants, and 10.4 million for two moves and two grants. Removing any of its 11 rules gives a counterexample. Its first counterexample was the model's own: it lacked
@@ -83,7 +107,7 @@ These bugs were planted in the code, one at a time. The tests are in the client'
 | It ignores what is open elsewhere | The same | Not run |
 | A handover is empty | `planned_move_waits_for_no_client_…` | 6 |
 | A client accepts grants of a replaced shard | `no_increment_is_lost_…` | 0 |
-| Messages carry no Raft index | `lagging_host_passes_a_lock_on_…` | 0 |
+| Releases and requests carry no Raft index | `lagging_host_passes_a_lock_on_…` | 0 |
 | An early release is not held | The same, and two more | 40 |
 | A refused record's contents are passed on | `extents_of_a_refused_record_…` | Not run |
 | No read index for an unlocked time | `unlocked_directory_time_…` | Not run |
