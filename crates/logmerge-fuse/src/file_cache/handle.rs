@@ -12,7 +12,8 @@ use super::admission::RequestGuard;
 use super::pages::round_to_pages;
 use super::state::{Access, FileState, HandleKind};
 use super::table::CachedFile;
-use crate::linux::notifications::invalidate_attributes;
+use crate::linux::notifications::{POLL_INTERVAL, invalidate_attributes};
+use crate::linux::process::ProgressProbe;
 use crate::watchdog::WatchedFile;
 
 /// Counts one handle until it is dropped. The library's `File` must outlive it.
@@ -154,14 +155,20 @@ impl CacheHandle {
     /// Fails if a thread that is waiting for a page of this READ would then zero a part of its `bytes`. That unlocks the page, and
     /// the kernel repeats a failed readahead.
     pub async fn check_no_late_zeroing(&self, bytes: Range<u64>) -> Result<()> {
-        let is_safe = |state: &FileState| !state.may_be_zeroed(&bytes);
-        if is_safe(&self.file.lock_state()) || Box::pin(self.file.wait_for_callers(is_safe)).await {
-            return Ok(());
+        let find_thread = || self.file.lock_state().zeroing.find_late_thread(&bytes);
+        while let Some(thread_id) = find_thread() {
+            let has_left = |state: &FileState| state.zeroing.find_late_thread(&bytes) != Some(thread_id);
+            let probe = ProgressProbe::for_resize(thread_id).wait_while(POLL_INTERVAL, || true);
+            tokio::select! {
+                biased;
+                has_left = Box::pin(self.file.wait_for_callers(has_left)) => if !has_left {
+                    let message = format!("thread {thread_id} is applying an outdated size (inode={})", self.file.inode);
+                    return Err(Error::new(libc::EIO, message));
+                },
+                () = Box::pin(probe) => self.file.update_state(|state| state.zeroing.remove_thread(thread_id)),
+            }
         }
-        Err(Error::new(
-            libc::EIO,
-            format!("a thread is applying an outdated size (inode={})", self.file.inode),
-        ))
+        Ok(())
     }
 
     /// Called if the file ends at or before `end_offset`, within the pages of `read`. The kernel pads them with zeros. Returns

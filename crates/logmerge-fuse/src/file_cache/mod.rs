@@ -27,6 +27,7 @@ mod table;
 #[cfg(test)]
 mod tests;
 mod time_slice;
+mod zeroing;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -129,7 +130,13 @@ impl FileCaches {
         attributes.allocated_bytes = state.estimate_allocated_bytes(attributes);
         match usage {
             _ if state.handles().total == 0 => state.size.record_discardable_reply(size_bytes),
-            AttributeUse::OwnRefresh => attributes.size_bytes = state.choose_refreshed_size(size_bytes),
+            AttributeUse::OwnRefresh => {
+                state.zeroing.remove_thread(thread_id);
+                if state.has_restoring_thread() {
+                    state.zeroing.add_restoring_thread(thread_id, size_bytes);
+                }
+                attributes.size_bytes = state.choose_refreshed_size(size_bytes);
+            }
             _ => invalidate_attributes(self.kernel.device(), attributes.inode),
         }
         guard

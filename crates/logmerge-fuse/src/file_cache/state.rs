@@ -9,6 +9,7 @@ use rangemap::RangeSet;
 use super::pages::{Conflict, PageState, WHOLE_FILE, get_page_bytes};
 use super::size::{KernelSize, ReplyEffect, SizeState};
 use super::time_slice::TimeSlice;
+use super::zeroing::ZeroingThreads;
 use crate::linux::notifications::UNBOUNDED_BYTES;
 
 /// What a descriptor lets the kernel do without a request.
@@ -113,9 +114,7 @@ pub struct FileState {
     /// Such requests that have not been admitted yet.
     pub waiting_change_count: u32,
     pub restoration: Option<Restoration>,
-    /// Sizes past which a caller, and a restoring thread, may yet zero a page although the lock has been lost since their reply.
-    late_assigned_bytes: Option<u64>,
-    late_restored_bytes: Option<u64>,
+    pub zeroing: ZeroingThreads,
     /// A thread may be within a write through the page cache.
     pub has_buffered_write: bool,
     /// Whether an OPEN for reading has been answered, so that requests can lock pages.
@@ -143,8 +142,7 @@ impl FileState {
             is_resizing: false,
             waiting_change_count: 0,
             restoration: None,
-            late_assigned_bytes: None,
-            late_restored_bytes: None,
+            zeroing: ZeroingThreads::default(),
             has_buffered_write: false,
             has_reachable_pages: false,
             has_had_page_read: false,
@@ -231,21 +229,13 @@ impl FileState {
     pub fn confirm_earlier_requests(&mut self) {
         self.size.confirm_reply_if(|reply| reply.effect != ReplyEffect::Creation);
         self.has_buffered_write = false;
-        self.late_assigned_bytes = None;
+        self.zeroing.remove_caller();
     }
 
     /// Called when the lock may be lost before the threads that have been given a size have applied it.
     pub fn record_late_threads(&mut self) {
-        let assigned_bytes = self.size.get_known_bytes().filter(|_| self.has_unapplied_assignment());
-        let restored_bytes = self.restoration.and_then(|restoration| Some(restoration.offer?.0));
-        self.late_assigned_bytes = self.late_assigned_bytes.or(assigned_bytes);
-        self.late_restored_bytes = self.late_restored_bytes.or(restored_bytes);
-    }
-
-    /// Whether such a thread would zero a part of `bytes`, which start at a page.
-    pub fn may_be_zeroed(&self, bytes: &Range<u64>) -> bool {
-        let mut sizes = self.late_assigned_bytes.into_iter().chain(self.late_restored_bytes);
-        sizes.any(|size_bytes| bytes.contains(&size_bytes) && !size_bytes.is_multiple_of(get_page_bytes()))
+        let reply = self.size.unapplied_reply().filter(|_| self.has_unapplied_assignment());
+        self.zeroing.mark_late(reply.map(|reply| reply.thread_id).zip(self.size.get_known_bytes()));
     }
 
     /// Whether no thread is in kernel code that the running release would break.
@@ -407,7 +397,8 @@ impl FileState {
 
     /// Called when its threads have exited.
     pub fn finish_restoration(&mut self) {
-        (self.restoration, self.late_restored_bytes) = (None, None);
+        self.restoration = None;
+        self.zeroing.remove_restoring_threads();
     }
 
     pub fn has_restoring_thread(&self) -> bool {

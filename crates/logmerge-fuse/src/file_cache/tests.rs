@@ -297,18 +297,18 @@ fn page_with_an_old_end_is_not_filled_until_a_late_thread_has_left() {
         let mut state = open_locked_file(READER, Shared);
         if is_restoration {
             assert!(state.try_start_restoration(true) && state.prepare_restoring_thread());
-            state.choose_refreshed_size(10);
+            state.zeroing.add_restoring_thread(1, 10);
         } else {
             record_reply(&mut state, ReplyEffect::Assignment, 10);
         }
-        assert!(!state.may_be_zeroed(&(0..11)));
+        assert_eq!(state.zeroing.find_late_thread(&(0..11)), None);
         assert!(state.try_start_release(None) && state.try_finalize_release(true));
         assert_eq!(
-            [0..10, 0..11, get_page(1)].map(|bytes| state.may_be_zeroed(&bytes)),
+            [0..10, 0..11, get_page(1)].map(|bytes| state.zeroing.find_late_thread(&bytes).is_some()),
             [false, true, false]
         );
         finish(&mut state);
-        assert!(!state.may_be_zeroed(&(0..11)));
+        assert_eq!(state.zeroing.find_late_thread(&(0..11)), None);
     }
 }
 
@@ -322,6 +322,19 @@ fn read_closes_a_cycle_with_the_pass_of_a_write_only_after_an_outage() {
     assert_eq!(state.find_blocked_pass(&reads[0]), None);
     state.size.forget_value();
     assert_eq!(reads.map(|read| state.find_blocked_pass(&read)), [Some(1), None]);
+}
+
+#[test]
+fn restoring_thread_is_not_late_after_its_next_request() {
+    let mut zeroing = open_file(READER).zeroing;
+    zeroing.add_restoring_thread(1, 10);
+    zeroing.add_restoring_thread(2, 10);
+    zeroing.mark_late(None);
+    zeroing.remove_thread(1);
+    zeroing.add_restoring_thread(1, 15);
+    assert_eq!(zeroing.find_late_thread(&(0..20)), Some(2));
+    zeroing.remove_thread(2);
+    assert_eq!(zeroing.find_late_thread(&(0..20)), None);
 }
 
 #[test]
