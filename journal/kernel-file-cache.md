@@ -53,6 +53,8 @@ That leaves no edge from a release to another node, which every cycle of the old
 | After a stop, `sendfile` returned the padding of the last page | The size of a SETATTR reply that the watchdog had cancelled counted as applied once its retry started | It is forgotten. Then 0 of 24 runs |
 | Two nodes append through `O_RDWR`, and a reader found zeros after an old end: 11 times in 80 s | The caller of a SETATTR waited under the shared lock for a READ that needed the exclusive one. The release timed out, and the caller later zeroed newer data | It takes the READ's lock. Then none in 120 s. After any timeout or outage, a READ that such a thread waits for fails |
 | The same workload hung if the mount was stopped repeatedly | A dump of the state: a write waited for a READ's page, the READ for a restoration, and that for the write | The READ fails |
+| An ordinary read after a fence then failed | A restoring thread counted as late until its whole restoration ended | Each thread is tracked, and probed |
+| That workload hung once more in 30 pauses | Stacks: one restoring thread waited for a page, and no other ran. Inferred: an outage had voided the result of the last one | Any thread that has exited is replaced |
 
 ## Evidence from `/proc`
 

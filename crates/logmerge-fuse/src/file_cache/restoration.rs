@@ -170,12 +170,12 @@ impl CachedFile {
         let start_thread = || self.kernel().own_mount.use_kernel_inode(usage, caller_id, request_size);
         let (mut threads, mut delay, mut result) =
             (FuturesUnordered::from_iter([start_thread()]), POLL_INTERVAL, Ok(false));
-        let mut has_failed_thread = false;
+        let mut has_exited_thread = false;
         loop {
             match timeout(delay, threads.next()).await {
                 Ok(None) => return result,
                 Ok(Some(kernel_bytes)) => {
-                    has_failed_thread |= kernel_bytes.is_err();
+                    has_exited_thread = true;
                     let is_restored = kernel_bytes
                         .map(|bytes| self.update_state(|state| state.record_restored_size(bytes)));
                     if !matches!(result, Ok(true)) {
@@ -183,8 +183,9 @@ impl CachedFile {
                     }
                 }
                 Err(_) => {
+                    // An outage may have voided the result of that thread, while another still waits for a page.
                     let needs_replacement =
-                        std::mem::take(&mut has_failed_thread) && self.lock_state().has_restoring_thread();
+                        self.lock_state().has_restoring_thread() && std::mem::take(&mut has_exited_thread);
                     if self.lock_state().needs_another_restoring_thread() || needs_replacement {
                         threads.push(start_thread());
                     }
