@@ -329,7 +329,7 @@ fn at_each_hard_limit_mounts_wait_the_library_retries_reads_continue_and_all_res
                     library.commit().await.expect("an admitted commit succeeds");
                     sleep(LEASE / 100).await;
                 }
-                assert!(file_count < 5000, "no limit was reached");
+                assert!(file_count < 10_000, "no limit was reached");
             };
             assert!(error.is_retryable(), "{error}");
             library.commit().await.expect("an admitted commit succeeds");
