@@ -32,6 +32,18 @@ Three rules replaced most of the special cases:
 - Pages exist only while the size is true. So a release never waits for a READ that waits for a restoration.
 - A write drops its pages before it is applied, and holds back their fills. Before, it dropped them afterward and had to patch the writebacks in between.
 
+## Results
+
+At 9137d00, on an idle host with Linux 6.18, one run each.
+
+| Measurement | Time against the reference |
+|---|---|
+| A writer with an idle remote reader, with `tail -f`, and with `tail -s 0.01 -f`, against one alone | 1.0x, 1.0x to 1.2x, 1.7x |
+| Cached sequential reads, random reads, a mapping and a Python start, against ext4 | 1.9x, 1.3x, 1.7x, 1.6x |
+| Opening, reading and closing one small file, against ext4 | 12x. Each round still sends OPEN, FLUSH and RELEASE |
+
+On a loaded host with Linux 7.3, a debug build took 4.5x for sequential reads and 2.5x for a mapping, but at most 1.3x against tmpfs. There ext4 has large folios and FUSE has not.
+
 ## The wait cycle
 
 A release now waits only for requests that were admitted under the lock which it releases, and they wait for no other node. A restoration gives the lock up between its attempts.
