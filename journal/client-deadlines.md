@@ -4,7 +4,7 @@
 
 Only lock revocations had a deadline. A client that reached the servers but no store kept its lease, and could not answer anything that needed a read or a commit.
 `scripts/measure-independence` on 5523b82: the rename of a directory that it had listed was still blocked after 60 s, and when it held the last credit, each write of another
-mount failed with `ENOSPC` after 30 s. Listing every wait for `docs/waits.md` found two more: the confirmation of a file lock had no deadline, and each retry of such a client's read pinned
+mount failed with `ENOSPC` after 30 s. Listing every wait for `docs/using/waits.md` found two more: the confirmation of a file lock had no deadline, and each retry of such a client's read pinned
 its locks again for up to half a lease.
 
 ## Options

@@ -8,7 +8,7 @@ lookup decodes one, so the encoding must also be cheap.
 
 ## Design
 
-- Fields go to columns, each predicted from the previous item (`docs/format.md`). This alone gives 27.5 bytes per file.
+- Fields go to columns, each predicted from the previous item (`docs/internals/format.md`). This alone gives 27.5 bytes per file.
 - Time deltas are close to random, so they bypass zstd. So does a value in which 64 sampled bytes have at least 49 distinct values.
 - A decoded leaf is two allocations: the bytes, and 16 bytes per item of offsets and sequence. A lookup copies its one value, so an
   item cache never pins a leaf.
@@ -214,7 +214,7 @@ We looked for something that need not be stored, and found nothing:
 - A directory's time is that of its last random unlink, so neither its inode nor its neighbours predict its low 33 bits.
 - That item hides the ctime and mtime of the directory's inode. But both equal its atime, which `stat` reports, and are stored once.
 
-So the redesign replaced varints with bit-packed columns (`docs/format.md`), and then predicted the structure:
+So the redesign replaced varints with bit-packed columns (`docs/internals/format.md`), and then predicted the structure:
 
 | Variant in the model, each added to the previous | Before | After | Ratio | Kept |
 |---|---|---|---|---|

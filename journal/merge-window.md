@@ -33,7 +33,7 @@ task. Seconds are single runs on one thread of a 32-core host with a load averag
 We stopped the run before its cases with 10,000 inputs and with 4 KiB nodes. The row for 300 shows a weakness of the cost model: it
 counts one read of a leaf for each task, and window passes about double that.
 
-On a real cluster (`docs/merging.md`), 300 trees took 18.9 MB of reads for 2.9 MB of input, without intermediate trees. 1,286 trees took
+On a real cluster (`docs/internals/merging.md`), 300 trees took 18.9 MB of reads for 2.9 MB of input, without intermediate trees. 1,286 trees took
 51.6 MB for 12.3 MB, with 29 intermediate trees and a main tree of 3.7 MB to rewrite.
 
 ## RSS is mostly not the window

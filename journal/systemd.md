@@ -1,6 +1,6 @@
 # The package under systemd
 
-A Debian 12 root was booted with systemd 252 in a container, with three servers, three stores and the mounts, and docs/operations.md was followed:
+A Debian 12 root was booted with systemd 252 in a container, with three servers, three stores and the mounts, and docs/operating/operations.md was followed:
 installation, creation, `/etc/fstab`, reboot, metrics, rolling restart, replacing a server's disk, adding and removing a store, and restarting a
 killed mount. The services needed no change. `x-systemd.automount` is unsupported in that container, and is untested. The mount helper had two defects.
 

@@ -1,4 +1,4 @@
-//! Keys, items, block encoding and the format version. `docs/format.md` gives the byte layouts.
+//! Keys, items, block encoding and the format version. `docs/internals/format.md` gives the byte layouts.
 
 mod block;
 mod chunk;

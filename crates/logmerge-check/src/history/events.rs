@@ -1,4 +1,4 @@
-//! Checks P2 to P5 on the events of docs/events.md.
+//! Checks P2 to P5 on the events of docs/internals/events.md.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -76,7 +76,7 @@ pub struct Refusal {
 impl Refusal {
     /// A delete on a full file system is refused as retryable too.
     fn is_justified(&self) -> bool {
-        /// Upper bounds on the reserves of docs/merging.md together, for large and for small clusters.
+        /// Upper bounds on the reserves of docs/internals/merging.md together, for large and for small clusters.
         const MAX_RESERVE_PERCENT: u64 = 12;
         const MAX_FIXED_RESERVE_BYTES: u64 = 24 << 20;
         let reserve_bytes = (self.capacity_bytes / 100 * MAX_RESERVE_PERCENT).max(MAX_FIXED_RESERVE_BYTES);

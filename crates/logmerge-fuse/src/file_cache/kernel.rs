@@ -68,7 +68,7 @@ impl KernelAccess {
         self.watchdog.device().as_fd()
     }
 
-    /// The time within which a thread that has got a reply runs (`docs/guarantees.md`).
+    /// The time within which a thread that has got a reply runs (`docs/using/guarantees.md`).
     pub fn get_caller_timeout(&self) -> Duration {
         self.lease / 8
     }

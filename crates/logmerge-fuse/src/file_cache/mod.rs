@@ -1,4 +1,4 @@
-//! Coherence of the kernel's copy of each file's size and pages (P6). See `docs/kernel-caches.md`.
+//! Coherence of the kernel's copy of each file's size and pages (P6). See `docs/internals/kernel-caches.md`.
 //!
 //! Page faults, `splice` and `copy_file_range` use both without a request. A file is **protected** while it is open for reading,
 //! or for writing with `O_DIRECT`. Its copy is then in one of two states:

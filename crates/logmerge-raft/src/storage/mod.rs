@@ -1,4 +1,4 @@
-//! A server's data directory: identity, Raft log and snapshot. `docs/format.md` gives the byte layouts.
+//! A server's data directory: identity, Raft log and snapshot. `docs/internals/format.md` gives the byte layouts.
 //!
 //! Corruption is reduced to the cases that the restart rule covers. A log is cut at its first corrupt frame,
 //! which makes an old disk. A corrupt identity or snapshot discards all files, which makes an empty disk. The

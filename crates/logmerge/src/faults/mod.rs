@@ -1,4 +1,4 @@
-//! Checks the promises of docs/guarantees.md from outside, on real processes and mounts.
+//! Checks the promises of docs/using/guarantees.md from outside, on real processes and mounts.
 
 mod disks;
 mod final_checks;

@@ -1,4 +1,4 @@
-//! The errors at the limits of `docs/semantics.md`.
+//! The errors at the limits of `docs/using/semantics.md`.
 
 use std::fs::{self, File};
 use std::io::{Seek, SeekFrom};
