@@ -1,6 +1,6 @@
 # Hazards 1 to 8 and 10 to 34, and the named fault scenarios
 
-Each row names tests; `git grep NAME` finds them. "Seeds" is the random simulation (docs/internals/simulation.md). Sizes are smaller than the
+Each row names tests; `git grep NAME` finds them. "Seeds" is the random simulation (docs/internals/testing.md). Sizes are smaller than the
 hazard list proposes wherever the row says so.
 
 | Hazard | Tests |

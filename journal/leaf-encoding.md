@@ -8,7 +8,7 @@ lookup decodes one, so the encoding must also be cheap.
 
 ## Design
 
-- Fields go to columns, each predicted from the previous item (`docs/internals/format.md`). This alone gives 27.5 bytes per file.
+- Fields go to columns, each predicted from the previous item ([layout](#the-layout-in-format-versions-1-and-2)). This alone gives 27.5 bytes per file.
 - Time deltas are close to random, so they bypass zstd. So does a value in which 64 sampled bytes have at least 49 distinct values.
 - A decoded leaf is two allocations: the bytes, and 16 bytes per item of offsets and sequence. A lookup copies its one value, so an
   item cache never pins a leaf.
@@ -214,7 +214,7 @@ We looked for something that need not be stored, and found nothing:
 - A directory's time is that of its last random unlink, so neither its inode nor its neighbours predict its low 33 bits.
 - That item hides the ctime and mtime of the directory's inode. But both equal its atime, which `stat` reports, and are stored once.
 
-So the redesign replaced varints with bit-packed columns (`docs/internals/format.md`), and then predicted the structure:
+So the redesign replaced varints with bit-packed columns ([layout](#the-layout-in-format-versions-1-and-2)), and then predicted the structure:
 
 | Variant in the model, each added to the previous | Before | After | Ratio | Kept |
 |---|---|---|---|---|
@@ -261,3 +261,77 @@ Wrong turns:
 ## Not tried
 
 - zstd -1 for log leaves only. At 4 KiB it halves the decode time of Pipeline, and the format already allows it.
+
+## The layout in format versions 1 and 2
+
+[Storage format](../docs/internals/format.md#tree-nodes) defines the first two bytes, varints and deltas.
+
+| Field | Encoding |
+|---|---|
+| Sum of item sizes | Varint |
+| Lengths of the seven byte columns | Varints |
+| The raw column | Bytes |
+| The eight [packed columns](#packed-column-layout) | A byte with a bit for each that is not empty, from bit 0; then those columns |
+| The other six byte columns, concatenated | One zstd frame; uncompressed if this field is as long as their sum |
+
+| Byte column | Contents, in key order |
+|---|---|
+| Headers | One byte per item |
+| Keys | Length of the longest prefix shared with the previous key, length of the rest (varints), the rest; but see formats 3 to 7 below |
+| Sequences | Deltas |
+| Inodes | A byte with one bit per changed attribute, then a delta for each. From bit 0: mode, uid, gid, link count, flags, size, size minus allocated bytes, parent or device |
+| Entries | Delta of the inode number, then the file type if it changed |
+| Values | Varint length, then for format 1 the value |
+| Raw | Incompressible values, and each hash's digits after the 16th, two per byte |
+
+| Packed column | Contents, in key order |
+|---|---|
+| Ctimes | An inode's ctime minus the previous inode's, in nanoseconds |
+| Mtimes | The mtime minus the ctime |
+| Atimes | The atime minus the mtime |
+| Directory times | A directory time's ctime minus the previous inode's |
+| First numbers | The number in a name of format 7, if no earlier name of its directory in the leaf has one |
+| Later numbers | Otherwise, that number minus the previous one |
+| Hashes | A hash's first 16 digits minus those of the previous hash |
+| Hash inodes | That entry's inode number minus its directory's, in place of the delta in Entries |
+
+| Header bits | Meaning |
+|---|---|
+| 0 to 2 | Value format: 0 delete marker, 1 bytes in Values, 2 bytes in Raw, 3 inode, 4 entry, 5 directory time, 6 inode with a parent or device number, 7 entry from a template |
+| 3 | The key is predicted, and absent from Keys. In formats 0 to 2 and 4 it is the previous key with byte 8 incremented |
+| 4 | Sequences has a delta; otherwise the sequence repeats. Format 5 takes its sequence from its ctime |
+| 5 to 7 | Depend on the format, as follows |
+
+| Format | Bit | Meaning |
+|---|---|---|
+| 3, 5, 6 | 5 | Mtimes has a value; otherwise it is 0 |
+| 3, 6 | 6 | Atimes has a value; otherwise it is 0 |
+| 3, 6 | 7 | Inodes has the changes from the previous inode of the same format |
+| 4 | 5 | The key has the previous key's inode, and its name ends in a **hash** of 16 or more lowercase hexadecimal digits. Keys has the length taken from the previous name and the digit count (varints) |
+| 4 | 6 | The inode number is a delta from that of the directory |
+| 4, 7 | 7 | Entries has a file type |
+| 7 | 6 | Entries has the inode number; otherwise it is as far from the directory's as at the template's last use |
+
+In formats 3, 5 and 6, Keys has a varint: the increase of bytes 7 and 8 over the previous key, or 0 if a whole key follows. The format gives
+the kind. The predicted key of a directory time has the previous key's inode. That of an inode has the next higher bytes 7 and 8 that an
+earlier entry names, counting only inodes up to 4,096 above their directory, in the last group that had one.
+If there is none, the increase is 1.
+
+Each of the first 128 names of format 4 without bit 5 is a **template**. A name's **number** is its first run of 4 to 19 decimal digits.
+In format 7, Keys has a template's index in one byte. The name is that template, with the next number if it has one, in the previous key's inode.
+
+A value that formats 3 to 7 cannot reproduce, such as an inode with a time before 1970, uses format 1 or 2.
+
+`cargo run --release -p logmerge-btree --example leaf_encoding` measures bytes per file and encoding speed.
+
+### Packed column layout
+
+| First byte | Then | Each value, modulo 2^64 |
+|---|---|---|
+| 0 | Base (delta from 0) | The base |
+| Width, up to 64 | Base, step and byte length (varints), fields | The base plus the step times a field of `width` bits |
+| 128 + width, up to 192 | Base, byte length, fields | The base plus a zigzag field of variable width |
+
+Fields fill each byte from its lowest bit. A variable field's **excess** is the number of its significant bits beyond `width`. It starts
+with the excess plus 1 in Elias gamma code: n zeros, a one and the n low bits. Then come `width` bits if the excess is 0, and otherwise
+all significant bits but the highest.

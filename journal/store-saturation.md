@@ -72,6 +72,8 @@ when a store is 89% full, so it describes a rebalance or a repair, which has no 
 
 ## Credit of a client that reaches no store (open)
 
+Since fixed by a fence: see [client deadlines](client-deadlines.md).
+
 In simulation with default settings, such a client wrote until it blocked. Another client's write of 1 MiB then failed with `ENOSPC` at 86, 113 and 127 MiB
 available, and again 10 minutes later. It succeeded at 140 MiB and above. That matches two transactions of `dirty_limit` at twice their size.
 The test `credit_of_a_client_that_reaches_no_store_blocks_no_write_indefinitely` expects this error. No hazard requires it, and hazard 20 argues against it.

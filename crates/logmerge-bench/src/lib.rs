@@ -1,4 +1,4 @@
-//! Benchmark workloads for POSIX mounts and library clients. `docs/benchmarks.md` defines every reported figure.
+//! Benchmark workloads for POSIX mounts and library clients. `docs/benchmarks.md` describes them and their reports.
 //!
 //! - A **host** is one `logmerge bench` process. Host 0 coordinates the phases and prints the report.
 //! - A **client** is one mount or one library client.

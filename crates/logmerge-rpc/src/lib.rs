@@ -1,4 +1,4 @@
-//! Messages, framing, TLS and retries. `docs/operating/network.md` describes the wire protocol.
+//! Messages, framing, TLS and retries. `docs/internals/protocol.md` describes the wire protocol.
 //!
 //! A [`Transport`] makes authenticated connections. Each carries either an ordered stream of messages in both
 //! directions ([`Sender`] and [`Receiver`]), or requests and responses ([`RpcClient`] and

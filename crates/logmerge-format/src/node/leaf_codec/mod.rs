@@ -1,4 +1,4 @@
-//! The columnar encoding of a leaf. `docs/internals/format.md` gives the layout.
+//! The columnar encoding of a leaf. `journal/leaf-encoding.md` gives the layout.
 //!
 //! Each item is encoded against the items before it. A typed value format is used only where it reproduces the
 //! value exactly, so any key and value round-trip. Times and other numbers go to packed columns, and

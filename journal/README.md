@@ -1,0 +1,112 @@
+# Journal
+
+Each entry records a design decision or a series of runs: the problem, the options, the measurements and the mistakes. An entry describes the code of its time, and
+the [manual](../README.md#documentation) describes today's. "Record" marks runs and reviews of an earlier build.
+
+## Locks and clients
+
+| Entry | Decision | Outcome | In use |
+|---|---|---|---|
+| [00-prior-art](00-prior-art.md) | Keep ScoutFS's log trees; replace its filters and its barrier | A log index, and cuts in which no client takes part | Yes |
+| [lock-protocol](lock-protocol.md) | Request all locks at once, and pin none while waiting | No deadlock with range locks | Yes, within a shard. Recovery is no longer global |
+| [lock-transfer](lock-transfer.md) | A release carries items and related locks | 6.0 to 2.9 leader packets per `churn` file, simulated | Reworked by hand-off |
+| [first-lookup](first-lookup.md) | Send the release with the commit record | One round trip less | Yes |
+| [pipelined-commits](pipelined-commits.md) | Two commit records in flight | First lookup p99 from 18 to 12 ms, simulated | Yes |
+| [lock-messages](lock-messages.md) | A directory's attributes move with its name | A tenth fewer messages; a quarter was expected | Yes |
+| [name-prefixes](name-prefixes.md) | Lock names with a common prefix as one range | 0.96 to 0.02 messages per create | Yes |
+| [hand-off](hand-off.md) | An item cache at the shard, and learned footprints | Simulated workflows 1.2 to 3.9x faster; far less on one real host | Yes. Idle commits were deleted |
+| [forwarded-appends](forwarded-appends.md) | One client commits the others' appends, with receipts | Over 20,000 appends/s on 600 simulated clients | Yes |
+| [listing-snapshots](listing-snapshots.md) | Lock once for each stream, then read committed views | A listing no longer stops the writers | Yes |
+| [leader-capacity](leader-capacity.md) | Own threads for Raft, applying and locks | No more elections under load; little more capacity | Partly. Locks left that thread |
+| [lock-partitions](lock-partitions.md) | A mutex for each partition of the lock table | Perhaps twice the capacity; three times was not shown | Yes, within each shard |
+| [lock-shards](lock-shards.md) | Lock tables on many servers, rebuilt from clients' reports | More capacity, for some latency. Frequent moves caused a collapse, and are now rare | Yes |
+| [client-deadlines](client-deadlines.md) | One deadline for every request to a client | A client that reaches no store is fenced within two leases | Yes |
+| [client-operations](client-operations.md) | An operation is a closure that restarts after a miss | Atomicity and cancellation need no further code | Yes, without its single mutex |
+| [parallel-operations](parallel-operations.md) | Shared state and 256 item shards | 16 threads reach 2.3 to 3.2x of one; the target was 4x | Yes |
+| [partial-chunks](partial-chunks.md) | Extent lists and section checksums | A 4 KiB read or overwrite moves about 12 KB, not a chunk | Yes |
+| [cold-reads](cold-reads.md) | Locks on whole groups, and a cache of encoded nodes | `scan` overtook MooseFS | Yes |
+| [truncation-and-orphans](truncation-and-orphans.md) | Set the size at once, and delete chunks in batches | Huge truncations are atomic and bounded | Yes |
+| [hybrid-clock](hybrid-clock.md) | Limit a client's clock by the leader's | One wrong clock no longer freezes file times | Yes |
+
+## Mounts
+
+| Entry | Decision | Outcome | In use |
+|---|---|---|---|
+| [fuse-adapter](fuse-adapter.md) | Start without TTLs, and keep FLUSH for POSIX locks | 51 requests per file | Partly. Caching came later |
+| [kernel-metadata-cache](kernel-metadata-cache.md) | Short TTLs under locks; no cached listings or absent names | 51 to about 12 requests per file | Yes |
+| [fuse-thread-placement](fuse-thread-placement.md) | Serve a busy caller on its own core | Its requests wake no other core | Yes |
+| [fuse-threads](fuse-threads.md) | One thread reads requests, and idle ones park | With parallel operations, 3x for 16 callers; no gain shown on 24 mounts | Yes |
+| [posix-across-mounts](posix-across-mounts.md) | No timeout for writeback; modifiable pages need the exclusive lock | A late writeback no longer overwrites a remote write | Yes |
+| [kernel-file-size](kernel-file-size.md) | Announce every new size to every reader | Exact sizes, but a reader slowed a writer up to 30x | No. Its facts about Linux hold |
+| [kernel-file-cache](kernel-file-cache.md) | An unbounded size without the lock, and the page cache for readers | Writers wait for no idle reader | Yes |
+| [lease-expiry](lease-expiry.md) | The watchdog gets the last quarter of the lease | A stopped or cut-off mount serves no old page | Yes |
+| [kernel-link-count](kernel-link-count.md) | Discard the replies that overlap a removal | No false `ENOENT` from `link` | Yes |
+| [permission-refresh](permission-refresh.md) | Reach an inode through a temporary alias | Remote permission changes apply without privileges | Yes |
+| [posix-acls](posix-acls.md) | The kernel enforces ACLs | Owners pay nothing; others 6 replies per `cat` instead of 4 | Yes |
+| [directory-moves](directory-moves.md) | Move locks that only a directory's users accept | Unrelated renames run in parallel; old kernels stay slow | Yes. The leader's move locks are gone |
+| [unmount](unmount.md) | Mount as `fuseblk` on an empty loop device | `umount` and `syncfs` wait for the commit | Yes |
+
+## Trees and merging
+
+| Entry | Decision | Outcome | In use |
+|---|---|---|---|
+| [leaf-encoding](leaf-encoding.md) | Predicted columns, bit-packing and zstd | About 12 bytes per empty file | Yes |
+| [leaf-deltas](leaf-deltas.md) | Record deletes in the leaf's parent | About 1 KB written per scattered delete, from 2.7 KB | Yes |
+| [log-index](log-index.md) | Sorted tables for all trees, later as tails and runs | Lookups do not grow with the backlog; applying a commit fell from 90 to 22 µs | Yes |
+| [merge-rounds](merge-rounds.md) | Replicate only attempts and spliced ranges | One recovery path; a failover redoes unspliced work | Yes |
+| [merge-window](merge-window.md) | A fixed window, and intermediate trees | A worker's memory does not depend on its inputs | Yes |
+| [merge-trade-offs](merge-trade-offs.md) | Compare the defaults with their alternatives on a cluster | No default changed | Yes |
+| [store-traffic](store-traffic.md) | Pace rounds, and rewrite leaves later on busy stores | A fifth fewer merge writes and a lower p99, for more unmerged bytes | Yes |
+| [fsck](fsck.md) | A snapshot in the leader's memory, and hash sums | An online check in bounded memory | Yes |
+
+## Servers, stores and operation
+
+| Entry | Decision | Outcome | In use |
+|---|---|---|---|
+| [raft-log](raft-log.md) | Own log files instead of redb | One sync per append, about 3x faster | Yes |
+| [server-restart-rule](server-restart-rule.md) | A Raft id never survives a restart | An old disk cannot vote; a lost quorum needs every server | Yes |
+| [identity-after-recovery](identity-after-recovery.md) | Ids continue from the clock, and stores are identified | No reused block ids, and no store counted twice | Yes |
+| [confirmed-rollback](confirmed-rollback.md) | Stores remember the log's position | A rollback needs a confirmation | Yes |
+| [failed-sync](failed-sync.md) | Recover and scrub with `O_DIRECT` | Unwritten pages no longer count as durable | Yes |
+| [leader-step-down](leader-step-down.md) | Step down only if another voter reaches more stores | Stopped stores cause no election | Yes |
+| [shard-servers](shard-servers.md) | Servers without a vote, fed through a two-level tree | Lock capacity grows without more voters | Yes |
+| [store-layout](store-layout.md) | A log of zones with compaction | One sequential write and one sync per commit | Yes |
+| [store-repair](store-repair.md) | Switch writers at once, and keep the old store readable | Stores are added, drained and replaced online | Yes |
+| [replica-placement](replica-placement.md) | Place by host and failure domain; bytes only correct | No two replicas on one host; the thresholds are untuned | Yes |
+| [store-saturation](store-saturation.md) | The side with the evidence decides a timeout | Saturated stores make progress | Yes. Its two open cases are fixed |
+| [lost-blocks](lost-blocks.md) | Contain damage, and discard lost nodes on request | One bad sector or block no longer stops the cluster for good | Yes |
+| [transport](transport.md) | One buffer and writer task per connection; roles in certificates | Messages batch by themselves | Yes |
+| [differing-settings](differing-settings.md) | Store each client's lease at its registration | Settings change in a rolling restart | Yes |
+| [format-version-2](format-version-2.md) | Commands only grow; a rotation replaces the authority | Version 1 opens whole; leaked credentials have a remedy | Yes |
+| [local-cluster](local-cluster.md) | A loopback address per cluster, and locked pid files | `cluster up` restarts exactly what died | Yes |
+| [systemd](systemd.md) | Each mount runs in its own scope | A shutdown waits for the last commit | Yes |
+
+## Checks and reviews
+
+| Entry | Decision | Outcome | In use |
+|---|---|---|---|
+| [simulation](simulation.md) | One event loop per process, under a seeded scheduler | Failures replay exactly | Yes |
+| [fault-harness](fault-harness.md) | A history model that loses exactly what P6 allows | The promises are checked from outside | Yes |
+| [hazards](hazards.md) | Name a test for each hazard | A table of those tests | Record |
+| [intermittent-failures](intermittent-failures.md) | Trace each rare test failure to its cause | Several were defects of the product | Record |
+| [audit](audit.md) | Nine audits by a model, with separate checkers | Defects and their fixes, before lock shards | Record |
+| [audit-shards](audit-shards.md) | Repeat the independent audit on lock shards and the page cache | Found a hang, zeros in cached reads and a failing append | Current |
+| [design-review](design-review.md) | Reviews by a model for repeated logic, dead code and untrue docs | What was changed, and what was left | Record |
+| [manual](manual.md) | Split the manual by reader | Holds the thresholds and definitions that only maintainers need | Yes |
+
+## Measurements
+
+| Entry | Decision | Outcome | In use |
+|---|---|---|---|
+| [benchmark-definitions](benchmark-definitions.md) | Count creates, and flag a missing steady state | A verdict on the backlog needs 120 s | Yes |
+| [benchmark-hosts](benchmark-hosts.md) | Repeat an unanswered request through host 0 | A run survives lost hosts | Yes |
+| [baseline-v0.1.0](baseline-v0.1.0.md) | Fix a baseline | 655 `churn` files/s on 24 mounts and 8 cores | Record |
+| [comparison-with-v0.1.0](comparison-with-v0.1.0.md) | Alternate runs with that version | `churn` 3.4x and `private` about 4x faster | Record |
+| [single-host-comparison](single-host-comparison.md) | Run beside MooseFS and CephFS | Ahead in throughput, behind in the first lookup | Record |
+| [mdtest](mdtest.md) | Run mdtest beside them | Lost only in shared removal, which name prefixes fixed | Record |
+| [merge-series-and-client-sweep](merge-series-and-client-sweep.md) | Repeat the merge series on a quiet machine | Raw figures for the merge performance page | Record |
+| [separate-machines](separate-machines.md) | First runs on separate machines, with power loss | No violation; 38,864 files/s on 600 mounts | Record |
+| [six-hundred-machines](six-hundred-machines.md) | Long runs on 600 mounts | 40,500 files/s, with the leader near its limit | Record |
+| [one-host-0.2.0](one-host-0.2.0.md) | Measure 0.2.0 on a single host | Its figures against the targets | Current |
+| [thousand-mounts](thousand-mounts.md) | Run 0.2.0 on separate machines, with up to 1,000 mounts | Its figures, and the limits that the runs exposed | Current |
+| [unfamiliar-workloads](unfamiliar-workloads.md) | Replay traces of real workflow engines | A comparison on work that nobody has tuned to | Current |

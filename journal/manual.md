@@ -1,0 +1,245 @@
+# A shorter manual, and the details that it leaves out
+
+Before 0.2.0 the manual was 27,700 words by `wc`, in one directory, and its pages mixed what users, operators and maintainers need. It is now split by reader.
+Options that `--help` describes, and facts that several pages repeated, stand once.
+
+The details below matter only to someone who changes that code. They are as of 0.2.0. The leaf layout went to
+[leaf-encoding.md](leaf-encoding.md#the-layout-in-format-versions-1-and-2).
+
+## Lock policy
+
+- A name moves with its inode. A small directory moves with its few subdirectories, and a new one with its two newest entries.
+- A request has a **footprint**: whether the client expects to change the name, and to use the other names beside or below it. The client counts what
+  followed its earlier misses on similar names. It also expects the whole directory after a listing or a second name. Holders release the idle parts of
+  the footprint. Those that conflict only with the footprint get an **optional revocation**, for which a request waits at most 150 ms.
+- A directory with several writers is locked name by name, so that hundreds of clients create in it in parallel. A client that uses 16 names with a
+  common prefix there gets that prefix. One that takes many files from one holder gets up to 64 names or 1,024 inodes at a time.
+- A client returns a lock that it has stopped using, and the previous holder reclaims it. A client that has stopped writing instead downgrades
+  1,024 inodes at a time for their readers.
+- After `scan_grants` consecutive shared grants on merged keys, a client requests whole inode groups, and gets the largest region that
+  nobody is writing. The first writer in such a group gets all its idle parts back at once.
+- A commit starts early when another client looks up a directory with new names, so it overlaps the rest of the path walk.
+- A directory that five or more log trees hold is listed without pinning its lock.
+- A reader of a directory's time revokes its writers, unless two of them have an uncommitted change that is under a 50th of a lease old. The shard learns that from their requests, or by probing a few.
+  The reader then gets the newest committed time. This applies only after the writer has changed about 16 times, each within two `commit_interval`s of the last.
+- The sender of a forwarded append first commits its earlier operations.
+- Within a shard, threads share 64 partitions by inode group, each with a mutex, and lock them in index order.
+- Hosts tell the leader which clients they wait for. Only the leader stops renewals.
+
+## Client
+
+- A chunk is rewritten when it has 17 blocks or 65 extents, or when over half of its stored bytes are overwritten.
+- The second small file of a directory that needs a store read starts the reads of the next 63.
+- A lead of the file times over the leader's clock is at most a minute plus a lease, and shrinks by 1 s in 8.
+- In an outage, an unmounted process with nothing to commit exits with status 0 within about two leases. Otherwise it waits, and logs the changed inodes once in each lease.
+
+## Kernel caches
+
+- A file's name is cached after its creation, after a second lookup, or once the file has been unchanged for a lease. That pauses while other nodes often revoke cached names.
+- The kernel's copy of a size is also exact after a file lock is acquired through an `O_APPEND` descriptor, and shortly after an append.
+- A mount may not trace a caller without `CAP_SYS_PTRACE`, under Yama's `ptrace_scope=1`. The kernel usually repeats a failed `O_DIRECT` write of `io_uring` by itself.
+- A release's deadline is extended while its writeback progresses.
+- A stopped mount blocks the watchdog with one page of a file that is open `O_RDWR`, or with about 1,000 pages of any file. Past its lease, a mount fails readahead, which the kernel repeats.
+- The kernel opens a FIFO without a request, so a mount holds up to 65,536 FIFOs open from their lookup. It closes an unlinked one after a lease or two, unless it sees a descriptor in `/proc/PID/fd`.
+- `stat` and `opendir` of a removed working directory still work on the node that removed it. As on ext4, `link` can fail with `ENOENT` while its source name is being replaced.
+- A directory whose lock has never left its creator is renamed without a message, and one without users in one round trip.
+- A rename that waits for its move lock gives up its kernel locks after 0.02 leases, and the kernel repeats it. A retry that takes half a lease can fail with `ESTALE`.
+
+A mount prunes the directories whose locks it has released, from Linux 6.18. When it uses over 8,192 of them anyway, it drops all unused dentries, and with them the
+pages of closed files, at most once in 30 leases. That needs `CAP_SYS_ADMIN`. Beyond 16,384, or once its kernel has had 131,072 directories, it counts as a user of whole inode groups.
+
+After the removal of a name the kernel decrements its own link count, and at 0 it refuses `link`. So if other links remain, the mount makes
+the kernel discard the attribute replies that overlap the removal, and first refreshes a count that may be too low. A removal request carries only a name, so the
+mount remembers which inode the kernel found under it. If that is a directory that another node has moved since, the kernel is made to repeat its lookup.
+
+A dropped page can stay in a TLB while another thread is unmapping it. So the mount then maps the file once itself, which waits for that thread.
+
+Many updates are system calls of the mount process on its own mount. It keeps no descriptor of that mount, so `umount` succeeds. If the original path no longer leads there, it uses the
+mount table, and then the working directories, descriptors and mappings in `/proc`, which is slower. A file that is mapped but has no descriptor is found only with `CAP_SYS_ADMIN`, or through a
+directory in use on a lazily unmounted mount.
+
+The kernel reports the last `close` of a file in the background, so the leader fails a non-blocking file lock request only after the
+holder has processed its queued closes.
+
+Only as many threads read requests as stay busy. Within a burst of over 64 requests, one of them polls for up to 200 µs, unless other work needs its core.
+
+While one thread sends request after request, one FUSE thread moves to its core, so that no request wakes another core. While the scheduler
+moves the caller over 60 times a second, that FUSE thread serves it from any core. Placement needs `CAP_SYS_NICE`.
+
+## Servers and stores
+
+- Every start of a server takes a new Raft id. Shard servers get ids from 1000 up.
+- The leader sends the log to at most 16 followers and shard servers, which pass it on.
+- A host is slow if for 4 s its answers or its state were 40 ms later than twice the median of the others.
+- A leader of two leases hands over if for 1.6 s its round trip to a majority is 40 ms longer than twice another server's.
+- Raft sends a heartbeat every 108 ms and a probe every 250 ms. Its times scale with `lease`, down to a lease of 3 to 4.5 s.
+- A leader reads without a round trip for 216 ms after a heartbeat that a quorum acknowledged. That scales only above a lease of 12 s, and needs clock rates within 20%.
+- A merge task is duplicated after at least a tenth of a lease, or a quarter if no attempt has completed.
+- A client commits before its own changes reach a quarter of the merge reserve. A cut that the reserve forces is merged with the next regular one.
+- A full or failing disk shows at its first failed write or read, and a deleted data directory at the next commit. A block that is lost on every replica delays no repair.
+- A `ROLE.pem` holds the role's key, its certificate and the authority's certificate.
+
+| Health state | Condition, in the leader's leases; for disk errors, in the store's |
+|---|---|
+| `DOWN` | A store has not reported for half a lease, or a server does not answer probes |
+| `CANNOT WRITE` | Within the last lease, a write failed or had run for half a lease |
+| `UNREACHABLE` | It has accepted no connection from the leader since its start or for two leases. No group moves to it |
+| `MISSES WRITES` | For over a lease it has copied new blocks from its peers, with no gap of a lease |
+| `catching up`, a store | It lacks blocks that were committed before its start or one to two leases ago, has a corrupt block, or is receiving placement groups |
+| `catching up`, a server | It does not vote yet, or lacks Raft entries from half a lease to one lease ago |
+
+| Setting | Whose value applies |
+|---|---|
+| `lease` | Each node's own. A client's is stored when it registers, and every leader waits for that one before it frees the client's locks |
+| Those of clients, except `view_names`; `log_node_size`, `mount_worker` | Each client's own |
+| Other tree sizes, `leaf_delta_edits`, `merge_window_size` | That of the worker or leader that does the work. Existing nodes keep their size until they are rewritten |
+| `view_names` | That of the server that has the lock |
+| `merge_interval`, `merge_task_size`, admission limits, `relay_sessions`, `relay_request_rate`, `direct_session_limit`, `rebalance_message_rate`, `raft_entry_interval`, `store_failure_timeout` | The current leader's. `status` and `top` print the limits of their own file |
+| The others | Each server's or store's own |
+
+## The fault harness
+
+| Promise | Check |
+|---|---|
+| P1 | The history of each name is linearizable, and a committed change may not be lost |
+| P2 | The same, across merges. Each client's sequences rise, no commit follows its fence or enters a finalized tree, and trees retire in order |
+| P3 | An attempt is spliced at most once, only in its own round, never if it was abandoned, and only onto the current root |
+| P4 | A log segment is freed once, after every task of its round is spliced. `fsck` finds every referenced block live and readable |
+| P5 | Merging is paused under low backlog limits. A change is refused only at a limit and then has no effect, and no commit is refused. `EarlyRefusal` needs over 12% of the capacity and 24 MiB free |
+| P6 | A change may be missing only if its client was fenced after it, no commit covered it, and no other client saw it |
+
+`ENOSPC` and `EAGAIN` need a refusal by the leader, and a mount may not return `EAGAIN`. `EIO` needs a fence with a change to lose. After `ENOTCONN` the client must serve nothing and be fenced.
+Clock jumps, full disks and the loss of unsynced writes are injected inside each node's process, by an option that only `faults run` passes.
+
+## Simulation
+
+| | |
+|---|---|
+| Cluster | 3 or 5 servers, 0 to 6 shard servers, 3 to 5 stores, 1 to 3 workers, 3 to 5 client processes |
+| Settings | Tree nodes from 256 bytes, caches from none, views from 2 names, backlog limits from 12 trees, from 1 MiB of free space. In every fourth seed, each client and each restarted node draws its own, `lease` included |
+| Workload | Concurrent threads on contended names and private files, inline and in extents; every kind of operation against a reference model; in some seeds advisory locks, a cached file size or a concurrent `fsck` |
+| Process faults | Kill, pause past the lease, power loss of one host or of all, staggered outage of all servers or all stores |
+| Network faults | Isolation, also together with one client; partial and one-way partitions, briefly stalled links, lost replies, repeated connection resets |
+| Disk faults | Slow, failing, full, corrupt, old, empty |
+| Other faults | Wall clock jumps, suspension of a client, paused merging, shard moves and splits, shard server drains, store drains and replacements |
+
+Most faults start a random number of task polls after a [server event](../docs/internals/events.md), and target a node that takes part in it. They
+overlap freely, except that data is damaged on only a minority of the servers and on one store at a time. Seeds that move placement
+groups damage no store.
+
+Before the workloads, about a quarter of the seeds kill, pause or cut off one client. Calls that need none of its keys must not wait for it, and
+the others must finish within two leases.
+
+After the faults:
+
+1. The cluster must become healthy, and every operation must finish. In some seeds one server and one store then fall silent, and
+   operations and merging must continue.
+2. A new client reads everything. The history must be linearizable, apart from the losses that P6 allows, and the servers' events
+   must satisfy P2 to P5.
+3. `fsck` must be clean.
+4. Every file is deleted. The backlog must drain, the stores must hold only the root directory, and the servers' states must be equal.
+
+When a change of the watched file's size returns, no client with a valid lease may have an older size cached.
+A panic in any task fails the seed.
+A run ends with the totals of its faults and of every node's counters, which show the paths that it reached.
+
+## Benchmarks
+
+Each thread serves other clients' reads and deletes first, then its own expired files, and only then creates a file. `--time-scale` does not change the observers' intervals.
+
+| Workload | Operations | Main figures |
+|---|---|---|
+| `populate` | Creates `--items` items (about 2.2 a file): task directories of 20 files with Nextflow's names, 99% empty and 1% of 1 KiB. Library clients use small transactions and caches, and backdate each file's mtime by up to 10 s and its atime by up to 100 ms more | `files_per_second`; `metadata_bytes_per_file`, the growth of the main tree without file contents |
+| `scan` | For `--duration`, picks files uniformly, in a new order each run: 45% `stat`, 45% `stat` of an absent name, 5% `ls -l` of a task directory, 5% read of a 1 KiB file | `operations_per_second`; the latencies `lookup_present`, `lookup_absent`, `list_long` and `read` |
+| `scattered-delete` | `--rounds` times: deletes `--share` of the populated files, chosen uniformly, commits, and waits for the merge. The default share is one delete a second per 50,000 items, for rounds of 10 s | `merge_bytes_per_delete`, written to one replica; `metadata_bytes_per_file`, the whole main tree without file contents, per remaining file |
+
+| Workload | Backlog | Main figures |
+|---|---|---|
+| `drain` | `churn`, with merging paused during `--warmup`. The load continues until the backlog is merged, for at most `--duration` | `drain.files_per_second`: the files created in the warm-up, except its last `commit_interval`, divided by the time until their trees retire; `drain.arriving_files_per_second` in that time; `drain.files_per_main_tree_item` |
+| `backlog` | 600 clients, or `--clients`. A tree has `--tree-files` files in private directories and 20 in one shared directory | Latency, log trees and blocks of `--lookups` cold lookups of each kind, with the backlog and after the drain |
+| `overlap` | Each tree is one full 64 KiB leaf of random names in one directory | `read_bytes_per_input_byte`; `worker_peak_rss_bytes`, since their start, of the workers that `cluster up` runs |
+
+| JSON field | Definition |
+|---|---|
+| `lifecycle_files_per_second` | All files of the run, divided by the time for the warm-up, the timed phase, and the removal and commit of the remaining files. Every counted file was deleted, but the remaining ones by their creators, with no other load |
+| `created_files_by_second` | Creates in each second of the timed phase, which shows stalls |
+| `phases` | The duration of each phase, from set-up to clean-up |
+| `estimated_log_tree_share` | The share of files that outlive their client's next commit, computed from the lifetime distribution and `commit_interval` |
+| `estimated_main_tree_share` | The share of files alive at the last cut of a merge round that retired during the run, computed from the lifetime distribution and the sampled cut times. Files created after the last such cut count as not merged |
+
+The two shares are `null` for `shared-directory` and `pipeline`, whose files have no set lifetime.
+
+Each row of `latencies` is one system call, except:
+
+| Row | Measures |
+|---|---|
+| `submit` | From a file's or task's intended start until its creator has written it. With `--rate` this includes queueing, and for library clients 1 to 2 ms of timer resolution |
+| `first_lookup` | The first `stat` of a file that another client has just written |
+| `first_lookup_queued` | The same, from the moment that the request reached the reader's host, so it includes the wait for that thread |
+| `read` | Open, read and close |
+| `rename_shared`, `unlink_remote` | A rename into a shared directory; an unlink of another client's file |
+| `commit` | The `fsync` that ends the timed phase |
+| `handoff_transit` | The benchmark's own round trip between two hosts, for a request to read or delete a file. No other row includes it. If it nears `commit_interval`, first lookups find their files already committed |
+
+`time_series` has an element for each second from the start of the warm-up, which is `start_unix_seconds`, until the last commit. An operation
+counts in the second in which it ends.
+
+| JSON field | Definition |
+|---|---|
+| `created_files`, `deleted_files` | Includes hosts that were lost later |
+| `first_lookup_p50_ms`, `first_lookup_p99_ms` | `null` in a second without one |
+| `longest_operation_ms`, `slow_operations` | The longest system call, and the number that took over 1 s |
+| `max_ms` | The maximum of each row of `latencies`. Under the `fsync` workload, `max_ms.fsync` is the longest commit stall |
+
+This prints the longest `fsync` in the 30 s after a fault at Unix time `$FAULT`:
+
+```sh
+jq "($FAULT - .start_unix_seconds | floor) as \$s | [.time_series[\$s:\$s + 30][].max_ms.fsync] | max" report.json
+```
+
+If standard error is not a terminal, host 0 also prints rates, first-lookup percentiles and failures there every 10 s.
+
+### Checks
+
+- Every operation must succeed. `ENOENT`, `EEXIST`, `ENOTEMPTY`, `ENOTDIR` and `EISDIR` count as `wrong_answers`, and other
+  failures as `errors`. The report shows up to ten of each.
+- Every read, size and symlink target is compared with the expected one. A `pipeline` listing must be exact. A `shared-directory`
+  listing must have each thread's permanent file, no duplicate, and none of the lister's removed files.
+- The file of `append` must hold every thread's records intact, once and in order. A task that an observer finds in a log must have left its old path.
+- Every directory is removed in the end, which fails if a deleted file still exists.
+- One file or task in 101 is also looked up by its creator after its deletion, and such a file is read before it.
+- Each file that remains after the timed phase is read and removed by its creator.
+
+### Lost hosts
+
+The run needs host 0, and continues without any other host. `lost_hosts` names each, with the reason and the time of its last message.
+
+| A host is lost if | Fails the run |
+|---|---|
+| It has not joined `--join-timeout` (60 s) after host 0 began to listen | No |
+| It exits, or is silent for `--host-timeout` (20 s) | Only `populate` and `scattered-delete` |
+| An operation of its load or a commit lasts three host timeouts, while most hosts are not blocked | Yes, with a full report |
+
+A mount that dies while its benchmark process continues gives errors. To simulate a dead machine, kill the benchmark process first.
+
+- The remaining hosts share `--rate`, and other clients take over the lost host's reads and deletes.
+- Of a host that is lost before the last commit, `files_per_second` counts only the files that another client has seen or an `fsync` has
+  covered, and those created before them. Its latencies appear only in the time series.
+- If a host becomes silent just before the end of the timed phase, `elapsed_seconds` includes the wait for its timeout.
+- A dead client loses its uncommitted changes. So a missing create, write or delete counts under `uncommitted_changes`
+  if the change was not known to be committed and its host is never heard from again. Otherwise it is a wrong answer.
+- The files of a lost host remain. The shared directories are listed instead of removed, and must hold no file or task that only the
+  remaining hosts had to work on.
+
+## Runs that the manual used to cite
+
+These ran before lock shards and the page cache. Only the first is part of the test suite.
+
+| Check | Result |
+|---|---|
+| The `pjdfstest` crate 0.2.2 | 383 pass, and 14 are skipped (read-only remounts and `LINK_MAX`). `rename::updates_link_parent` fails on a directory's link count |
+| The original pjdfstest (`prove -r tests`) | 8,823 of the 8,827 cases that it runs on ext4 pass. Cases 4, 5, 8 and 9 of `rename/24.t` fail on a directory's link count |
+| `fsx`, 1 million operations | Passes as 50 runs of `-N 20000` in each mode, and as one run in the default mode with `mapread = 0.2` (`fsx` leaks a mapping per `mapread`) |
+| `faults run`, seeds 700 to 707 with `--fault-count 65 --rate 100`, the odd ones with `--servers 5` | No violation, a clean `fsck` and no leaked block |
+
+With the page cache, `fsx` passed 100,000 operations in each kernel mode at 79fdaa0.
