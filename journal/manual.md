@@ -146,6 +146,7 @@ A run ends with the totals of its faults and of every node's counters, which sho
 ## Benchmarks
 
 Each thread serves other clients' reads and deletes first, then its own expired files, and only then creates a file. `--time-scale` does not change the observers' intervals.
+Their latency rows are `publish`, `read_log`, `poll` and `walk`.
 
 | Workload | Operations | Main figures |
 |---|---|---|
@@ -242,4 +243,4 @@ These ran before lock shards and the page cache. Only the first is part of the t
 | `fsx`, 1 million operations | Passes as 50 runs of `-N 20000` in each mode, and as one run in the default mode with `mapread = 0.2` (`fsx` leaks a mapping per `mapread`) |
 | `faults run`, seeds 700 to 707 with `--fault-count 65 --rate 100`, the odd ones with `--servers 5` | No violation, a clean `fsck` and no leaked block |
 
-With the page cache, `fsx` passed 100,000 operations in each kernel mode at 79fdaa0.
+With the page cache, `fsx` 0.3.2 passed 100,000 operations in each kernel mode at 79fdaa0.
