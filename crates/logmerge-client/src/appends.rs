@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
-use logmerge_format::{FixedValue, InodeNumber, InodeValue, Key, KeyRange};
+use logmerge_format::{ClientId, FixedValue, InodeNumber, InodeValue, Key, KeyRange};
 use logmerge_rpc::messages::{
     AppendId, AppendMessage, AppendOutcome, ClientLockMessage, ForwardedAppend, LockMode,
 };
@@ -14,7 +14,7 @@ use tokio::sync::{mpsc, oneshot};
 use crate::client::Shared;
 use crate::items::Changes;
 use crate::state::{Lifecycle, State};
-use crate::{Client, ClientError};
+use crate::{Client, ClientError, Operation};
 
 /// A delegate applies this many appends at once, queues as many, and drops the others.
 const MAX_DELEGATED_APPENDS: usize = 2048;
@@ -23,8 +23,9 @@ const MAX_DELEGATED_APPENDS: usize = 2048;
 pub(crate) struct AppendChannels {
     /// The last append that was sent for each inode.
     replies: Mutex<HashMap<InodeNumber, (AppendId, oneshot::Sender<AppendOutcome>)>>,
-    request_sender: mpsc::Sender<ForwardedAppend>,
-    request_receiver: Mutex<mpsc::Receiver<ForwardedAppend>>,
+    /// Each with the id under which this client received it.
+    request_sender: mpsc::Sender<(ForwardedAppend, ClientId)>,
+    request_receiver: Mutex<mpsc::Receiver<(ForwardedAppend, ClientId)>>,
 }
 
 impl Default for AppendChannels {
@@ -43,7 +44,8 @@ impl State {
         match message {
             AppendMessage::Request { append, time } => {
                 self.observe_time(time);
-                self.signals.appends.request_sender.try_send(append).ok();
+                let delegate_id = self.client_id.expect("a shard stream follows the registration");
+                self.signals.appends.request_sender.try_send((append, delegate_id)).ok();
             }
             AppendMessage::Reply { id, outcome, time } => {
                 self.observe_time(time);
@@ -54,6 +56,12 @@ impl State {
                 }
             }
         }
+    }
+}
+
+impl Operation<'_> {
+    pub fn get_client_id(&self) -> Option<ClientId> {
+        self.state.client_id
     }
 }
 
@@ -110,10 +118,10 @@ impl Client {
 }
 
 pub(crate) async fn run_delegated_appends(shared: Arc<Shared>) {
-    let apply_append = async |append: ForwardedAppend| {
+    let apply_append = async |(append, delegate_id): (ForwardedAppend, ClientId)| {
         let id = append.id;
         let outcome = match shared.get_listener() {
-            Some(listener) => listener.apply_forwarded_append(append).await,
+            Some(listener) => listener.apply_forwarded_append(append, delegate_id).await,
             None => AppendOutcome::Failed,
         };
         shared.metrics.delegated_appends.inc();

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use futures::{StreamExt, stream};
-use logmerge_format::InodeNumber;
+use logmerge_format::{ClientId, InodeNumber};
 use logmerge_rpc::messages::ClientAdvisoryMessage;
 use logmerge_rpc::messages::{AppendOutcome, ForwardedAppend};
 use tokio::sync::mpsc;
@@ -30,8 +30,12 @@ pub trait ClientListener: Send + Sync {
     /// not overlap.
     async fn finish_closes(&self, _inodes: Vec<InodeNumber>) {}
 
-    /// Applies and commits an append of another client. Calls can overlap.
-    async fn apply_forwarded_append(&self, _append: ForwardedAppend) -> AppendOutcome {
+    /// Applies and commits an append of another client, unless this one's id is no longer `delegate_id`. Calls can overlap.
+    async fn apply_forwarded_append(
+        &self,
+        _append: ForwardedAppend,
+        _delegate_id: ClientId,
+    ) -> AppendOutcome {
         AppendOutcome::Failed
     }
 

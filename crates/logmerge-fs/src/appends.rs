@@ -5,6 +5,7 @@
 //! 2. Whoever applies the append writes its receipt in the same operation, unless that receipt exists. So the sender may
 //!    repeat it, to any delegate or by itself, until it has a result.
 //! 3. The delegate replies after its commit, so its failure loses no completed append (P6).
+//! 4. After a fence it refuses the appends that it had received. Their senders may have died, and the file been rewritten since.
 
 use std::sync::{Arc, Weak};
 
@@ -85,8 +86,13 @@ impl Inode {
 
 impl Shared {
     /// Returns the offset of `append` when it has committed.
-    pub async fn commit_forwarded_append(&self, append: &ForwardedAppend) -> Result<u64> {
+    pub async fn commit_forwarded_append(
+        &self,
+        append: &ForwardedAppend,
+        delegate_id: ClientId,
+    ) -> Result<u64> {
         let apply_append = |operation: &mut Operation<'_>| -> Result<_> {
+            ensure(operation.get_client_id() == Some(delegate_id), libc::ECANCELED)?;
             let mut inode = Inode::load(operation, append.id.inode, LockMode::Exclusive)?;
             inode.check_regular()?;
             ensure(!inode.has_flag(InodeValue::TRUNCATION_PENDING), libc::EBUSY)?;

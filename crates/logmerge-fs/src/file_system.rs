@@ -11,7 +11,7 @@ use logmerge_client::{
     AdvisoryLock, BacklogPolicy, Client, ClientListener, ClientOptions, InodeEvent, LockMode, Operation,
     TransactionStatus,
 };
-use logmerge_format::{InodeNumber, Sequence};
+use logmerge_format::{ClientId, InodeNumber, Sequence};
 use logmerge_rpc::messages::{AppendOutcome, ForwardedAppend, ServerRequest, ServerResponse, SpaceStatus};
 use logmerge_rpc::{Role, ServerClient, Transport};
 use logmerge_runtime::{ClusterConfig, Environment};
@@ -318,8 +318,8 @@ impl ClientListener for Shared {
         }
     }
 
-    async fn apply_forwarded_append(&self, append: ForwardedAppend) -> AppendOutcome {
-        (self.commit_forwarded_append(&append).await)
+    async fn apply_forwarded_append(&self, append: ForwardedAppend, delegate_id: ClientId) -> AppendOutcome {
+        (self.commit_forwarded_append(&append, delegate_id).await)
             .map_or(AppendOutcome::Failed, |offset| AppendOutcome::Committed { offset })
     }
 

@@ -110,3 +110,30 @@ async fn forwarded_append_follows_the_commit_of_earlier_operations() {
     }
     assert_eq!(clients[1].read("output").await.unwrap(), b"contents");
 }
+
+#[tokio::test(start_paused = true)]
+async fn fenced_delegate_applies_no_append_that_its_sender_has_abandoned() {
+    let (cluster, [delegate, sender, holder]) = start_cluster().await;
+    holder.write("log", "").await.unwrap();
+    let files =
+        join_all([&delegate, &sender].map(async |client| client.open_path("log").await.unwrap())).await;
+    holder.write("log", "old").await.unwrap();
+    // The delegate is cut off while it waits for the holder's lock.
+    cluster.network().set_send_delay("client-2", Duration::from_millis(200));
+    let forward_append = async {
+        sleep(Duration::from_millis(30)).await;
+        files[1].append(b" late").await
+    };
+    tokio::select! {
+        () = sleep(Duration::from_millis(60)) => {}
+        _ = futures::future::join(files[0].append(b" own"), forward_append) => unreachable!(),
+    }
+    cluster.network().isolate_host("client-0");
+    holder.commit().await.unwrap();
+    cluster.network().set_send_delay("client-2", Duration::ZERO);
+    sender.write("log", "new").await.unwrap();
+
+    cluster.network().heal_partitions();
+    find_delegate(std::slice::from_ref(&delegate)).await;
+    assert_eq!((delegate.fence_count(), holder.read("log").await.unwrap()), (1, b"new".into()));
+}
