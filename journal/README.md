@@ -90,7 +90,7 @@ the [manual](../README.md#documentation) describes today's. "Record" marks runs 
 | [hazards](hazards.md) | Name a test for each hazard | A table of those tests | Record |
 | [intermittent-failures](intermittent-failures.md) | Trace each rare test failure to its cause | Several were defects of the product | Record |
 | [audit](audit.md) | Nine audits by a model, with separate checkers | Defects and their fixes, before lock shards | Record |
-| [audit-shards](audit-shards.md) | Repeat the independent audit on lock shards and the page cache | Found a hang, zeros in cached reads and a failing append | Current |
+| [audit-shards](audit-shards.md) | Repeat the independent audit on lock shards and the page cache | Found a hang, zeros in cached reads, a failing append and a late one | Current |
 | [design-review](design-review.md) | Reviews by a model for repeated logic, dead code and untrue docs | What was changed, and what was left | Record |
 | [manual](manual.md) | Split the manual by reader | Holds the thresholds and definitions that only maintainers need | Yes |
 
