@@ -30,3 +30,17 @@ The checks run before the random workloads, in which every client shares keys wi
 A seed then hung for another reason. A stream that ended while its registration was being applied left a client without a lease, which could never be fenced.
 
 With lock shards, 18 of 3,000 seeds failed the limit of two leases: a shard that moved repeated its revocation, which restarted the deadline. The leader now continues a wait across a change of the map.
+
+## Locks of an idle client
+
+On a quiet host, `churn --observers` on 24 mounts kept 82% of plain `churn`, but 48% if a mount that had run `du` 12 s earlier was killed. Only unlinks waited, for 9 to 11 s. A client
+returned loans, but kept every other shared lock, so each owner that deleted a file of that `du` waited for the fence.
+
+| Option | Outcome |
+|---|---|
+| Release every shared lock that is unused for some seconds | Not built: busy clients would repeat their path walks, and every task would lock its software and reference data again |
+| Release all shared locks of an idle client | A reader of 100 merged files needs 5 requests after each pause instead of 1 |
+| Release them on recently changed keys, paths included | 20 clients that resume together in one directory cause 270 revocations instead of 20 |
+| **The same, but keep the names and attributes of directories on a path** | 40 revocations, if the directory's lister has released it. The longest call after the kill fell from 9.3 to 0.17 s (one run each, loaded host) |
+
+A client counts as idle 3 to 4 s after its last grant. One that dies earlier still delays writers, and so does one that has read merged keys in a group where no writer has revoked a lock since.

@@ -165,3 +165,9 @@ took three times as long as a file's rename into a shared directory. A mount kno
 Old kernels have two further costs. The revocation waited for the TTL of the directory's name. Such a mount now stops caching the names of directories younger than a second once that has
 happened, which gave 7% and 10%. And without pruning, every user must move its dentry between its own renames. One publisher alone then takes twice the time of the remote `stat` for its rename. But in this scenario
 each mount uses its neighbour's directory, so the renames form chains, and four mounts ran one at a time. Each restart also rechecks eight recently moved directories, which is the next cost to remove.
+
+## A destination of a million entries
+
+The rename takes 16.9, 16.9 and 14.1 ms at 10,000, 100,000 and a million entries, on a loaded host. Filling that directory took over six minutes, which first looked like a hang.
+The cost of a create rises in one step, about five times, near 500,000 random names. At 5523b82 it rises about four times, near 330,000. The profile then shows leaf decoding, and a name that the item cache
+lacks needs its own view if several log trees hold the directory. At a million names, a create cost the mount 480 µs of CPU, and 320 µs at 5523b82 (one run, builds with possibly different options). The merge kept up.

@@ -68,6 +68,7 @@ impl State {
         self.process.observe_sequence(grant.max_sequence);
         self.observe_time(grant.time);
         self.scan_locks.record_grant(&grant);
+        self.volatile_locks.record_grant(&grant);
         self.lock_usage.record_grant_contents(&grant);
         let tick = self.advance_tick();
         let view = Arc::new(grant.view);

@@ -15,6 +15,7 @@ mod scan;
 mod shared_directories;
 mod transfer;
 mod used_inodes;
+mod volatile;
 
 pub(crate) use cache::LockCache;
 pub(crate) use deadlines::RevocationDelays;
@@ -24,3 +25,4 @@ pub(crate) use offers::OfferHistory;
 pub(crate) use policy::{LockUsage, get_view_bounds};
 pub(crate) use release::PendingRevocation;
 pub(crate) use scan::ScanLocks;
+pub(crate) use volatile::VolatileLocks;

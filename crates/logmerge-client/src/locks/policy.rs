@@ -304,6 +304,7 @@ impl State {
     /// Ends a period of lock usage.
     pub fn release_idle_locks(&mut self) {
         self.release_borrowed_locks();
+        self.release_volatile_locks();
         self.reclaim_lent_locks();
         self.offer_history.start_period();
         self.lock_usage.start_period();

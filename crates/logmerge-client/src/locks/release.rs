@@ -61,6 +61,7 @@ impl State {
         self.metrics.revocations.inc();
         tracing::trace!(required = ?revocation.required, retained = ?revocation.retained, "lock revoked");
         self.release_scanned_group(&revocation);
+        self.volatile_locks.record_revocation(&revocation);
         let original_range = revocation.required.clone();
         self.widen_revocation(&mut revocation);
         let mut pending = PendingRevocation {

@@ -26,6 +26,7 @@ use crate::items::Items;
 use crate::listener::Invalidation;
 use crate::locks::{
     EarlyReleases, Loans, LockCache, LockUsage, OfferHistory, PendingRevocation, RevocationDelays, ScanLocks,
+    VolatileLocks,
 };
 use crate::metrics::ClientMetrics;
 use crate::operations::runner::{OperationContext, OperationId};
@@ -49,6 +50,7 @@ pub(crate) struct State {
     pub loans: Loans,
     pub early_releases: EarlyReleases,
     pub scan_locks: ScanLocks,
+    pub volatile_locks: VolatileLocks,
     pub offer_history: OfferHistory,
     pub items: Items,
     pub credit: CreditAccount,
@@ -84,6 +86,7 @@ impl State {
             loans: Loans::default(),
             early_releases: EarlyReleases::default(),
             scan_locks: ScanLocks::default(),
+            volatile_locks: VolatileLocks::default(),
             inode_uses: InodeUses::default(),
             offer_history: OfferHistory::default(),
             credit: CreditAccount::default(),

@@ -73,8 +73,11 @@ async fn absent_names_are_released_after_a_listing() {
         harness.get_mount(client_index).remove_entry(&format_path(seed), false).await;
     };
     harness.measure_units("absent names", NAME_COUNT, Duration::from_millis(10), 1, create_and_remove).await;
-    assert_eq!(harness.get_mount(0).list_directory("shared").await, [""; 0]);
-    sleep(Duration::from_secs(10)).await;
+    // An idle lister would release the directory before the measurement.
+    for _ in 0..10 {
+        assert_eq!(harness.get_mount(0).list_directory("shared").await, [""; 0]);
+        sleep(Duration::from_secs(1)).await;
+    }
     // The lister releases the whole directory, so the leader visits every name that is still held.
     let create_file = async |client_index: usize, seed: u64| {
         harness.get_mount(client_index).write_file(&format_path(!seed), 0).await
@@ -303,4 +306,50 @@ async fn listing_under_writers_takes_few_snapshots() {
     let snapshot_count =
         lister.file_system.environment().metrics.read_counter("client_snapshot_scans").unwrap();
     assert!((2..=4).contains(&snapshot_count), "snapshot_count={snapshot_count}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_observer_of_new_files_gets_no_revocation() {
+    let harness = &Harness::start(["shared".to_owned()]).await;
+    let (writer, observer) = (harness.get_mount(1), harness.get_mount(2));
+    for index in 0..100 {
+        harness.get_mount(3).write_file(&format!("shared/{index}"), 100).await;
+    }
+    // The observer's locks are then no loans.
+    harness.get_mount(3).file_system.close().await.unwrap();
+    let paths = observer.list_directory("shared").await;
+    for path in &paths {
+        assert!(observer.is_present(path).await);
+    }
+    sleep(Duration::from_secs(6)).await;
+    let count_revocations =
+        || observer.file_system.environment().metrics.read_counter("client_revocations").unwrap();
+    let initial_count = count_revocations();
+    for path in &paths {
+        writer.remove_entry(path, false).await;
+        writer.write_file(&format!("{path}.new"), 100).await;
+    }
+    assert_eq!(count_revocations(), initial_count);
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_reader_of_merged_files_keeps_its_locks() {
+    let harness = &Harness::start([]).await;
+    let (writer, reader) = (harness.get_mount(1), harness.get_mount(2));
+    let paths = Vec::from_iter((0..100).map(|index| format!("node-1/work/{index}")));
+    for path in &paths {
+        writer.write_file(path, 100).await;
+    }
+    writer.file_system.close().await.unwrap();
+    let mut request_counts = Vec::new();
+    for _ in 0..3 {
+        sleep(Duration::from_secs(30)).await;
+        for path in &paths {
+            reader.check_file(path, 100).await;
+        }
+        request_counts
+            .push(reader.file_system.environment().metrics.read_counter("client_lock_requests").unwrap());
+    }
+    // Each pass borrows one name from the holder of the root directory.
+    assert!(request_counts[2] <= request_counts[0] + 2, "request_counts={request_counts:?}");
 }
