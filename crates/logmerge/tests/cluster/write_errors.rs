@@ -54,7 +54,8 @@ fn synced_files_survive_a_failed_sync_on_each_server_and_a_remount_of_the_disks(
 
     for node in ["server-0", "server-1", "server-2"] {
         run_script(&format!(
-            "mkdir mnt/0/{node}; sync mnt/0; touch mnt/0/{node}/{{1..{FILE_COUNT}}}
+            "mkdir mnt/0/{node}; sync mnt/0
+            perl -e 'symlink(0, $_) or die for @ARGV' mnt/0/{node}/{{1..{FILE_COUNT}}}
             load_table {node} flakey 0 1000 1 error_writes
             sync mnt/0; flock {node}/pid true
             load_table {node} linear"
@@ -66,7 +67,7 @@ fn synced_files_survive_a_failed_sync_on_each_server_and_a_remount_of_the_disks(
 
     remount_devices(&cluster, "server-{0..2}");
     assert_eq!(run_script("cat mnt/0/after-*"), "server-0\nserver-1\nserver-2\n");
-    assert_eq!(run_script("find mnt/0/server-* -type f").lines().count(), 3 * FILE_COUNT);
+    assert_eq!(run_script("find mnt/0/server-* -type l").lines().count(), 3 * FILE_COUNT);
     check_and_remove_devices(&cluster, "server-{0..2}");
 }
 
