@@ -107,6 +107,6 @@ the [manual](../README.md#documentation) describes today's. "Record" marks runs 
 | [merge-series-and-client-sweep](merge-series-and-client-sweep.md) | Repeat the merge series on a quiet machine | Raw figures for the merge performance page | Record |
 | [separate-machines](separate-machines.md) | First runs on separate machines, with power loss | No violation; 38,864 files/s on 600 mounts | Record |
 | [six-hundred-machines](six-hundred-machines.md) | Long runs on 600 mounts | 40,500 files/s, with the leader near its limit | Record |
-| [one-host-0.2.0](one-host-0.2.0.md) | Measure 0.2.0 on a single host | Its figures against the targets | Current |
-| [thousand-mounts](thousand-mounts.md) | Run 0.2.0 on separate machines, with up to 1,000 mounts | Its figures, and the limits that the runs exposed | Current |
-| [unfamiliar-workloads](unfamiliar-workloads.md) | Replay traces of real workflow engines | A comparison on work that nobody has tuned to | Current |
+| [one-host-0.2.0](one-host-0.2.0.md) | Measure 0.2.0 on a single host | One mount is 3 times as fast; the lead over MooseFS misses its targets | Current |
+| [thousand-mounts](thousand-mounts.md) | Run 0.2.0 on separate machines, with up to 1,000 mounts | 121,521 files/s sustained; observers stall at that rate | Current |
+| [unfamiliar-workloads](unfamiliar-workloads.md) | Replay traces of real workflow engines | 1.1 to 2.4 times MooseFS, short of 3 | Current |

@@ -1,7 +1,7 @@
 # The second series on 600 machines
 
 600 one-core clients, 7 eight-core servers and 48 two-core stores, as in [separate-machines.md](separate-machines.md), with release builds
-and default settings. All long `churn` runs are listed, and the other workloads are in `docs/performance.md`. They ran on one cluster whose main tree grew from 50 to over 245 million items.
+and default settings. All long `churn` runs are listed, and the other workloads are [below](#other-workloads). They ran on one cluster whose main tree grew from 50 to over 245 million items.
 
 ## Draining
 
@@ -96,7 +96,34 @@ So the bottleneck has moved from the lock thread to the thread that applies comm
 of the persistent maps. The latency did not improve as hoped: 30 mounts at 2,025 files/s, on smaller servers, already had a p99 of 48 ms (f9deca6).
 At full load a revocation alone took 15 ms, and a sampled client machine was 66% busy.
 
-**`fsck` has no result for this run.** It was given 80 s, during the three short runs in `docs/performance.md`, and had not finished. The trees held over 5 GiB, so the
+**`fsck` has no result for this run.** It was given 80 s, during the three short runs below, and had not finished. The trees held over 5 GiB, so the
 probable limit is one machine's network. The cluster could not be kept for a second attempt.
 
 `shared-directory` ran at about 11,000 files/s between listings, but each listing stalled every creator for 4 to 5 s ([lock-partitions.md](lock-partitions.md)).
+
+## Other workloads
+
+One run each. Rows marked † are from the third series.
+
+| Workload | Mounts × threads | Warm-up + timed, s | Offered per second | Files/s | Latency p50 / p99 / p99.9, ms |
+|---|---|---|---|---|---|
+| `churn`, with the first lookup's latency | 30 × 4 | 8 + 12 | 2,025 | 1,988 | 26 / 62 / 171 |
+| | 120 × 4 | 8 + 12 | 8,100 | 8,005 | 34 / 88 / 108 |
+| | 300 × 4 | 8 + 12 | 20,250 | 19,846 | 58 / 143 / 191 |
+| | 600 × 4 | 200 + 300 | 40,500 | 40,323 | 125 / 294 / 375 |
+| | 600 × 3 † | 190 + 300 | 40,500 | 40,507 | 66 / 327 / 625 |
+| | 1,000 × 2, on 600 machines | 20 + 50 | 40,500 | 39,866 | 106 / 277 / 401 |
+| `private`, from create to rename | 600 × 1 | 180 + 300 | 150,000 | 149,384 | 0.45 / 5.2 / 19 |
+| `fsync`, that call | 600 × 2 | 5 + 25 | 20,000 | 18,351 | 22 / 144 / 182 |
+| | 600 × 2 † | 3 + 10 | 20,000 | 19,724 | 21 / 56 / 105 |
+| `shared-directory`, first lookup | 600 × 4 | 10 + 30 | 10,500 | 10,580 | 35 / 108 / 478 |
+| | 600 × 4 † | 8 + 15 | 11,000 | **6,865** | 65 / 675 / 3,154 |
+| `pipeline`, first lookup | 600 × 4 | 10 + 30 | 1,080 tasks | 1,044 tasks | 42 / 126 / 155 |
+| | 600 × 4 † | 5 + 15 | 1,100 tasks | **719 tasks** | 88 / 371 / 457 |
+
+- At least 600 mounts were connected in every row, so all sessions were relayed. The short `churn` and `fsync` runs delete about half as many files as they create, or fewer.
+- Only `private` and `churn` † are sustained figures. In the other 300 s run of `churn`, unmerged bytes rose by 11%, and the limit for a flat backlog is 10%.
+- **`churn` † needed a fast leader.** The slowest server led at first and reached 38,800 files/s. It was killed 14 s into the timed phase, and the fastest was elected.
+- In `shared-directory` †, each listing stalled the creators for 4 to 5 s. [The fix](lock-partitions.md#a-listing-stalled-all-writers-of-its-directory) has run only on one host.
+- `pipeline` † started 988 tasks a second, and took 5.6 s more to finish them.
+- Under `churn`, mounts peaked at 230 MiB and the leader at 2.0 GiB.
