@@ -65,6 +65,12 @@ In one interval of each run, early in the warm-up, the median lookup was only 35
 The stall with observers is not diagnosed. The shard map was stable, and mounts logged "earlier moves of directories are stalled" 370 times. Linux runs one rename
 between directories at a time on each mount, and this load needs 18 a second on each, so starvation on that mutex or on move locks is the guess.
 
+## Power loss: 309db19
+
+3 servers, 3 shard servers, 4 stores and 6 mounts on 13 machines ran `faults workload` for 130 s. Power was cut on all stores, on all servers, on all shard servers, and then on
+all of those and a client machine together. A shard server and a client machine were also cut off for 15 s. The history had 194,948 operations, 4 fences and no violation at a skew
+bound of 10 ms; the offsets spanned 5 ms afterward. `fsck --read-data` was clean. Simulation seeds 0 to 9,999 pass at the same commit.
+
 ## Not measured
 
 Throughput against the number of shard servers; adding and removing one under this load; the worst day with 3,000 waiting trees; `private`;
