@@ -1,0 +1,98 @@
+# One host: the runs for 0.2.0
+
+This is every run behind [One host](../docs/performance.md#one-host). None was discarded. Each series had a new virtual machine that ran nothing else: 32 AMD EPYC
+cores, Linux 6.18.44, one ext4 disk. Builds are `cargo build --release -p logmerge`, and everything ran as root. "Steal" is the time that the machine's cores
+waited for their host, summed over the cores. 5523b82 is the start of this release's work.
+
+## Series 1: 9137d00
+
+`scripts/measure-independence BINARY --seconds 5 --scenarios NAME`, once each. The first four scenarios ran at the same time.
+
+| Scenario | Result |
+|---|---|
+| `dead-observer` | Longest call 0.011 s |
+| `cut-off-user` | Listed only: both renames 0.0 s. Working directory: 18.6 s and named by `status`, then 0.0 s |
+| `cut-off-credit` | 19.1 s and named by `status`, then 0.0 s |
+| `large-destination` | 9.9 and 11.0 ms at 10,000 and 100,000 entries. Killed by a timeout of 130 s before the million |
+| `publication` | 459, 1,695 and 2,802 a second on 4, 16 and 48 mounts; 710, 2,455 and 4,755 without the rename |
+| `listers` | 4,000, 4,000 and 3,393 creates/s with 0, 4 and 16 listers, which each listed once a second |
+| `follower` | 18,254 lines/s alone, 21,426 with `tail -f`, 22,606 with an idle reader; 0.3 ms with its mount stopped |
+| `churn` | Plain: 11,023 files/s, longest call 69 ms. With observers and a killed mount: **5,333 (48%)**, longest call 10.8 s. Steal 67 s |
+
+`scripts/measure-file-cache DIR/mnt/0 DIR/mnt/1 /var/tmp`, once, in milliseconds:
+
+| Workload | First pass on the mount | Median of the next five | Median on ext4 |
+|---|---|---|---|
+| `read_sequentially` | 339.1 | 40.9 | 21.3 |
+| `read_randomly` | 26.4 | 25.9 | 19.9 |
+| `scan_mapping` | 96.1 | 101.7 | 58.5 |
+| `start_python` | 306.7 | 154.7 | 99.0 |
+| `reopen_small_file` | 112.2 | 196.8 | 16.8 |
+| `rewrite_private_files` | 747.2 | 719.6 | 83.6 |
+| `update_database` | 448.6 | 439.9 | 6.6 |
+
+Its appends a second were 26,858 alone, 25,442 with an idle reader, 22,860 with `tail -f`, 15,632 with `tail -s 0.01 -f` and 15,427 with a loop of `test -s`.
+
+## Series 2: 1db1048 and 5523b82
+
+The same scenarios at 5523b82, once each:
+
+| Scenario | Result |
+|---|---|
+| `dead-observer` | Longest call 10.855 s |
+| `publication` | 63, 72 and 86 a second; 810, 2,680 and 5,441 without the rename |
+| `follower` | 22,876 lines/s alone, 1,019 with `tail -f`, 2,292 with an idle reader; 10.267 s with its mount stopped |
+
+Two questions from series 1:
+
+- Was it the observers or the killed mount? `logmerge bench churn --observers --keep --duration 30` on 24 mounts of 1db1048, with no kill, reached 9,050 files/s
+  (82% of series 1's plain run; steal 30 s). So most of the loss came from the kill.
+- Had the million entries hung? One caller of `mknod` in one directory made 6,290 to 7,159 files/s at 1db1048 and 6,031 to 7,412 at 5523b82, in six batches of 20,000.
+  A million need about 150 s, so the timeout was too short.
+
+`scripts/benchmark-one-mount DIR --parts callers --callers 1 16 --duration 5`, as files/s, the mount's CPU µs per file, and requests per file:
+
+| Commit | 1 caller | 16 callers |
+|---|---|---|
+| 5523b82 | 1,668; 309; 12.1 | 5,066; 522; 12.2 |
+| 1db1048 | 1,959; 486; 12.9 | 17,280; 461; 13.0 |
+
+`scripts/benchmark-one-mount DIR --parts reads tree --files 20000` at 1db1048:
+
+| | Sequential | Random | `mmap` | `find` | `du` | `git status` |
+|---|---|---|---|---|---|---|
+| ext4, ms | 20 | 28 | 1 | 18 | 45 | 26 |
+| Mount, ms | 48 | 35 | 43 | 131 | 301 | 203 |
+| Ratio | 2.5 | 1.2 | 41.7 | 7.1 | 6.6 | 7.8 |
+| Requests | 5 | 4 | 5 | 2,382 | 2,539 | 15,522 |
+
+## Series 3: 8694298, 5523b82 and MooseFS 3.0.117
+
+Three rounds, each in the order 5523b82, MooseFS, 8694298, with 24 mounts and the load generator of 8694298. MooseFS had three chunk servers, three copies and its
+default caches. Each line had a new cluster (`--store-capacity 8GiB`) in its own network namespace:
+
+```sh
+scripts/benchmark-mounts DIR 'private --time-scale 0.03 --warmup 5 --duration 5 --keep'
+scripts/benchmark-mounts DIR 'churn --time-scale 0.03 --warmup 5 --duration 5 --keep'
+scripts/benchmark-mounts DIR {shared-directory,pipeline,'fsync --time-scale 0.01 --warmup 2'}' --duration 5 --keep'
+scripts/benchmark-mounts DIR 'replay --duration 6 --keep --trace crates/logmerge-bench/traces/'{snakemake,cwltool,toil}.jsonl
+```
+
+| Rounds 1; 2; 3 | 8694298 | 5523b82 | MooseFS |
+|---|---|---|---|
+| `private`, files/s | 18,908; 21,462; 26,187 | 18,609; 20,005; 24,233 | 1,450; 1,189; 2,140 |
+| `churn` | 6,182; 5,617; 7,148 | 6,426; 6,726; 8,359 | 1,632; 2,061; 2,101 |
+| `shared-directory` | 3,115; 3,095; 3,945 | 2,958; 3,456; 4,514 | 1,524; 1,502; 2,080 |
+| `pipeline` | 3,707; 4,724; 5,219 | 2,415; 2,447; 3,633 | 1,121; 1,019; 1,251 |
+| `fsync` | 4,931; 3,720; 4,775 | 3,532; 3,095; 5,226 | 1,469; 1,581; 1,681 |
+| `snakemake`, calls/s | 90,692; 98,319; 120,520 | 69,523; 63,967; 97,834 | 45,327; 40,313; 37,976 |
+| `cwltool` | 39,361; 57,576; 65,242 | 50,847; 44,232; 68,764 | 51,533; 48,263; 59,883 |
+| `toil` | 61,116; 75,967; 76,076 | 44,102; 40,642; 61,851 | 32,319; 31,574; 39,616 |
+| First lookup in `churn`, p50 / p99 ms | 6.5 / 15.7; 7.0 / 16.3; 5.2 / 11.8 | 7.7 / 16.3; 6.6 / 14.0; 4.9 / 11.1 | 1.4 / 3.4; 1.3 / 2.5; 1.2 / 2.1 |
+| In `shared-directory` | 3.7 / 10.4; 3.8 / 9.1; 2.9 / 6.2 | 3.8 / 11.7; 3.5 / 8.7; 2.7 / 6.0 | 0.4 / 1.5; 0.4 / 1.6; 0.4 / 0.8 |
+| In `pipeline` | 4.6 / 26.7; 3.7 / 22.7; 2.5 / 21.1 | 5.3 / 22.2; 5.2 / 23.3; 3.1 / 15.0 | 1.2 / 2.0; 1.3 / 3.1; 1.1 / 1.8 |
+| Wrong answers | 0 | 0 | 11; 10; 13, all in `pipeline` |
+| Steal, s | 136; 77; 3 | 278; 253; 2, with MooseFS | |
+
+No run had an error. Only round 3 was undisturbed. In it, 8694298 was slower than 5523b82 on `churn` (14%), `shared-directory` (13%), `fsync` (9%) and `cwltool` (5%).
+`churn` was slower in every round. The cause was not investigated.
