@@ -96,3 +96,38 @@ scripts/benchmark-mounts DIR 'replay --duration 6 --keep --trace crates/logmerge
 
 No run had an error. Only round 3 was undisturbed. In it, 8694298 was slower than 5523b82 on `churn` (14%), `shared-directory` (13%), `fsync` (9%) and `cwltool` (5%).
 `churn` was slower in every round. The cause was not investigated.
+
+## Series 4: idle clients release their shared locks
+
+In series 1 the killed mount had kept the shared locks of its `du`, and the owners' unlinks waited for its fence. This build is 38e518a with
+[the fix](client-deadlines.md), which became f9aba3c. Commands are as above.
+
+| Runs 1; 2; 3 | This build | 5523b82 |
+|---|---|---|
+| Plain `churn`, files/s | 11,695; 11,935; 10,918 | |
+| With observers and a killed mount | 10,054; 10,134; 9,446 | |
+| Longest call of those two, ms | 61 and 58; 65 and 70; 88 and 57 | |
+| 1 caller, files/s | 2,172; 1,975; 1,939 | 1,914; 1,788; 1,768 |
+| Its mount's CPU µs per file | 437; 483; 490 | 272; 290; 303 |
+| 16 callers, files/s | 18,546; 18,564; 15,651 | 5,927; 5,756; 5,054 |
+| Their mount's CPU µs per file | 429; 431; 504 | 449; 462; 517 |
+| Steal, s, for both builds | 2; 3; 38 | |
+
+| Once | Result |
+|---|---|
+| `publication` | 490, 1,867 and 3,090 a second; 737, 2,591 and 5,308 without the rename |
+| `follower` | 27,399 lines/s alone, 24,930 with `tail -f`, 26,825 with an idle reader; 0.3 ms with its mount stopped |
+| `dead-observer` | Longest call 0.011 s |
+| `listers` at 5523b82 | 4,000, 3,774 and 1,361 creates/s |
+| `--parts reads`, mount / ext4 ms | Sequential 40 / 18 (2.2x), random 37 / 30 (1.2x), `mmap` 36 / 1 (32.5x) |
+| The same at 5523b82 | Sequential 272 / 19 (14.4x). Killed by a timeout of 50 s during the random reads |
+
+The last five ran at the same time. The others had ended 73 s before the first did, which spends most of its time on building the tree.
+
+| Command | Result |
+|---|---|
+| `benchmark-one-mount DIR --parts tree`, mount / ext4 ms | `find` 1,336 / 192, `du` 3,570 / 642, `git status` 2,506 / 238; 21,004, 22,608 and 308,406 requests |
+| `large-destination` | 12.6 and 11.0 ms. Killed by a timeout of 220 s before the million, so the estimate in series 2 was too low or is not the whole cause |
+| `measure-merge mass-delete` | 12.088 bytes per file, then 26.947 |
+| `measure-merge scattered-delete` | 825 bytes written per delete in the first 100 rounds, and 1,019 in the next 300; 3,589 and 3,581 read |
+| `measure-merge memory` | Peak RSS 25.0, 34.6 and 33.8 MiB at 30, 300 and 3,000 inputs, drained in 0.6, 1.0 and 4.7 s. **Killed by a timeout of 240 s at 10,000** |
