@@ -127,7 +127,42 @@ The last five ran at the same time. The others had ended 73 s before the first d
 | Command | Result |
 |---|---|
 | `benchmark-one-mount DIR --parts tree`, mount / ext4 ms | `find` 1,336 / 192, `du` 3,570 / 642, `git status` 2,506 / 238; 21,004, 22,608 and 308,406 requests |
-| `large-destination` | 12.6 and 11.0 ms. Killed by a timeout of 220 s before the million, so the estimate in series 2 was too low or is not the whole cause |
+| `large-destination` | 12.6 and 11.0 ms. Killed by a timeout of 220 s before the million. The estimate in series 2 was wrong: [creates get slower](directory-moves.md#a-destination-of-a-million-entries) in a directory of that size |
 | `measure-merge mass-delete` | 12.088 bytes per file, then 26.947 |
 | `measure-merge scattered-delete` | 825 bytes written per delete in the first 100 rounds, and 1,019 in the next 300; 3,589 and 3,581 read |
 | `measure-merge memory` | Peak RSS 25.0, 34.6 and 33.8 MiB at 30, 300 and 3,000 inputs, drained in 0.6, 1.0 and 4.7 s. **Killed by a timeout of 240 s at 10,000** |
+
+## Series 5: c7d38ac and 5523b82
+
+Was that last timeout a regression? `logmerge bench overlap --trees 10000` ran for 110 s on three clusters at once, each with one worker. c7d38ac had built 9,292 and
+9,291 trees by then, and 5523b82 had built 9,585. All three were healthy, and throttled for being above `backlog_soft_trees`. So both builds spend the time on building the
+backlog. No run reached the merge, and the worker's memory at 10,000 inputs was not measured.
+
+## Earlier figures that were not measured again
+
+These tables were in the manual at 5523b82, and describe earlier builds. The roofline's command was
+`scripts/benchmark-roofline {logmerge,memory} NEW_DIR 24 --time-scale 0.05 --warmup 9 --duration 10`, once for each name. The 4 GiB file was written at 530 MB/s.
+
+### Client counts
+
+| Workload | Clients | Runs | Files/s | Latency p50 / p99 / p99.9, ms |
+|---|---|---|---|---|
+| `private`, with the latency from create to rename | 1 mount | 1 | 2,600 | 0.19 / 0.91 / 1.5 |
+| | 4 mounts | 1 | 5,720 | 0.27 / 1.4 / 3.0 |
+| | 24 mounts | 3 | 23,300 (22,700 to 23,300) | 0.64 / 1.7 / 5.7 |
+| | 600 library clients | 3 | 281,000 (281,000 to 300,000); deletes lagged behind creates | 0.04 / 0.11 / 3.9 |
+| `churn`, with the latency of the first lookup | 4 mounts | 1 | 1,660 | 4.6 / 9.2 / 14 |
+| | 24 mounts | 3 | 7,890 (7,830 to 7,970) | 5.1 / 11 / 22 |
+| | 24 mounts, limited by `--rate` | 3 | 3,300 | 4.5 / 7.4 / 13 |
+| | 100 library clients | 1 | 31,900 | 9.8 / 28 / 36 |
+| | 600 library clients | 3 | 44,900 (43,600 to 45,000) | 29 / 61 / 80 |
+| | 1,000 library clients | 1 | 33,600 | 80 / 131 / 151 |
+
+The two closed-loop rows for 24 mounts and `churn` on 600 clients are from [a later build](comparison-with-v0.1.0.md#commit-2afa08e-against-v010) than the other rows.
+
+### Share of the roofline
+
+| Load | Measured | Limit | Share |
+|---|---|---|---|
+| `private`, with each daemon and its caller pinned to one core | 56,500 files/s (55,400 to 61,000) | 160,000 (157,000 to 161,000) on the example `memory_file_system`, for which a caller waits 6 times a file instead of 11 | 35% |
+| Write of the 4 GiB file | As above | 938 MB/s for each of three processes that write to the disk | 57% |
