@@ -30,7 +30,7 @@ pub(super) async fn run_compaction(state: Arc<NodeState>) {
     }
 }
 
-/// Reads every block. A failed read marks the block corrupt, and reconciliation then fetches it from a peer.
+/// Reads every zone header and block. A failed read marks the block corrupt, and reconciliation then fetches it from a peer.
 pub(super) async fn run_scrubber(state: Arc<NodeState>) {
     let settings = &state.environment.settings;
     let pass_count: Counter =
@@ -39,11 +39,22 @@ pub(super) async fn run_scrubber(state: Arc<NodeState>) {
     if settings.scrub_rate.as_u64() == 0 {
         return;
     }
+    let wait_for_rate_limit = |cost_bytes: usize| {
+        sleep(Duration::from_secs_f64(cost_bytes as f64 / settings.scrub_rate.as_u64() as f64))
+    };
     loop {
+        for zone_index in 0..state.storage.count_zones() {
+            if let Err(error) =
+                state.storage.run_blocking(move |storage| storage.scrub_zone_header(zone_index)).await
+            {
+                tracing::warn!(zone_index, %error, "write zone header failed");
+            }
+            wait_for_rate_limit(MIN_SCRUB_COST_BYTES).await;
+        }
         let mut ids = state.storage.list_block_ids(FIRST_BLOCK_ID, SCRUB_BATCH_BLOCKS);
         while let Some(&last_id) = ids.last() {
             let cost_bytes = state.storage.run_blocking(move |storage| scrub_blocks(storage, &ids)).await;
-            sleep(Duration::from_secs_f64(cost_bytes as f64 / settings.scrub_rate.as_u64() as f64)).await;
+            wait_for_rate_limit(cost_bytes).await;
             let next_id = BlockId { block_index: last_id.block_index + 1, ..last_id };
             ids = state.storage.list_block_ids(next_id, SCRUB_BATCH_BLOCKS);
         }

@@ -9,7 +9,7 @@ use std::io;
 use logmerge_format::BlockId;
 
 use super::appender::Appender;
-use super::layout::{Location, ZoneHeader, ZoneState};
+use super::layout::{Location, ZoneHeader, ZoneState, compute_footprint};
 use super::{BlockStorage, COMPACTION_ZONE_COUNT, FIRST_BLOCK_ID, lock_appender};
 use crate::protocol::RequestError;
 
@@ -59,10 +59,15 @@ impl BlockStorage {
         if let Ok(Some(header)) = self.file.read_header(zone_index)
             && let Ok(Some(summary)) = self.file.read_summary(zone_index, &header)
         {
+            let mut index = self.index.lock();
             let records = summary.iter().map(|entry| entry.locate_block(zone_index));
-            return Ok(records
-                .filter(|&(id, location)| self.index.lock().is_block_at(id, location))
-                .collect());
+            let records: Vec<_> = records.filter(|&(id, location)| index.is_block_at(id, location)).collect();
+            // An intact summary may be that of the zone's previous use, if the disk has lost a write.
+            let listed_bytes: u32 =
+                records.iter().map(|(_, location)| compute_footprint(location.length_bytes)).sum();
+            if listed_bytes == index.zones.get_zone(zone_index).live_bytes {
+                return Ok(records);
+            }
         }
         tracing::warn!(zone_index, "zone summary is corrupt or unreadable; scanning the index");
         let index = self.index.lock();

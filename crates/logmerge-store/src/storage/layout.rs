@@ -197,7 +197,7 @@ pub fn encode_record(block: &Block, generation: u64, output: &mut Vec<u8>) {
 }
 
 /// Decodes the record at `offset` of `bytes`, without verifying its checksum.
-fn decode_record(bytes: &Bytes, offset: u32, generation: u64) -> Option<Block> {
+pub fn decode_record(bytes: &Bytes, offset: u32, generation: u64) -> Option<Block> {
     let (header, suffix) = RecordHeader::read_from_prefix(bytes.get(offset as usize..)?).ok()?;
     let contents = bytes.slice_ref(suffix.get(..header.descriptor.length_bytes as usize)?);
     let block =
@@ -207,20 +207,6 @@ fn decode_record(bytes: &Bytes, offset: u32, generation: u64) -> Option<Block> {
 
 fn verify_record(bytes: &Bytes, id: BlockId, generation: u64) -> Option<Block> {
     decode_record(bytes, 0, generation).filter(|block| block.id == id && block.is_valid())
-}
-
-/// Returns the summary of the valid records in `bytes`, which is a whole zone.
-pub fn scan_zone(bytes: &Bytes, generation: u64) -> Vec<SummaryEntry> {
-    let mut summary = Vec::new();
-    let mut offset = ZONE_HEADER_BYTES;
-    while let Some(block) = decode_record(bytes, offset, generation) {
-        let entry = SummaryEntry::new(&block, offset);
-        offset = entry.get_end_offset();
-        if block.is_valid() {
-            summary.push(entry);
-        }
-    }
-    summary
 }
 
 /// A handle of the block file. Reads return `None` for bytes that fail verification.

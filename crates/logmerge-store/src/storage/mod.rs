@@ -12,11 +12,13 @@ mod compaction;
 #[cfg(test)]
 mod fuzz;
 mod group_commit;
+mod header_repair;
 mod identity;
 mod index;
 mod layout;
 mod ranges;
 mod recovery;
+mod scan;
 #[cfg(test)]
 mod tests;
 mod zones;
@@ -111,7 +113,7 @@ impl BlockStorage {
         let open_file = || disk.open_file(BLOCK_FILE_NAME).map(|file| ZoneFile { file, geometry });
         let uncached_file = ZoneFile { file: disk.open_uncached_file(BLOCK_FILE_NAME)?, geometry };
         Ok(Arc::new(Self {
-            index: Mutex::new(recovery::recover_index(&uncached_file)?),
+            index: Mutex::new(recovery::recover_index(&uncached_file, options.cluster_id)?),
             file: open_file()?,
             uncached_file,
             write_queue: Mutex::default(),

@@ -1,14 +1,17 @@
 //! Rebuilds the index at start, from the header and summary of each closed zone and the records of the open ones.
 //!
 //! Frees are not stored, so dead blocks in zones that are still in use reappear until reconciliation drops them.
-//! An unreadable sector counts as a corrupt one: reconciliation fetches the blocks that it hides.
+//! An unreadable sector counts as a corrupt one: reconciliation fetches the blocks that it hides. It may be
+//! readable at the next start, so its zone gets no summary.
 
 use std::io;
 
 use bytes::Bytes;
+use logmerge_runtime::ClusterId;
 
 use super::index::BlockIndex;
-use super::layout::{ZoneFile, ZoneHeader, ZoneState, scan_zone};
+use super::layout::{ZoneFile, ZoneHeader, ZoneState};
+use super::scan::{infer_generation, scan_zone};
 use super::zones::ZoneTable;
 use crate::StoreError;
 
@@ -41,7 +44,7 @@ impl ReadErrors {
 }
 
 /// `file` must be uncached, so that only durable records are indexed.
-pub fn recover_index(file: &ZoneFile) -> Result<BlockIndex, StoreError> {
+pub fn recover_index(file: &ZoneFile, cluster_id: ClusterId) -> Result<BlockIndex, StoreError> {
     let geometry = file.geometry;
     let zone_count = file.file.get_length()?.div_ceil(geometry.zone_bytes.into()) as u32;
     if zone_count > geometry.max_zone_count || geometry.get_capacity_bytes() == 0 {
@@ -52,24 +55,31 @@ pub fn recover_index(file: &ZoneFile) -> Result<BlockIndex, StoreError> {
         )));
     }
 
-    let mut zones = ZoneTable::new(geometry);
+    // A file's data may hold records of another cluster. Their generations differ, so a scan that enters it takes none.
+    let mut zones = ZoneTable::new(geometry, cluster_id.0 >> 32);
     let mut errors = ReadErrors::default();
     let mut used_zones = Vec::new();
     for zone_index in 0..zone_count {
-        // If a header was corrupted, reconciliation fetches that zone's blocks again.
-        let header = errors.try_read(zone_index, || file.read_header(zone_index))?.flatten();
-        let header = header.unwrap_or(ZoneHeader::new(ZoneState::Free, 0));
+        let stored_header = errors.try_read(zone_index, || file.read_header(zone_index))?.flatten();
+        let header = match stored_header {
+            Some(header) => header,
+            None => match infer_generation(&read_zone(file, zone_index, &mut errors)?) {
+                Some(generation) => ZoneHeader::new(ZoneState::Open, generation),
+                None => ZoneHeader::new(ZoneState::Free, 0),
+            },
+        };
         let is_free = header.has_state(ZoneState::Free);
         let state = if is_free { ZoneState::Free } else { ZoneState::Closed };
         zones.push_zone(state, header.generation, 0);
         if !is_free {
-            used_zones.push((zone_index, header));
+            used_zones.push((zone_index, header, stored_header.is_none()));
         }
     }
 
     let mut index = BlockIndex::new(zones);
-    used_zones.sort_by_key(|(_, header)| header.generation);
-    for (zone_index, header) in used_zones {
+    // A zone without a header may have been free. It comes last, so that it takes no block from another zone.
+    used_zones.sort_by_key(|&(_, header, is_inferred)| (is_inferred, header.generation));
+    for (zone_index, header, _) in used_zones {
         load_zone(file, zone_index, &header, &mut index, &mut errors)?;
     }
     Ok(index)
@@ -99,8 +109,11 @@ fn load_zone(
     let summary = match errors.try_read(zone_index, || file.read_summary(zone_index, header))?.flatten() {
         Some(summary) => summary,
         None => {
+            let initial_error_count = errors.unreadable_count;
             let summary = scan_zone(&read_zone(file, zone_index, errors)?, header.generation);
-            file.write_summary(zone_index, header.generation, &summary);
+            if errors.unreadable_count == initial_error_count {
+                file.write_summary(zone_index, header.generation, &summary);
+            }
             summary
         }
     };

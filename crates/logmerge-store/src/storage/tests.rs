@@ -10,7 +10,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
 use super::identity::IDENTITY_FILE_NAME;
-use super::layout::{MIN_FILE_BYTES, RECORD_HEADER_BYTES};
+use super::layout::{MIN_FILE_BYTES, RECORD_HEADER_BYTES, ZoneHeader, ZoneState};
 use super::*;
 use crate::protocol::Block;
 
@@ -265,7 +265,7 @@ async fn compaction_survives_a_corrupt_header_and_discards_a_corrupt_record() {
 async fn storage_restarts_and_accepts_repairs_with_an_unreadable_header_summary_or_record() {
     // Zone 0 is closed with 104 records, and zone 1 is open.
     for (zone_index, offset, expected_missing_count) in
-        [(0, 0, 104), (1, 0, 46), (0, 1_044_500, 0), (1, 15_000, 1)]
+        [(0, 0, 1), (1, 0, 1), (0, 1_044_500, 0), (1, 15_000, 1)]
     {
         let mut fixture = Fixture::new(5, MIN_FILE_BYTES);
         fixture.write_blocks([10_000; 150]).await.unwrap();
@@ -437,4 +437,63 @@ async fn scrub_finds_corruption_behind_the_page_cache_and_the_repair_is_written(
     fixture.disk.lose_power();
     fixture.reopen_storage();
     fixture.verify_blocks();
+}
+
+#[tokio::test(start_paused = true)]
+async fn damaged_record_header_in_an_open_zone_hides_no_later_record() {
+    for header_offset in 0..RECORD_HEADER_BYTES {
+        let mut fixture = Fixture::new(1, MIN_FILE_BYTES);
+        fixture.write_blocks([10_000]).await.unwrap();
+        let block = fixture.expected.values().next().unwrap().clone();
+        let offset = fixture.storage.index.lock().get_entry(block.id).unwrap().location.offset;
+        fixture.disk.corrupt_byte(BLOCK_FILE_NAME, (offset + header_offset).into()).unwrap();
+        assert_eq!(fixture.storage.scrub_block(block.id), ReadResult::Corrupt);
+        fixture.storage.write_blocks(vec![block]).await.unwrap();
+        fixture.write_blocks([10_000; 20]).await.unwrap();
+        fixture.reopen_storage();
+        fixture.verify_blocks();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn zone_with_a_corrupt_header_is_recovered_from_its_records() {
+    let mut fixture = Fixture::new(1, MIN_FILE_BYTES);
+    fixture.write_blocks([7_000; 400]).await.unwrap();
+    fixture.free_random_blocks(1.0);
+    while fixture.storage.compact_zones().unwrap() {}
+    fixture.write_blocks([10_000; 150]).await.unwrap();
+    for zone_index in 0..fixture.storage.count_zones() {
+        let offset = fixture.storage.file.geometry.get_file_offset(zone_index, 3);
+        fixture.disk.corrupt_byte(BLOCK_FILE_NAME, offset).unwrap();
+    }
+    fixture.reopen_storage();
+    fixture.verify_blocks();
+}
+
+#[tokio::test(start_paused = true)]
+async fn scrub_replaces_an_outdated_zone_header() {
+    let mut fixture = Fixture::new(1, MIN_FILE_BYTES);
+    fixture.write_blocks([10_000; 150]).await.unwrap();
+    for zone_index in 0..fixture.storage.count_zones() {
+        fixture.storage.file.write_header(zone_index, ZoneHeader::new(ZoneState::Free, 0)).unwrap();
+        fixture.storage.file.file.sync_data().unwrap();
+        fixture.storage.scrub_zone_header(zone_index).unwrap();
+    }
+    fixture.disk.lose_power();
+    fixture.reopen_storage();
+    fixture.verify_blocks();
+}
+
+#[tokio::test(start_paused = true)]
+async fn compaction_ignores_the_summary_of_the_previous_use_of_a_zone() {
+    let mut fixture = Fixture::new(1, MIN_FILE_BYTES);
+    fixture.write_blocks([10_000; 105]).await.unwrap();
+    let old_zone = fixture.storage.file.read_bytes(0, 0, fixture.storage.file.geometry.zone_bytes).unwrap();
+    fixture.free_random_blocks(1.0);
+    assert!(fixture.storage.compact_zones().unwrap());
+    fixture.write_blocks([10_000; 220]).await.unwrap();
+    fixture.storage.file.write_bytes(0, 0, &old_zone).unwrap();
+    fixture.free_random_blocks(0.8);
+    while fixture.storage.compact_zones().unwrap() {}
+    assert!(fixture.storage.take_corruption_flag());
 }

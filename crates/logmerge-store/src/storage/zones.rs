@@ -28,8 +28,13 @@ pub struct ZoneTable {
 }
 
 impl ZoneTable {
-    pub fn new(geometry: Geometry) -> Self {
-        Self { geometry, zones: Vec::new(), free_indexes: BTreeSet::new(), last_generation: 0, used_bytes: 0 }
+    /// New zones get generations above `last_generation`.
+    pub fn new(geometry: Geometry, last_generation: u64) -> Self {
+        Self { geometry, zones: Vec::new(), free_indexes: BTreeSet::new(), last_generation, used_bytes: 0 }
+    }
+
+    pub fn count_zones(&self) -> u32 {
+        self.zones.len() as u32
     }
 
     pub fn push_zone(&mut self, state: ZoneState, generation: u64, written_bytes: u32) {
