@@ -19,8 +19,8 @@ pub use summary::*;
 pub use values::*;
 
 /// The version of a data directory that this build writes.
-pub const FORMAT_VERSION: u8 = 2;
-/// The version in tree nodes, zone headers and block records, whose layouts version 2 did not change.
+pub const FORMAT_VERSION: u8 = 3;
+/// The version in tree nodes, zone headers and block records, whose layouts are the same in every version.
 pub const BLOCK_FORMAT_VERSION: u8 = 1;
 
 /// Fails unless this build can open a data directory of `version`.

@@ -1,30 +1,40 @@
-//! The data directories of a cluster of format version 1, which every later version must open.
+//! The data directories of clusters of the released format versions, which every later version must open.
 //!
-//! The archive has a main tree, finalized trees and the active trees of killed mounts, a Raft snapshot with later
-//! log entries, and a listing of the files. It has no credentials.
+//! Each archive has a main tree, finalized trees and the active trees of killed mounts, a Raft snapshot with later
+//! log entries, and a listing of the files. It has no credentials. That of version 2 also has ACLs, and the receipts of
+//! forwarded appends.
 
 use rustix::process::Signal;
 
 use crate::fixture::Cluster;
 
-const ARCHIVE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/format-1.tar.gz");
 /// Prints every name, attribute and checksum of the current directory.
 const LIST_FILES: &str = r"export LC_ALL=C
     find . -printf '%p %y %i %m %U:%G %n %s %T@ %C@ %l\n' | sort
-    find . -type f -exec sha256sum {} + | sort";
+    find . -type f -exec sha256sum {} + | sort
+    getfacl --skip-base --numeric extents merged/empty";
 const XATTR_NAME: &str = "user.origin";
-const XATTR_VALUE: &[u8] = b"format 1";
+
+fn get_archive_path(format_version: u8) -> String {
+    format!("{}/tests/data/format-{format_version}.tar.gz", env!("CARGO_MANIFEST_DIR"))
+}
 
 fn list_files(cluster: &Cluster, mount_index: u32) -> String {
     cluster.run_script(&format!("cd mnt/{mount_index}; {LIST_FILES}"))
 }
 
 #[test]
-#[ignore = "overwrites the archive, which must not change once format version 1 is released"]
+#[ignore = "writes the archive of a new release, with the build that LOGMERGE_TEST_BINARY names"]
 fn generate_archive() {
     let cluster = Cluster::start(
-        "--store-capacity 128MiB --set lease=3s --set raft_log_size=2KiB --set main_leaf_size=1KiB \
+        "--mounts 4 --store-capacity 128MiB --set lease=3s --set raft_log_size=2KiB --set main_leaf_size=1KiB \
          --set main_parent_size=1KiB",
+    );
+    let format_version = std::fs::read(cluster.get_path("store-0/data/identity")).unwrap()[8];
+    let archive_path = get_archive_path(format_version);
+    assert!(
+        !std::fs::exists(&archive_path).unwrap(),
+        "a released archive must not change (path={archive_path})"
     );
     cluster.run_script(
         "cd mnt/0; mkdir -p merged/empty
@@ -35,10 +45,18 @@ fn generate_archive() {
     rustix::fs::setxattr(
         cluster.get_path("mnt/0/extents"),
         XATTR_NAME,
-        XATTR_VALUE,
+        format!("format {format_version}").as_bytes(),
         rustix::fs::XattrFlags::CREATE,
     )
     .unwrap();
+    let append_concurrently = || {
+        cluster.run_script(
+            "for mount in mnt/*; do for index in {1..400}; do echo $mount $index; sleep 0.001; done >> $mount/log & done
+            wait; sync mnt/*",
+        )
+    };
+    append_concurrently();
+    cluster.run_script("cd mnt/0; setfacl -m u:7001:r extents; setfacl -dm g:7002:rx merged/empty; sync .");
     cluster.run_command("merge wait");
     // A merge records scattered deletes in the parents, without rewriting the leaves.
     cluster.run_script("rm mnt/0/merged/{207,283}; sync mnt/0");
@@ -50,22 +68,33 @@ fn generate_archive() {
         rm mnt/1/merged/1??; truncate -s 140000 mnt/1/extents; sync mnt/*",
     );
     cluster.run_command("merge finalize");
+    append_concurrently();
     cluster
         .run_script("echo active >> mnt/0/link; chmod 755 mnt/1/extents; rm mnt/1/finalized/1?; sync mnt/*");
     std::fs::write(cluster.get_path("listing"), list_files(&cluster, 0)).unwrap();
     cluster.list_nodes().iter().for_each(|node| cluster.send_signal(node, Signal::KILL));
     cluster.run_command("cluster down .");
     cluster.run_script(&format!(
-        "ls server-0/data/*snapshot*; tar --sparse --numeric-owner -czf '{ARCHIVE_PATH}' cluster.toml listing s*/data"
+        "ls server-0/data/*snapshot*; tar --sparse --numeric-owner -czf '{archive_path}' cluster.toml listing s*/data"
     ));
 }
 
 #[test]
 fn cluster_of_format_version_1_opens_whole_and_merges() {
+    check_stored_cluster(1);
+}
+
+#[test]
+fn cluster_of_format_version_2_opens_whole_and_merges() {
+    check_stored_cluster(2);
+}
+
+fn check_stored_cluster(format_version: u8) {
+    let archive_path = get_archive_path(format_version);
     let cluster = Cluster::create_directory();
     let host = format!("127.{}.{}.1", rand::random_range(1..255), rand::random::<u8>());
     cluster
-        .run_script(&format!(r"tar -xzf '{ARCHIVE_PATH}'; sed -Ei 's/127[.0-9]+:/{host}:/g' cluster.toml"));
+        .run_script(&format!(r"tar -xzf '{archive_path}'; sed -Ei 's/127[.0-9]+:/{host}:/g' cluster.toml"));
     let config = logmerge_runtime::ClusterConfig::load(&cluster.get_path("cluster.toml"), &[]).unwrap();
     logmerge_rpc::ClusterCredentials::generate(config.cluster_id)
         .save(&config.credentials_directory)
@@ -81,8 +110,9 @@ fn cluster_of_format_version_1_opens_whole_and_merges() {
     cluster.run_command("merge resume");
     cluster.run_command("merge wait");
     assert_eq!(list_files(&cluster, 1), expected_listing);
-    let mut value = [0; XATTR_VALUE.len()];
-    rustix::fs::getxattr(cluster.get_path("mnt/1/extents"), XATTR_NAME, &mut value).unwrap();
-    assert_eq!(value, XATTR_VALUE);
+    let expected_value = format!("format {format_version}").into_bytes();
+    let mut value = vec![0; expected_value.len()];
+    rustix::fs::getxattr(cluster.get_path("mnt/1/extents"), XATTR_NAME, &mut value[..]).unwrap();
+    assert_eq!(value, expected_value);
     cluster.run_command("fsck --read-data");
 }
