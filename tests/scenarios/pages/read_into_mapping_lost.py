@@ -1,0 +1,79 @@
+"""read() into a shared mapping returns the full count, but the bytes never reach the mapping or the file.
+
+Mount 0 copies a file by reading it into a shared mapping of the destination, and calls msync and fsync.
+Meanwhile mount 1 calls stat on the destination. There is no fault.
+
+Usage: read_into_mapping_lost.py LOGMERGE [--control] [--local] [--legacy-kernel]
+  --control  nothing else accesses the destination
+  --local    instead of the stat, a second process on mount 0 maps and unmaps the destination
+"""
+
+import mmap
+import multiprocessing
+import os
+import sys
+import time
+
+from fixture.files import write_synced_file
+from fixture.isolation import IS_CONTROL, KERNEL_OPTIONS, run_scenario
+from fixture.network_cluster import NetworkCluster
+
+FILE_BYTES, READ_BYTES, PAGE_BYTES, COPY_COUNT = 32 << 20, 1 << 20, 4096, 5
+
+
+def poll_destination(paths, stop_event):
+    while not stop_event.is_set():
+        if "--local" in sys.argv:
+            with open(paths[0], "r+b") as file:
+                mmap.mmap(file.fileno(), PAGE_BYTES).close()
+        elif not IS_CONTROL:
+            os.stat(paths[1])
+        time.sleep(0.02)
+
+
+def test_copy(binary, directory, is_control):
+    cluster = NetworkCluster(
+        binary, directory, mount_count=2, store_capacity="2GiB", mount_options=KERNEL_OPTIONS
+    )
+    mounts = cluster.mount_points
+    data, damaged_count = os.urandom(FILE_BYTES), 0
+    for index in range(COPY_COUNT):
+        # Another node has just written the source, so each read waits for a store.
+        write_synced_file(mounts[1] / f"source-{index}", data)
+        paths = [mount / f"destination-{index}" for mount in mounts]
+        destination = os.open(paths[0], os.O_RDWR | os.O_CREAT)
+        os.ftruncate(destination, FILE_BYTES)
+        stop_event = multiprocessing.Event()
+        poller = multiprocessing.Process(target=poll_destination, args=(paths, stop_event))
+        poller.start()
+        flags = os.O_RDONLY | os.O_DIRECT if "--legacy-kernel" in sys.argv else os.O_RDWR
+        source = os.open(mounts[0] / f"source-{index}", flags)
+        with mmap.mmap(destination, FILE_BYTES) as mapping, memoryview(mapping) as view:
+            for offset in range(0, FILE_BYTES, READ_BYTES):
+                assert os.readv(source, [view[offset : offset + READ_BYTES]]) == READ_BYTES
+            mapping.flush()
+        os.fsync(destination)
+        os.close(destination)
+        os.close(source)
+        stop_event.set()
+        poller.join()
+        counts = []
+        for path in paths:
+            copy = path.read_bytes()
+            offsets = [
+                offset
+                for offset in range(0, FILE_BYTES, PAGE_BYTES)
+                if copy[offset : offset + PAGE_BYTES] != data[offset : offset + PAGE_BYTES]
+            ]
+            counts.append(len(offsets))
+        zero_count = sum(copy[offset : offset + PAGE_BYTES] == bytes(PAGE_BYTES) for offset in offsets)
+        print(
+            f"copy {index}: wrong_page_counts={counts} of {FILE_BYTES // PAGE_BYTES}, zero_page_count={zero_count}"
+        )
+        damaged_count += any(counts)
+    print("expected: every copy equals its source, since read, msync and fsync succeeded")
+    print(f"actual: {damaged_count} of {COPY_COUNT} copies differ")
+    return damaged_count > 0
+
+
+run_scenario(test_copy, uses_tmpfs=True)

@@ -1,0 +1,92 @@
+"""Reading the start of a file that many commits appended to searches every log tree of the backlog, one at a time.
+
+Usage: lookup-reads-whole-backlog.py LOGMERGE_BINARY [--control]
+With --control, the same backlog comes from appends to another file.
+"""
+
+import http.client
+import os
+import subprocess
+import time
+
+from fixture.isolation import run_scenario
+from fixture.local_cluster import LocalCluster
+
+TREE_COUNTS = (0, 300, 3000)
+MAX_EXPECTED_TREE_READS = 10
+
+
+def read_counter(port, name):
+    connection = http.client.HTTPConnection("127.0.0.1", port)
+    connection.request("GET", "/metrics")
+    lines = connection.getresponse().read().decode().splitlines()
+    return next(int(float(line.split()[1])) for line in lines if line.startswith(f"{name} "))
+
+
+def measure_cold_read(cluster, directory, file_name, port):
+    """Return the seconds and the log trees that a new mount needs for the first 100 bytes of file_name."""
+    mount_point = f"{directory}/reader-{port}"
+    os.mkdir(mount_point)
+    process = subprocess.Popen(
+        [
+            cluster.binary,
+            "--config",
+            f"{cluster.directory}/cluster.toml",
+            "mount",
+            mount_point,
+            "--metrics-address",
+            f"127.0.0.1:{port}",
+        ],
+        stderr=subprocess.DEVNULL,
+    )
+    while not os.path.ismount(mount_point):
+        time.sleep(0.1)
+    os.stat(f"{mount_point}/{file_name}")
+    initial_count = read_counter(port, "logmerge_client_lookup_log_trees_total")
+    start_time = time.monotonic()
+    with open(f"{mount_point}/{file_name}", "rb", buffering=0) as file:
+        file.read(100)
+    duration = time.monotonic() - start_time
+    tree_read_count = read_counter(port, "logmerge_client_lookup_log_trees_total") - initial_count
+    process.terminate()
+    process.wait()
+    return duration, tree_read_count
+
+
+def run_test(binary, directory, is_control):
+    # With this log_tree_limit each commit starts a tree, as the commits of many clients would.
+    cluster = LocalCluster(binary, directory, "--set", "log_tree_limit=1KiB", mount_count=1)
+    mount_point = cluster.get_mount_point(0)
+    for name in ("log", "other"):
+        with open(f"{mount_point}/{name}", "wb") as file:
+            file.write(os.urandom(1 << 20))
+            file.flush()
+            os.fsync(file.fileno())
+    cluster.run_admin("merge", "wait")
+    cluster.run_admin("merge", "pause")
+    # The restart empties every cache.
+    subprocess.run([binary, "cluster", "down", cluster.directory], check=True, stdout=subprocess.DEVNULL)
+    cluster.start_nodes()
+
+    descriptor = os.open(f"{mount_point}/{'other' if is_control else 'log'}", os.O_WRONLY | os.O_APPEND)
+    commit_count, results = 0, []
+    for port, tree_count in enumerate(TREE_COUNTS, 9000):
+        while commit_count < tree_count:
+            os.write(descriptor, b"one line of a job log\n")
+            with open(f"{mount_point}/output-{commit_count}", "wb") as file:
+                file.write(os.urandom(1100))
+            os.fsync(descriptor)
+            commit_count += 1
+        duration, tree_read_count = measure_cold_read(cluster, directory, "log", port)
+        results.append(
+            f"backlog_trees={cluster.get_status()['backlog']['trees']}: "
+            f"{tree_read_count} trees read in {duration * 1000:.0f} ms"
+        )
+    print(
+        f"expected: at most {MAX_EXPECTED_TREE_READS} log trees are read at any backlog, since none holds the first chunk"
+    )
+    print(f"actual:   {'; '.join(results)}")
+    return int(tree_read_count > MAX_EXPECTED_TREE_READS)
+
+
+run_scenario(run_test)
