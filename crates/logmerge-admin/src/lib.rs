@@ -92,6 +92,10 @@ impl AdminClient {
         self.make_cut().await.map(drop)
     }
 
+    pub async fn fence_all_clients(&self) -> anyhow::Result<()> {
+        self.call_leader(ServerRequest::FenceAllClients).await.map(drop)
+    }
+
     pub async fn set_merge_paused(&self, is_paused: bool) -> anyhow::Result<()> {
         self.call_leader(ServerRequest::SetMergePaused(is_paused)).await.map(drop)
     }

@@ -41,6 +41,7 @@ mod path;
 mod pins;
 mod remove;
 mod rename;
+mod repair;
 mod types;
 mod walks;
 mod xattr;

@@ -50,6 +50,7 @@ struct Contents {
     has_only_inline_data: bool,
     expected_bytes: u64,
     actual_bytes: u64,
+    has_unexpected_chunk: bool,
 }
 
 pub struct NamespaceChecker<'a> {
@@ -94,7 +95,12 @@ impl<'a> NamespaceChecker<'a> {
     }
 
     fn finish_group(&mut self) {
-        for Contents { inode, expected_bytes, actual_bytes, .. } in &self.contents {
+        for Contents { inode, expected_bytes, actual_bytes, file_type, has_unexpected_chunk, .. } in
+            &self.contents
+        {
+            if *file_type == DT_REG && (*has_unexpected_chunk || expected_bytes != actual_bytes) {
+                self.scan.checker.problems.add_inconsistent_file(*inode);
+            }
             if expected_bytes != actual_bytes {
                 let values = format!("inode={inode}, expected={expected_bytes}, actual={actual_bytes}");
                 self.add_problem(
@@ -212,6 +218,7 @@ impl<'a> NamespaceChecker<'a> {
                     has_only_inline_data: value.flags & InodeValue::HAS_ONLY_INLINE_DATA != 0,
                     expected_bytes,
                     actual_bytes: 0,
+                    has_unexpected_chunk: false,
                 });
             }
             _ => ensure_valid(matches!(file_type, DT_BLK | DT_CHR | DT_FIFO | DT_SOCK), "unknown file type")?,
@@ -228,10 +235,13 @@ impl<'a> NamespaceChecker<'a> {
         let file = self.find_contents(inode, DT_REG)?;
         file.actual_bytes += length_bytes;
         let is_inline = chunk_index == 0 && chunk.list_blocks().is_empty();
-        ensure_valid(is_inline || !file.has_only_inline_data, "chunk contradicts HAS_ONLY_INLINE_DATA")?;
+        let contradicts_flag = file.has_only_inline_data && !is_inline;
         let start_offset = chunk_index.saturating_mul(CHUNK_BYTES as u64);
         let awaits_deletion = file.is_truncation_pending && start_offset >= file.size_bytes;
-        if start_offset.saturating_add(length_bytes) > file.size_bytes && !awaits_deletion {
+        let is_past_size = start_offset.saturating_add(length_bytes) > file.size_bytes && !awaits_deletion;
+        file.has_unexpected_chunk |= contradicts_flag || is_past_size;
+        ensure_valid(!contradicts_flag, "chunk contradicts HAS_ONLY_INLINE_DATA")?;
+        if is_past_size {
             let detail =
                 format!("chunk of {length_bytes} bytes ends past the file size of {}", file.size_bytes);
             return Err(Problem { kind: ProblemKind::ChunkPastSize, detail });

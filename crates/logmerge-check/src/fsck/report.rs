@@ -1,9 +1,9 @@
 //! The result of a check.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use logmerge_format::{BlockError, BlockId, KeyRange, NodeRef};
+use logmerge_format::{BlockError, BlockId, InodeNumber, KeyRange, NodeRef};
 use logmerge_rpc::messages::SegmentKind;
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -86,6 +86,9 @@ pub struct FsckReport {
     pub problem_counts: BTreeMap<ProblemKind, u64>,
     /// At most 100 of each kind.
     pub problems: Vec<Problem>,
+    /// The regular files whose chunks contradict their inode.
+    #[serde(skip)]
+    pub inconsistent_files: BTreeSet<InodeNumber>,
     /// Each with its tree and the keys that its parent assigns to it.
     #[serde(skip)]
     pub(super) unreadable_nodes: BTreeMap<BlockId, (NodeRef, SegmentKind, KeyRange)>,
@@ -133,6 +136,10 @@ impl ProblemLog {
             format_args!("{error} (owner={owner:?}, keys={keys:?})"),
         );
         self.0.lock().unreadable_nodes.insert(node.block.id, (node, owner, keys));
+    }
+
+    pub fn add_inconsistent_file(&self, inode: InodeNumber) {
+        self.0.lock().inconsistent_files.insert(inode);
     }
 
     pub fn contains_kind(&self, kind: ProblemKind) -> bool {

@@ -75,6 +75,8 @@ pub enum ServerRequest {
     ListTreeKeyRanges(TreeId),
     /// Administrators. Gives up the items under these nodes. Answered by `Done` before merging has removed them.
     DiscardNodes(Vec<LostNode>),
+    /// Empties every cache of items. Answered by `Done` once no earlier client is registered.
+    FenceAllClients,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

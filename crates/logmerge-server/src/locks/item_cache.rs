@@ -2,6 +2,9 @@
 //!
 //! Invariant: no client holds a writable lock on a cached key. The items of a release were committed and current under
 //! its locks, and an item changes only under a writable lock, so every cached item is current.
+//!
+//! The exception is the discard of a lost tree node. It ends with a fence of all clients, and a shard clears its caches
+//! when none of its earlier clients is still registered.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -12,6 +15,8 @@ use bytes::Bytes;
 use logmerge_format::{EntryValue, FixedValue, InodeNumber, Key, KeyKind, KeyRange};
 use logmerge_rpc::messages::ItemRange;
 use rangemap::RangeMap;
+
+use super::LockTable;
 
 /// For all partitions together. `churn` releases about 500 bytes for each file, and lends a directory for 16 s.
 const CAPACITY_BYTES: u64 = 128 << 20;
@@ -43,6 +48,14 @@ pub(super) struct ItemCache {
     queue: VecDeque<QueuedRange>,
     /// The total size of all that has entered the queue of any partition.
     queued_bytes: Arc<AtomicU64>,
+}
+
+impl LockTable {
+    pub fn clear_item_caches(&self) {
+        for mut partition in self.partitions.lock_each() {
+            partition.item_cache = partition.item_cache.share_capacity();
+        }
+    }
 }
 
 impl ItemCache {

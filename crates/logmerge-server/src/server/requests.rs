@@ -37,6 +37,7 @@ pub(super) fn authorize_request(role: Role, request: &ServerRequest) -> Result<(
         | ListClients
         | ListTreeKeyRanges(_)
         | DiscardNodes(_)
+        | FenceAllClients
         | ListContendedDirectories => &[Role::Admin],
     };
     if allowed_roles.contains(&role) {
@@ -192,6 +193,11 @@ impl Leader {
             }
             ServerRequest::DiscardNodes(lost_nodes) => {
                 self.propose_command(Command::Merge(MergeCommand::DiscardNodes(lost_nodes))).await?;
+                ServerResponse::Done
+            }
+            ServerRequest::FenceAllClients => {
+                self.sessions.fence_all_clients().await;
+                self.read_confirmed_state().await?;
                 ServerResponse::Done
             }
             ServerRequest::ListClients => {

@@ -45,6 +45,8 @@ struct Context {
     shards: Arc<ShardCoordinator>,
     /// Of the registered clients. Streams renew them without waiting for `state`.
     leases: Mutex<HashMap<ClientId, SharedLease>>,
+    /// Held for writing while no client may register.
+    registration_lock: tokio::sync::RwLock<()>,
     /// Each stream holds a clone.
     stream_counter: Arc<()>,
     relay_policy: RelayPolicy,
@@ -113,6 +115,7 @@ impl Context {
     }
 
     async fn register_client(&self, name: String, lease: Duration) -> Result<Output, NotLeader> {
+        let _permit = self.registration_lock.read().await;
         let output = self.leadership.propose(Command::RegisterClient { name, lease }).await?;
         if let Output::Registered(client_id) = output {
             self.add_client(client_id, lease);
@@ -207,6 +210,7 @@ impl SessionService {
             cluster_state: server.state.clone(),
             shards,
             leases: Mutex::default(),
+            registration_lock: tokio::sync::RwLock::default(),
             stream_counter: Arc::default(),
             relay_policy: RelayPolicy::default(),
             stored_bytes: AtomicU64::new(0),
@@ -246,6 +250,16 @@ impl SessionService {
     /// Stops the client's renewals, so that it is fenced at expiry. Returns whether it is registered.
     pub fn evict_client(&self, client_id: ClientId) -> bool {
         self.context.get_lease(client_id).map(|lease| lease.lock().stop_renewals()).is_some()
+    }
+
+    /// No client registers until all are fenced, so none passes a cached item on to one that has rejoined.
+    pub async fn fence_all_clients(&self) {
+        let context = &self.context;
+        let _exclusion = context.registration_lock.write().await;
+        context.leases.lock().values().for_each(|lease| lease.lock().stop_renewals());
+        while !context.leases.lock().is_empty() {
+            tokio::time::sleep(context.environment.settings.lease / TIMER_TICKS_PER_LEASE).await;
+        }
     }
 
     pub fn restart_revocation_deadlines(&self) {

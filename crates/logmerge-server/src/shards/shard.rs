@@ -163,6 +163,10 @@ impl Shard {
             }
             cluster_state.shard_map().get_shard(self.id)?;
             self.raise_min_view_index(cluster_state.applied_index());
+            if !state.client_ids.iter().any(|id| cluster_state.is_registered(*id)) {
+                state.streams.values().for_each(|fenced| fenced.lock_stream.close());
+                self.locks.clear_item_caches();
+            }
             let last_applied = cluster_state.get_last_applied_transaction(client_id);
             let restored =
                 report.released.drain(..).filter(|released| last_applied < released.transaction_number);

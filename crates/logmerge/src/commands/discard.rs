@@ -1,15 +1,18 @@
 //! `logmerge discard-lost-metadata`
 
 use anyhow::{Context, ensure};
-use logmerge_check::fsck::{LostMetadata, find_lost_metadata};
+use logmerge_admin::AdminClient;
+use logmerge_check::fsck::{FsckOptions, LostMetadata, check_cluster, find_lost_metadata};
 use logmerge_format::{BlockId, NodeRef};
+use logmerge_fs::{FileSystem, Options};
 
 use crate::options::GlobalOptions;
 use crate::process::print_line;
 use crate::progress::wait_with_progress;
 
 const HELP: &str = "Without --confirm it changes nothing, and prints the affected key ranges and a code.
-Discarding cannot be undone: files in those ranges may be missing, outdated or partly zeros.
+Discarding cannot be undone: files in those ranges may be missing, outdated or partly zeros. It ends with a fence of
+every client, so stop the writers first. If it is interrupted, repeat it with the same code.
 
 Examples:
   logmerge discard-lost-metadata
@@ -28,7 +31,8 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Resul
     let search = find_lost_metadata(options.create_admin_transport()?);
     let losses = admin.run_with_leader(search, |error| eprintln!("waiting: {error}")).await??;
     if losses.is_empty() {
-        return print_line("no metadata is lost");
+        print_line("no metadata is lost")?;
+        return if arguments.confirm.is_some() { finish_discard(&admin, options).await } else { Ok(()) };
     }
     losses.iter().try_for_each(print_loss)?;
     let checksum = losses.iter().fold(0, |checksum, loss| checksum ^ loss.lost_node.node.block.checksum);
@@ -39,14 +43,34 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Resul
     ensure!(!admin.get_status().await?.merge.paused, "merging is paused; run `logmerge merge resume` first");
 
     admin.discard_nodes(losses.into_iter().map(|loss| loss.lost_node).collect()).await?;
-    wait_with_progress(&admin, |status| {
+    finish_discard(&admin, options).await
+}
+
+/// Removes what contradicts the remaining items: cached copies of the discarded ones, and chunks past a file's size.
+async fn finish_discard(admin: &AdminClient, options: &GlobalOptions) -> anyhow::Result<()> {
+    wait_with_progress(admin, |status| {
         let node_count = status.merge.discarded_nodes;
         (node_count > 0).then(|| format!("merging has yet to remove {node_count} tree nodes"))
     })
     .await?;
-    print_line(
-        "discarded. Unmount and mount every client; `logmerge fsck` then lists the inconsistent inodes",
-    )
+    admin.fence_all_clients().await?;
+    let report = check_cluster(options.create_admin_transport()?, &FsckOptions::default(), &|_| {}).await?;
+    if !report.inconsistent_files.is_empty() {
+        let file_system = FileSystem::connect(
+            options.create_admin_transport()?,
+            Options::for_mount("discard-lost-metadata"),
+        )
+        .await?;
+        let mut result = Ok(());
+        for inode in report.inconsistent_files {
+            let repair = file_system.repair_stored_length(inode).await;
+            result = result
+                .and(repair.with_context(|| format!("repair failed; remove this file (inode={inode})")));
+        }
+        file_system.close().await?;
+        result?;
+    }
+    print_line("discarded. `logmerge fsck` lists the inconsistent inodes")
 }
 
 fn print_loss(loss: &LostMetadata) -> anyhow::Result<()> {
