@@ -1,5 +1,7 @@
 # Many nodes append to one file
 
+This design [caused five bugs and was removed](bugs/locks-delegate-reads-stale-log.md). Its last commit is b1c06c7.
+
 Each append moved the file's lock and so cost a commit: 30 a second on 600 mounts. Now one client, the delegate, applies the others' appends and commits many at once.
 
 | Simulated appends a second; 2 ms round trip and sync, free CPU | 20 clients | 600 clients |

@@ -9,7 +9,6 @@
 //! modules add the rules that connect them.
 
 mod advisory;
-mod appends;
 mod client;
 mod commit;
 mod credit;

@@ -4,9 +4,8 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use futures::{StreamExt, stream};
-use logmerge_format::{ClientId, InodeNumber};
+use logmerge_format::InodeNumber;
 use logmerge_rpc::messages::ClientAdvisoryMessage;
-use logmerge_rpc::messages::{AppendOutcome, ForwardedAppend};
 use tokio::sync::mpsc;
 
 use crate::client::Shared;
@@ -29,15 +28,6 @@ pub trait ClientListener: Send + Sync {
     /// Returns when the advisory locks on `inodes` of every file that has been closed so far are released. Calls do
     /// not overlap.
     async fn finish_closes(&self, _inodes: Vec<InodeNumber>) {}
-
-    /// Applies and commits an append of another client, unless this one's id is no longer `delegate_id`. Calls can overlap.
-    async fn apply_forwarded_append(
-        &self,
-        _append: ForwardedAppend,
-        _delegate_id: ClientId,
-    ) -> AppendOutcome {
-        AppendOutcome::Failed
-    }
 
     /// Calls can overlap.
     async fn handle_inode_event(&self, _event: crate::InodeEvent) {}

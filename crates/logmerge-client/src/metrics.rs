@@ -19,7 +19,6 @@ pub(crate) struct ClientMetrics {
     pub scans: Counter,
     pub snapshot_scans: Counter,
     pub commits: Counter,
-    pub delegated_appends: Counter,
     pub pipelined_commits: Counter,
     pub committed_items: Counter,
     pub commit_retries: Counter,
@@ -67,7 +66,6 @@ impl ClientMetrics {
                 "Listings read from many log trees without pinning their lock",
             ),
             commits: register("client_commits", "Transactions committed"),
-            delegated_appends: register("client_delegated_appends", "Appends handled for other clients"),
             pipelined_commits: register(
                 "client_pipelined_commits",
                 "Commits started before the outcome of the previous one",

@@ -135,7 +135,8 @@ impl DirectoryTimeValue {
     }
 }
 
-/// The last forwarded append of a client to a file. Its key is that of an xattr whose name no user can set.
+/// The last forwarded append of a client to a file, which only format version 2 wrote. Its key is that of an xattr whose
+/// name no user can set.
 ///
 /// Clients whose ids are equal modulo `SLOT_COUNT` share a key, which the first of them keeps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]

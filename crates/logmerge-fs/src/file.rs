@@ -1,13 +1,12 @@
 //! Open files.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 use logmerge_client::{LockMode, Operation};
 use logmerge_format::{InodeNumber, Sequence};
 
-use crate::appends::MAX_FORWARDED_BYTES;
 use crate::chunks::{CHUNK_BATCH_COUNT, CHUNK_SIZE, compute_end};
 use crate::error::ensure;
 use crate::file_system::Shared;
@@ -70,8 +69,6 @@ pub(crate) struct FileDescription {
     pub inode: InodeNumber,
     pub status: Arc<HandleStatus>,
     pub is_page_writer: AtomicBool,
-    /// The end offset of the last write that was not forwarded.
-    last_write_end: AtomicU64,
 }
 
 impl Drop for FileDescription {
@@ -148,7 +145,6 @@ impl File {
             inode,
             status: Arc::default(),
             is_page_writer: false.into(),
-            last_write_end: u64::MAX.into(),
         };
         Self { description: Arc::new(description), caller: file_system.caller }
     }
@@ -252,14 +248,6 @@ impl File {
     pub async fn write_bytes(&self, data: Bytes, mode: WriteMode, clear_setid: bool) -> Result<u64> {
         ensure(data.len() <= MAX_ATOMIC_BYTES, libc::EINVAL)?;
         self.check_writeback(mode)?;
-        let FileDescription { shared, last_write_end, .. } = &*self.description;
-        if mode == WriteMode::Direct(WritePosition::End)
-            && (1..=MAX_FORWARDED_BYTES).contains(&data.len())
-            && shared.client.may_forward_append(self.inode(), last_write_end.load(Ordering::Relaxed))
-            && let Some(offset) = Box::pin(self.forward_append(&data, clear_setid)).await?
-        {
-            return Ok(offset);
-        }
         let is_writeback = matches!(mode, WriteMode::Writeback { .. });
         let write = |operation: &mut Operation<'_>, inode: &mut Inode| {
             let mut data = data.clone();
@@ -281,7 +269,6 @@ impl File {
         let status = if is_writeback { &HandleStatus::default() } else { &*self.description.status };
         let (offset, writeback_transaction) =
             self.to_file_system().modify_inode(self.inode(), Some(status), write).await?;
-        last_write_end.store(offset + data.len() as u64, Ordering::Relaxed);
         if let Some(transaction) = writeback_transaction {
             self.description.status.record_change(transaction);
         }

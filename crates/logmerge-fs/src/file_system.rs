@@ -11,14 +11,13 @@ use logmerge_client::{
     AdvisoryLock, BacklogPolicy, Client, ClientListener, ClientOptions, InodeEvent, LockMode, Operation,
     TransactionStatus,
 };
-use logmerge_format::{ClientId, InodeNumber, Sequence};
-use logmerge_rpc::messages::{AppendOutcome, ForwardedAppend, ServerRequest, ServerResponse, SpaceStatus};
+use logmerge_format::{InodeNumber, Sequence};
+use logmerge_rpc::messages::{ServerRequest, ServerResponse, SpaceStatus};
 use logmerge_rpc::{Role, ServerClient, Transport};
 use logmerge_runtime::{ClusterConfig, Environment};
 use parking_lot::Mutex;
 
 use crate::advisory::LockHolders;
-use crate::appends::AppendMutexes;
 use crate::inode::Inode;
 use crate::losses::{LossTracker, Removal};
 use crate::orphans::Orphans;
@@ -102,7 +101,6 @@ pub(crate) struct Shared {
     pub default_owner: Owner,
     pub losses: LossTracker,
     pub orphans: Orphans,
-    pub append_mutexes: AppendMutexes,
     pub lock_holders: LockHolders,
     fence_count: AtomicU64,
     pub page_writers: PageWriters,
@@ -120,7 +118,6 @@ impl FileSystem {
             default_owner: options.owner,
             losses: LossTracker::default(),
             orphans: Orphans::start(client.clone()),
-            append_mutexes: AppendMutexes::default(),
             lock_holders: LockHolders::new(),
             fence_count: AtomicU64::new(0),
             page_writers: PageWriters::default(),
@@ -316,11 +313,6 @@ impl ClientListener for Shared {
         if let Some(kernel) = self.get_kernel() {
             kernel.invalidate_files(inodes, retained).await;
         }
-    }
-
-    async fn apply_forwarded_append(&self, append: ForwardedAppend, delegate_id: ClientId) -> AppendOutcome {
-        (self.commit_forwarded_append(&append, delegate_id).await)
-            .map_or(AppendOutcome::Failed, |offset| AppendOutcome::Committed { offset })
     }
 
     async fn finish_closes(&self, inodes: Vec<InodeNumber>) {

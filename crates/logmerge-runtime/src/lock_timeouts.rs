@@ -12,16 +12,10 @@ pub struct LockTimeouts {
     pub writer_window: Duration,
     /// 100 ms: a load counts as slow.
     pub slow_load_timeout: Duration,
-    /// 100 ms: the senders of appends to a file are counted over this time.
-    pub append_contention_window: Duration,
     /// 250 ms: an older operation stops competing with a pending revocation.
     pub revocation_priority_timeout: Duration,
     /// 500 ms: the requests that wait for a revocation stop delaying other requests.
     pub stall_timeout: Duration,
-    /// 1 s: a delegate that has not replied is replaced.
-    pub delegate_timeout: Duration,
-    /// 1.25 s: a forwarded append is sent again.
-    pub append_retry_interval: Duration,
     /// 2 s: what a client changed at the time of a release may be uncommitted for this long.
     pub uncommitted_window: Duration,
     /// 2.5 s: a client asks to extend the deadline of a revocation that waits for slow stores.
@@ -41,11 +35,8 @@ impl Settings {
             offer_timeout: lease / 200,
             writer_window: lease / 100,
             slow_load_timeout: lease / 100,
-            append_contention_window: lease / 100,
             revocation_priority_timeout: lease / 40,
             stall_timeout: lease / 20,
-            delegate_timeout: lease / 10,
-            append_retry_interval: lease / 8,
             uncommitted_window: commit_interval,
             extension_delay: lease / 4,
             contention_window: commit_interval * 2,

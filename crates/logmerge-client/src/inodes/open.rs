@@ -104,10 +104,6 @@ impl OpenInodes {
             .flat_map(|(first, last)| self.select_inodes(first..=last, |_| true))
     }
 
-    pub fn is_cached(&self, inode: InodeNumber) -> bool {
-        self.access_inode(inode, |open| open.cached_mode).flatten().is_some()
-    }
-
     pub fn mark_cached(&self, inode: InodeNumber, mode: LockMode) {
         self.access_inode(inode, |open| {
             open.cached_mode = Some(open.cached_mode.map_or(mode, |old| old.union(mode)))

@@ -32,7 +32,6 @@ impl State {
                     reply.send(is_open).ok();
                 }
             }
-            ServerLockMessage::Append(message) => self.apply_append_message(message),
             ServerLockMessage::ProbeWriter(directory) => self.answer_writer_probe(directory),
             ServerLockMessage::DirectoryWalked(directory) => self.commit_for_walker(directory),
         }

@@ -11,7 +11,6 @@ pub(crate) struct Signals {
     pub state_changed: Notify,
     pub advisory_locks_changed: Notify,
     pub commit_needed: Notify,
-    pub appends: crate::appends::AppendChannels,
     pub sweep_requested: Notify,
     pub confirmation_requested: Notify,
     /// Holds at most one entry for each revocation, lease expiry and fence.
@@ -27,7 +26,6 @@ impl Signals {
             commit_needed,
             sweep_requested,
             confirmation_requested: Notify::new(),
-            appends: Default::default(),
             invalidations,
         }
     }

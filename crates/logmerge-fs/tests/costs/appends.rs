@@ -34,15 +34,16 @@ async fn append_concurrently(workload: &str, reopens_file: bool) {
         harness.get_mount(0).get_attributes("log").await.size_bytes,
         total_count * RECORD.len() as u64
     );
-    costs.assert_at_most(&[("client_commits", 0.25), ("mean_append", 40.0), ("append", 100.0)]);
+    // An append waits for at most one hand-off by each client.
+    costs.assert_at_most(&[("client_commits", 1.0), ("append", 18.0 * *CLIENT_COUNT as f64)]);
 }
 
 #[tokio::test(start_paused = true)]
-async fn appends_through_open_files_share_commits() {
+async fn appends_through_open_files_cost_at_most_one_commit_each() {
     append_concurrently("appends", false).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn appends_that_reopen_the_file_share_commits() {
+async fn appends_that_reopen_the_file_cost_at_most_one_commit_each() {
     append_concurrently("reopening appends", true).await;
 }

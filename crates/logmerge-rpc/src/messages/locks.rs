@@ -4,7 +4,7 @@ use bytes::Bytes;
 use logmerge_format::{ClientId, HybridTime, InodeNumber, Key, KeyRange, Sequence};
 use serde::{Deserialize, Serialize};
 
-use super::{AppendMessage, Prefetch, RequestId, View};
+use super::{Prefetch, RequestId, View};
 
 /// The queue position of an operation. The leader assigns it at the operation's first request; lower is served
 /// first. It is valid on one stream.
@@ -187,7 +187,6 @@ pub enum ClientLockMessage {
     /// that lists them as transfers, and that may be delayed until the next message.
     ReclaimLocks(Vec<KeyRange>),
     Release(Release),
-    Append(AppendMessage),
     /// Withdraws inodes that were reported open.
     CloseInodes(Vec<InodeNumber>),
     /// Asks for a view of a lock range, which need not be held. Answered by `View`.
@@ -211,7 +210,6 @@ pub enum ClientLockMessage {
 pub enum ServerLockMessage {
     Grant(Box<Grant>),
     Revoke(Revocation),
-    Append(AppendMessage),
     View {
         request_id: RequestId,
         view: Box<View>,

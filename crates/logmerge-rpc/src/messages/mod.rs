@@ -12,7 +12,6 @@ macro_rules! impl_from_variant {
 }
 
 mod advisory;
-mod appends;
 mod changes;
 mod commit;
 mod ledger;
@@ -30,7 +29,6 @@ mod status;
 mod view;
 
 pub use advisory::*;
-pub use appends::*;
 pub use changes::*;
 pub use commit::*;
 pub use ledger::*;

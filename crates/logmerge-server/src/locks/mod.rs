@@ -3,7 +3,6 @@
 mod active_writers;
 mod advisory;
 mod contention;
-mod delegates;
 mod evaluation;
 mod grant;
 mod holder_set;

@@ -14,7 +14,6 @@ use smallvec::SmallVec;
 
 use super::active_writers::ActiveWriters;
 use super::contention::Contention;
-use super::delegates::Delegates;
 use super::holders::Holders;
 use super::item_cache::ItemCache;
 use super::policy::GrantPolicy;
@@ -90,7 +89,6 @@ pub(super) struct Partition {
     pub reservation: Reservation,
     pub queue: WaitQueue,
     pub contention: Contention,
-    pub delegates: Delegates,
     pub active_writers: ActiveWriters,
     /// By holder and revocation id.
     pub revocations: BTreeMap<(ClientId, u64), Box<PendingRevocation>>,
@@ -132,7 +130,6 @@ impl Partitions {
             reservation: Reservation::default(),
             queue: WaitQueue::default(),
             contention: Contention::new(timeouts.contention_window),
-            delegates: Delegates::new(timeouts),
             active_writers: ActiveWriters::new(timeouts.writer_window, now),
             revocations: BTreeMap::new(),
             last_revocation_id: index as u64,

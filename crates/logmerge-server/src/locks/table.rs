@@ -18,8 +18,8 @@ use std::time::Duration;
 
 use logmerge_format::{ClientId, InodeGroup, InodeNumber, KeyFields, KeyKind, KeyRange};
 use logmerge_rpc::messages::{
-    AppendMessage, ClientReport, ContendedDirectory, LockMode, LockSpec, MAX_CONTENDED_DIRECTORIES, Release,
-    RequestId, ServerLockMessage, ShardKeys, Ticket, Transfer,
+    ClientReport, ContendedDirectory, LockMode, LockSpec, MAX_CONTENDED_DIRECTORIES, Release, RequestId,
+    ServerLockMessage, ShardKeys, Ticket, Transfer,
 };
 use logmerge_runtime::{Counter, HashMap, LockTimeouts, Metrics, Settings};
 use parking_lot::{Mutex, RwLock};
@@ -213,16 +213,6 @@ impl LockTable {
         }
     }
 
-    pub fn route_append(&self, stream: &LockStream, message: AppendMessage) {
-        let (client_id, range) = (stream.client_id, KeyRange::for_attributes(message.get_inode()));
-        let mut partitions = self.partitions.lock_set(PartitionSet::for_group(range.start.group()));
-        let Partition { queue, delegates, .. } = partitions.get_for_range(&range);
-        let has_waiting_writer = queue.iter_conflicts(client_id, &range, LockMode::Shared).next().is_some();
-        let (recipient, message) =
-            delegates.route_message(client_id, message, has_waiting_writer, self.get_time());
-        self.send_message(recipient, ServerLockMessage::Append(message));
-    }
-
     pub fn record_directory_commit(&self, client_id: ClientId, directory: InodeNumber) {
         let mut partitions = self.partitions.lock_set(PartitionSet::for_group(directory.group()));
         let partition = partitions.get_for_group(directory.group());
@@ -405,7 +395,6 @@ impl LockTable {
             let mut evaluation = Evaluation::start(self, PartitionSet::for_index(index));
             let partition = evaluation.partitions.get_for_index(index);
             partition.contention.remove_expired(now);
-            partition.delegates.remove_expired(now);
             partition
                 .active_writers
                 .advance_time(now, |directory| partition.contention.is_contended(directory));

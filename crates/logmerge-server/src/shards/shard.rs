@@ -250,7 +250,6 @@ impl Shard {
                 revoked.inspect(|(range, _)| self.load.record_message(&range.start));
                 self.locks.release_locks(stream, release);
             }
-            ClientLockMessage::Append(message) => self.locks.route_append(stream, message),
             ClientLockMessage::ReclaimLocks(ranges) => self.locks.reclaim_locks(stream, ranges),
             ClientLockMessage::CloseInodes(inodes) => self.locks.close_inodes(stream, &inodes),
             ClientLockMessage::WriterProbed { directory, is_writing } => {
