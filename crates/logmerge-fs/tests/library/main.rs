@@ -1,5 +1,6 @@
 //! Races, limits and fences, which the sequential model test does not reach.
 
+mod advisory_locks;
 mod appends;
 mod attributes;
 mod directory_times;

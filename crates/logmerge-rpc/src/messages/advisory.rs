@@ -24,6 +24,17 @@ impl AdvisoryLock {
             && self.first_byte <= other.last_byte
             && other.first_byte <= self.last_byte
     }
+
+    pub fn overlaps_with_same_owner(&self, other: &Self) -> bool {
+        self.owner == other.owner && self.overlaps(other)
+    }
+
+    /// POSIX merges the adjacent locks of one owner and type.
+    fn can_merge_with(&self, other: &Self) -> bool {
+        let (first_byte, last_byte) = (self.first_byte.saturating_sub(1), self.last_byte.saturating_add(1));
+        self.is_exclusive == other.is_exclusive
+            && Self { first_byte, last_byte, ..*self }.overlaps_with_same_owner(other)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,8 +51,7 @@ impl AdvisoryAction {
         if self == Self::Test {
             return;
         }
-        let replaced: Vec<_> =
-            held.extract_if(.., |old| old.owner == lock.owner && old.overlaps(&lock)).collect();
+        let replaced: Vec<_> = held.extract_if(.., |old| old.overlaps_with_same_owner(&lock)).collect();
         for old in replaced {
             if old.first_byte < lock.first_byte {
                 held.push(AdvisoryLock { last_byte: lock.first_byte - 1, ..old });
@@ -51,7 +61,12 @@ impl AdvisoryAction {
             }
         }
         if self == Self::Lock {
-            held.push(lock);
+            let mut merged = lock;
+            for adjacent in held.extract_if(.., |old| old.can_merge_with(&lock)) {
+                merged.first_byte = merged.first_byte.min(adjacent.first_byte);
+                merged.last_byte = merged.last_byte.max(adjacent.last_byte);
+            }
+            held.push(merged);
         }
     }
 }
