@@ -1,22 +1,105 @@
 //! `flock` and `fcntl` locks. The leader decides; the client keeps a copy of its locks for its next report.
 
-use logmerge_rpc::messages::{AdvisoryAction, AdvisoryLock, ClientAdvisoryMessage, ServerAdvisoryMessage};
+use logmerge_rpc::messages::{
+    AdvisoryAction, AdvisoryLock, ClientAdvisoryMessage, RequestId, ServerAdvisoryMessage,
+};
+use tokio::sync::oneshot;
 
+use crate::client::Shared;
 use crate::session::stream::PendingRequest;
 use crate::state::State;
 use crate::{Client, ClientError};
 
+/// A `Lock` request whose caller has not taken the answer. Those of one owner do not overlap, so each can be undone.
+pub(crate) struct LockAttempt {
+    request_id: RequestId,
+    lock: AdvisoryLock,
+    /// After the grant, the owner's previous locks that overlap `lock`.
+    replaced: Option<Vec<AdvisoryLock>>,
+    /// An overlapping request waits for this one.
+    is_awaited: bool,
+}
+
+/// Ends its [`LockAttempt`] when dropped, and cancels the request unless the caller has taken the answer.
+struct AttemptGuard<'a> {
+    shared: &'a Shared,
+    request_id: RequestId,
+    reply: oneshot::Receiver<Option<AdvisoryLock>>,
+}
+
+impl AttemptGuard<'_> {
+    /// Returns the conflicting lock, if any. Fails if the stream has ended.
+    async fn wait_for_reply(mut self) -> Result<Option<AdvisoryLock>, oneshot::error::RecvError> {
+        (&mut self.reply).await
+    }
+}
+
+impl Drop for AttemptGuard<'_> {
+    fn drop(&mut self) {
+        let mut state = self.shared.state.lock();
+        let attempt =
+            state.lock_attempts.extract_if(.., |attempt| attempt.request_id == self.request_id).next();
+        let attempt = attempt.expect("only its guard removes a lock attempt");
+        if attempt.is_awaited {
+            state.signals.state_changed.notify_waiters();
+        }
+        if !self.reply.is_terminated() {
+            state.cancel_lock_attempt(attempt);
+        }
+    }
+}
+
+/// The common bytes of two locks, with the weaker type.
+fn intersect_locks(first: &AdvisoryLock, second: &AdvisoryLock) -> Option<AdvisoryLock> {
+    first.overlaps(second).then(|| AdvisoryLock {
+        first_byte: first.first_byte.max(second.first_byte),
+        last_byte: first.last_byte.min(second.last_byte),
+        is_exclusive: first.is_exclusive && second.is_exclusive,
+        ..*first
+    })
+}
+
 impl State {
+    fn list_owner_locks(&self, lock: &AdvisoryLock) -> Vec<AdvisoryLock> {
+        self.advisory_locks.iter().copied().filter(|held| held.overlaps_with_same_owner(lock)).collect()
+    }
+
+    /// Leaves the owner what it holds whether or not the leader has granted the request. It needs no answer, which may depend on a
+    /// confirmation that waits for the caller's close.
+    fn cancel_lock_attempt(&mut self, LockAttempt { request_id, lock, replaced, .. }: LockAttempt) {
+        self.remove_request(request_id);
+        for request in self.stream.iter().flat_map(|stream| stream.requests.values()) {
+            // The leader applies these first, and `retained` must not restore their locks.
+            if let PendingRequest::Advisory(action @ AdvisoryAction::Unlock, unlocked, _) = request
+                && unlocked.overlaps_with_same_owner(&lock)
+            {
+                action.apply_to(&mut self.advisory_locks, *unlocked);
+            }
+        }
+        let mut retained = Vec::from_iter(
+            self.list_owner_locks(&lock).iter().filter_map(|held| intersect_locks(held, &lock)),
+        );
+        if let Some(replaced) = replaced {
+            let list_parts = |old| retained.iter().filter_map(move |held| intersect_locks(old, held));
+            retained = replaced.iter().flat_map(list_parts).collect();
+        }
+        lock.replace_range(&mut self.advisory_locks, &retained);
+        self.send(ClientAdvisoryMessage::CancelLock { request_id, lock, retained });
+    }
+
     pub fn apply_advisory_message(&mut self, message: ServerAdvisoryMessage) {
         match message {
             ServerAdvisoryMessage::Advisory { request_id, conflict } => {
                 if let Some(PendingRequest::Advisory(action, lock, reply)) = self.remove_request(request_id) {
                     if conflict.is_none() {
+                        if let Some(index) =
+                            self.lock_attempts.iter().position(|attempt| attempt.request_id == request_id)
+                        {
+                            self.lock_attempts[index].replaced = Some(self.list_owner_locks(&lock));
+                        }
                         action.apply_to(&mut self.advisory_locks, lock);
                     }
-                    if reply.send(conflict).is_err() {
-                        self.signals.state_changed.notify_waiters();
-                    }
+                    reply.send(conflict).ok();
                 }
             }
             ServerAdvisoryMessage::AdvisoryLocksChanged(_) => {
@@ -38,73 +121,88 @@ impl Client {
         self.apply_advisory_action(AdvisoryAction::Test, lock).await
     }
 
-    /// Returns a conflicting lock, or `None` on success. The lock may be acquired even if the future is dropped.
+    /// Returns a conflicting lock, or `None` on success. Dropping the future acquires nothing, but may complete a downgrade.
     pub async fn try_acquire_advisory_lock(
         &self,
         lock: AdvisoryLock,
     ) -> Result<Option<AdvisoryLock>, ClientError> {
         self.release_before_upgrade(lock).await?;
-        self.apply_advisory_action(AdvisoryAction::Lock, lock).await
+        loop {
+            if let Ok(conflict) = self.start_lock_attempt(lock, true).await?.wait_for_reply().await {
+                return Ok(conflict);
+            }
+        }
     }
 
-    /// Waits until the lock is acquired (`true`) or `interrupt` completes (`false`).
+    /// Waits until the lock is acquired (`true`) or `interrupt` completes (`false`). The future may be dropped like that of
+    /// [`Self::try_acquire_advisory_lock`].
     pub async fn acquire_advisory_lock(
         &self,
         lock: AdvisoryLock,
         interrupt: impl Future<Output = ()>,
     ) -> Result<bool, ClientError> {
         self.release_before_upgrade(lock).await?;
-        let action = AdvisoryAction::Lock;
         let mut interrupt = std::pin::pin!(interrupt);
         loop {
             let changed = self.shared.signals.advisory_locks_changed.notified();
-            let sent = self.shared.send_request(
-                |reply| PendingRequest::Advisory(action, lock, reply),
-                |request_id| ClientAdvisoryMessage::Advisory {
-                    request_id,
-                    action,
-                    lock,
-                    confirms_conflict: false,
-                },
-            );
-            let reply = tokio::select! {
+            let attempt = tokio::select! {
                 biased;
-                reply = sent => reply?,
+                attempt = self.start_lock_attempt(lock, false) => attempt?,
                 () = &mut interrupt => return Ok(false),
             };
-            // A request in flight is not interrupted, because the leader may grant it.
-            if reply.await == Ok(None) {
+            // A request in flight is not interrupted, so a call that meets no conflict never fails with `EINTR`.
+            if attempt.wait_for_reply().await == Ok(None) {
                 return Ok(true);
             }
             tokio::select! {
-                            biased;
-                            () = &mut interrupt => return Ok(false),
-                            () = changed => {}
-            // The leader fences a silent holder only if a request has met it since its last renewal.
-            () = tokio::time::sleep(self.shared.settings().lease / 2) => {}
-                        }
+                biased;
+                () = &mut interrupt => return Ok(false),
+                () = changed => {}
+                // The leader fences a silent holder only if a request has met it since its last renewal.
+                () = tokio::time::sleep(self.shared.settings().lease / 2) => {}
+            }
         }
+    }
+
+    /// Nothing is sent if the future is dropped.
+    async fn start_lock_attempt(
+        &self,
+        lock: AdvisoryLock,
+        confirms_conflict: bool,
+    ) -> Result<AttemptGuard<'_>, ClientError> {
+        let try_send = |state: &mut State| {
+            if let Some(other) =
+                state.lock_attempts.iter_mut().find(|other| other.lock.overlaps_with_same_owner(&lock))
+            {
+                other.is_awaited = true;
+                return None;
+            }
+            let (action, (sender, reply)) = (AdvisoryAction::Lock, oneshot::channel());
+            let request_id = state
+                .send_request(PendingRequest::Advisory(action, lock, sender), |request_id| {
+                    ClientAdvisoryMessage::Advisory { request_id, action, lock, confirms_conflict }
+                })?;
+            state.lock_attempts.push(LockAttempt { request_id, lock, replaced: None, is_awaited: false });
+            Some((request_id, reply))
+        };
+        let (request_id, reply) = self.shared.wait_until(try_send).await?;
+        Ok(AttemptGuard { shared: &self.shared, request_id, reply })
     }
 
     /// As on Linux, an upgrade of a `flock` first drops the shared lock, so that two upgrades cannot deadlock.
     async fn release_before_upgrade(&self, lock: AdvisoryLock) -> Result<(), ClientError> {
-        let is_replaced =
-            |held: &AdvisoryLock| held.owner == lock.owner && held.overlaps(&lock) && !held.is_exclusive;
+        let is_replaced = |held: &AdvisoryLock| held.overlaps_with_same_owner(&lock) && !held.is_exclusive;
         let is_upgrade = lock.is_flock
             && lock.is_exclusive
             && self.shared.state.lock().advisory_locks.iter().any(is_replaced);
         if is_upgrade { self.release_advisory_lock(lock).await } else { Ok(()) }
     }
 
-    /// Sends nothing if the owner holds no lock in the range, once the requests of its dropped futures are answered.
+    /// Sends nothing if the owner holds no lock in the range. Waits for no other request, since confirmations wait for releases.
     pub async fn release_advisory_lock(&self, lock: AdvisoryLock) -> Result<(), ClientError> {
-        let is_affected = |held: &AdvisoryLock| held.owner == lock.owner && held.overlaps(&lock);
-        let is_abandoned = |request: &PendingRequest| matches!(request, PendingRequest::Advisory(_, requested, reply) if reply.is_closed() && is_affected(requested));
-        let is_held = self.shared.wait_until(|state| {
-            let is_known = !state.stream.iter().any(|stream| stream.requests.values().any(is_abandoned));
-            is_known.then(|| state.advisory_locks.iter().any(is_affected))
-        });
-        if is_held.await? {
+        let is_held =
+            self.shared.state.lock().advisory_locks.iter().any(|held| held.overlaps_with_same_owner(&lock));
+        if is_held {
             self.apply_advisory_action(AdvisoryAction::Unlock, lock).await?;
         }
         Ok(())

@@ -231,6 +231,8 @@ impl File {
     }
 
     /// `F_SETLKW`: waits for the lock, or fails with `EINTR` when `interrupt` completes.
+    ///
+    /// Dropping this future or that of [`try_lock`](Self::try_lock) acquires nothing, but may complete a downgrade.
     pub async fn lock(&self, lock: FileLock, interrupt: impl Future<Output = ()>) -> Result<()> {
         let request = self.build_lock_request(lock)?;
         let acquire = self.description.shared.client.acquire_advisory_lock(request, interrupt);

@@ -15,7 +15,7 @@ use crate::client::Shared;
 
 use crate::state::{Lifecycle, State};
 
-/// The leader ends a stream that has more requests outstanding.
+/// A quarter of the count at which the leader ends a stream.
 const MAX_OUTSTANDING_REQUESTS: usize = 4096;
 
 /// A reply channel closes when its stream ends. The requester then sends the request again.
@@ -23,6 +23,16 @@ pub(crate) enum PendingRequest {
     Advisory(AdvisoryAction, AdvisoryLock, oneshot::Sender<Option<AdvisoryLock>>),
     Segments,
     InodeGroup,
+}
+
+impl PendingRequest {
+    /// Requests that wait for a confirmation must leave capacity for the unlocks that it waits for, and for commits.
+    fn get_outstanding_limit(&self) -> usize {
+        match self {
+            Self::Advisory(AdvisoryAction::Lock | AdvisoryAction::Test, ..) => MAX_OUTSTANDING_REQUESTS,
+            _ => 2 * MAX_OUTSTANDING_REQUESTS,
+        }
+    }
 }
 
 pub(crate) struct Stream {
@@ -94,13 +104,13 @@ impl State {
         &mut self,
         pending: PendingRequest,
         create_message: impl FnOnce(RequestId) -> Message,
-    ) -> Option<()> {
+    ) -> Option<RequestId> {
         let request_id = self.advance_tick();
         let stream =
-            self.stream.as_mut().filter(|stream| stream.requests.len() < MAX_OUTSTANDING_REQUESTS)?;
+            self.stream.as_mut().filter(|stream| stream.requests.len() < pending.get_outstanding_limit())?;
         stream.requests.insert(request_id, pending);
         self.send(create_message(request_id));
-        Some(())
+        Some(request_id)
     }
 
     /// Sends a request unless one of its kind is outstanding.
@@ -118,7 +128,7 @@ impl State {
 
     pub fn remove_request(&mut self, request_id: RequestId) -> Option<PendingRequest> {
         let requests = &mut self.stream.as_mut()?.requests;
-        if requests.len() == MAX_OUTSTANDING_REQUESTS {
+        if requests.len() >= MAX_OUTSTANDING_REQUESTS {
             self.signals.state_changed.notify_waiters();
         }
         requests.remove(&request_id)
@@ -169,7 +179,7 @@ impl Shared {
     ) -> Result<oneshot::Receiver<Reply>, ClientError> {
         self.wait_until(|state| {
             let (sender, receiver) = oneshot::channel();
-            state.send_request(create_pending(sender), &create_message).map(|()| receiver)
+            state.send_request(create_pending(sender), &create_message).map(|_| receiver)
         })
         .await
     }

@@ -59,6 +59,8 @@ pub(crate) struct State {
     /// Exclusively locked inodes that another client had open at the time of the grant.
     pub open_elsewhere: BTreeSet<InodeNumber>,
     pub advisory_locks: Vec<AdvisoryLock>,
+    /// Survives a fence.
+    pub lock_attempts: Vec<crate::advisory::LockAttempt>,
     /// The operations that have been blocked and have not finished.
     pub operations: HashMap<OperationId, OperationContext>,
     /// At most two, oldest first.
@@ -94,6 +96,7 @@ impl State {
             free_segments: VecDeque::new(),
             open_elsewhere: BTreeSet::new(),
             advisory_locks: Vec::new(),
+            lock_attempts: Vec::new(),
             operations: HashMap::default(),
             pending_records: Vec::new(),
             last_commit_tick: 0,
@@ -110,6 +113,7 @@ impl State {
         let rejoining = Self {
             process: std::mem::take(&mut self.process),
             inode_uses: self.inode_uses.reset_registration(),
+            lock_attempts: std::mem::take(&mut self.lock_attempts),
             ..Self::new(self.environment.clone(), self.metrics.clone(), self.signals.clone())
         };
         let Self { items: Items { open, frozen, .. }, advisory_locks, .. } =

@@ -1,8 +1,10 @@
 //! Merged and cancelled advisory locks.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use logmerge_fs::{File, FileLock, LockOwner};
+use tokio::time::{sleep, timeout};
 
 use crate::*;
 
@@ -21,4 +23,56 @@ async fn adjacent_locks_of_one_owner_and_type_are_merged() {
         assert!(file.try_lock(create_lock(owner, bytes, is_exclusive)).await.unwrap());
     }
     assert_eq!(file.test_lock(create_lock(3, 12..=12, true)).await, Ok(Some(create_lock(1, 5..=29, true))));
+}
+
+async fn open_shared_file(cluster: &TestCluster, clients: &[FileSystem; 2]) -> [File; 2] {
+    let files = [clients[0].create_path("file").await.unwrap(), clients[1].open_path("file").await.unwrap()];
+    cluster.network().set_latency(Duration::from_millis(5)..=Duration::from_millis(5));
+    files
+}
+
+/// Polls `future` once, and drops it after `delay_millis`.
+async fn cancel_after_delay(future: impl Future, delay_millis: u64) {
+    let mut future = std::pin::pin!(future);
+    assert!(futures::poll!(&mut future).is_pending());
+    sleep(Duration::from_millis(delay_millis)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn close_after_a_cancelled_try_lock_does_not_block_confirmations() {
+    let (cluster, clients) = start_cluster().await;
+    let [holder, remote] = open_shared_file(&cluster, &clients).await;
+    assert!(holder.try_lock(create_lock(1, 0..=9, true)).await.unwrap());
+    let killed = clients[0].open_path("file").await.unwrap();
+    cancel_after_delay(killed.try_lock(create_lock(2, 0..=9, true)), 0).await;
+    drop(killed);
+    let result = timeout(Duration::from_secs(1), remote.try_lock(create_lock(3, 0..=9, true))).await;
+    assert_eq!(result, Ok(Ok(false)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn cancelled_lock_leaves_the_previous_locks_of_its_owner() {
+    let (cluster, clients) = start_cluster().await;
+    let [file, remote] = open_shared_file(&cluster, &clients).await;
+    let (shared, exclusive) = (create_lock(1, 0..=19, false), create_lock(1, 30..=59, true));
+    for lock in [shared, exclusive] {
+        assert!(file.try_lock(lock).await.unwrap());
+    }
+    // Before the request arrives, before its grant arrives, and after that.
+    for delay_millis in [0, 7, 20] {
+        cancel_after_delay(file.lock(create_lock(1, 10..=39, true), std::future::pending()), delay_millis)
+            .await;
+        for (offset, expected) in [(15, Some(shared)), (25, None), (35, Some(exclusive))] {
+            let actual = remote.test_lock(create_lock(2, offset..=offset, true)).await;
+            assert_eq!(actual, Ok(expected), "delay_millis={delay_millis}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn cancelled_lock_does_not_undo_a_concurrent_lock_of_its_owner() {
+    let (cluster, clients) = start_cluster().await;
+    let ([file, remote], lock) = (open_shared_file(&cluster, &clients).await, create_lock(1, 0..=9, true));
+    assert_eq!(tokio::join!(cancel_after_delay(file.try_lock(lock), 20), file.try_lock(lock)).1, Ok(true));
+    assert_eq!(remote.test_lock(lock).await, Ok(Some(lock)));
 }

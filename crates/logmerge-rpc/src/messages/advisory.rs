@@ -29,6 +29,12 @@ impl AdvisoryLock {
         self.owner == other.owner && self.overlaps(other)
     }
 
+    /// Replaces the locks of `held` that have this owner and range by `retained`.
+    pub fn replace_range(self, held: &mut Vec<Self>, retained: &[Self]) {
+        AdvisoryAction::Unlock.apply_to(held, self);
+        retained.iter().for_each(|lock| AdvisoryAction::Lock.apply_to(held, *lock));
+    }
+
     /// POSIX merges the adjacent locks of one owner and type.
     fn can_merge_with(&self, other: &Self) -> bool {
         let (first_byte, last_byte) = (self.first_byte.saturating_sub(1), self.last_byte.saturating_add(1));
@@ -80,6 +86,9 @@ pub enum ClientAdvisoryMessage {
         /// A conflict is answered only after its holder has confirmed that it is not closing the file.
         confirms_conflict: bool,
     },
+    /// Withdraws a `Lock` request, whether or not it was granted, and is not answered. In the range of `lock`, its owner then holds
+    /// `retained`, which is a subset of its locks both before and after a grant.
+    CancelLock { request_id: RequestId, lock: AdvisoryLock, retained: Vec<AdvisoryLock> },
     /// Follows the unlocks of every file that was closed when `ConfirmAdvisoryLocks` arrived on this stream.
     AdvisoryLocksConfirmed { confirmation_id: u64 },
 }

@@ -79,6 +79,20 @@ impl AdvisoryTable {
         }
     }
 
+    /// See `ClientAdvisoryMessage::CancelLock`.
+    pub fn cancel_lock(
+        &mut self,
+        client_id: ClientId,
+        request_id: RequestId,
+        lock: AdvisoryLock,
+        retained: &[AdvisoryLock],
+    ) {
+        self.confirmations.retain(|_, pending| {
+            (pending.request.client_id, pending.request.request_id) != (client_id, request_id)
+        });
+        self.update_locks(client_id, lock.inode, |held| lock.replace_range(held, retained));
+    }
+
     /// Call it in each tick. Returns the holders that a request waits for, each with the start of its deadline.
     pub fn list_deadlines(&mut self, now: Duration) -> Vec<(ClientId, Duration)> {
         let update_deadline = |pending: &mut PendingConfirmation| {

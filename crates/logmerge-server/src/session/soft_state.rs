@@ -238,6 +238,10 @@ impl SoftState {
             ClientMessage::Advisory(ClientAdvisoryMessage::AdvisoryLocksConfirmed { confirmation_id }) => {
                 self.advisory.confirm_locks(confirmation_id)
             }
+            ClientMessage::Advisory(ClientAdvisoryMessage::CancelLock { request_id, lock, retained }) => {
+                self.get_client(stream)?.deferred.retain(|request| request.request_id != request_id);
+                self.advisory.cancel_lock(client_id, request_id, lock, &retained)
+            }
             ClientMessage::ExtendRevocations => {
                 self.restart_deadlines(self.advanced_at, |holder_id| holder_id == client_id)
             }

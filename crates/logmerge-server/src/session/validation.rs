@@ -31,6 +31,9 @@ pub(super) fn validate_message(message: &ClientMessage) -> Result<(), String> {
         }
         ClientMessage::RequestCredit { required_bytes, .. } => check_credit(required_bytes),
         ClientMessage::Advisory(ClientAdvisoryMessage::Advisory { lock, .. }) => check_advisory_lock(lock),
+        ClientMessage::Advisory(ClientAdvisoryMessage::CancelLock { lock, retained, .. }) => {
+            retained.iter().chain([lock]).try_for_each(check_advisory_lock)
+        }
         _ => Ok(()),
     }
 }
