@@ -134,11 +134,6 @@ impl Inode {
         Ok(self.find_acl(operation, kind)?.as_ref().map(Acl::encode))
     }
 
-    /// Whether a kernel may have cached an access ACL of this inode that another client has since changed.
-    pub fn may_have_stale_acl(&self, operation: &Operation<'_>) -> bool {
-        self.has_flag(InodeValue::HAS_ACCESS_ACL) && operation.may_be_shared(self.number)
-    }
-
     /// Restricts a new inode by the default ACL of its `directory`, or else by `umask`.
     pub fn inherit_acls(
         &mut self,

@@ -7,7 +7,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
 use bytes::Bytes;
-use logmerge_client::{CachePermit, LockMode, NameSource, Operation};
+use logmerge_client::{LockMode, Operation};
 use logmerge_format::{InodeNumber, InodeValue, Key};
 
 use crate::error::ensure;
@@ -31,28 +31,15 @@ impl FileSystem {
         name: impl AsRef<OsStr>,
         options: impl Into<CreateOptions>,
     ) -> Result<(File, Attributes)> {
-        Ok(self.create_with_permit(parent, name.as_ref(), options.into()).await?.0)
-    }
-
-    /// Like [`create`](Self::create). The permit is for the name and the attributes.
-    pub async fn create_with_permit(
-        &self,
-        parent: InodeNumber,
-        name: &OsStr,
-        options: CreateOptions,
-    ) -> Result<((File, Attributes), CachePermit)> {
-        let key = Entry::build_key(parent, name)?;
+        let (key, options) = (Entry::build_key(parent, name.as_ref())?, options.into());
         let create = |operation: &mut Operation<'_>| {
             let mut inode = self.link_new_inode(operation, parent, &key, FileType::Regular, options)?;
             operation.open_inode(inode.number)?;
             inode.store(operation)?;
-            Ok((
-                inode.to_attributes(),
-                self.issue_permit(operation, &inode, true, Some((&key, NameSource::Creation))),
-            ))
+            Ok(inode.to_attributes())
         };
-        let (attributes, permit) = self.run_change(&[parent], create).await?;
-        Ok(((File::new(self, attributes.inode), attributes), permit))
+        let attributes = self.run_change(&[parent], create).await?;
+        Ok((File::new(self, attributes.inode), attributes))
     }
 
     /// Atomically opens a regular file or creates it, and returns whether it was created. Fails with `EISDIR` if

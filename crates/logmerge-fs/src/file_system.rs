@@ -161,16 +161,6 @@ impl FileSystem {
         *self.shared.kernel.lock() = Some(kernel);
     }
 
-    /// Registers the cache to which [`Self::lookup_for_walk`] and [`Self::get_attributes_for_walk`] offer items.
-    pub fn set_metadata_cache(&self, cache: Arc<dyn crate::MetadataCache>) {
-        self.shared.client.set_metadata_cache(cache);
-    }
-
-    /// See [`MetadataCache::invalidate_items`](crate::MetadataCache::invalidate_items).
-    pub fn resume_revocations(&self) {
-        self.shared.client.resume_revocations();
-    }
-
     /// Returns the same client, acting for `caller`.
     pub fn with_caller(&self, caller: Caller) -> Self {
         Self { shared: self.shared.clone(), caller }

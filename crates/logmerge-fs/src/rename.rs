@@ -155,8 +155,6 @@ impl FileSystem {
                 return Ok(Removal::Done(RenameStep::NeedsMoveLock(directories)));
             }
 
-            operation
-                .record_rename([&source_key, &target_key], [source.inode, target.unwrap_or(source).inode]);
             let mut replaced = None;
             match target {
                 Some(target) if mode == RenameMode::Exchange => {

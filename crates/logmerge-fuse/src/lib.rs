@@ -1,13 +1,12 @@
 //! Mounts a [`FileSystem`](logmerge_fs::FileSystem) through FUSE.
 //!
-//! The kernel caches only what the client has locked (I10). Each module uses only those above it in this list:
+//! The kernel caches only pages and sizes that the client has locked, and no name or attribute (I10). Each module uses only those above it in this list:
 //!
 //! | Module | Job |
 //! |---|---|
 //! | `linux`, `sharded`, `handles`, `options` | Linux's interfaces and plain data structures |
 //! | `own_mount` | System calls of this process on its own mount |
 //! | `threads` | Which threads read requests, and on which cores |
-//! | `metadata_cache` | The TTLs of names and attributes |
 //! | `watchdog` | The end of the lease |
 //! | `file_cache`, `files` | Regular files' sizes, pages and handles |
 //! | `attributes` | Replies with attributes |
@@ -24,7 +23,6 @@ mod file_cache;
 mod files;
 mod handles;
 mod linux;
-mod metadata_cache;
 mod mount;
 mod names;
 mod options;

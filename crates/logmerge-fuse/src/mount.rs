@@ -33,7 +33,6 @@ pub struct Mount {
     /// The mount id and the FUSE device. `None` once an unmount has started.
     attachment: Option<(u64, OwnedFd)>,
     session_result: oneshot::Receiver<io::Result<()>>,
-    _metadata_cache_task: AbortOnDropHandle<()>,
     _lease_task: AbortOnDropHandle<()>,
     _fifo_task: AbortOnDropHandle<()>,
     /// Keeps the mounted directory usable after its removal.
@@ -72,6 +71,7 @@ pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountO
     let (session, handshake_memory) = tokio::task::spawn_blocking(start_session).await??;
     disable_core_dumps();
     state.own_mount.read_device_number()?;
+    state.files.set_reply_device(session.as_fd().try_clone_to_owned()?);
     state.threads.set_device(session.as_fd().try_clone_to_owned()?);
     let files = state.files.clone();
     let lease_task = state.watchdog.publish_lease(file_system.clone(), move || {
@@ -86,13 +86,6 @@ pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountO
         state.directories.pruner.enable_pruning(session.notifier());
     }
     file_system.set_kernel(Arc::<MountState>::downgrade(&state));
-    let device = session.as_fd().try_clone_to_owned()?;
-    let metadata_cache_task = AbortOnDropHandle::new(tokio::spawn(state.metadata_cache.clone().connect(
-        file_system.clone(),
-        session.notifier(),
-        device,
-        state.can_expire_names.load(Ordering::Relaxed),
-    )));
 
     let attachment = get_mount_id(&mount_point).zip(Some(session.as_fd().try_clone_to_owned()?));
     let (sender, session_result) = oneshot::channel();
@@ -107,7 +100,6 @@ pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountO
         state,
         attachment,
         session_result,
-        _metadata_cache_task: metadata_cache_task,
         _lease_task: lease_task,
         _handshake_memory: handshake_memory,
     })
@@ -169,7 +161,6 @@ impl Mount {
         state.is_closing.store(true, Ordering::SeqCst);
         // If the cluster is unreachable, the watchdog takes over at the end of the lease.
         let _ = timeout(lease, state.files.caches.invalidate_open_files()).await;
-        state.metadata_cache.close().await;
         match (state.commits.close_client(deadline).await, state.commits.describe_losses()) {
             (Ok(()), Some(losses)) => return Err(io::Error::other(losses)),
             (Err(error), Some(losses)) => return Err(io::Error::other(format!("{losses}; {error}"))),

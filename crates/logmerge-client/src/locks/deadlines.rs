@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use logmerge_rpc::messages::{ClientMessage, Revocation};
 
-use super::release::{PendingRevocation, RevocationPhase, needs_range};
+use super::release::{PendingRevocation, needs_range};
 use crate::operations::runner::OperationId;
 use crate::state::State;
 
@@ -51,8 +51,7 @@ impl State {
         self.revocation_delays.has_slow_load = self.revocations.first().is_some_and(|oldest| {
             let Revocation { ref required, retained, .. } = oldest.revocation;
             now > oldest.received_time + timeouts.extension_delay
-                && (oldest.phase == RevocationPhase::InvalidatingMetadata
-                    || self.is_invalidating(required)
+                && (self.is_invalidating(required)
                     || context.is_some_and(|context| needs_range(context, required, retained)))
         });
     }

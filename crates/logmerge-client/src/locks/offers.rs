@@ -56,7 +56,6 @@ struct OfferBuilder<'a> {
     state: &'a mut State,
     required: &'a KeyRange,
     /// The requester lists directories.
-    is_recursive: bool,
     offers: Vec<Offer>,
 }
 
@@ -90,16 +89,6 @@ impl OfferBuilder<'_> {
         let is_first = self.offers.is_empty() && state.locks.get_mode(&range.start).is_some();
         if !is_first && !state.locks.exceeds_mode(range, retained) {
             return true;
-        }
-        if let Some(cache) = state.get_affected_cache(retained)
-            && let Some(KeyFields { inode, .. }) = range.start.parse_fields()
-        {
-            // Cached attributes are invalidated at once. Names take longer, and can be offered at the next revocation.
-            let attributes =
-                KeyRange::new(Key::for_inode(inode), KeyRange::for_kind(inode, KeyKind::DirectoryTime).end);
-            range
-                .intersect(if self.is_recursive { range } else { &attributes })
-                .map(|cached| cache.invalidate_items(&cached));
         }
         let is_releasable = state.is_releasable(range, retained);
         self.offers.extend(is_releasable.then(|| (range.clone(), mode)));
@@ -262,8 +251,7 @@ impl State {
     /// Chooses what to release together with the required range of `revocation`.
     pub(super) fn choose_offers(&mut self, revocation: &Revocation) -> Vec<Offer> {
         let Revocation { required, requester, .. } = revocation;
-        let is_recursive = revocation.prefetch.select_footprint(true).has_listing();
-        let mut builder = OfferBuilder { state: self, required, is_recursive, offers: Vec::new() };
+        let mut builder = OfferBuilder { state: self, required, offers: Vec::new() };
         match required.start.parse_fields() {
             Some(fields) if required.is_single_name() => builder.add_name_offers(fields.inode, revocation),
             Some(KeyFields { inode, kind: KeyKind::DirectoryEntry, .. }) if requester.is_some() => {

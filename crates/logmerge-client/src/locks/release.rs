@@ -20,11 +20,8 @@ const MAX_LISTED_PARTS: usize = 4096;
 pub(super) type Restriction = (KeyRange, Option<LockMode>);
 
 /// In their usual order. Operations that run during an invalidation can lead back to an earlier phase.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug)]
 pub(super) enum RevocationPhase {
-    /// The kernel drops its names and attributes. That may wait for running requests, so operations continue, but cache
-    /// nothing more in the kernel.
-    InvalidatingMetadata,
     /// New operations cannot use the range, and those that have pinned it finish. They wait for no lock meanwhile.
     AwaitingPins,
     /// The listener drops the kernel's pages. That waits for reads and writes, so operations may use the range again.
@@ -68,13 +65,10 @@ impl State {
             shard_id,
             revocation,
             original_range,
-            phase: RevocationPhase::InvalidatingMetadata,
+            phase: RevocationPhase::AwaitingPins,
             received_time: self.get_monotonic_time(),
         };
         if !self.try_answer_revocation(&mut pending) {
-            if pending.phase == RevocationPhase::InvalidatingMetadata {
-                self.start_needed_commit(&pending.revocation.required, pending.revocation.retained);
-            }
             self.revocations.push(pending);
             self.resume_satisfied_requests();
         }
@@ -83,9 +77,8 @@ impl State {
 
     /// The oldest pending revocation that forbids new use of `range` in `mode`.
     pub fn find_blocking_revocation(&self, range: &KeyRange, mode: LockMode) -> Option<&PendingRevocation> {
-        self.revocations.iter().find(|PendingRevocation { revocation, phase, .. }| {
-            *phase != RevocationPhase::InvalidatingMetadata
-                && !is_permitted(mode, revocation.retained)
+        self.revocations.iter().find(|PendingRevocation { revocation, .. }| {
+            !is_permitted(mode, revocation.retained)
                 && revocation.required.overlaps(range)
                 && !self.is_invalidating(&revocation.required)
         })
@@ -131,9 +124,7 @@ impl State {
         &mut self,
         &Revocation { ref required, retained, .. }: &Revocation,
     ) -> Option<RevocationPhase> {
-        if self.get_affected_cache(retained).is_some_and(|cache| !cache.invalidate_items(required)) {
-            return Some(RevocationPhase::InvalidatingMetadata);
-        } else if self.is_invalidating(required) {
+        if self.is_invalidating(required) {
             return Some(RevocationPhase::InvalidatingPages);
         } else if self.is_pinned(required, retained) {
             return Some(RevocationPhase::AwaitingPins);
@@ -240,7 +231,6 @@ impl State {
             && !self.is_invalidating(range)
             && !self.needs_commit(range, retained)
             && !self.is_pinned_or_requested_again(range, retained)
-            && !self.get_affected_cache(retained).is_some_and(|cache| cache.contains_items(range))
             && !self.free_inodes.iter_ranges().any(|unallocated| unallocated.overlaps(range))
     }
 

@@ -51,9 +51,6 @@ impl Operation<'_> {
             return;
         }
         let state = &*self.state;
-        if let Some(cache) = &state.process.metadata_cache {
-            cache.record_writes(&mut self.writes.keys());
-        }
         let (settings, tick, mut growth) =
             (self.shared.settings(), state.process.tick(), self.compute_reservation(-1, cost));
         for change in std::mem::take(&mut self.writes) {

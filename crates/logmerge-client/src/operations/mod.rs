@@ -170,6 +170,16 @@ impl Operation<'_> {
         self.read_directory_time(&Key::for_directory_time(directory), LockMode::Shared)
     }
 
+    /// Whether [`Self::get_directory_time`] needs no request to the leader.
+    pub fn is_directory_time_readable(&mut self, directory: InodeNumber) -> bool {
+        let (key, tick) = (Key::for_directory_time(directory), self.state.process.tick());
+        self.state.locks.get_mode(&key).is_some_and(|mode| mode.includes(LockMode::Shared))
+            && !self.state.revocations.iter().any(|pending| pending.forbids_reading(&key))
+            && self.lock_shard(directory, ShardMode::Read).is_ok()
+            && (self.state.get_shard(&key).get_committed(&key, tick).is_some()
+                || self.state.items.views.get(&get_required_range(&key)).is_some())
+    }
+
     /// Like `get_directory_time`, under an exclusive lock, so it includes every client's changes.
     pub fn lock_directory_time(
         &mut self,

@@ -1,13 +1,13 @@
 //! The part of the state that survives a fence.
 
-use std::sync::{Arc, Weak};
+use std::sync::Weak;
 
 use logmerge_format::Sequence;
 
 use super::hybrid_clock::HybridClock;
 use super::lease::Lease;
+use crate::ClientListener;
 use crate::inodes::{OpenInodes, RunningInvalidations};
-use crate::{ClientListener, MetadataCache};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Lifecycle {
@@ -22,7 +22,6 @@ pub(crate) enum Lifecycle {
 #[derive(Default)]
 pub(crate) struct ProcessState {
     pub listener: Option<Weak<dyn ClientListener>>,
-    pub metadata_cache: Option<Arc<dyn MetadataCache>>,
     pub hybrid_clock: HybridClock,
     pub lease: Lease,
     pub open_inodes: OpenInodes,

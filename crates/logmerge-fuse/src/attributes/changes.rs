@@ -1,7 +1,5 @@
 //! SETATTR and LINK, whose attributes the kernel assigns whenever the caller next runs.
 
-use std::time::Duration;
-
 use fuser::{FileHandle, RequestId};
 use logmerge_fs::{AttributeChanges, Attributes, Error, FileSystem, InodeNumber, Result, TimeChange};
 use rustix::thread::CapabilitySet;
@@ -66,7 +64,7 @@ impl KernelAttributes {
             self.permissions.record_reply(&assignment.attributes);
         }
         self.send_assignment(caller, assignment, |attributes| {
-            EncodedReply::for_getattr(request_id, attributes, Duration::ZERO)
+            EncodedReply::for_getattr(request_id, attributes)
         })
         .await
     }

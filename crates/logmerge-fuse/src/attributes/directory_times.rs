@@ -1,8 +1,8 @@
 //! Decides whether a GETATTR must lock a directory's time.
 //!
 //! That lock revokes the directory's writer and forces its commit. `stat` needs it; the permission check of a path
-//! walk does not, but sends the same request. Only the caller's kernel stack tells them apart. A reply without the
-//! time has a TTL of 0, so no `stat` sees it. See `journal/kernel-metadata-cache.md`.
+//! walk does not, but sends the same request. Only the caller's kernel stack tells them apart.
+//! See `journal/kernel-metadata-cache.md`.
 
 use logmerge_fs::{FileSystem, InodeNumber};
 
@@ -10,7 +10,7 @@ use crate::linux::process::is_checking_permission;
 use crate::sharded::{RecentMap, Sharded};
 
 /// The time is locked once in this many GETATTR requests, which cost about as much as one transfer of the lock. If
-/// nobody writes the directory, the lock stays and the kernel caches its attributes.
+/// nobody writes the directory, the lock stays and no stack is read.
 const REQUESTS_PER_LOCK: u32 = 256;
 
 /// For each directory, the GETATTR requests that found its time unlocked.

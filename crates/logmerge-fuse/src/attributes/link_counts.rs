@@ -5,7 +5,7 @@
 //!
 //! 1. The removal is **pending** until its caller has run. The kernel is made to discard the attributes of each
 //!    request that overlaps it. `stat` still returns them.
-//! 2. A reply that must not be discarded has one more link and no TTL.
+//! 2. A reply that must not be discarded has one more link.
 //! 3. If the kernel's count may be below 2, a thread of this process has it apply such a reply before the removal is
 //!    answered.
 //!
@@ -93,7 +93,7 @@ impl KernelAttributes {
         removals.0.lock_shard(inode).insert(inode, start_time);
         let (runtime, lease) = (Handle::current(), caller.environment().settings.lease);
         let guard = RemovalGuard { removals, runtime, lease, inode, thread_id, start_time };
-        self.metadata_cache.invalidate_attributes(inode);
+        self.invalidate_attributes(inode);
         // Every reply that the kernel has applied is recorded by now.
         if self.permissions.update_min_link_count(inode, |count| count.saturating_sub(1)) == 0
             && let Err(error) = self.own_mount.refresh_kernel_inode(inode, thread_id, raise_link_count).await
@@ -107,15 +107,14 @@ impl KernelAttributes {
     pub async fn protect_link_count(&self, thread_id: u32, reply: &mut AttributeReply, is_discardable: bool) {
         let inode = reply.attributes.inode;
         if self.own_mount.get_use(thread_id).is_some_and(|usage| usage.inode == inode && !usage.is_refresh) {
-            return self.metadata_cache.invalidate_attributes(inode);
+            return self.invalidate_attributes(inode);
         }
         if !self.pending_removals.contains(inode) {
             return;
         }
-        reply.permit.withdraw();
         if is_discardable && !self.own_mount.is_own_thread(thread_id) {
             Box::pin(self.wait_for_own_threads(inode)).await;
-            self.metadata_cache.invalidate_attributes(inode);
+            self.invalidate_attributes(inode);
         } else {
             // `raise_link_count` must also end if another node has since removed the last link.
             reply.attributes.link_count = reply.attributes.link_count.max(1).saturating_add(1);

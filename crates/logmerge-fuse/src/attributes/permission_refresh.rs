@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use logmerge_fs::{Attributes, FileSystem, InodeNumber, Result};
 use rustix::fs::{AtFlags, StatxFlags};
 
-use super::{AttributeReply, KernelAttributes};
+use super::KernelAttributes;
 use crate::files::Assignment;
 use crate::own_mount::read_status;
 use crate::sharded::{RecentMap, Sharded};
@@ -117,21 +117,12 @@ async fn read_walk_attributes(file_system: &FileSystem, inode: InodeNumber) -> R
 }
 
 impl KernelAttributes {
-    /// Returns when the kernel's permissions are no older than those of `reply`. Without `is_reachable`, leaves the refresh to
-    /// the GETATTR of the next permission check.
-    pub(super) async fn refresh_permissions(
-        &self,
-        thread_id: u32,
-        reply: &mut AttributeReply,
-        is_reachable: bool,
-    ) {
-        if let Some(refresh) = self.permissions.record_reply(&reply.attributes)
+    /// Returns when the kernel's permissions are no older than those of `attributes`.
+    pub(super) async fn refresh_permissions(&self, thread_id: u32, attributes: &Attributes) {
+        if let Some(refresh) = self.permissions.record_reply(attributes)
             && !self.own_mount.is_own_thread(thread_id)
         {
-            reply.permit.withdraw();
-            if is_reachable {
-                Box::pin(self.run_refresh(thread_id, reply.attributes.inode, refresh)).await;
-            }
+            Box::pin(self.run_refresh(thread_id, attributes.inode, refresh)).await;
         }
     }
 
@@ -150,7 +141,7 @@ impl KernelAttributes {
         self.wait_for_assignments(inode).await;
         if let Ok(attributes) = read_walk_attributes(file_system, inode).await {
             self.permissions.track_inode(inode);
-            self.refresh_permissions(0, &mut AttributeReply::without_permit(attributes), true).await;
+            self.refresh_permissions(0, &attributes).await;
         }
     }
 

@@ -19,7 +19,6 @@ use self::pruning::DirectoryPruner;
 use self::stale::Retries;
 use crate::attributes::KernelAttributes;
 use crate::handles::HandleTable;
-use crate::metadata_cache::KernelMetadataCache;
 use crate::own_mount::OwnMount;
 
 pub struct KernelDirectories {
@@ -33,7 +32,6 @@ pub struct KernelDirectories {
     _root_use: InodeUse,
     file_system: FileSystem,
     attributes: Arc<KernelAttributes>,
-    metadata_cache: Arc<KernelMetadataCache>,
     own_mount: Arc<OwnMount>,
 }
 
@@ -41,7 +39,6 @@ impl KernelDirectories {
     pub fn new(
         file_system: FileSystem,
         attributes: Arc<KernelAttributes>,
-        metadata_cache: Arc<KernelMetadataCache>,
         own_mount: Arc<OwnMount>,
         locations: DirectoryLocations,
     ) -> Self {
@@ -55,7 +52,6 @@ impl KernelDirectories {
             locations,
             file_system,
             attributes,
-            metadata_cache,
             own_mount,
         }
     }

@@ -1,7 +1,6 @@
 //! Makes the retry of a system call succeed after the call has lost a race with another node's rename of a directory.
 //!
-//! 1. A thread whose call may fail with `ESTALE` is marked, and the kernel's cached attributes are invalidated. So the retry
-//!    starts with a GETATTR, under no kernel lock.
+//! 1. A thread whose call may fail with `ESTALE` is marked. The retry starts with a GETATTR, under no kernel lock.
 //! 2. That GETATTR waits for a retry lock. Every dentry is then current, and no other node can move one.
 //! 3. The lock is released when the call has opened, renamed or removed something, or `/proc` shows that it has returned.
 //!
@@ -30,7 +29,7 @@ enum Phase {
     /// The thread's next call must let a dentry move take a kernel lock first.
     Yielding,
     /// The thread's next GETATTR may start a retry.
-    Failed(Failure),
+    Failed(Failure, Instant),
     /// Started by the given GETATTR. The lock is `None` after a timeout.
     Retrying(RequestId, Option<MoveLock>),
 }
@@ -126,11 +125,9 @@ impl KernelDirectories {
         );
     }
 
-    fn record_failure(&self, thread_id: u32, failure @ Failure { is_certain, .. }: Failure) {
+    fn record_failure(&self, thread_id: u32, failure: Failure) {
         if !self.locations.is_move_thread(thread_id) {
-            self.set_phase(thread_id, Phase::Failed(failure));
-            let lease = self.file_system.environment().settings.lease;
-            self.metadata_cache.force_getattr(thread_id, if is_certain { lease } else { lease / 8 });
+            self.set_phase(thread_id, Phase::Failed(failure, Instant::now()));
         }
     }
 
@@ -178,11 +175,14 @@ impl KernelDirectories {
 
     /// Call it in a LOOKUP. The kernel ignores the error of a revalidation, and looks the name up again.
     pub fn repeat_ignored_restart(&self, thread_id: u32) -> Result<()> {
-        let moved_directory = match self.move_retries.phases.lock_shard(thread_id).get(&thread_id) {
-            Some(&Phase::Failed(Failure { moved_directory, is_certain: true, .. })) => moved_directory,
+        let lease = self.file_system.environment().settings.lease;
+        let (moved_directory, time) = match self.move_retries.phases.lock_shard(thread_id).get(&thread_id) {
+            Some(&Phase::Failed(Failure { moved_directory, is_certain: true, .. }, time)) => {
+                (moved_directory, time)
+            }
             _ => return Ok(()),
         };
-        if self.metadata_cache.is_forcing_getattr(thread_id) {
+        if time.elapsed() < lease {
             return Err(self.restart_call(thread_id, moved_directory));
         }
         self.prepare_move_retry(thread_id, moved_directory, false);
@@ -201,7 +201,6 @@ impl KernelDirectories {
         let has_rename_mutex = parents[0] != parents[1];
         if self.locations.has_move_from(|parent| has_rename_mutex || parent == parents[0]) {
             self.set_phase(thread_id, Phase::Yielding);
-            self.metadata_cache.force_getattr(thread_id, self.file_system.environment().settings.lease / 8);
         }
     }
 
@@ -215,11 +214,10 @@ impl KernelDirectories {
         let failure = match self.move_retries.phases.lock_shard(thread_id).get(&thread_id) {
             None | Some(Phase::Retrying(..)) => return,
             Some(Phase::Yielding) => None,
-            Some(Phase::Failed(failure)) => Some(failure.clone()),
+            Some(Phase::Failed(failure, _)) => Some(failure.clone()),
         };
         let (locations, lease) = (&self.locations, self.file_system.environment().settings.lease);
         self.finish_move_retry(thread_id);
-        self.metadata_cache.finish_forced_getattr(thread_id);
         match failure {
             Some(failure) if inode == self.own_mount.root() || locations.may_be_cached(inode) => {
                 Box::pin(self.start_move_retry(thread_id, request_id, failure)).await

@@ -125,13 +125,11 @@ impl Dentries {
         }
     }
 
-    fn record_children(&mut self, parent: InodeNumber, inodes: impl IntoIterator<Item = InodeNumber>) {
+    fn record_child(&mut self, parent: InodeNumber, inode: InodeNumber) {
         let Some(References { children, .. }) = self.references.get_mut(&parent) else { return };
-        for inode in inodes.into_iter().take(MAX_CHILD_COUNT) {
-            if !children.contains(&inode) {
-                children.truncate(MAX_CHILD_COUNT - 1);
-                children.push_front(inode);
-            }
+        if !children.contains(&inode) {
+            children.truncate(MAX_CHILD_COUNT - 1);
+            children.push_front(inode);
         }
     }
 
@@ -381,7 +379,7 @@ impl DirectoryLocations {
         found_inode: Option<InodeNumber>,
     ) -> Revalidation {
         let (location, mut dentries) = ((parent, name.to_owned()), self.0.lock());
-        dentries.record_children(parent, found_inode);
+        found_inode.inspect(|inode| dentries.record_child(parent, *inode));
         let revalidation = match dentries.directories.get(&location).copied() {
             None => Revalidation::Other,
             cached if cached == found_inode => Revalidation::Succeeds,
@@ -425,11 +423,6 @@ impl DirectoryLocations {
             .entry(directory)
             .and_modify(|references| references.forget_waiter = Some(sender));
         let _ = receiver.await;
-    }
-
-    /// Records the dentries that a listing of `parent` creates.
-    pub fn record_children(&self, parent: InodeNumber, inodes: impl IntoIterator<Item = InodeNumber>) {
-        self.0.lock().record_children(parent, inodes);
     }
 
     /// `directories` and the inodes that the kernel may have below them. Each precedes its parent.

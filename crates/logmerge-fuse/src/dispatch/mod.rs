@@ -43,7 +43,7 @@ macro_rules! implement_error_reply {
 }
 
 implement_error_reply! {
-    ReplyAttr ReplyCreate ReplyData ReplyDirectory ReplyDirectoryPlus ReplyEmpty ReplyEntry ReplyLock ReplyLseek
+    ReplyAttr ReplyCreate ReplyData ReplyDirectory ReplyEmpty ReplyEntry ReplyLock ReplyLseek
     ReplyOpen ReplyStatfs ReplyWrite ReplyXattr
 }
 
@@ -54,7 +54,7 @@ pub enum RequestKind {
     Ordinary,
     /// Like `Ordinary`, but no caller is refused.
     Unrestricted,
-    /// Like `Unrestricted`, but it does not show that its thread has applied the previous reply.
+    /// Like `Unrestricted`, but its thread may not be waiting for it.
     Background,
     /// Like `Background`. Any other signal cancels the token, and the request decides how to end.
     Interruptible(CancellationToken),
@@ -94,7 +94,6 @@ impl Context {
 pub struct ReplyContext<'a> {
     state: &'a MountState,
     thread_id: u32,
-    request_id: RequestId,
 }
 
 impl ReplyContext<'_> {
@@ -181,11 +180,8 @@ impl Adapter {
         let (state, request_id, thread_id) = (&self.state, request.request_id(), request.pid());
         let running_request = state.threads.begin_request(if is_synchronous { thread_id } else { 0 });
         populate_request_buffer(request);
-        if is_synchronous {
-            state.metadata_cache.record_request(thread_id);
-        }
         let finish = move |state: &MountState, result| {
-            let context = ReplyContext { state, thread_id, request_id };
+            let context = ReplyContext { state, thread_id };
             match result {
                 Ok(output) => send(context, reply, output),
                 Err(error) => reply.send_error(context.convert_error(&error)),

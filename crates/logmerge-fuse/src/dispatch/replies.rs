@@ -4,36 +4,23 @@ use std::io::IoSlice;
 use std::time::Duration;
 
 use fuser::{
-    Errno, INodeNo, LockType, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry,
+    Errno, INodeNo, LockType, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry,
     ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr,
 };
-use logmerge_fs::{Attributes, Bytes, CachePermit, CacheTtls, FileLock, MAX_NAME_BYTES, Usage};
+use logmerge_fs::{Attributes, Bytes, DirectoryEntry, FileLock, MAX_NAME_BYTES, Usage};
 
 use super::{ErrorReply, ReplyContext};
 use crate::attributes::{AssignmentReply, AttributeReply};
 use crate::files::OpenReply;
 use crate::linux::convert::{GENERATION, PAGE_BYTES, to_fuse_attributes, to_fuse_file_type};
-use crate::linux::encoded_reply::EncodedReply;
-use crate::names::{CreationReply, LookupReply, PlusListing};
+use crate::names::{CreationReply, LookupReply};
 
 /// About the space of an empty file in a log tree.
 const NEW_INODE_BYTES: u64 = 128;
-
-impl ReplyContext<'_> {
-    fn send_with_ttls(
-        &self,
-        permits: &mut [CachePermit],
-        create_fallback: impl FnOnce() -> EncodedReply<'static>,
-        send: impl FnOnce(&[CacheTtls]),
-    ) {
-        self.state.metadata_cache.send_reply(
-            (self.thread_id, self.request_id),
-            permits,
-            create_fallback,
-            send,
-        );
-    }
-}
+/// The TTL of every name and attribute (I10). The kernel starts a TTL, and applies its own changes to its cache, only when the calling
+/// thread next runs. No request reports that, so any other TTL can outlast the lock under which the reply was true.
+/// See `journal/bugs/names-k1-changing-mount-answers-from-cache.md`.
+const TTL: &Duration = &Duration::ZERO;
 
 pub fn send_empty<T>(_: ReplyContext<'_>, reply: ReplyEmpty, _: T) {
     reply.ok();
@@ -45,74 +32,32 @@ pub fn send_duplicate(_: ReplyContext<'_>, reply: impl ErrorReply, (): ()) {
     tracing::dispatcher::with_default(&tracing::Dispatch::none(), || reply.send_error(Errno::EIO))
 }
 
-pub fn send_lookup(context: ReplyContext<'_>, reply: ReplyEntry, lookup: LookupReply) {
-    let (AttributeReply { attributes, permit, .. }, generation) = (lookup.contents, lookup.generation);
-    let create_fallback = || EncodedReply::for_lookup(context.request_id, &attributes, generation.0);
-    context.send_with_ttls(&mut [permit], create_fallback, |ttls| {
-        reply.entry_with_ttls(
-            &ttls[0].attributes,
-            &ttls[0].name,
-            &to_fuse_attributes(&attributes),
-            generation,
-        )
-    });
+pub fn send_lookup(_: ReplyContext<'_>, reply: ReplyEntry, lookup: LookupReply) {
+    reply.entry(TTL, &to_fuse_attributes(&lookup.contents.attributes), lookup.generation);
 }
 
 /// `contents` is `None` if the request has been answered.
 pub fn send_attributes(context: ReplyContext<'_>, reply: ReplyAttr, contents: Option<AttributeReply>) {
-    let Some(AttributeReply { attributes, permit, .. }) = contents else {
-        return send_duplicate(context, reply, ());
-    };
-    let create_fallback = || EncodedReply::for_getattr(context.request_id, &attributes, Duration::ZERO);
-    context.send_with_ttls(&mut [permit], create_fallback, |ttls| {
-        reply.attr(&ttls[0].attributes, &to_fuse_attributes(&attributes))
-    });
+    let Some(contents) = contents else { return send_duplicate(context, reply, ()) };
+    reply.attr(TTL, &to_fuse_attributes(&contents.attributes));
 }
 
-pub fn send_created(context: ReplyContext<'_>, reply: ReplyCreate, creation: CreationReply) {
-    let (AttributeReply { attributes, permit, .. }, (handle, flags)) = (creation.contents, creation.opened);
-    let create_fallback = || EncodedReply::for_create(context.request_id, &attributes, (handle, flags));
-    context.send_with_ttls(&mut [permit], create_fallback, |ttls| {
-        let attributes = to_fuse_attributes(&attributes);
-        reply.created_with_ttls(&ttls[0].attributes, &ttls[0].name, &attributes, GENERATION, handle, flags)
-    });
+pub fn send_created(_: ReplyContext<'_>, reply: ReplyCreate, creation: CreationReply) {
+    let (handle, flags) = creation.opened;
+    reply.created(TTL, &to_fuse_attributes(&creation.contents.attributes), GENERATION, handle, flags);
 }
 
-pub fn send_listing(context: ReplyContext<'_>, mut reply: ReplyDirectoryPlus, listing: PlusListing) {
-    let PlusListing { entries, attributes, mut permits } = listing;
-    let create_fallback = || EncodedReply::for_listing(context.request_id, &entries[0]);
-    context.send_with_ttls(&mut permits, create_fallback, |ttls| {
-        let (mut attributes, mut ttls) = (attributes.into_iter(), ttls.iter());
-        for &(ref entry, offset) in &entries {
-            let is_full = match attributes
-                .next()
-                .flatten()
-                .and_then(|attributes| Some((to_fuse_attributes(&attributes), ttls.next()?)))
-            {
-                Some((attributes, ttls)) => reply.add_with_ttls(
-                    offset,
-                    &entry.name,
-                    &ttls.attributes,
-                    &ttls.name,
-                    &attributes,
-                    GENERATION,
-                ),
-                None => reply.add_without_attr(
-                    INodeNo(entry.inode.0),
-                    offset,
-                    to_fuse_file_type(entry.file_type),
-                    &entry.name,
-                ),
-            };
-            assert!(!is_full, "a listing exceeds its reply (offset={offset})");
-        }
-        reply.ok();
-    });
+pub fn send_listing(_: ReplyContext<'_>, mut reply: ReplyDirectory, entries: Vec<(DirectoryEntry, u64)>) {
+    for (entry, offset) in entries {
+        let is_full =
+            reply.add(INodeNo(entry.inode.0), offset, to_fuse_file_type(entry.file_type), &entry.name);
+        assert!(!is_full, "a listing exceeds its reply (offset={offset})");
+    }
+    reply.ok();
 }
 
-/// Without a permit, and so without a TTL.
 pub fn send_entry(_: ReplyContext<'_>, reply: ReplyEntry, attributes: Attributes) {
-    reply.entry(&Duration::ZERO, &to_fuse_attributes(&attributes), GENERATION);
+    reply.entry(TTL, &to_fuse_attributes(&attributes), GENERATION);
 }
 
 pub fn send_link(context: ReplyContext<'_>, reply: ReplyEntry, assignment: AssignmentReply) {
@@ -122,7 +67,7 @@ pub fn send_link(context: ReplyContext<'_>, reply: ReplyEntry, assignment: Assig
 
 pub fn send_assignment(context: ReplyContext<'_>, reply: ReplyAttr, assignment: AssignmentReply) {
     let Some((attributes, _guard)) = assignment else { return send_duplicate(context, reply, ()) };
-    reply.attr(&Duration::ZERO, &to_fuse_attributes(&attributes));
+    reply.attr(TTL, &to_fuse_attributes(&attributes));
 }
 
 pub fn send_opened(_: ReplyContext<'_>, reply: ReplyOpen, (handle, flags): OpenReply) {

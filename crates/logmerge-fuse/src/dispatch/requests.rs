@@ -4,7 +4,6 @@ use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStringExt;
 use std::path::Path;
-use std::sync::atomic::Ordering;
 
 use fuser::*;
 use logmerge_fs::{Bytes, Error, FileLock, InodeNumber, RenameMode, XattrMode};
@@ -76,9 +75,6 @@ impl Filesystem for Adapter {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
         let features = negotiate_features(&self.state.options, config)?;
         self.state.files.set_direct_io_mmap(features.contains(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP));
-        self.state
-            .can_expire_names
-            .store(features.contains(InitFlags::FUSE_HAS_EXPIRE_ONLY), Ordering::Relaxed);
         Ok(())
     }
 
@@ -476,14 +472,7 @@ impl Filesystem for Adapter {
         });
     }
 
-    fn readdirplus(
-        &self,
-        request: &Request,
-        _: INodeNo,
-        handle: FileHandle,
-        offset: u64,
-        reply: ReplyDirectoryPlus,
-    ) {
+    fn readdir(&self, request: &Request, _: INodeNo, handle: FileHandle, offset: u64, reply: ReplyDirectory) {
         let capacity_bytes = reply.remaining_capacity();
         self.respond(Ordinary, request, reply, send_listing, |context| async move {
             context.names.read_directory(&context.caller, handle, offset, capacity_bytes).await

@@ -12,7 +12,6 @@ use crate::directories::KernelDirectories;
 use crate::directories::moved_directories::DirectoryLocations;
 use crate::files::OpenFiles;
 use crate::linux::process::ProcessIds;
-use crate::metadata_cache::KernelMetadataCache;
 use crate::names::KernelNames;
 use crate::options::MountOptions;
 use crate::own_mount::OwnMount;
@@ -24,11 +23,9 @@ pub struct MountState {
     pub file_system: FileSystem,
     pub options: MountOptions,
     pub is_closing: AtomicBool,
-    pub can_expire_names: AtomicBool,
     pub own_mount: Arc<OwnMount>,
     pub threads: RequestThreads,
     pub watchdog: Arc<Watchdog>,
-    pub metadata_cache: Arc<KernelMetadataCache>,
     pub files: Arc<OpenFiles>,
     pub attributes: Arc<KernelAttributes>,
     pub directories: Arc<KernelDirectories>,
@@ -51,30 +48,17 @@ impl MountState {
         let get_cached_path = Box::new(move |start, target| cached_paths.get_relative_path(start, target));
         let own_mount = Arc::new(OwnMount::new(mount_point, root, lease, get_cached_path));
         let watchdog = Arc::new(Watchdog::new(lease)?);
-        let metadata_cache = Arc::new(KernelMetadataCache::new(environment, root));
-        let files = Arc::new(OpenFiles::new(
-            file_system.clone(),
-            own_mount.clone(),
-            watchdog.clone(),
-            metadata_cache.clone(),
-        ));
-        let attributes = Arc::new(KernelAttributes::new(
-            files.clone(),
-            metadata_cache.clone(),
-            own_mount.clone(),
-            watchdog.clone(),
-        ));
+        let files = Arc::new(OpenFiles::new(file_system.clone(), own_mount.clone(), watchdog.clone()));
+        let attributes = Arc::new(KernelAttributes::new(files.clone(), own_mount.clone(), watchdog.clone()));
         let directories = Arc::new(KernelDirectories::new(
             file_system.clone(),
             attributes.clone(),
-            metadata_cache.clone(),
             own_mount.clone(),
             locations,
         ));
         let needs_flush = !options.local_posix_locks || options.legacy_kernel;
         Ok(Self {
             is_closing: AtomicBool::new(false),
-            can_expire_names: AtomicBool::new(false),
             threads: RequestThreads::new(
                 environment,
                 options.get_thread_count()?,
@@ -92,7 +76,6 @@ impl MountState {
             options,
             own_mount,
             watchdog,
-            metadata_cache,
             files,
             attributes,
             directories,

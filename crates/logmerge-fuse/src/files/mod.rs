@@ -7,8 +7,9 @@ mod senders;
 mod write;
 mod writebacks;
 
-use std::sync::Arc;
+use std::os::fd::{AsFd, OwnedFd};
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use fuser::FileHandle;
 use logmerge_fs::{Bytes, Error, File, FileSystem, InodeNumber, LockMode, Result, Sequence};
@@ -24,7 +25,6 @@ use crate::file_cache::{CacheHandle, FileCaches};
 use crate::handles::HandleTable;
 use crate::linux::encoded_reply::EncodedReply;
 use crate::linux::process::{ThreadStatus, has_own_user_ids};
-use crate::metadata_cache::KernelMetadataCache;
 use crate::own_mount::OwnMount;
 use crate::watchdog::Watchdog;
 
@@ -49,17 +49,12 @@ pub struct OpenFiles {
     processes_with_losses: Mutex<HashSet<u32>>,
     /// Whether the kernel can map a file that is open for direct I/O.
     has_direct_io_mmap: AtomicBool,
+    reply_device: OnceLock<OwnedFd>,
     watchdog: Arc<Watchdog>,
-    metadata_cache: Arc<KernelMetadataCache>,
 }
 
 impl OpenFiles {
-    pub fn new(
-        file_system: FileSystem,
-        own_mount: Arc<OwnMount>,
-        watchdog: Arc<Watchdog>,
-        metadata_cache: Arc<KernelMetadataCache>,
-    ) -> Self {
+    pub fn new(file_system: FileSystem, own_mount: Arc<OwnMount>, watchdog: Arc<Watchdog>) -> Self {
         Self {
             caches: FileCaches::new(file_system, own_mount, watchdog.clone()),
             writebacks: Arc::new(Writebacks::new(watchdog.clone())),
@@ -67,9 +62,14 @@ impl OpenFiles {
             last_opened_handles: Default::default(),
             processes_with_losses: Mutex::default(),
             has_direct_io_mmap: AtomicBool::new(false),
+            reply_device: OnceLock::new(),
             watchdog,
-            metadata_cache,
         }
+    }
+
+    /// `device` must duplicate the descriptor from which requests are read.
+    pub fn set_reply_device(&self, device: OwnedFd) {
+        self.reply_device.get_or_init(|| device);
     }
 
     pub fn set_direct_io_mmap(&self, is_enabled: bool) {
@@ -107,8 +107,11 @@ impl OpenFiles {
 
     /// Sends `reply` and `data`. Returns `false` instead if the watchdog has started since `phase`, wherever this process
     /// was stopped.
-    fn try_send_reply(&self, phase: u64, reply: EncodedReply<'_>, data: &[Bytes]) -> bool {
-        self.metadata_cache.try_send_reply(&reply.with_error(self.watchdog.get_reply_error(phase)), data)
+    pub fn try_send_reply(&self, phase: u64, reply: EncodedReply<'_>, data: &[Bytes]) -> bool {
+        let reply = reply.with_error(self.watchdog.get_reply_error(phase));
+        let device = self.reply_device.get().expect("set_reply_device precedes the first request");
+        let result = reply.write_to(device.as_fd(), data);
+        !result.is_err_and(|error| error.raw_os_error() == Some(libc::EINVAL))
     }
 
     /// Whether a write or truncation of `inode` must clear its set-id bits although the request does not say so, which is

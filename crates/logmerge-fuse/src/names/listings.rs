@@ -1,16 +1,14 @@
-//! OPENDIR and READDIRPLUS.
+//! OPENDIR and READDIR.
 //!
-//! Attributes in a listing save a LOOKUP for each name that the caller then uses, and waste a dentry for each other one. So a thread
-//! gets them only after it has looked up files in a directory that it was listing. See `journal/kernel-metadata-cache.md`.
+//! Prefetching the inodes of a listing saves a lock request for each name that the caller then uses, and wastes a lock for each other
+//! one. So it starts only after a thread has looked up files in a directory that it was listing.
 
 use std::sync::Arc;
 
 use fuser::FileHandle;
-use logmerge_fs::{Attributes, CachePermit, DirectoryEntry, Error, FileSystem, InodeNumber, Result};
+use logmerge_fs::{DirectoryEntry, Error, FileSystem, InodeNumber, Result};
 
 use super::KernelNames;
-use super::resolved_names::ResolvedName;
-use crate::linux::encoded_reply::compute_plus_entry_bytes;
 use crate::sharded::{RecentMap, Sharded};
 
 /// `HandleTable` never allocates it.
@@ -18,16 +16,18 @@ const DELETED_DIRECTORY_HANDLE: FileHandle = FileHandle(0);
 /// The lookups in one directory that show a caller to use most names.
 const MIN_LOOKUP_COUNT: u32 = 2;
 const MAX_PREFETCH_COUNT: usize = 1024;
-/// Attributes hide their use from this process, so after this many listings the caller must show it again.
-const LISTINGS_WITH_ATTRIBUTES: u32 = 128;
+/// After this many listings without a lookup, the caller must show it again.
+const PREFETCHED_LISTING_COUNT: u32 = 128;
+/// `fuse_dirent` without its name
+const DIRENT_BYTES: usize = 24;
 
 #[derive(Default)]
 struct ListingThread {
     directory: Option<InodeNumber>,
     lookup_count: u32,
-    /// How many more listings get attributes.
+    /// How many more listings are prefetched at their first lookup.
     remaining_count: u32,
-    /// The inodes that the replies for `directory` have listed without attributes, and that no prefetch has covered.
+    /// The inodes that the replies for `directory` have listed, and that no prefetch has covered.
     unfetched_inodes: Vec<InodeNumber>,
 }
 
@@ -40,19 +40,18 @@ impl ListingPolicy {
         update(self.0.lock_shard(thread_id).get_or_insert_with(thread_id, ListingThread::default))
     }
 
-    /// Returns whether the reply is to have attributes.
-    fn record_listing(&self, caller: &FileSystem, directory: InodeNumber, offset: u64) -> bool {
+    fn record_listing(
+        &self,
+        caller: &FileSystem,
+        directory: InodeNumber,
+        offset: u64,
+        inodes: impl Iterator<Item = InodeNumber>,
+    ) {
         self.update_thread(caller, |thread| {
             if thread.directory.replace(directory) != Some(directory) || offset == 0 {
                 (thread.lookup_count, thread.remaining_count) = (0, thread.remaining_count.saturating_sub(1));
                 thread.unfetched_inodes.clear();
             }
-            thread.remaining_count > 0
-        })
-    }
-
-    fn record_unfetched_inodes(&self, caller: &FileSystem, inodes: impl Iterator<Item = InodeNumber>) {
-        self.update_thread(caller, |thread| {
             let free_count = MAX_PREFETCH_COUNT - thread.unfetched_inodes.len();
             thread.unfetched_inodes.extend(inodes.take(free_count));
         })
@@ -64,7 +63,7 @@ impl ListingPolicy {
             (thread.directory == Some(parent)).then_some(())?;
             thread.lookup_count = thread.lookup_count.saturating_add(1);
             (thread.lookup_count >= MIN_LOOKUP_COUNT || thread.remaining_count > 0).then_some(())?;
-            thread.remaining_count = LISTINGS_WITH_ATTRIBUTES;
+            thread.remaining_count = PREFETCHED_LISTING_COUNT;
             Some(std::mem::take(&mut thread.unfetched_inodes)).filter(|inodes| !inodes.is_empty())
         });
         if let Some(inodes) = inodes {
@@ -77,14 +76,8 @@ impl ListingPolicy {
     }
 }
 
-/// The contents of a READDIRPLUS reply.
-pub struct PlusListing {
-    /// Each with the offset that follows it.
-    pub entries: Vec<(DirectoryEntry, u64)>,
-    /// Empty, or one for each entry.
-    pub attributes: Vec<Option<Attributes>>,
-    /// One for each element of `attributes` that is set.
-    pub permits: Vec<CachePermit>,
+fn compute_entry_bytes(name_bytes: usize) -> usize {
+    DIRENT_BYTES + name_bytes.next_multiple_of(size_of::<u64>())
 }
 
 impl KernelNames {
@@ -103,49 +96,26 @@ impl KernelNames {
         Ok(self.directories.streams.insert(Arc::new(directory)))
     }
 
-    /// Returns the entries from `offset` that fit in `capacity_bytes`.
+    /// Returns the entries from `offset` that fit in `capacity_bytes`, each with the offset that follows it.
     pub async fn read_directory(
         &self,
         caller: &FileSystem,
         handle: FileHandle,
         offset: u64,
         capacity_bytes: usize,
-    ) -> Result<PlusListing> {
+    ) -> Result<Vec<(DirectoryEntry, u64)>> {
         if handle == DELETED_DIRECTORY_HANDLE {
             return Err(Error::from_errno(libc::ENOENT));
         }
         let stream = self.directories.streams.inspect(handle, Arc::clone)?;
-        let mut entries = stream.read_entries(offset, capacity_bytes / compute_plus_entry_bytes(1)).await?;
+        let mut entries = stream.read_entries(offset, capacity_bytes / compute_entry_bytes(1)).await?;
         let mut total_bytes = 0;
         entries.retain(|(entry, _)| {
-            total_bytes += compute_plus_entry_bytes(entry.name.len());
+            total_bytes += compute_entry_bytes(entry.name.len());
             total_bytes <= capacity_bytes
         });
-        let (directory, mut attributes, mut permits) = (stream.inode(), Vec::new(), Vec::new());
-        if self.listing_policy.record_listing(caller, directory, offset) {
-            for (result, (entry, _)) in
-                caller.lookup_cached_entries(directory, &entries).await?.into_iter().zip(&entries)
-            {
-                let result = result.filter(|(attributes, permit)| {
-                    !permit.ttls().name.is_zero() && self.attributes.try_prepare_listing_reply(attributes)
-                });
-                if result.is_some() {
-                    self.resolved_names
-                        .record_cached_name((directory, &entry.name), ResolvedName::File(entry.inode));
-                }
-                let (entry_attributes, permit) = result.unzip();
-                attributes.push(entry_attributes);
-                permits.extend(permit);
-            }
-            self.directories
-                .locations
-                .record_children(directory, attributes.iter().flatten().map(|child| child.inode));
-        }
-        let is_unfetched = |index: &usize| attributes.get(*index).is_none_or(Option::is_none);
-        self.listing_policy.record_unfetched_inodes(
-            caller,
-            (0..entries.len()).filter(is_unfetched).map(|index| entries[index].0.inode),
-        );
-        Ok(PlusListing { entries, attributes, permits })
+        let inodes = entries.iter().map(|(entry, _)| entry.inode);
+        self.listing_policy.record_listing(caller, stream.inode(), offset, inodes);
+        Ok(entries)
     }
 }

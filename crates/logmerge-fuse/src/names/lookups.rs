@@ -59,11 +59,7 @@ impl KernelNames {
         if revalidation != Revalidation::Fails {
             self.resolved_names.record_lookup(thread_id, (parent, name), result.as_ref().ok());
         }
-        let WalkEntry { attributes, mut permit, pin, directory_use } = result?;
-        if revalidation == Revalidation::Fails {
-            // If the old dentry was already unhashed, the kernel keeps this reply, which no table records.
-            permit.withdraw();
-        }
+        let WalkEntry { attributes, pin, directory_use } = result?;
         if let Some(pin) = pin {
             if attributes.file_type == FileType::Fifo {
                 self.retained_inodes.add_fifo_reference(pin.clone());
@@ -80,7 +76,7 @@ impl KernelNames {
             }
         };
         guard.take_if(|_| !may_splice);
-        let mut reply = AttributeReply::new(attributes, permit);
+        let mut reply = AttributeReply::new(attributes);
         // A walk to a directory would wait for the lookup that creates its dentry.
         self.attributes.prepare_reply(thread_id, &mut reply, AttributeUse::Lookup, !may_splice).await;
         Ok((reply, guard))
@@ -97,7 +93,7 @@ impl KernelNames {
         let (is_retrying, mut has_waited) = (directories.retries.is_retrying(thread_id), false);
         loop {
             let notification_count = directories.lookup_barrier.count_notifications();
-            let mut entry = match caller.lookup_for_walk(parent, name, is_retrying).await {
+            let entry = match caller.lookup_for_walk(parent, name, is_retrying).await {
                 Ok(entry) if entry.directory_use.is_some() => entry,
                 result => return (result, None),
             };
@@ -113,7 +109,6 @@ impl KernelNames {
             {
                 return (Ok(entry), Some(guard));
             }
-            entry.permit.withdraw();
             let timeout = caller.environment().settings.lease / 8;
             has_waited =
                 Box::pin(tokio::time::timeout(timeout, wait_until(is_location_known))).await.is_err();
@@ -157,7 +152,7 @@ impl KernelNames {
         Ok(may_splice)
     }
 
-    /// Answers a LOOKUP by a thread of this process, so that no dentry moves or is unhashed. The name gets no TTL.
+    /// Answers a LOOKUP by a thread of this process, so that no dentry moves or is unhashed.
     async fn lookup_cached_entry(
         &self,
         caller: &FileSystem,
@@ -170,11 +165,8 @@ impl KernelNames {
             && self.files.caches.find_open_file(usage.inode).is_some()
         {
             // The kernel discards them, and the holder of the file's lock may be waiting for this thread.
-            let mut reply = AttributeReply::without_permit(build_placeholder_attributes(
-                usage.inode,
-                FileType::Regular,
-                0,
-            ));
+            let mut reply =
+                AttributeReply::new(build_placeholder_attributes(usage.inode, FileType::Regular, 0));
             self.attributes.protect_link_count(thread_id, &mut reply, true).await;
             return Ok(reply);
         }

@@ -13,7 +13,6 @@ use std::sync::Arc;
 use logmerge_fs::{FileSystem, InodeNumber, Result};
 
 use self::listings::ListingPolicy;
-pub use self::listings::PlusListing;
 pub use self::lookups::LookupReply;
 pub use self::opens::CreationReply;
 use self::resolved_names::ResolvedNames;
@@ -66,9 +65,7 @@ impl KernelNames {
     ) -> Result<AttributeReply> {
         self.directories.wait_for_directory_moves(caller.caller().id, request_id, inode).await;
         self.attributes.get_attributes(caller, inode).await.or_else(|error| {
-            self.retained_inodes
-                .find_deleted_directory(caller, inode, error)
-                .map(AttributeReply::without_permit)
+            self.retained_inodes.find_deleted_directory(caller, inode, error).map(AttributeReply::new)
         })
     }
 

@@ -3,7 +3,7 @@
 use std::ffi::OsStr;
 
 use fuser::{FopenFlags, OpenFlags};
-use logmerge_fs::{CachePermit, CreateOptions, Error, FileSystem, InodeNumber, Result};
+use logmerge_fs::{CreateOptions, Error, FileSystem, InodeNumber, Result};
 
 use super::KernelNames;
 use super::resolved_names::ResolvedName;
@@ -59,18 +59,17 @@ impl KernelNames {
             libc::EEXIST if !is_exclusive => Error::from_errno(libc::ESTALE),
             _ => error,
         };
-        let (reply, permit) = if is_exclusive || !self.directories.retries.is_retrying(caller.caller().id) {
-            let (created, permit) =
-                caller.create_with_permit(parent, name, options).await.map_err(convert_conflict)?;
-            (files.open_created_file(caller, created, flags).await?, permit)
+        let reply = if is_exclusive || !self.directories.retries.is_retrying(caller.caller().id) {
+            let created = caller.create(parent, name, options).await.map_err(convert_conflict)?;
+            files.open_created_file(caller, created, flags).await?
         } else {
             // If the name is now a symlink or a special file, only the kernel can open it, so `ESTALE` must reach it.
             self.directories.retries.finish_retry(caller.caller().id);
             let open = files.open_or_create_file(caller, (parent, name), options, flags, clear_setid);
-            (Box::pin(open).await.map_err(convert_conflict)?, CachePermit::default())
+            Box::pin(open).await.map_err(convert_conflict)?
         };
         self.resolved_names.record_cached_name((parent, name), ResolvedName::File(reply.0.inode));
-        Ok(self.finish_creation(caller, reply, permit).await)
+        Ok(self.finish_creation(caller, reply).await)
     }
 
     /// Runs a TMPFILE.
@@ -84,17 +83,16 @@ impl KernelNames {
         let created =
             caller.create_unnamed(parent, self.build_file_options(caller, parent, options).await?).await?;
         let reply = self.files.open_created_file(caller, created, flags).await?;
-        Ok(self.finish_creation(caller, reply, CachePermit::default()).await)
+        Ok(self.finish_creation(caller, reply).await)
     }
 
     async fn finish_creation(
         &self,
         caller: &FileSystem,
         (attributes, mut opened, change): CreateReply,
-        permit: CachePermit,
     ) -> CreationReply {
         self.finish_open(caller, &mut opened);
-        let mut contents = AttributeReply::new(attributes, permit);
+        let mut contents = AttributeReply::new(attributes);
         self.attributes.prepare_creation_reply(caller.caller().id, &mut contents).await;
         CreationReply { contents, opened, _change: change }
     }

@@ -10,7 +10,7 @@ use logmerge_fs::{InodeNumber, WalkEntry};
 
 use crate::sharded::{RecentMap, Sharded};
 
-/// A name is needed for one system call or one TTL. An unknown file costs at most a failed `link`, in a race with another node.
+/// A name is needed for one system call. An unknown file costs at most a failed `link`, in a race with another node.
 const SHARD_FILE_COUNT: usize = 896;
 /// More than the metadata cache has permits for.
 const SHARD_DIRECTORY_COUNT: usize = 7168;
@@ -66,11 +66,9 @@ impl ResolvedNames {
             Some(WalkEntry { directory_use: Some(directory), .. }) => {
                 self.insert(None, name, ResolvedName::Directory(directory.inode()))
             }
-            Some(WalkEntry { attributes, permit, .. }) => self.insert(
-                permit.ttls().name.is_zero().then_some(thread_id),
-                name,
-                ResolvedName::File(attributes.inode),
-            ),
+            Some(WalkEntry { attributes, .. }) => {
+                self.insert(Some(thread_id), name, ResolvedName::File(attributes.inode))
+            }
             None => self.insert(Some(thread_id), name, ResolvedName::Absent),
         }
     }

@@ -15,7 +15,6 @@ const MAX_BACKGROUND_REQUESTS: u16 = 4096;
 pub fn negotiate_features(options: &MountOptions, config: &mut KernelConfig) -> io::Result<InitFlags> {
     // `FUSE_ATOMIC_O_TRUNC` is off: after OPEN, the kernel can still refuse the truncation, as with `ETXTBSY`.
     let mut features = InitFlags::FUSE_FLOCK_LOCKS
-            | InitFlags::FUSE_DO_READDIRPLUS
             | InitFlags::FUSE_PARALLEL_DIROPS
             | InitFlags::FUSE_POSIX_ACL
             // A default ACL replaces the umask.
@@ -23,10 +22,7 @@ pub fn negotiate_features(options: &MountOptions, config: &mut KernelConfig) -> 
             // A target never changes and an inode number is never reused.
             | InitFlags::FUSE_CACHE_SYMLINKS;
     features.set(InitFlags::FUSE_POSIX_LOCKS, !options.local_posix_locks);
-    features.set(
-        InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP | InitFlags::FUSE_HAS_SYNCFS | InitFlags::FUSE_HAS_EXPIRE_ONLY,
-        !options.legacy_kernel,
-    );
+    features.set(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP | InitFlags::FUSE_HAS_SYNCFS, !options.legacy_kernel);
     let has_direct_io_mmap =
         (features & config.capabilities()).contains(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
     // A cached `read` then needs valid attributes, so it stops at the end of the lease even if no process runs (I10).

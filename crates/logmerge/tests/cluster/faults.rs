@@ -37,7 +37,6 @@ fn promises_hold_under_disk_faults() {
     );
 }
 
-/// The kernel's TTL derives from the lease. Under a short one, entries expire before a remote change returns.
 #[test]
 fn kernel_caches_are_coherent_with_the_default_lease() {
     run_harness("--seed 4 --fault-count 1 --kinds clock-jump --set lease=10s");

@@ -78,7 +78,7 @@ fn repeat_until_delayed<T>(is_stopped: &AtomicBool, send_request: impl Fn(usize)
     (0..100_000).map(send_request).find(|_| is_stopped.load(Ordering::SeqCst)).expect("no reply was delayed")
 }
 
-/// The reply loses its TTL, so the permission check of `open` sends a GETATTR. The stopped servers keep the rejoin from
+/// The permission check of `open` sends a GETATTR. The stopped servers keep the rejoin from
 /// restoring the size first.
 #[test]
 fn create_reply_that_is_delayed_past_a_fence_gives_no_false_end_of_file() {

@@ -1,4 +1,4 @@
-//! The kernel's cached names and attributes. A long lease makes their TTL long, so that a missing invalidation shows.
+//! The kernel answers with no name or attribute that has changed.
 
 use std::fs::{self, File, Permissions};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
@@ -38,21 +38,20 @@ fn check_during_changes(round_count: u32, change: impl Fn(u32) + Sync, check: im
     });
 }
 
-fn count_daemon_reads(cluster: &Cluster) -> u64 {
-    let path = format!("/proc/{}/io", cluster.get_process_id("mount-0").as_raw_pid());
-    let text = fs::read_to_string(path).unwrap();
-    text.lines().find_map(|line| line.strip_prefix("syscr: ")).unwrap().parse().unwrap()
-}
-
 #[test]
-fn cached_walk_needs_no_daemon() {
-    let cluster = Cluster::start("--mounts 2 --set lease=120s");
-    // The other node leaves the time of `a` locked for concurrent writes.
-    cluster.run_script("mkdir -p mnt/0/a/b/c/d; : > mnt/1/a/first; : > mnt/0/a/second; stat mnt/0");
-    let first_count = count_daemon_reads(&cluster);
-    (0..1000).for_each(|_| assert!(cluster.get_path("mnt/0/a/b/c/d").is_dir()));
-    // With a TTL of 0, each walk is 9 requests.
-    assert!(count_daemon_reads(&cluster) - first_count < 1000);
+fn renaming_mount_shows_what_another_mount_has_seen() {
+    run_in_each_kernel_mode("--set lease=60s", |_, [renamer, observer, _]| {
+        for round in 0..50 {
+            let name = round.to_string();
+            fs::create_dir(renamer.join(&name)).unwrap();
+            assert!([observer, renamer].iter().all(|mount| is_name_present(&mount.join(&name))));
+            std::thread::scope(|scope| {
+                scope.spawn(|| fs::rename(renamer.join(&name), renamer.join(format!("{name}.new"))).unwrap());
+                assert!((0..10_000_000).any(|_| !is_name_present(&observer.join(&name))), "round={round}");
+                assert!(!is_name_present(&renamer.join(&name)), "round={round}");
+            });
+        }
+    });
 }
 
 #[test]
@@ -82,7 +81,6 @@ fn remote_changes_to_cached_items_are_visible_at_once() {
             &|| fs::remove_file(changed.join("file")),
             &|| fs::rename(&changed, writer.join("renamed")).and_then(|()| fs::create_dir(&changed)),
             &|| fs::remove_dir(&changed),
-            // The dentry keeps its TTL under the new name.
             &|| {
                 fs::rename(reader.join("renamed"), &cached)
                     .and_then(|()| fs::rename(&changed, writer.join("renamed")))
@@ -252,7 +250,7 @@ fn reply_that_a_starved_caller_applies_late_is_invalidated() {
         let mut core = rustix::thread::CpuSet::new();
         core.set(rustix::thread::sched_getcpu());
         for round in 0..10 {
-            // A new dentry has no TTL, so the next walk revalidates it, under no kernel lock.
+            // The next walk revalidates the new dentry, under no kernel lock.
             fs::create_dir(reader.join("directory")).unwrap();
             let [is_started, is_removed, is_finished] = [false; 3].map(AtomicBool::new);
             let is_stale = run_threads(3, |index| match index {
@@ -293,7 +291,6 @@ fn reply_that_a_starved_caller_applies_late_is_invalidated() {
 #[test]
 fn cached_name_of_a_new_file_follows_remote_changes() {
     run_in_each_kernel_mode("--set lease=120s", |_, mounts| {
-        // A mount pauses caching such names after the revocation of one, so each case has its own creator.
         let [first, second, third] = mounts;
         fs::write(first.join("removed"), "old").unwrap();
         fs::remove_file(second.join("removed")).unwrap();
@@ -305,14 +302,4 @@ fn cached_name_of_a_new_file_follows_remote_changes() {
         fs::rename(first.join("directory/final"), first.join("directory/moved")).unwrap();
         assert!(!is_name_present(&third.join("directory/final")));
     });
-}
-
-#[test]
-fn name_of_a_new_file_needs_no_lookup() {
-    let cluster = Cluster::start("--mounts 1 --set lease=120s");
-    cluster.run_script("stat mnt/0");
-    File::create(cluster.get_path("mnt/0/file")).unwrap();
-    let first_count = count_daemon_reads(&cluster);
-    (0..100).for_each(|_| assert!(is_name_present(&cluster.get_path("mnt/0/file"))));
-    assert!(count_daemon_reads(&cluster) - first_count < 100);
 }

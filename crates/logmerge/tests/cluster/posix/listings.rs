@@ -1,13 +1,10 @@
-//! Listings that carry attributes, and the names of unchanged files, which the kernel then uses without a lookup.
+//! The names and attributes that a program finds through a listing.
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use super::run_in_each_kernel_mode;
-use crate::fixture::{Cluster, wait_until};
-
-const FILE_COUNT: u64 = 1000;
 
 /// Returns the name, inode, mode, owner and size of each entry.
 fn list_attributes(directory: &Path) -> Vec<(std::ffi::OsString, [u64; 4])> {
@@ -16,37 +13,6 @@ fn list_attributes(directory: &Path) -> Vec<(std::ffi::OsString, [u64; 4])> {
         (entry.file_name(), [metadata.ino(), metadata.mode().into(), metadata.uid().into(), metadata.len()])
     };
     directory.read_dir().unwrap().map(Result::unwrap).map(describe_entry).collect()
-}
-
-fn start_cluster(lease: &str) -> Cluster {
-    Cluster::start(&format!(
-        "--servers 1 --workers 0 --set lease={lease} --mount-option=--metrics-address=127.0.0.1:0"
-    ))
-}
-
-fn count_requests(cluster: &Cluster, function: impl FnOnce()) -> u64 {
-    let read_count = || {
-        let page = cluster.get_metrics_page("mount-0", "/metrics");
-        page.lines()
-            .find_map(|line| line.strip_prefix("logmerge_fuse_requests_total ")?.parse::<u64>().ok())
-            .unwrap()
-    };
-    let first_count = read_count();
-    function();
-    read_count() - first_count
-}
-
-#[test]
-fn thread_that_uses_listed_names_needs_no_lookups() {
-    let cluster = start_cluster("600s");
-    cluster.run_script(&format!("touch mnt/0/{{1..{FILE_COUNT}}}"));
-    let list_root = || assert_eq!(list_attributes(&cluster.get_path("mnt/0")).len() as u64, FILE_COUNT);
-    // Ends the TTLs of the new names.
-    cluster.run_script("touch mnt/1/*");
-    list_root();
-    cluster.run_script("touch mnt/1/*; ls -l mnt/0; touch mnt/0/*");
-    let request_count = count_requests(&cluster, list_root);
-    assert!(request_count < FILE_COUNT / 10, "request_count={request_count}");
 }
 
 #[test]
@@ -72,14 +38,12 @@ fn listed_names_and_attributes_follow_local_and_remote_changes() {
 }
 
 #[test]
-fn name_of_an_unchanged_file_is_cached_and_follows_its_replacement() {
-    if crate::isolation::is_skipped_before_linux([6, 5]) {
-        return;
-    }
-    let cluster = start_cluster("4s");
-    cluster.run_script("echo old > mnt/1/file; echo newer > mnt/1/replacement");
-    let read_size = || cluster.get_path("mnt/0/file").metadata().unwrap().len();
-    wait_until(|| count_requests(&cluster, || (0..100).for_each(|_| assert_eq!(read_size(), 4))) < 10);
-    fs::rename(cluster.get_path("mnt/1/replacement"), cluster.get_path("mnt/1/file")).unwrap();
-    assert_eq!(read_size(), 6);
+fn name_of_an_unchanged_file_follows_its_replacement() {
+    run_in_each_kernel_mode("", |cluster, [reader, writer, _]| {
+        cluster.run_script("echo old > mnt/1/file; echo newer > mnt/1/replacement");
+        let read_size = || reader.join("file").metadata().unwrap().len();
+        (0..100).for_each(|_| assert_eq!(read_size(), 4));
+        fs::rename(writer.join("replacement"), writer.join("file")).unwrap();
+        assert_eq!(read_size(), 6);
+    });
 }
