@@ -2,6 +2,7 @@
 
 use logmerge_rpc::messages::{ClientMessage, Credit, CreditKind, CreditRefusal};
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 
 use crate::state::State;
 
@@ -26,6 +27,8 @@ struct KindState {
     desired_bytes: u64,
     /// The last request was refused, so credit is requested only on demand.
     is_refused: bool,
+    /// The required bytes of the last request and the time of its answer, if that was `NoSpace`.
+    space_refusal: Option<(u64, Instant)>,
 }
 
 #[derive(Default)]
@@ -63,6 +66,8 @@ impl CreditAccount {
         let state = &mut self.kinds[kind as usize];
         let requested_bytes = state.requested_bytes.take().unwrap_or(0);
         state.is_refused = result.is_err();
+        state.space_refusal =
+            (result == Err(CreditRefusal::NoSpace)).then(|| (requested_bytes, Instant::now()));
         if let Ok(granted_bytes) = result {
             self.available[kind as usize] += granted_bytes;
             (self.is_revoked, self.revoked_renewal_count) = (false, 0);
@@ -97,8 +102,17 @@ impl State {
         needed_bytes: u64,
     ) -> Option<oneshot::Receiver<CreditRefusal>> {
         self.stream.as_ref()?;
-        self.request_credit(kind, needed_bytes);
         let (sender, receiver) = oneshot::channel();
+        // A refusal can take three leases, and another client waits for every writeback of an invalidation.
+        if !self.process.invalidations.is_empty()
+            && let Some((refused_bytes, refusal_time)) = self.credit.kinds[kind as usize].space_refusal
+            && needed_bytes >= refused_bytes
+            && refusal_time.elapsed() < self.environment.settings.lease / 10
+        {
+            sender.send(CreditRefusal::NoSpace).ok();
+            return Some(receiver);
+        }
+        self.request_credit(kind, needed_bytes);
         self.credit.kinds[kind as usize].waiters.push((needed_bytes, sender));
         Some(receiver)
     }
@@ -136,6 +150,12 @@ impl State {
     /// Call it before each lease renewal.
     pub fn maintain_credit(&mut self) {
         self.credit.decay_request_sizes();
+        // A fence of a client whose writebacks wait for admission would lose more than their pages.
+        if !self.process.invalidations.is_empty()
+            && self.credit.kinds.iter().any(|state| !state.waiters.is_empty())
+        {
+            self.revocation_delays.record_writeback();
+        }
         self.credit.revoked_renewal_count += u32::from(self.credit.is_revoked);
         if self.credit.revoked_renewal_count >= MAX_RESERVATION_RENEWALS
             && self.credit.available != Credit::default()

@@ -18,14 +18,12 @@ impl Operation<'_> {
         Ok(())
     }
 
-    /// Declares that this operation writes modified pages of `inode` back. If an invalidation waits for it, it is
-    /// admitted on a full file system.
+    /// Declares that this operation writes modified pages of `inode` back, for which an invalidation may be waiting.
     pub fn declare_writeback(&mut self, inode: InodeNumber) {
         if self.state.process.invalidations.contains(inode)
             && let Ok(state) = self.get_exclusive_state()
         {
             state.revocation_delays.record_writeback();
-            self.use_delete_credit();
         }
     }
 }

@@ -55,19 +55,19 @@ def run_test(binary, directory, is_control):
     while wait_for_exit(task, 1) is None and time.monotonic() - progress_time < STALL_TIMEOUT_SECONDS:
         if struct.unpack("Q", progress)[0] != hole_count:
             hole_count, progress_time = struct.unpack("Q", progress)[0], time.monotonic()
-    status = cluster.get_status()
+    punch_status, status = wait_for_exit(task, 0), cluster.get_status()
     log_message(cluster.format_space())
     remove_status = run_in_child(remove_file, STALL_TIMEOUT_SECONDS)
     print(
         "expected: fallocate and fsync return (ENOSPC is acceptable), no store is full, and the file can be removed"
     )
     print(
-        f"actual:   calls_returned={task.exit_status is not None} (hole_count={struct.unpack('Q', progress)[0]} of "
+        f"actual:   calls_returned={punch_status is not None} (hole_count={struct.unpack('Q', progress)[0]} of "
         f"{CHUNK_COUNT}), unlink_returned={remove_status is not None} (timeout={STALL_TIMEOUT_SECONDS} s each), "
         f"used_bytes={used_bytes_before} -> {status['space']['used_bytes']} of {status['space']['capacity_bytes']}, "
         f"write_error={status['stores'][0]['write_error']}"
     )
-    return int(task.exit_status is None or remove_status is None)
+    return int(punch_status is None or remove_status is None)
 
 
 run_scenario(run_test)

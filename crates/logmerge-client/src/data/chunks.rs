@@ -10,7 +10,7 @@ use logmerge_format::{CHUNK_BYTES, Chunk, DataBlock, Extent, InodeNumber, Key, K
 use logmerge_rpc::messages::LockMode;
 
 use super::BlockPart;
-use super::splice::{create_zeros, needs_rewrite, splice_extent};
+use super::splice::{create_zeros, needs_rewrite, rewrite_chunk, splice_extent};
 use crate::items::{Change, Value};
 use crate::keys::parse_item_key;
 use crate::operations::loader::Load;
@@ -117,7 +117,7 @@ impl Operation<'_> {
             let stored_bytes =
                 chunk.list_blocks().iter().map(|block| block.reference.length_bytes as usize).max();
             self.read_extents(&chunk, 0..length, stored_bytes <= Some(length), &mut slices)?;
-            chunk = Bytes::from(slices.concat()).into();
+            chunk = rewrite_chunk(&chunk, &slices.concat());
         }
         self.buffer_change(key, Change::for_chunk(chunk));
         Ok(length)

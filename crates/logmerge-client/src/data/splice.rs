@@ -83,3 +83,24 @@ pub(super) fn needs_rewrite(chunk: &Chunk) -> bool {
     // The commit may add a block.
     blocks.len() >= MAX_BLOCK_COUNT || chunk.extents.len() > MAX_EXTENT_COUNT || unused_bytes > used_bytes
 }
+
+/// Returns `chunk`, whose bytes are `contents`, without blocks. Its zeros stay unstored, so that it does not grow.
+pub(super) fn rewrite_chunk(chunk: &Chunk, mut contents: &[u8]) -> Chunk {
+    let is_zeros = |extent: &Extent| matches!(extent, Extent::Zeros(_));
+    let mut rewritten = Chunk::default();
+    for run in chunk.extents.chunk_by(|left, right| is_zeros(left) == is_zeros(right)) {
+        let run_contents;
+        (run_contents, contents) = contents.split_at(run.iter().map(Extent::length_bytes).sum());
+        rewritten.extents.push(if is_zeros(&run[0]) {
+            Extent::Zeros(run_contents.len())
+        } else {
+            Extent::Inline(Bytes::copy_from_slice(run_contents))
+        });
+    }
+    if rewritten.extents.len() > MAX_EXTENT_COUNT {
+        for extent in std::mem::take(&mut rewritten.extents) {
+            append_extent(&mut rewritten, extent);
+        }
+    }
+    rewritten
+}
