@@ -20,6 +20,8 @@ use tokio::time::Instant;
 const SPACE_COSTS: [u64; 3] = [3, 2, 3];
 const MERGE_RESERVE_PERCENT: u64 = 8;
 const MIN_MERGE_RESERVE_BYTES: u64 = 16 << 20;
+/// The size of a leaf's entry in a main tree parent, if its key is short.
+const PARENT_ENTRY_BYTES: u64 = 56;
 const DELETE_RESERVE_PERCENT: u64 = 3;
 const MIN_DELETE_RESERVE_BYTES: u64 = 2 << 20;
 const ITEM_HEADROOM_BYTES: u64 = 1 << 20;
@@ -27,9 +29,14 @@ const ITEM_HEADROOM_BYTES: u64 = 1 << 20;
 const FREE_SPACE_SHARES: u64 = 16;
 pub(super) const MAX_CREDIT_BYTES: u64 = 1 << 40;
 
-/// The space that admission keeps free for the output of merge tasks.
+/// The space that admission keeps free for the output of merge tasks. Half of the capacity holds a copy of the whole tree.
 pub(crate) fn compute_merge_reserve(capacity_bytes: u64) -> u64 {
-    (capacity_bytes / 100 * MERGE_RESERVE_PERCENT).max(MIN_MERGE_RESERVE_BYTES)
+    (capacity_bytes / 100 * MERGE_RESERVE_PERCENT).max(MIN_MERGE_RESERVE_BYTES).min(capacity_bytes / 2)
+}
+
+/// The most bytes of one parent's leaves. They are spliced together, so their copies must fit beside them.
+pub(super) fn compute_parent_leaf_bytes(settings: &Settings) -> u64 {
+    settings.main_parent_size.as_u64() / PARENT_ENTRY_BYTES * settings.main_leaf_size.as_u64()
 }
 
 /// The most stored bytes of one cut's trees, so that a round of one cut fits in the merge reserve. A cut has at least
@@ -47,6 +54,8 @@ pub(super) struct ClusterLoad {
     /// are filled unevenly, or hold blocks that are unpublished, freed but not yet dropped, or kept for `fsck`.
     pub stored_bytes: u64,
     pub capacity_bytes: u64,
+    /// See [`compute_parent_leaf_bytes`].
+    pub parent_leaf_bytes: u64,
     pub is_merge_paused: bool,
 }
 
@@ -57,18 +66,19 @@ impl ClusterLoad {
 
     /// Space for new changes, once the reserves and the main tree copy of the backlog are set aside.
     pub fn get_available_bytes(&self, kind: CreditKind) -> u64 {
-        let delete_reserve =
-            (self.capacity_bytes / 100 * DELETE_RESERVE_PERCENT).max(MIN_DELETE_RESERVE_BYTES);
+        let delete_reserve = (self.capacity_bytes / 100 * DELETE_RESERVE_PERCENT)
+            .max(MIN_DELETE_RESERVE_BYTES)
+            .min(self.capacity_bytes / 16);
+        let splice_bytes = compute_cut_limit(self.capacity_bytes) + self.parent_leaf_bytes;
+        let merge_reserve =
+            compute_merge_reserve(self.capacity_bytes).max(splice_bytes.min(self.capacity_bytes / 2));
         let reserved_bytes = match kind {
             CreditKind::Deletes => 0,
             CreditKind::Items => delete_reserve + self.get_unmerged_bytes(),
             CreditKind::Data => delete_reserve + self.get_unmerged_bytes() + ITEM_HEADROOM_BYTES,
         };
-        self.capacity_bytes.saturating_sub(
-            self.used_bytes.max(self.stored_bytes)
-                + compute_merge_reserve(self.capacity_bytes)
-                + reserved_bytes,
-        )
+        self.capacity_bytes
+            .saturating_sub(self.used_bytes.max(self.stored_bytes) + merge_reserve + reserved_bytes)
     }
 
     /// 0 up to the soft limits, and 1 from the first hard limit.

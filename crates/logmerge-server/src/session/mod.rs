@@ -95,7 +95,9 @@ impl Context {
 
     fn create_load_reader(&self) -> impl FnOnce(&ClusterState) -> ClusterLoad + use<> {
         let stored_bytes = self.stored_bytes.load(Ordering::Relaxed);
+        let parent_leaf_bytes = admission::compute_parent_leaf_bytes(&self.environment.settings);
         move |state| ClusterLoad {
+            parent_leaf_bytes,
             backlog: state.get_backlog_status(),
             used_bytes: state.get_used_bytes(),
             stored_bytes,
