@@ -12,7 +12,7 @@ from pathlib import Path
 
 from fixture.isolation import get_example_path, run_scenario
 from fixture.network_cluster import NetworkCluster
-from fixture.processes import require, start_process
+from fixture.processes import require, start_process, wait_for_exit
 
 
 def run_test(binary: str, directory: Path, is_control: bool) -> bool:
@@ -43,8 +43,9 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
     # The change waits for the holder's shared lock, so the leader fences the holder after 11 s.
     process_id = start_process(os.utime, path)
     time.sleep(3 if is_control else 14)
+    wait_for_exit(process_id, 0 if is_control else 60)
     holder.send_signal(signal.SIGCONT)
-    os.waitpid(process_id, 0)
+    wait_for_exit(process_id, 60)
     time.sleep(2)
     answer = call_holder("work")
     print("the holder has committed again:", answer)

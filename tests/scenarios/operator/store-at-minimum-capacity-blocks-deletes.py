@@ -28,7 +28,9 @@ def main(binary, directory, is_control):
         cluster.stop_nodes(node)
         zone_bytes = struct.unpack_from("<I", (cluster.get_path(node) / "identity").read_bytes(), 21)[0]
         zone_count = -(-(cluster.get_path(node) / "blocks").stat().st_size // zone_bytes)
-        cluster.set_capacity(store_index, (zone_count + (5 if IS_CONTROL else 0)) * zone_bytes)
+        cluster.lower_capacity(
+            store_index, cluster.get_path(node), (zone_count + (5 if IS_CONTROL else 0)) * zone_bytes
+        )
         cluster.start_and_mount(node)
         cluster.wait_for_health()
     status = cluster.get_status()

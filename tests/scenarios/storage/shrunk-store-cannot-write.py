@@ -40,7 +40,7 @@ def run_test(binary, directory, is_control):
         file_bytes = os.path.getsize(f"{data_directory}/blocks")
         # A store refuses to start with exactly file_bytes, unless that is a multiple of zone_bytes.
         capacity_bytes = (-(-file_bytes // zone_bytes) + is_control) * zone_bytes
-        cluster.set_capacity(store_index, capacity_bytes)
+        cluster.lower_capacity(store_index, data_directory, capacity_bytes)
         cluster.start_nodes()
         wait_status = cluster.run_admin("status", "--wait", timeout=40)[0]
         log_message(

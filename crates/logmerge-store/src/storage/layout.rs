@@ -21,7 +21,7 @@ pub const SUMMARY_ENTRY_BYTES: u32 = size_of::<SummaryEntry>() as u32;
 /// The space that a block occupies on a store beyond its length.
 pub const BLOCK_OVERHEAD_BYTES: u32 = RECORD_HEADER_BYTES + SUMMARY_ENTRY_BYTES;
 /// One open zone for new blocks, one for relocated blocks, and a free one that only compaction may take.
-const RESERVED_ZONE_COUNT: u32 = 3;
+pub const RESERVED_ZONE_COUNT: u32 = 3;
 const MIN_ZONE_BYTES: u64 = 1 << 20;
 const MAX_ZONE_BYTES: u64 = 16 << 20;
 /// Later generations cannot overflow.

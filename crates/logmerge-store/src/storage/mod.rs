@@ -8,6 +8,7 @@
 //! Lock order: `write_appender`, `compaction_appender`, `index`. No I/O happens under `index`.
 
 mod appender;
+mod capacity;
 mod compaction;
 #[cfg(test)]
 mod fuzz;
@@ -112,8 +113,10 @@ impl BlockStorage {
         }
         let open_file = || disk.open_file(BLOCK_FILE_NAME).map(|file| ZoneFile { file, geometry });
         let uncached_file = ZoneFile { file: disk.open_uncached_file(BLOCK_FILE_NAME)?, geometry };
+        let index = recovery::recover_index(&uncached_file, options.cluster_id)?;
+        capacity::check_and_record_capacity(&*disk, &uncached_file, index.zones.get_used_bytes())?;
         Ok(Arc::new(Self {
-            index: Mutex::new(recovery::recover_index(&uncached_file, options.cluster_id)?),
+            index: Mutex::new(index),
             file: open_file()?,
             uncached_file,
             write_queue: Mutex::default(),

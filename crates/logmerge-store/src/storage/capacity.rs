@@ -1,0 +1,42 @@
+//! Refuses a capacity that was lowered too far for the store to accept the commit of a delete.
+//!
+//! A store that has filled up has a block file of its whole capacity, and must start. So the previous capacity is stored.
+
+use logmerge_runtime::{Disk, replace_file};
+
+use super::layout::{RESERVED_ZONE_COUNT, ZoneFile, decode_with_checksum, encode_with_checksum};
+use crate::StoreError;
+
+const CAPACITY_FILE_NAME: &str = "capacity";
+/// For new blocks.
+const SPARE_ZONE_COUNT: u64 = 2;
+
+/// `used_bytes` is the footprint of the indexed blocks.
+pub fn check_and_record_capacity(
+    disk: &dyn Disk,
+    file: &ZoneFile,
+    used_bytes: u64,
+) -> Result<(), StoreError> {
+    let geometry = file.geometry;
+    let capacity_bytes = geometry.get_file_offset(geometry.max_zone_count, 0);
+    let mut bytes = [0; 2 * size_of::<u64>()];
+    let read_result = disk.open_file(CAPACITY_FILE_NAME).and_then(|file| file.read_exact_at(&mut bytes, 0));
+    let previous_bytes = read_result.ok().and_then(|()| decode_with_checksum::<u64>(&bytes));
+
+    let zone_count = (file.file.get_length()?.div_ceil(geometry.zone_bytes.into()))
+        .max(used_bytes.div_ceil(geometry.get_usable_zone_bytes().into()) + u64::from(RESERVED_ZONE_COUNT));
+    let required_bytes = (zone_count + SPARE_ZONE_COUNT) * u64::from(geometry.zone_bytes);
+    let minimum_bytes = required_bytes.min(previous_bytes.unwrap_or(0));
+    if capacity_bytes < minimum_bytes {
+        return Err(StoreError::Refused(format!(
+            "capacity was lowered too far for the store to write (capacity_bytes={capacity_bytes}, minimum_bytes={minimum_bytes})"
+        )));
+    }
+    // A store on a full disk still serves reads.
+    if previous_bytes != Some(capacity_bytes)
+        && let Err(error) = replace_file(disk, CAPACITY_FILE_NAME, &encode_with_checksum(&capacity_bytes))
+    {
+        tracing::warn!(%error, "record capacity failed");
+    }
+    Ok(())
+}
