@@ -153,11 +153,15 @@ impl UpArguments {
 /// starting at the same time nor with one that is stopped, although it cannot see the ports of either.
 fn find_free_addresses() -> impl Iterator<Item = String> {
     let host = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(1..255));
+    find_free_ports(host.to_string())
+}
+
+fn find_free_ports(host: String) -> impl Iterator<Item = String> {
     let first_port = rand::random_range(PORT_RANGE);
     (first_port..PORT_RANGE.end)
         .chain(PORT_RANGE.start..first_port)
-        .filter(move |port| TcpListener::bind((host, *port)).is_ok())
         .map(move |port| format!("{host}:{port}"))
+        .filter(|address| TcpListener::bind(address).is_ok())
 }
 
 pub fn format_cluster(cluster: &LocalCluster, config_text: &str) -> anyhow::Result<()> {
@@ -203,8 +207,13 @@ fn update_config(cluster: &LocalCluster, arguments: &UpArguments) -> anyhow::Res
     check_unchanged("--store-capacity", arguments.store_capacity, config.stores[0].capacity)?;
 
     let mut text = std::fs::read_to_string(&config_path)?;
-    let added_stores =
-        find_free_addresses().map(|address| StoreConfig::new(address, config.stores[0].capacity));
+    // Placement would take another address for another host.
+    let (host, _) = config.stores[0].address.rsplit_once(':').context("a store's address has no port")?;
+    let added_stores = find_free_ports(host.to_owned())
+        .filter(|address| {
+            !config.servers.contains(address) && config.stores.iter().all(|store| store.address != *address)
+        })
+        .map(|address| StoreConfig::new(address, config.stores[0].capacity));
     text.extend(added_stores.take(added_store_count).map(|store| store.to_text()));
     let text = ClusterConfig::override_settings(&text, &arguments.overrides.assignments)?;
     let has_new_settings = ClusterConfig::parse(&text)?.settings != config.settings;

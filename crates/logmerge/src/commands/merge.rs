@@ -59,7 +59,8 @@ async fn wait_for_merge(admin: &AdminClient) -> anyhow::Result<()> {
     }
     wait_with_progress(admin, |status| {
         let round = status.merge.progress.round.clone().unwrap_or_default();
-        (status.merge.retired_cut_number < cut_number).then(|| {
+        let has_lost_blocks = status.stores.iter().any(|store| store.lost_blocks > 0);
+        (status.merge.retired_cut_number < cut_number && !has_lost_blocks).then(|| {
             format!(
                 "{} trees to merge, {} of {} tasks spliced",
                 status.backlog.trees, round.spliced_tasks, round.planned_tasks
