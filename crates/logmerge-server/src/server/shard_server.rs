@@ -175,9 +175,14 @@ impl Registration {
             if timeout(probe_timeout, self.probe_received.notified()).await.is_err()
                 && !self.process.drain_requested.is_cancelled()
             {
-                let server_id = self.process.register_server().await?;
-                if server_id != self.context.server_id {
-                    return Ok(server_id);
+                match self.process.register_server().await {
+                    Ok(server_id) if server_id != self.context.server_id => return Ok(server_id),
+                    Ok(_) => {}
+                    // The new credentials of a rotation may not have reached this machine yet.
+                    Err(ServerFailure::Register(error @ RpcError::Refused(_))) => {
+                        tracing::warn!(%error, "register shard server failed; retrying")
+                    }
+                    Err(failure) => return Err(failure),
                 }
             }
         }
