@@ -31,13 +31,15 @@ pub struct Worker {
 }
 
 impl Worker {
-    /// Starts a worker on the current runtime. The leader prefers workers whose transport has [`Role::Worker`].
+    /// Starts a worker on the current runtime. The leader prefers workers whose transport has [`Role::Worker`],
+    /// and uses those with [`Role::Server`] only while there is no other.
     pub fn start(transport: Transport, name: impl Into<String>) -> Self {
         let server = ServerClient::new(transport.clone());
         let metrics = &transport.environment().metrics;
         let runner = AttemptRunner {
             name: name.into(),
             is_dedicated: transport.role() == Role::Worker,
+            is_fallback: transport.role() == Role::Server,
             settings: transport.environment().settings.clone(),
             blocks: BlockClient::new(transport.clone(), server.clone()),
             server,
@@ -69,6 +71,7 @@ enum WorkerError {
 struct AttemptRunner {
     name: String,
     is_dedicated: bool,
+    is_fallback: bool,
     settings: Arc<Settings>,
     server: ServerClient,
     blocks: BlockClient,
@@ -99,6 +102,7 @@ impl AttemptRunner {
         let poll = WorkerRequest::PollTask {
             worker_name: self.name.clone(),
             is_dedicated: self.is_dedicated,
+            is_fallback: self.is_fallback,
             lease: self.settings.lease,
         };
         let WorkerResponse::Assignment(assignment) = call_leader(&self.server, poll).await? else {

@@ -10,7 +10,7 @@ use super::SegmentWrite;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum WorkerRequest {
     /// A long poll. Answered by `Assignment`, or by `NoTask` within `lease`, the worker's setting.
-    PollTask { worker_name: String, is_dedicated: bool, lease: Duration },
+    PollTask { worker_name: String, is_dedicated: bool, is_fallback: bool, lease: Duration },
     /// Answered by `Segment` or `Obsolete`.
     AllocateSegment(AttemptId),
     /// Answered by `Accepted` or `Obsolete`.

@@ -26,6 +26,9 @@ const CHANNEL_CAPACITY: usize = 64;
 /// Attempts are opened ahead, so that most assignments wait for no Raft commit.
 const MAX_SPARE_ATTEMPTS: usize = 64;
 
+/// A server's worker gets tasks only after this many leases without a poll by another worker.
+const FALLBACK_DELAY_LEASES: u32 = 3;
+
 type Reply = oneshot::Sender<WorkerResponse>;
 
 struct TaskPoll {
@@ -48,6 +51,8 @@ enum Event {
 
 pub(super) struct DispatcherHandle {
     timeouts: Timeouts,
+    /// Of a worker that is not a fallback.
+    last_poll_time: parking_lot::Mutex<Instant>,
     dedicated_polls: mpsc::Sender<TaskPoll>,
     mount_polls: mpsc::Sender<TaskPoll>,
     reports: mpsc::Sender<Report>,
@@ -68,13 +73,19 @@ impl DispatcherHandle {
         &self,
         worker_name: String,
         is_dedicated: bool,
+        is_fallback: bool,
         worker_lease: Duration,
     ) -> Result<WorkerResponse, NotLeader> {
+        let poll_timeout = self.timeouts.get_poll_timeout(worker_lease);
+        if !is_fallback {
+            *self.last_poll_time.lock() = Instant::now();
+        } else if self.last_poll_time.lock().elapsed() < self.timeouts.lease * FALLBACK_DELAY_LEASES {
+            tokio::time::sleep(poll_timeout).await;
+            return Ok(WorkerResponse::NoTask);
+        }
         let channel = if is_dedicated { &self.dedicated_polls } else { &self.mount_polls };
         let call = call_dispatcher(channel, |reply| TaskPoll { worker_name, reply });
-        timeout(self.timeouts.get_poll_timeout(worker_lease), call)
-            .await
-            .unwrap_or(Ok(WorkerResponse::NoTask))
+        timeout(poll_timeout, call).await.unwrap_or(Ok(WorkerResponse::NoTask))
     }
 
     pub async fn send_report(
@@ -136,6 +147,7 @@ impl Dispatcher {
         };
         let handle = DispatcherHandle {
             timeouts,
+            last_poll_time: Instant::now().into(),
             dedicated_polls: dedicated_sender,
             mount_polls: mount_sender,
             reports: report_sender,

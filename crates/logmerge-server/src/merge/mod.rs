@@ -65,8 +65,8 @@ impl MergeScheduler {
 
     pub(crate) async fn handle_request(&self, request: WorkerRequest) -> Result<WorkerResponse, ServerError> {
         let response = match request {
-            WorkerRequest::PollTask { worker_name, is_dedicated, lease } => {
-                self.dispatcher.poll_task(worker_name, is_dedicated, lease).await
+            WorkerRequest::PollTask { worker_name, is_dedicated, is_fallback, lease } => {
+                self.dispatcher.poll_task(worker_name, is_dedicated, is_fallback, lease).await
             }
             WorkerRequest::ReportAttempt(attempt_id, report) => {
                 self.dispatcher.send_report(attempt_id, report).await

@@ -23,7 +23,7 @@ pub(super) fn authorize_request(role: Role, request: &ServerRequest) -> Result<(
         GetClusterMap | GetStatus => return Ok(()),
         RegisterStore { .. } | ReportStore(_) | ExchangePosition(_) => &[Role::Store],
         ReadLedger { .. } | ReadLedgerChanges { .. } => &[Role::Store, Role::Admin],
-        Worker(_) => &[Role::Worker, Role::Client, Role::Admin],
+        Worker(_) => &[Role::Worker, Role::Client, Role::Admin, Role::Server],
         ProbeStores | Ping | MeasureQuorumRoundTrip | ProbeServer(_) | RegisterShardServer { .. } => {
             &[Role::Server]
         }

@@ -136,6 +136,7 @@ impl Fixture {
             .call_leader(WorkerRequest::PollTask {
                 worker_name: "test".to_owned(),
                 is_dedicated,
+                is_fallback: false,
                 lease: LEASE,
             })
             .await

@@ -121,7 +121,7 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Resul
 }
 
 /// The worker runs until the process exits.
-fn start_low_priority_worker(transport: Transport, name: String) -> io::Result<()> {
+pub(super) fn start_low_priority_worker(transport: Transport, name: String) -> io::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     std::thread::Builder::new().name("merge-worker".into()).spawn(move || {
         // On Linux, niceness is an attribute of the calling thread.

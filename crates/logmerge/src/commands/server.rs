@@ -3,8 +3,9 @@
 use logmerge_rpc::Role;
 use logmerge_server::Server;
 
+use super::mount::start_low_priority_worker;
 use crate::options::{DaemonOptions, GlobalOptions, NodeOptions};
-use crate::process::watch_termination;
+use crate::process::{format_node_name, watch_termination};
 
 const EXAMPLES: &str = "Examples:
   logmerge server --config /etc/logmerge/cluster.toml --index 0 --data-directory /var/lib/logmerge/server-0";
@@ -20,7 +21,11 @@ pub struct Arguments {
 
 pub async fn run(Arguments { node, daemon }: Arguments, options: &GlobalOptions) -> anyhow::Result<()> {
     let transport = options.create_transport(Role::Server, &daemon).await?;
-    let server = Server::start(transport, options.open_disk(&node.data_directory)?, node.index).await?;
+    let server =
+        Server::start(transport.clone(), options.open_disk(&node.data_directory)?, node.index).await?;
+    if transport.config().settings.mount_worker {
+        start_low_priority_worker(transport, format_node_name(format_args!("server-{}", node.index)))?;
+    }
     tracing::info!(server_index = node.index, "server started");
     tokio::select! {
         failure = server.wait_for_failure() => return Err(failure.into()),
