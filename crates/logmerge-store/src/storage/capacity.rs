@@ -9,7 +9,7 @@ use crate::StoreError;
 
 const CAPACITY_FILE_NAME: &str = "capacity";
 /// For new blocks.
-const SPARE_ZONE_COUNT: u64 = 2;
+const SPARE_ZONE_COUNT: u64 = 1;
 
 /// `used_bytes` is the footprint of the indexed blocks.
 pub fn check_and_record_capacity(
