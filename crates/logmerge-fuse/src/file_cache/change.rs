@@ -141,7 +141,11 @@ impl FileChange {
             let size_bytes = state.size.get_known_bytes();
             let range = match (&self.kind, offset.or(size_bytes)) {
                 (ChangeKind::Buffered(bytes), _) => round_to_pages(bytes.clone()),
-                (_, Some(offset)) => round_to_pages(offset..offset.saturating_add(length)),
+                (_, Some(offset)) => {
+                    // A mapping may have stored past the end, in bytes that an extension must turn into a hole.
+                    let padding_start = size_bytes.filter(|_| state.has_modifiable_pages()).unwrap_or(offset);
+                    round_to_pages(offset.min(padding_start)..offset.saturating_add(length))
+                }
                 (_, None) => WHOLE_FILE,
             };
             let may_be_cached = state.pages.start_write(&range);

@@ -132,6 +132,8 @@ impl OpenFiles {
         let mut change =
             open_file.cache.file.start_change(ChangeKind::Allocation, file_system.caller().id).await?;
         if mode.intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE) {
+            // The kernel zeros its pages only after the reply. A writeback until then would restore the punched bytes.
+            let _invalidation = change.invalidate_pages(Some(offset), length).await;
             change.apply_operation(file.punch_hole(offset, length)).await?;
         }
         let mut min_bytes = 0;
