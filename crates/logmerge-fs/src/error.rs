@@ -14,7 +14,8 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 pub enum ErrorKind {
     /// A plain POSIX condition, such as a missing name or a full file system, with its errno.
     Posix(i32),
-    /// The merge backlog is at its hard limit. Nothing has changed; retry later.
+    /// The merge backlog is at its hard limit. Nothing has changed; retry later. A call that has
+    /// already had an effect, such as a write of several parts, waits instead.
     BacklogFull,
     /// A fence discarded a change or an advisory lock. Reopen the file and repeat the work.
     Fenced,

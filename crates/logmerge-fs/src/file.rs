@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::time::Duration;
 
 use bytes::Bytes;
 use logmerge_client::{LockMode, Operation};
@@ -16,6 +17,23 @@ use crate::{AttributeChanges, Attributes, Caller, Error, ErrorKind, FileSystem, 
 
 /// The longest read, write or append that is one atomic operation. Longer ones are split.
 pub const MAX_ATOMIC_BYTES: usize = 1 << 20;
+
+const ADMISSION_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// Runs one operation of a call that has several. A retryable error promises that nothing has changed, so once the call
+/// `has_effect`, it waits for admission instead.
+async fn run_step<T, F: Future<Output = Result<T>>>(
+    has_effect: bool,
+    operation: impl Fn() -> F,
+) -> Result<T> {
+    loop {
+        match operation().await {
+            Err(error) if has_effect && error.is_retryable() => {}
+            result => return result,
+        }
+        tokio::time::sleep(ADMISSION_RETRY_DELAY).await;
+    }
+}
 
 /// Where a write starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -217,16 +235,17 @@ impl File {
     }
 
     /// Writes all of `data`. A gap between the end of the file and `offset` becomes a hole.
-    pub async fn write_at(&self, mut offset: u64, data: &[u8]) -> Result<()> {
+    pub async fn write_at(&self, offset: u64, data: &[u8]) -> Result<()> {
+        self.write_parts(offset, data, false).await
+    }
+
+    /// `has_effect` is as in [`run_step`].
+    pub(crate) async fn write_parts(&self, mut offset: u64, data: &[u8], mut has_effect: bool) -> Result<()> {
         compute_end(offset, data.len() as u64)?;
-        for part in data.chunks(MAX_ATOMIC_BYTES) {
-            self.write_bytes(
-                Bytes::copy_from_slice(part),
-                WriteMode::Direct(WritePosition::Offset(offset)),
-                false,
-            )
-            .await?;
-            offset += part.len() as u64;
+        for part in data.chunks(MAX_ATOMIC_BYTES).map(Bytes::copy_from_slice) {
+            let mode = WriteMode::Direct(WritePosition::Offset(offset));
+            run_step(has_effect, || self.write_bytes(part.clone(), mode, false)).await?;
+            (offset, has_effect) = (offset + part.len() as u64, true);
         }
         Ok(())
     }
@@ -238,7 +257,7 @@ impl File {
         let mode = WriteMode::Direct(WritePosition::End);
         let offset = self.write_bytes(parts.next().unwrap_or_default(), mode, false).await?;
         for part in parts {
-            self.write_bytes(part, mode, false).await?;
+            run_step(true, || self.write_bytes(part.clone(), mode, false)).await?;
         }
         Ok(offset)
     }
@@ -246,10 +265,37 @@ impl File {
     /// One atomic write of up to [`MAX_ATOMIC_BYTES`], without copying whole chunks. Returns its offset.
     /// `clear_setid` is as in [`AttributeChanges`].
     pub async fn write_bytes(&self, data: Bytes, mode: WriteMode, clear_setid: bool) -> Result<u64> {
+        self.write_bytes_if(data, mode, clear_setid, || Ok(())).await
+    }
+
+    /// Like [`write_bytes`](Self::write_bytes), but fails without effect if `precondition` fails under the file's lock. That may
+    /// be called several times.
+    pub async fn write_bytes_if(
+        &self,
+        data: Bytes,
+        mode: WriteMode,
+        clear_setid: bool,
+        precondition: impl Fn() -> Result<()>,
+    ) -> Result<u64> {
+        let result = self.apply_write(data, mode, clear_setid, precondition).await;
+        if let (Err(error), WriteMode::Writeback { fence_count, .. }) = (&result, mode) {
+            self.record_failed_writeback(fence_count, error);
+        }
+        result
+    }
+
+    async fn apply_write(
+        &self,
+        data: Bytes,
+        mode: WriteMode,
+        clear_setid: bool,
+        precondition: impl Fn() -> Result<()>,
+    ) -> Result<u64> {
         ensure(data.len() <= MAX_ATOMIC_BYTES, libc::EINVAL)?;
         self.check_writeback(mode)?;
         let is_writeback = matches!(mode, WriteMode::Writeback { .. });
         let write = |operation: &mut Operation<'_>, inode: &mut Inode| {
+            precondition()?;
             let mut data = data.clone();
             let offset = match mode {
                 WriteMode::Direct(position) => position.to_offset(inode.value.size_bytes)?,
@@ -269,8 +315,8 @@ impl File {
         let status = if is_writeback { &HandleStatus::default() } else { &*self.description.status };
         let (offset, writeback_transaction) =
             self.to_file_system().modify_inode(self.inode(), Some(status), write).await?;
-        if let Some(transaction) = writeback_transaction {
-            self.description.status.record_change(transaction);
+        if let (Some(transaction), WriteMode::Writeback { fence_count, .. }) = (writeback_transaction, mode) {
+            self.record_writeback(transaction, fence_count);
         }
         Ok(offset)
     }
@@ -311,7 +357,7 @@ impl File {
                 inode.remove_privileges(operation, self.caller.uid != 0)?;
                 inode.zero_range(operation, start..end)
             };
-            resume_offset = self.modify_inode(zero_batch).await?;
+            resume_offset = run_step(start > offset, || self.modify_inode(zero_batch)).await?;
         }
         Ok(())
     }
@@ -356,7 +402,8 @@ impl File {
     /// `fsync`. Commits every completed operation of this client, and returns the sequence of the commit.
     pub async fn sync(&self) -> Result<Sequence> {
         let file_system = self.to_file_system();
-        let sequence = file_system.sync_inode(self.inode()).await?;
+        let result = file_system.sync_inode(self.inode()).await;
+        let sequence = self.report_writeback_error().and(result)?;
         if file_system.fence_count() > 0 {
             // Only the inode shows whether the creation of a file that was never written is lost.
             self.inspect_inode(|_, _| Ok(())).await?;

@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 
 use crate::advisory::LockHolders;
 use crate::inode::Inode;
-use crate::losses::{LossTracker, Removal};
+use crate::losses::{CallerProcess, LossTracker, Removal};
 use crate::orphans::Orphans;
 use crate::pages::PageWriters;
 use crate::{Error, FileType, Owner, Result};
@@ -82,6 +82,11 @@ pub trait Kernel: Send + Sync {
 
     /// The process of the thread `caller_id`, which is making a change.
     fn get_process_id(&self, caller_id: u32) -> Option<u32>;
+
+    /// The session (`setsid(2)`) of that process. If it loses a change, renames and removals fail in the whole session.
+    fn get_session_id(&self, caller_id: u32) -> Option<u32> {
+        self.get_process_id(caller_id)
+    }
 }
 
 /// One client of a cluster. Clones share it.
@@ -203,13 +208,18 @@ impl FileSystem {
     /// `syncfs`: like [`commit`](Self::commit), and also fails, once, if anybody's change was lost.
     pub async fn sync_file_system(&self) -> Result<Sequence> {
         let result = self.commit().await;
-        self.shared.losses.report_loss_to_syncfs().and(result)
+        self.shared.losses.report_loss_to_syncfs(self).and(result)
     }
 
     async fn commit_and_report_loss(&self, inode: Option<InodeNumber>) -> Result<Sequence> {
         let result = self.shared.client.commit().await;
-        self.shared.losses.report_loss(self.caller.id, inode)?;
+        self.shared.losses.report_loss(self, inode)?;
         Ok(result?)
+    }
+
+    /// Reports the losses that [`sync_inode`](Self::sync_inode) would report, without a commit.
+    pub fn report_earlier_losses(&self, inode: InodeNumber) -> Result<()> {
+        self.shared.losses.report_loss(self, Some(inode))
     }
 
     /// Returns each [process](Kernel::get_process_id) with a lost change, and counts its callers' losses as reported.
@@ -238,7 +248,7 @@ impl FileSystem {
     pub async fn close(&self) -> Result<()> {
         self.shared.orphans.reclaim_tracked(&self.shared.client).await;
         self.shared.client.close().await?;
-        self.shared.losses.report_loss(self.caller.id, None)?;
+        self.shared.losses.report_loss(self, None)?;
         self.shared.losses.check_losses_reported()
     }
 
@@ -276,17 +286,20 @@ impl FileSystem {
     ) -> Result<T> {
         let (output, transaction) =
             self.run(|operation| Ok((body(operation)?, operation.get_transaction()))).await?;
-        let get_process_id = || self.shared.get_kernel()?.get_process_id(self.caller.id);
-        self.shared.losses.record_change(transaction, self.caller.id, get_process_id, inodes);
+        self.shared.losses.record_change(transaction, self.caller.id, || self.get_caller_process(), inodes);
         Ok(output)
+    }
+
+    pub(crate) fn get_caller_process(&self) -> Option<CallerProcess> {
+        let kernel = self.shared.get_kernel()?;
+        let id = kernel.get_process_id(self.caller.id)?;
+        Some(CallerProcess { id, session_id: kernel.get_session_id(self.caller.id).unwrap_or(id) })
     }
 
     pub(crate) fn finish_removal<T>(&self, removal: Removal<T>) -> Result<T> {
         match removal {
             Removal::Done(output) => Ok(output),
-            Removal::Guarded { source } => {
-                Err(self.shared.losses.report_guarded_removal(self.caller.id, source))
-            }
+            Removal::Guarded { source } => Err(self.shared.losses.report_guarded_removal(self, source)),
         }
     }
 }

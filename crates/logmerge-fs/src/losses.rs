@@ -5,6 +5,9 @@
 //!
 //! Unlike a crash, a fence leaves programs running. One that then renames or removes something would publish an
 //! output that is incomplete, or delete the input of one that is gone. So that call fails once as well.
+//!
+//! In `cp a b && rm a`, the process that lost the change has exited by then. So renames and removals also fail for the other
+//! processes of its session (`setsid(2)`). They fail for a while instead of once, since `rm -r` continues after an error.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -12,17 +15,45 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use crossbeam_utils::CachePadded;
 use logmerge_client::{ClientError, TransactionHandle, TransactionStatus};
 use logmerge_format::InodeNumber;
-use logmerge_runtime::HashSet;
+use logmerge_runtime::{HashMap, HashSet};
 use parking_lot::{Mutex, MutexGuard};
 use thread_local::ThreadLocal;
 use tokio::time::{Duration, Instant};
 
-use crate::{Error, ErrorKind, Result};
+use crate::{Error, ErrorKind, FileSystem, Result};
 
 /// Callers and inodes remembered for lost transactions. Past it, the oldest transaction is forgotten (I12).
 const MAX_SUBJECT_COUNT: usize = 1 << 20;
-/// Caller ids are reused, so a removal fails only this long after the first change that follows the fence.
+/// Caller ids are reused, so a removal fails only this long after the first change that follows the fence. A session's
+/// removals fail for this long after the first of them.
 const REMOVAL_GUARD_DURATION: Duration = Duration::from_secs(60);
+
+/// The process of a caller.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) struct CallerProcess {
+    pub id: u32,
+    pub session_id: u32,
+}
+
+/// Makes removals fail in the session of a process that lost a change, until a commit reports that loss to it.
+#[derive(Default)]
+struct SessionGuard {
+    /// The process itself is refused only once.
+    has_refused_owner: bool,
+    first_refusal_time: Option<Instant>,
+}
+
+impl SessionGuard {
+    fn is_expired(&self) -> bool {
+        self.first_refusal_time.is_some_and(|time| time.elapsed() > REMOVAL_GUARD_DURATION)
+    }
+
+    fn refuses_removal(&self, owner: CallerProcess, remover: CallerProcess) -> bool {
+        owner.session_id == remover.session_id
+            && !(owner == remover && self.has_refused_owner)
+            && !self.is_expired()
+    }
+}
 
 struct TransactionChanges {
     transaction: TransactionHandle,
@@ -30,9 +61,12 @@ struct TransactionChanges {
     /// Recorded with the change, because the process of an exited thread cannot be found.
     process_ids: HashSet<u32>,
     inodes: HashSet<InodeNumber>,
+    /// Inodes that have only got another name. Their next `fsync` fails, but a program may repeat the rename.
+    renamed_inodes: HashSet<InodeNumber>,
     /// Callers whose next rename or removal fails if the transaction is lost.
     guarded_caller_ids: HashSet<u32>,
     guard_start_time: Option<Instant>,
+    session_guards: HashMap<CallerProcess, SessionGuard>,
     is_reported_by_syncfs: bool,
 }
 
@@ -42,7 +76,12 @@ impl TransactionChanges {
     }
 
     fn count_subjects(&self) -> usize {
-        self.caller_ids.len() + self.process_ids.len() + self.inodes.len() + self.guarded_caller_ids.len()
+        self.caller_ids.len()
+            + self.process_ids.len()
+            + self.inodes.len()
+            + self.guarded_caller_ids.len()
+            + self.session_guards.len()
+            + self.renamed_inodes.len()
     }
 
     fn expire_guard(&mut self) {
@@ -50,6 +89,7 @@ impl TransactionChanges {
             && self.guard_start_time.get_or_insert_with(Instant::now).elapsed() > REMOVAL_GUARD_DURATION
         {
             self.guarded_caller_ids = HashSet::default();
+            self.session_guards.retain(|_, guard| !guard.is_expired());
         }
     }
 }
@@ -115,7 +155,7 @@ impl LossTracker {
         &self,
         transaction: TransactionHandle,
         caller_id: u32,
-        get_process_id: impl FnOnce() -> Option<u32>,
+        get_process: impl FnOnce() -> Option<CallerProcess>,
         inodes: &[InodeNumber],
     ) {
         let thread_changes = self.thread_changes.get_or_default();
@@ -125,7 +165,7 @@ impl LossTracker {
         {
             return changes.inodes.extend(inodes);
         }
-        self.add_to_history(transaction.clone(), caller_id, get_process_id, inodes);
+        self.add_to_history(transaction.clone(), caller_id, get_process, inodes);
         if transaction.get_status() == TransactionStatus::Lost {
             return self.may_have_losses.store(true, Ordering::Release);
         }
@@ -141,11 +181,30 @@ impl LossTracker {
         thread_changes.push(changes);
     }
 
+    /// Call it after [`Self::record_change`] for the directories.
+    pub fn record_rename(&self, transaction: &TransactionHandle, inodes: [InodeNumber; 2]) {
+        if let Some(changes) =
+            self.history.lock().iter_mut().rfind(|changes| changes.transaction == *transaction)
+        {
+            changes.renamed_inodes.extend(inodes);
+        }
+    }
+
+    /// Returns the transaction for a change of `inode` that was lost before it entered one. A file's pages are lost one by one,
+    /// and share a transaction until that has been reported.
+    pub fn get_lost_transaction(&self, inode: InodeNumber) -> TransactionHandle {
+        let history = self.lock_history();
+        let unreported = history.back().filter(|changes| {
+            changes.is_lost() && changes.inodes.contains(&inode) && !changes.is_reported_by_syncfs
+        });
+        unreported.map_or_else(TransactionHandle::create_lost, |changes| changes.transaction.clone())
+    }
+
     fn add_to_history(
         &self,
         transaction: TransactionHandle,
         caller_id: u32,
-        get_process_id: impl FnOnce() -> Option<u32>,
+        get_process: impl FnOnce() -> Option<CallerProcess>,
         inodes: &[InodeNumber],
     ) {
         let mut history = self.lock_history();
@@ -168,35 +227,48 @@ impl LossTracker {
                     inodes,
                     guarded_caller_ids,
                     guard_start_time,
+                    renamed_inodes: HashSet::default(),
+                    session_guards: HashMap::default(),
                     is_reported_by_syncfs: false,
                 });
                 history.len() - 1
             });
-        if history[index].caller_ids.insert(caller_id) {
-            history[index].process_ids.extend(get_process_id());
+        if history[index].caller_ids.insert(caller_id)
+            && let Some(process) = get_process()
+        {
+            history[index].process_ids.insert(process.id);
+            history[index].session_guards.insert(process, SessionGuard::default());
         }
         history[index].guarded_caller_ids.insert(caller_id);
         history[index].inodes.extend(inodes);
     }
 
+    fn identify_after_loss(&self, caller: &FileSystem) -> Option<CallerProcess> {
+        self.may_have_losses.load(Ordering::Acquire).then(|| caller.get_caller_process())?
+    }
+
     /// Fails if the caller or `inode` has a lost change that has not been reported.
-    pub fn report_loss(&self, caller_id: u32, inode: Option<InodeNumber>) -> Result<()> {
-        let mut has_loss = false;
+    pub fn report_loss(&self, caller: &FileSystem, inode: Option<InodeNumber>) -> Result<()> {
+        let (caller_id, process, mut has_loss) = (caller.caller.id, self.identify_after_loss(caller), false);
         for changes in self.lock_history().iter_mut().filter(|changes| changes.is_lost()) {
+            process.map(|process| changes.session_guards.remove(&process));
             changes.guarded_caller_ids.remove(&caller_id);
             has_loss |= changes.caller_ids.remove(&caller_id);
-            has_loss |= inode.is_some_and(|inode| changes.inodes.remove(&inode));
+            has_loss |= inode
+                .is_some_and(|inode| changes.inodes.remove(&inode) | changes.renamed_inodes.remove(&inode));
         }
         fail_if_lost(has_loss)
     }
 
-    /// Fails once for each lost transaction, whoever made its changes.
-    pub fn report_loss_to_syncfs(&self) -> Result<()> {
+    /// Fails once for each lost transaction, whoever made its changes. Also fails if it ends the guards of the caller's session.
+    pub fn report_loss_to_syncfs(&self, caller: &FileSystem) -> Result<()> {
+        let session_id = self.identify_after_loss(caller).map(|process| process.session_id);
         let mut has_loss = false;
-        for changes in
-            self.lock_history().iter_mut().filter(|changes| changes.is_lost() && !changes.inodes.is_empty())
-        {
-            has_loss |= !std::mem::replace(&mut changes.is_reported_by_syncfs, true);
+        for changes in self.lock_history().iter_mut().filter(|changes| changes.is_lost()) {
+            let guards = changes.session_guards.extract_if(|owner, _| Some(owner.session_id) == session_id);
+            has_loss |= guards.filter(|(_, guard)| !guard.is_expired()).count() > 0;
+            has_loss |=
+                !changes.inodes.is_empty() && !std::mem::replace(&mut changes.is_reported_by_syncfs, true);
         }
         fail_if_lost(has_loss)
     }
@@ -209,19 +281,33 @@ impl LossTracker {
     }
 
     /// Whether a removal, or a rename of `source`, by this caller must fail.
-    pub fn is_removal_guarded(&self, caller_id: u32, source: Option<InodeNumber>) -> bool {
+    pub fn is_removal_guarded(&self, caller: &FileSystem, source: Option<InodeNumber>) -> bool {
+        let (caller_id, process) = (caller.caller.id, self.identify_after_loss(caller));
         self.may_have_losses.load(Ordering::Acquire)
             && self.lock_history().iter().filter(|changes| changes.is_lost()).any(|changes| {
                 changes.guarded_caller_ids.contains(&caller_id)
                     || source.is_some_and(|inode| changes.inodes.contains(&inode))
+                    || process.is_some_and(|process| {
+                        changes
+                            .session_guards
+                            .iter()
+                            .any(|(owner, guard)| guard.refuses_removal(*owner, process))
+                    })
             })
     }
 
-    /// Returns the error of a guarded removal, and allows the next one.
-    pub fn report_guarded_removal(&self, caller_id: u32, source: Option<InodeNumber>) -> Error {
+    /// Returns the error of a guarded removal, and counts that as a report.
+    pub fn report_guarded_removal(&self, caller: &FileSystem, source: Option<InodeNumber>) -> Error {
+        let (caller_id, process) = (caller.caller.id, caller.get_caller_process());
         for changes in self.lock_history().iter_mut().filter(|changes| changes.is_lost()) {
             changes.guarded_caller_ids.remove(&caller_id);
             source.map(|inode| changes.inodes.remove(&inode));
+            for (owner, guard) in &mut changes.session_guards {
+                if process.is_some_and(|process| guard.refuses_removal(*owner, process)) {
+                    guard.has_refused_owner |= process == Some(*owner);
+                    guard.first_refusal_time.get_or_insert_with(Instant::now);
+                }
+            }
         }
         let message = format!(
             "a fence discarded changes that precede this rename or removal (caller_id={caller_id}, source={source:?})"
@@ -255,6 +341,8 @@ pub(crate) struct HandleStatus(Mutex<HandleChanges>);
 struct HandleChanges {
     is_failed: bool,
     has_lost_lock: bool,
+    /// Of a writeback that failed for another reason than a fence. Reported once.
+    writeback_error: Option<Error>,
     uncommitted: Vec<TransactionHandle>,
 }
 
@@ -269,6 +357,14 @@ impl HandleStatus {
 
     pub fn mark_failed(&self) {
         self.0.lock().is_failed = true;
+    }
+
+    pub fn record_writeback_error(&self, error: Error) {
+        self.0.lock().writeback_error = Some(error);
+    }
+
+    pub fn report_writeback_error(&self) -> Result<()> {
+        self.0.lock().writeback_error.take().map_or(Ok(()), Err)
     }
 
     pub fn record_lost_lock(&self) {

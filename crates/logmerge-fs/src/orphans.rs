@@ -98,6 +98,15 @@ async fn reclaim_or_postpone(client: &Client, inode: InodeNumber) -> Cleanup {
     })
 }
 
+/// The holder of a lock reports its opens only when that is revoked. It can keep its caches if only a shared lock is requested.
+async fn reclaim_unless_open(client: &Client, inode: InodeNumber) -> Result<()> {
+    client.run(|operation| Inode::find(operation, inode, LockMode::Shared).map(drop)).await?;
+    if client.check_open_elsewhere(inode).await? {
+        return Ok(());
+    }
+    reclaim_inode(client, inode).await.map(drop)
+}
+
 pub(crate) async fn sweep_orphans(client: &Client) -> Result<()> {
     let mut range = KeyRange::for_kind(InodeNumber::ORPHAN_LIST, KeyKind::Orphan);
     let mut result = Ok(());
@@ -111,7 +120,7 @@ pub(crate) async fn sweep_orphans(client: &Client) -> Result<()> {
                 && !client.check_open_elsewhere(inode).await?
             {
                 // One unreadable orphan must not keep the later ones from being deleted.
-                result = result.and(reclaim_inode(client, inode).await.map(drop));
+                result = result.and(reclaim_unless_open(client, inode).await);
             }
         }
         if items.len() < SWEEP_BATCH_COUNT {

@@ -1,8 +1,8 @@
 //! Files whose size and pages the [`Kernel`](crate::Kernel) caches.
 
-use std::collections::hash_map::Entry;
+use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use logmerge_client::{LockMode, Operation, TransactionHandle};
 use logmerge_format::InodeNumber;
@@ -10,32 +10,89 @@ use logmerge_runtime::HashMap;
 use parking_lot::Mutex;
 
 use crate::inode::Inode;
-use crate::losses::HandleStatus;
-use crate::{Attributes, File, FileSystem, Result, WriteMode};
+use crate::losses::{CallerProcess, HandleStatus, LossTracker};
+use crate::{Attributes, Error, File, FileSystem, Result, WriteMode};
 
-/// The open handles through which a mapping can modify each inode's pages.
+/// The threads remembered for one handle (I12). Past it, only the threads of further processes are added, up to twice as many.
+const MAX_USER_COUNT: usize = 128;
+/// Limits the work that [`FileSystem::list_own_mapped_inodes`] causes for each call.
+const MAX_RECENT_INODE_COUNT: usize = 16;
+
+/// An open handle through which a mapping can modify pages.
+struct PageWriter {
+    status: Arc<HandleStatus>,
+    /// The client's when the handle was opened.
+    fence_count: u64,
+    /// The ids and processes of the callers that have opened it or read pages through it.
+    users: Vec<(u32, Option<CallerProcess>)>,
+    /// The last transaction in which `users` have been recorded.
+    recorded_transaction: Option<TransactionHandle>,
+}
+
+impl PageWriter {
+    fn record_users(&self, losses: &LossTracker, transaction: &TransactionHandle, inode: InodeNumber) {
+        for &(caller_id, process) in &self.users {
+            losses.record_change(transaction.clone(), caller_id, || process, &[inode]);
+        }
+    }
+}
+
 #[derive(Default)]
-pub(crate) struct PageWriters(Mutex<HashMap<InodeNumber, Vec<Arc<HandleStatus>>>>);
+struct WritableInode {
+    writers: Vec<PageWriter>,
+    /// Whether the kernel has read pages, which a mapping may then have modified.
+    may_be_mapped: bool,
+}
 
-fn have_all_failed(writers: &[Arc<HandleStatus>], inode: InodeNumber) -> bool {
-    writers.iter().all(|writer| writer.check_usable(inode).is_err())
+#[derive(Default)]
+struct WriterTable {
+    inodes: HashMap<InodeNumber, WritableInode>,
+    /// Those whose pages were last read or written back, the latest first.
+    recent_inodes: VecDeque<InodeNumber>,
+}
+
+impl WriterTable {
+    fn mark_recent(&mut self, inode: InodeNumber) {
+        self.recent_inodes.retain(|other| *other != inode);
+        self.recent_inodes.push_front(inode);
+        self.recent_inodes.truncate(MAX_RECENT_INODE_COUNT);
+    }
+
+    /// The handles that can have modified a page which was read at `fence_count`.
+    fn iter_writers(
+        &mut self,
+        inode: InodeNumber,
+        fence_count: u64,
+    ) -> impl Iterator<Item = &mut PageWriter> {
+        let writers = self.inodes.get_mut(&inode).into_iter().flat_map(|entry| &mut entry.writers);
+        writers.filter(move |writer| writer.fence_count <= fence_count)
+    }
+}
+
+/// A writeback does not show whose mapping modified the page, so it counts as a change by every page writer of its inode.
+#[derive(Default)]
+pub(crate) struct PageWriters {
+    table: Mutex<WriterTable>,
+    mapped_inode_count: AtomicUsize,
 }
 
 impl PageWriters {
     pub fn remove_writer(&self, inode: InodeNumber, handle: &Arc<HandleStatus>) {
-        if let Entry::Occupied(mut entry) = self.0.lock().entry(inode) {
-            entry.get_mut().retain(|writer| !Arc::ptr_eq(writer, handle));
-            if entry.get().is_empty() {
-                entry.remove();
-            }
+        let mut table = self.table.lock();
+        let Some(entry) = table.inodes.get_mut(&inode) else { return };
+        entry.writers.retain(|writer| !Arc::ptr_eq(&writer.status, handle));
+        if entry.writers.is_empty() {
+            self.mapped_inode_count.fetch_sub(usize::from(entry.may_be_mapped), Ordering::SeqCst);
+            table.inodes.remove(&inode);
+            table.recent_inodes.retain(|other| *other != inode);
         }
     }
 
-    /// A writeback does not show whose mapping modified the page. It is refused if that must be a failed handle, or may be
-    /// one that lost an advisory lock.
+    /// A writeback is refused if its page must be from a failed handle, or may be from one that lost an advisory lock.
     fn refuses_writebacks(&self, inode: InodeNumber) -> bool {
-        self.0.lock().get(&inode).is_some_and(|writers| {
-            have_all_failed(writers, inode) || writers.iter().any(|writer| writer.has_lost_lock())
+        self.table.lock().inodes.get(&inode).is_some_and(|WritableInode { writers, .. }| {
+            writers.iter().all(|writer| writer.status.check_usable(inode).is_err())
+                || writers.iter().any(|writer| writer.status.has_lost_lock())
         })
     }
 }
@@ -67,22 +124,106 @@ impl FileSystem {
     pub fn get_lock_mode(&self, inode: InodeNumber) -> Option<LockMode> {
         self.shared.client.get_lock_mode(inode)
     }
+
+    /// Whether [`Self::list_mapped_inodes`] returns any.
+    pub fn has_mapped_inodes(&self) -> bool {
+        self.shared.page_writers.mapped_inode_count.load(Ordering::SeqCst) > 0
+    }
+
+    /// The files that have a [page writer](File::allow_page_writes) and have had a [page read](File::record_page_read).
+    pub fn list_mapped_inodes(&self) -> Vec<InodeNumber> {
+        let table = self.shared.page_writers.table.lock();
+        table.inodes.iter().filter(|(_, entry)| entry.may_be_mapped).map(|(inode, _)| *inode).collect()
+    }
+
+    /// Of the 16 mapped files that were last read or written back, those that the caller's process uses.
+    pub fn list_own_mapped_inodes(&self) -> Vec<InodeNumber> {
+        let process = self.get_caller_process();
+        let table = self.shared.page_writers.table.lock();
+        let is_used = |inode: &InodeNumber| {
+            let writers = table.inodes.get(inode).into_iter().flat_map(|entry| &entry.writers);
+            writers.flat_map(|writer| &writer.users).any(|user| user.1 == process)
+        };
+        table.recent_inodes.iter().copied().filter(is_used).collect()
+    }
 }
 
 impl File {
-    /// Reports, as after a fence, that writebacks through `files` were discarded. They are handles of one inode.
-    pub fn record_lost_writes(files: impl Iterator<Item = Self>) {
-        if let Some(file) = files.inspect(|file| file.description.status.mark_failed()).last() {
-            file.description.shared.losses.record_change(
-                TransactionHandle::create_lost(),
-                0,
-                || None,
-                &[file.inode()],
-            );
+    /// Declares that cached pages may be modified through this handle.
+    pub fn allow_page_writes(&self) {
+        if !self.description.is_page_writer.swap(true, Ordering::Relaxed) {
+            let file_system = self.to_file_system();
+            let writer = PageWriter {
+                status: self.description.status.clone(),
+                fence_count: file_system.fence_count(),
+                users: vec![(file_system.caller.id, file_system.get_caller_process())],
+                recorded_transaction: None,
+            };
+            let mut table = file_system.shared.page_writers.table.lock();
+            table.inodes.entry(self.inode()).or_default().writers.push(writer);
         }
     }
 
-    /// Fails the handle if `mode` is a writeback that a fence has invalidated.
+    /// Declares that the kernel caches pages for the caller, who may then modify them if this is a page writer.
+    pub fn record_page_read(&self) {
+        let file_system = self.to_file_system();
+        let (caller_id, page_writers) = (file_system.caller.id, &file_system.shared.page_writers);
+        let is_page_writer = self.description.is_page_writer.load(Ordering::Relaxed);
+        let process = is_page_writer.then(|| file_system.get_caller_process()).flatten();
+        let mut table = page_writers.table.lock();
+        let Some(entry) = table.inodes.get_mut(&self.inode()) else { return };
+        if !std::mem::replace(&mut entry.may_be_mapped, true) {
+            page_writers.mapped_inode_count.fetch_add(1, Ordering::SeqCst);
+        }
+        let is_this_handle = |writer: &&mut PageWriter| Arc::ptr_eq(&writer.status, &self.description.status);
+        if let Some(writer) = entry.writers.iter_mut().find(is_this_handle)
+            && !writer.users.contains(&(caller_id, process))
+        {
+            let is_new_process = writer.users.iter().all(|user| user.1 != process);
+            if writer.users.len() < MAX_USER_COUNT << usize::from(is_new_process) {
+                writer.users.push((caller_id, process));
+                writer.recorded_transaction = None;
+            }
+        }
+        table.mark_recent(self.inode());
+    }
+
+    /// Records that `transaction` has a writeback of pages that were read at `fence_count`.
+    pub(crate) fn record_writeback(&self, transaction: TransactionHandle, fence_count: u64) {
+        let shared = &self.description.shared;
+        let mut table = shared.page_writers.table.lock();
+        for writer in table.iter_writers(self.inode(), fence_count) {
+            if writer.recorded_transaction.replace(transaction.clone()).as_ref() != Some(&transaction) {
+                writer.status.record_change(transaction.clone());
+                writer.record_users(&shared.losses, &transaction, self.inode());
+            }
+        }
+        table.mark_recent(self.inode());
+        self.description.status.record_change(transaction);
+    }
+
+    /// Reports to the file's page writers that a writeback of pages that were read at `fence_count` has failed with `error`.
+    pub(crate) fn record_failed_writeback(&self, fence_count: u64, error: &Error) {
+        let (shared, inode) = (&self.description.shared, self.inode());
+        let is_fenced = fence_count != self.to_file_system().fence_count();
+        let transaction = shared.losses.get_lost_transaction(inode);
+        shared.losses.record_change(transaction.clone(), 0, || None, &[inode]);
+        for writer in shared.page_writers.table.lock().iter_writers(inode, fence_count) {
+            writer.record_users(&shared.losses, &transaction, inode);
+            if is_fenced {
+                writer.status.mark_failed();
+            } else {
+                writer.status.record_writeback_error(error.clone());
+            }
+        }
+    }
+
+    /// Fails, once, if a writeback has failed without a fence while this page writer was open.
+    pub fn report_writeback_error(&self) -> Result<()> {
+        self.description.status.report_writeback_error()
+    }
+
+    /// Fails if `mode` is a writeback that a fence has invalidated.
     pub(crate) fn check_writeback(&self, mode: WriteMode) -> Result<()> {
         let WriteMode::Writeback { fence_count, .. } = mode else { return Ok(()) };
         if fence_count == self.to_file_system().fence_count()
@@ -90,21 +231,7 @@ impl File {
         {
             return Ok(());
         }
-        Self::record_lost_writes(std::iter::once(self.clone()));
-        self.check_usable()
-    }
-
-    /// Whether the file has [page writers](Self::allow_page_writes) on this client, and all of them have failed.
-    pub fn has_only_failed_page_writers(&self) -> bool {
-        let writers = self.description.shared.page_writers.0.lock();
-        writers.get(&self.inode()).is_some_and(|writers| have_all_failed(writers, self.inode()))
-    }
-
-    /// Declares that cached pages may be modified through this handle.
-    pub fn allow_page_writes(&self) {
-        if !self.description.is_page_writer.swap(true, Ordering::Relaxed) {
-            let mut writers = self.description.shared.page_writers.0.lock();
-            writers.entry(self.inode()).or_default().push(self.description.status.clone());
-        }
+        let message = format!("a fence has invalidated the modified pages (inode={})", self.inode());
+        Err(Error::with_kind(crate::ErrorKind::Fenced, message))
     }
 }

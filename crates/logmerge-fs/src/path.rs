@@ -167,7 +167,7 @@ impl FileSystem {
 
     /// Creates or truncates a file, and writes `contents`.
     pub async fn write(&self, path: impl AsRef<Path>, contents: impl AsRef<[u8]>) -> Result<()> {
-        self.create_path(path).await?.write_at(0, contents.as_ref()).await
+        self.create_path(path).await?.write_parts(0, contents.as_ref(), true).await
     }
 
     /// Creates a directory with the permissions 0o755. Its parent must exist.

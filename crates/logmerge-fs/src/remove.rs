@@ -37,7 +37,7 @@ impl FileSystem {
             Entry::declare_change(operation, parent, &key);
             let directory = Inode::load_directory(operation, parent)?;
             let entry = Entry::load(operation, &key, LockMode::Exclusive)?;
-            if self.shared.losses.is_removal_guarded(self.caller.id, None) {
+            if self.shared.losses.is_removal_guarded(self, None) {
                 return Ok(Removal::Guarded { source: None });
             }
             check_expected_directory(operation, expected_directory, Some(entry))?;

@@ -125,6 +125,7 @@ impl FileSystem {
                 self.shared.client.prefetch_move_lock(request.probable_directories.into_iter().flatten());
         }
         move_lock.iter_mut().filter(|_| expected_directory.is_some()).for_each(MoveLock::extend_exclusion);
+        let mut renamed = None;
         let rename = |operation: &mut Operation<'_>| {
             Entry::declare_change(operation, parent, &source_key);
             Entry::declare_change(operation, new_parent, &target_key);
@@ -139,7 +140,7 @@ impl FileSystem {
             if target == Some(source) {
                 return Ok(Removal::Done(RenameStep::Applied { replaced: None, moved: [None; 2] }));
             }
-            if self.shared.losses.is_removal_guarded(self.caller.id, Some(source.inode)) {
+            if self.shared.losses.is_removal_guarded(self, Some(source.inode)) {
                 return Ok(Removal::Guarded { source: Some(source.inode) });
             }
             ensure(!is_ancestor(operation, source, parent, new_parent)?, libc::EINVAL)?;
@@ -185,14 +186,18 @@ impl FileSystem {
             if new_parent != parent {
                 operation.touch_directory(new_parent)?;
             }
+            let exchanged = target.filter(|_| mode == RenameMode::Exchange).unwrap_or(source);
+            renamed = Some((operation.get_transaction(), [source.inode, exchanged.inode]));
             Ok(Removal::Done(RenameStep::Applied { replaced, moved }))
         };
-        let (replaced, moved) = match self
-            .finish_removal(self.run_change(&[parent, new_parent], rename).await?)?
-        {
+        let step = self.finish_removal(self.run_change(&[parent, new_parent], rename).await?)?;
+        let (replaced, moved) = match step {
             RenameStep::Applied { replaced, moved } => (replaced, moved),
             RenameStep::NeedsMoveLock(directories) => return Ok(RenameOutcome::NeedsMoveLock(directories)),
         };
+        if let Some((transaction, inodes)) = renamed {
+            self.shared.losses.record_rename(&transaction, inodes);
+        }
         if let Some(move_lock) = move_lock.take() {
             let ancestor_keys = request
                 .target_ancestors

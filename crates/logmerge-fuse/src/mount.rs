@@ -35,6 +35,7 @@ pub struct Mount {
     session_result: oneshot::Receiver<io::Result<()>>,
     _lease_task: AbortOnDropHandle<()>,
     _fifo_task: AbortOnDropHandle<()>,
+    _writeback_task: AbortOnDropHandle<()>,
     /// Keeps the mounted directory usable after its removal.
     _subdirectory: Option<Directory>,
     /// Occupies, without touching it, the request buffer that `fuser` frees after the handshake. The allocator
@@ -94,6 +95,9 @@ pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountO
     let fifo_state = state.clone();
     Ok(Mount {
         _subdirectory: subdirectory,
+        _writeback_task: AbortOnDropHandle::new(tokio::spawn(
+            state.clone().commit_modified_pages_periodically(),
+        )),
         _fifo_task: AbortOnDropHandle::new(tokio::spawn(async move {
             fifo_state.names.release_unused_fifos(&file_system).await
         })),
@@ -159,13 +163,13 @@ impl Mount {
         // After it has detached the mount, the call may wait for the commit.
         let unmount = timeout(lease, tokio::task::spawn_blocking(self.prepare_unmount())).await;
         state.is_closing.store(true, Ordering::SeqCst);
-        // If the cluster is unreachable, the watchdog takes over at the end of the lease.
-        let _ = timeout(lease, state.files.caches.invalidate_open_files()).await;
+        let invalidation_result = state.commits.invalidate_open_files(deadline.clone()).await;
         match (state.commits.close_client(deadline).await, state.commits.describe_losses()) {
             (Ok(()), Some(losses)) => return Err(io::Error::other(losses)),
             (Err(error), Some(losses)) => return Err(io::Error::other(format!("{losses}; {error}"))),
             (close_result, None) => close_result?,
         }
+        invalidation_result?;
         unmount.map_or(Ok(()), |result| result?).and(result)
     }
 

@@ -188,3 +188,35 @@ async fn sync_of_the_file_system_reports_the_loss_of_another_caller_once() {
     client.sync_file_system().await.unwrap();
     assert_eq!(get_errno(writer.commit().await), libc::EIO);
 }
+
+#[tokio::test(start_paused = true)]
+async fn lost_writeback_is_reported_to_every_page_writer_and_its_opener() {
+    let (cluster, [client, other]) = start_cluster().await;
+    client.write("file", "old").await.unwrap();
+    client.commit().await.unwrap();
+    let openers = [1, 2].map(|id| client.with_caller(Caller { id, uid: 0 }));
+    let files =
+        futures::future::try_join_all(openers.iter().map(|opener| opener.open_path("file"))).await.unwrap();
+    files.iter().for_each(File::allow_page_writes);
+    let mode = WriteMode::Writeback { offset: 0, fence_count: 0 };
+    files[1].with_caller(Caller::default()).write_bytes("new".into(), mode, false).await.unwrap();
+    client.create_dir("lost").await.unwrap();
+
+    fence_first_client(&cluster, &client, &other).await;
+    for (opener, file) in openers.iter().zip(&files) {
+        assert_eq!(get_errno(file.check_usable()), libc::EIO);
+        assert_eq!(get_errno(opener.commit().await), libc::EIO);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn sync_of_a_file_whose_rename_was_lost_fails_for_another_caller() {
+    let (cluster, [client, other]) = start_cluster().await;
+    let file = client.create_path("file").await.unwrap();
+    client.commit().await.unwrap();
+    client.with_caller(Caller { id: 1, uid: 0 }).rename_path("file", "renamed").await.unwrap();
+
+    fence_first_client(&cluster, &client, &other).await;
+    assert_eq!(get_errno(file.sync().await), libc::EIO);
+    file.sync().await.unwrap();
+}

@@ -183,3 +183,38 @@ async fn closed_file_does_not_release_the_lock_of_a_new_file_with_the_same_owner
     assert!(holder.try_lock(lock).await.unwrap());
     assert!(!second.open_path("file").await.unwrap().try_lock(lock).await.unwrap());
 }
+
+#[tokio::test(start_paused = true)]
+async fn write_that_reaches_the_backlog_limit_after_its_first_part_waits_for_admission() {
+    let data = vec![1; 160 << 20];
+    for call in ["append", "write_at", "write"] {
+        let settings = Settings { backlog_soft_trees: 2, backlog_hard_trees: 2, ..Settings::default() };
+        let cluster = TestCluster::start(settings).await;
+        let connect = || FileSystem::connect(cluster.create_client_transport(), Options::default());
+        let (client, other) = futures::try_join!(connect(), connect()).unwrap();
+        let (file, filler) =
+            futures::try_join!(client.create_path("file"), other.create_path("filler")).unwrap();
+        cluster.set_merge_paused(true).await;
+        let mut write = std::pin::pin!(async {
+            match call {
+                "append" => file.append(&data).await.map(drop),
+                "write_at" => file.write_at(0, &data).await,
+                _ => client.write("file", &data).await,
+            }
+        });
+        while futures::poll!(&mut write).is_pending() && file.get_size().await.unwrap() == 0 {
+            sleep(Duration::from_millis(1)).await;
+        }
+        for _ in 0..2 {
+            filler.append(b"x").await.unwrap();
+            other.commit().await.unwrap();
+            cluster.finalize_trees().await;
+        }
+        let result = tokio::time::timeout(Duration::from_secs(30), &mut write).await;
+        assert!(result.is_err(), "call={call}, result={result:?}");
+        assert!(file.append(&data).await.unwrap_err().is_retryable());
+        cluster.set_merge_paused(false).await;
+        write.await.unwrap();
+        assert_eq!(file.get_size().await.unwrap(), data.len() as u64);
+    }
+}

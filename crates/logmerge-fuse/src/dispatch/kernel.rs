@@ -25,6 +25,10 @@ impl Kernel for MountState {
     }
 
     fn get_process_id(&self, caller_id: u32) -> Option<u32> {
-        self.process_ids.get_process_id(caller_id)
+        self.process_ids.get_membership(caller_id).process_id
+    }
+
+    fn get_session_id(&self, caller_id: u32) -> Option<u32> {
+        self.process_ids.get_membership(caller_id).session_id
     }
 }

@@ -6,9 +6,11 @@
 
 mod future_slots;
 mod kernel;
+mod modified_pages;
 mod replies;
 mod requests;
 mod state;
+mod sync_commands;
 mod xattrs;
 
 use std::ops::Deref;

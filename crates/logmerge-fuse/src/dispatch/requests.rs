@@ -4,6 +4,7 @@ use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStringExt;
 use std::path::Path;
+use std::sync::atomic::Ordering;
 
 use fuser::*;
 use logmerge_fs::{Bytes, Error, FileLock, InodeNumber, RenameMode, XattrMode};
@@ -45,6 +46,7 @@ impl Adapter {
     ) {
         let (parent, name) = (self.to_inode(parent), name.to_owned());
         self.respond(Ordinary, request, reply, send_empty, |context| async move {
+            context.write_back_own_files(&context.caller).await;
             context.names.remove_entry(&context.caller, parent, &name, is_directory).await
         });
     }
@@ -73,6 +75,8 @@ impl Adapter {
 
 impl Filesystem for Adapter {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
+        // Linux 6.16 has this version.
+        self.state.waits_for_writebacks.store(config.kernel_abi() >= Version(7, 44), Ordering::Relaxed);
         let features = negotiate_features(&self.state.options, config)?;
         self.state.files.set_direct_io_mmap(features.contains(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP));
         Ok(())
@@ -132,6 +136,10 @@ impl Filesystem for Adapter {
         let inode = self.to_inode(inode);
         self.respond(Ordinary, request, reply, send_attributes, |context| async move {
             let Context { caller, request_id, .. } = &context;
+            // A writeback sets the times, which must not change after a `stat` unless there is another store.
+            if handle.is_none() && !context.own_mount.is_own_thread(context.thread_id()) {
+                context.write_back_files([inode]).await;
+            }
             match handle {
                 Some(handle) => {
                     Box::pin(context.attributes.send_true_size(caller, *request_id, inode, handle))
@@ -155,6 +163,10 @@ impl Filesystem for Adapter {
         let inode = self.record_inode_lock(inode);
         let changes = to_attribute_changes(changes, clear_setid);
         self.respond(Ordinary, request, reply, send_assignment, |context| async move {
+            // The kernel holds writebacks back during a truncation.
+            if changes.mtime.is_some() && changes.size_bytes.is_none() {
+                context.write_back_files([inode]).await;
+            }
             context
                 .attributes
                 .change_attributes(&context.caller, context.request_id, inode, handle, changes)
@@ -254,6 +266,8 @@ impl Filesystem for Adapter {
         let (from, to) =
             ((self.to_inode(parent), name.to_owned()), (self.to_inode(new_parent), new_name.to_owned()));
         self.respond(Ordinary, request, reply, send_empty, |context| async move {
+            let moved_count = if mode == RenameMode::Exchange { 2 } else { 1 };
+            context.write_back_renamed_files(&context.caller, &[&from, &to][..moved_count]).await;
             context.names.rename_entry(&context.caller, from, to, mode, whiteout_owner).await
         });
     }
@@ -262,6 +276,7 @@ impl Filesystem for Adapter {
         let inode = self.record_inode_lock(inode);
         let (parent, name) = (self.to_inode(parent), name.to_owned());
         self.respond(Ordinary, request, reply, send_link, |context| async move {
+            context.write_back_files([inode]).await;
             context.names.link_inode(&context.caller, context.request_id, inode, (parent, &name)).await
         });
     }
@@ -276,6 +291,10 @@ impl Filesystem for Adapter {
     ) {
         let inode = self.to_inode(inode);
         self.respond(Ordinary, request, reply, send_opened, |context| async move {
+            if flags.acc_mode() != OpenAccMode::O_RDONLY {
+                context.write_back_own_files(&context.caller).await;
+            }
+            context.commit_for_sync_command(flags).await;
             context.names.open_file(&context.caller, inode, flags).await
         });
     }
@@ -296,6 +315,7 @@ impl Filesystem for Adapter {
         let (parent, name) = (self.to_inode(parent), name.to_owned());
         let options = to_create_options(mode, umask, owner);
         self.respond(Ordinary, request, reply, send_created, |context| async move {
+            context.write_back_own_files(&context.caller).await;
             context.names.create_file(&context.caller, (parent, &name), options, flags, clear_setid).await
         });
     }
@@ -332,10 +352,14 @@ impl Filesystem for Adapter {
         // Only a direct read names a lock owner.
         if lock_owner.is_some() {
             return self.respond(Ordinary, request, reply, send_slices, |context| async move {
-                context.files.read_file(&context.caller, handle, offset, length as usize).await
+                let slices =
+                    context.files.read_file(&context.caller, handle, offset, length as usize).await?;
+                context.files.copy_to_mapped_buffer(&context.caller, handle, offset, &slices).await?;
+                Ok(slices)
             });
         }
         self.respond(Background, request, reply, send_duplicate, |context| async move {
+            context.files.get_file(&context.caller, handle)?.record_page_read();
             context
                 .files
                 .fill_pages(&context.caller, context.request_id, handle, offset, length as usize)
@@ -420,6 +444,7 @@ impl Filesystem for Adapter {
     ) {
         let inode = self.to_inode(inode);
         self.respond(Ordinary, request, reply, send_empty, |context| async move {
+            context.write_back_all_files().await;
             context.commits.sync_directory(&context.caller, inode).await
         });
     }
@@ -430,6 +455,7 @@ impl Filesystem for Adapter {
             return reply.ok();
         }
         self.respond(Unrestricted, request, reply, send_empty, |context| async move {
+            context.write_back_all_files().await;
             context.commits.sync_file_system(&context.caller).await
         });
     }
@@ -465,9 +491,10 @@ impl Filesystem for Adapter {
         });
     }
 
-    fn opendir(&self, request: &Request, inode: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+    fn opendir(&self, request: &Request, inode: INodeNo, flags: OpenFlags, reply: ReplyOpen) {
         let inode = self.to_inode(inode);
         self.respond(Ordinary, request, reply, send_opened, |context| async move {
+            context.commit_for_sync_command(flags).await;
             Ok((context.names.open_directory(&context.caller, inode).await?, FopenFlags::empty()))
         });
     }
@@ -491,6 +518,7 @@ impl Filesystem for Adapter {
             return reply.error(Errno::EAGAIN);
         }
         self.respond(Ordinary, request, reply, send_usage, |context| async move {
+            context.commit_for_program("umount").await;
             context.caller.get_usage().await
         });
     }

@@ -32,6 +32,8 @@ pub struct MountState {
     pub names: KernelNames,
     pub commits: MountCommits,
     pub process_ids: ProcessIds,
+    /// Whether the kernel counts a page as written back only once its WRITE has been answered.
+    pub waits_for_writebacks: AtomicBool,
 }
 
 impl MountState {
@@ -73,6 +75,7 @@ impl MountState {
             ),
             commits: MountCommits::new(file_system.clone(), files.clone()),
             process_ids: ProcessIds::default(),
+            waits_for_writebacks: AtomicBool::new(false),
             options,
             own_mount,
             watchdog,

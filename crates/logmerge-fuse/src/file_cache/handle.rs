@@ -200,10 +200,7 @@ impl CacheHandle {
 
     /// Has the kernel write back what mappings have stored in `bytes`.
     pub async fn flush_modified_pages(&self, bytes: Range<u64>) {
-        if self.list_modifiable_ranges().overlaps(&bytes) {
-            let has_no_write = |state: &FileState| state.pages.written_range.is_none();
-            self.file.start_invalidation(round_to_pages(bytes), has_no_write).await.drop_pages().await;
-        }
+        self.file.drop_modifiable_pages(bytes).await
     }
 
     /// The client's fence count when the oldest cached page was read.

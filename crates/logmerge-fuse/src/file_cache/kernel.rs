@@ -34,7 +34,7 @@ pub fn read_size(descriptor: BorrowedFd<'_>, sync_flag: AtFlags) -> io::Result<u
     Ok(read_status(descriptor, sync_flag, StatxFlags::SIZE)?.stx_size)
 }
 
-fn get_reopening_path(descriptor: BorrowedFd<'_>) -> String {
+pub fn get_reopening_path(descriptor: BorrowedFd<'_>) -> String {
     format!("/proc/thread-self/fd/{}", descriptor.as_raw_fd())
 }
 

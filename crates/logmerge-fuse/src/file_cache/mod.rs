@@ -27,6 +27,7 @@ mod table;
 #[cfg(test)]
 mod tests;
 mod time_slice;
+mod write_back;
 mod zeroing;
 
 use std::sync::Arc;
@@ -99,6 +100,11 @@ impl FileCaches {
         self.table.find_file(inode).filter(|file| file.lock_state().handles().total > 0)
     }
 
+    /// Returns the file if a mapping may have modified its pages.
+    pub fn find_modifiable_file(&self, inode: InodeNumber) -> Option<CachedFile> {
+        self.table.find_file(inode).filter(|file| file.lock_state().has_modifiable_pages())
+    }
+
     /// Called for each LOOKUP, GETATTR and READDIRPLUS. If it returns `false`, the attributes must get no TTL, and must be passed
     /// to [`Self::prepare_uncached_attributes`] or be omitted.
     pub fn try_cache_attributes(&self, attributes: &Attributes) -> bool {
@@ -113,6 +119,13 @@ impl FileCaches {
         thread_id: u32,
     ) -> Option<RequestGuard> {
         let (file, size_bytes) = (self.get_file(attributes.inode), attributes.size_bytes);
+        // A thread that only opens the file must not apply a new mtime, which would drop the pages of every mapping.
+        let is_own_open = self.kernel.own_mount.get_use(thread_id).is_some_and(|usage| !usage.is_refresh);
+        let usage = if is_own_open && file.lock_state().has_modifiable_pages() {
+            AttributeUse::OwnLookup
+        } else {
+            usage
+        };
         let mut guard = None;
         if usage == AttributeUse::Stat && file.lock_state().needs_true_size_for_stat(size_bytes) {
             file.users.add_caller(thread_id);

@@ -1,5 +1,6 @@
 //! The requests for regular files' handles, data and sizes.
 
+mod mapped_buffers;
 mod open;
 mod read;
 mod resize;
@@ -12,7 +13,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use fuser::FileHandle;
-use logmerge_fs::{Bytes, Error, File, FileSystem, InodeNumber, LockMode, Result, Sequence};
+use logmerge_fs::{Bytes, Error, File, FileSystem, InodeNumber, LockMode, Result};
 use logmerge_runtime::{HashMap, HashSet};
 use parking_lot::Mutex;
 use rustix::thread::CapabilitySet;
@@ -133,11 +134,7 @@ impl OpenFiles {
     }
 
     /// Completes an `fsync`. The library reports losses by thread; this extends them to the whole process.
-    pub fn report_process_loss(
-        &self,
-        file_system: &FileSystem,
-        commit_result: Result<Sequence>,
-    ) -> Result<()> {
+    pub fn report_process_loss<T>(&self, file_system: &FileSystem, commit_result: Result<T>) -> Result<()> {
         let get_process_id = |thread_id| ThreadStatus::read(thread_id).get_process_id();
         let mut processes = self.processes_with_losses.lock();
         let process_ids = file_system.take_processes_with_losses();

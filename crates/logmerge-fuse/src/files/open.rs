@@ -57,6 +57,10 @@ impl OpenFiles {
         if kind.is_mappable() {
             file.allow_page_writes();
         }
+        // Its mappings can use pages that no READ has filled.
+        if kind.is_buffered_writer {
+            file.record_page_read();
+        }
         let cache = CacheHandle::register(cached_file, kind, opener_id).await?;
         let keeps_pages = cache.finish_open(attributes.size_bytes).await?;
         // Each write would have to drop the pages that such a reader has cached.
@@ -186,7 +190,7 @@ impl OpenFiles {
         let (file, writebacks) = (self.get_file(file_system, handle)?, self.writebacks.clone());
         let mut release = Box::pin(async move {
             writebacks.wait_for_deferred_writes(file.inode()).await;
-            file.close_descriptor(owner).await.and(file.check_usable())
+            file.close_descriptor(owner).await.and(file.check_usable()).and(file.report_writeback_error())
         });
         let probe_interval = file_system.environment().settings.lease / 20;
         tokio::select! {
@@ -208,6 +212,10 @@ impl OpenFiles {
         {
             entry.remove();
         }
-        open_file.file.unlock_all().await
+        let (result, file) = (open_file.file.unlock_all().await, open_file.file.clone());
+        drop(open_file);
+        // If they fail, the users of this handle must be told.
+        self.writebacks.wait_for_deferred_writes(file.inode()).await;
+        result
     }
 }

@@ -134,12 +134,14 @@ impl OpenFiles {
         if mode.intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE) {
             // The kernel zeros its pages only after the reply. A writeback until then would restore the punched bytes.
             let _invalidation = change.invalidate_pages(Some(offset), length).await;
+            self.writebacks.wait_for_deferred_writes(file.inode()).await;
             change.apply_operation(file.punch_hole(offset, length)).await?;
         }
         let mut min_bytes = 0;
         if !mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE) {
             min_bytes = offset.saturating_add(length);
             let _invalidation = change.invalidate_pages(None, 0).await;
+            self.writebacks.wait_for_deferred_writes(file.inode()).await;
             change.apply_operation(file.extend_to(min_bytes)).await?;
         }
         change.finish_allocation(min_bytes);

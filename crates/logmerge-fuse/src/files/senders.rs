@@ -1,8 +1,10 @@
-//! Finds the system call that sent a WRITE or a truncation, for what the request omits.
+//! Finds the system call that sent a READ, a WRITE or a truncation, for what the request omits.
 //!
 //! A thread's current call is the sender, with one exception: `io_uring` runs a write to an `O_DIRECT` descriptor **inline**, on
 //! the submitting thread, possibly at the end of an unrelated call. So such a write counts as that call's only if the kernel
 //! stack shows that the call is still running.
+
+use std::ops::Range;
 
 use logmerge_fs::{FileSystem, InodeNumber};
 use rustix::fs::CWD;
@@ -47,7 +49,7 @@ fn classify_write(
 /// A thread that waits for the reply to its request for a file.
 #[derive(Clone, Copy)]
 pub struct Sender {
-    thread_id: u32,
+    pub thread_id: u32,
     file_identity: ((u32, u32), InodeNumber),
 }
 
@@ -58,6 +60,39 @@ impl Sender {
 
     fn is_descriptor_of_file(self, descriptor: u32) -> bool {
         identify_file(CWD, format!("/proc/{}/fd/{descriptor}", self.thread_id)) == Some(self.file_identity)
+    }
+
+    /// Returns the addresses that receive the `length` bytes at `offset` of a direct READ, if they can be found. Call it only in
+    /// `run_without_descriptors`.
+    pub fn locate_read_buffers(self, offset: u64, length: u64) -> Option<Vec<Range<u64>>> {
+        let Ok(SystemCall::Read(read)) = SystemCall::read_blocking(self.thread_id) else { return None };
+        let description =
+            std::fs::read_to_string(format!("/proc/{}/fdinfo/{}", self.thread_id, read.descriptor)).ok()?;
+        let get_field =
+            |name: &str| description.lines().find_map(|line| Some(line.strip_prefix(name)?.trim()));
+        let is_inline_io_uring = i32::from_str_radix(get_field("flags:")?, 8).ok()? & libc::O_DIRECT != 0
+            && KernelFunctions::read_request_stack(self.thread_id)
+                .is_some_and(|stack| stack.contains_any(IO_URING_FUNCTIONS));
+        if is_inline_io_uring
+            || ThreadStatistics::read(self.thread_id).has_flag(libc::PF_IO_WORKER)
+            || !self.is_descriptor_of_file(read.descriptor)
+        {
+            return None;
+        }
+        // The file position changes only at the end of the call.
+        let mut buffer_offset =
+            read.offset.or_else(|| get_field("pos:")?.parse().ok()).filter(|start| *start <= offset)?;
+        let mut ranges = Vec::new();
+        for [address, buffer_bytes] in read.list_buffers(self.thread_id)? {
+            let get_address = |file_offset: u64| {
+                address.checked_add(file_offset.saturating_sub(buffer_offset).min(buffer_bytes))
+            };
+            let range =
+                get_address(offset)?..get_address(offset + length).filter(|end| *end <= i64::MAX as u64)?;
+            ranges.extend((!range.is_empty()).then_some(range));
+            buffer_offset = buffer_offset.saturating_add(buffer_bytes);
+        }
+        (buffer_offset >= offset + length).then_some(ranges)
     }
 
     /// Whether the sender is known to have asked for the truncation to `size_bytes`.
@@ -112,7 +147,7 @@ impl Sender {
                 let origin = tokio::spawn(run_without_descriptors(find_common_origin)).await;
                 origin.ok().flatten().flatten().unwrap_or(WriteOrigin::Unknown)
             }
-            SystemCall::Other => WriteOrigin::Untraceable,
+            SystemCall::Other | SystemCall::Read(_) => WriteOrigin::Untraceable,
             _ => WriteOrigin::Unknown,
         }
     }

@@ -65,7 +65,8 @@ impl OpenFiles {
             false if !request.may_have_append_offset(&change) => Some(WritePosition::Offset(request.offset)),
             _ => Some(WritePosition::EndAt(request.offset)),
         };
-        let mut is_outdated = false;
+        // `O_SYNC` includes the bit of `O_DSYNC`.
+        let (is_synchronous, mut is_outdated) = (request.has_flag(libc::O_DSYNC), false);
         let true_offset = loop {
             let position = match position.take() {
                 Some(position) => position,
@@ -77,15 +78,32 @@ impl OpenFiles {
             let _invalidation = change
                 .invalidate_pages((position != WritePosition::End).then_some(request.offset), length)
                 .await;
-            let write = file.write_bytes(request.data.clone(), WriteMode::Direct(position), clear_setid);
+            // The lease may have expired during that invalidation.
+            self.writebacks.wait_for_deferred_writes(inode).await;
+            // A synchronous write reports losses as `fsync` does. It must then have no effect, since its caller may repeat it.
+            let fence_count = file_system.fence_count();
+            if is_synchronous {
+                self.report_process_loss(file_system, file_system.report_earlier_losses(inode))?;
+            }
+            let check_no_new_fence = || match is_synchronous && file_system.fence_count() != fence_count {
+                true => Err(Error::from_errno(libc::ERESTART)),
+                false => Ok(()),
+            };
+            let write = file.write_bytes_if(
+                request.data.clone(),
+                WriteMode::Direct(position),
+                clear_setid,
+                check_no_new_fence,
+            );
             match change.apply_operation(write).await {
                 Err(error) if error.kind() == logmerge_fs::ErrorKind::UnexpectedSize => is_outdated = true,
+                Err(error) if error.errno() == libc::ERESTART => {}
                 result => break result?,
             }
         };
 
-        // The kernel sends no FSYNC for a direct write. `O_SYNC` includes the bit of `O_DSYNC`.
-        if request.has_flag(libc::O_DSYNC) {
+        // The kernel sends no FSYNC for a direct write.
+        if is_synchronous {
             self.report_process_loss(file_system, Box::pin(file.sync()).await)?;
         }
         change.finish_write(bytes, true_offset, request.has_flag(libc::O_APPEND)).await;
@@ -136,10 +154,11 @@ impl OpenFiles {
             data: request.data,
             mode: WriteMode::Writeback { offset: request.offset, fence_count },
         };
-        self.writebacks.write_or_defer(writeback).await.or_else(|error| {
+        // The kernel would report an error to any descriptor of the file. The handles of mappings report it themselves.
+        if let Err(error) = self.writebacks.run_writeback(writeback).await {
+            tracing::warn!(inode = %open_file.file.inode(), %error, "writeback failed");
             open_file.cache.handle_failed_writeback();
-            // The kernel reports an error to any descriptor of the file, and the failed ones report it themselves.
-            if open_file.file.has_only_failed_page_writers() { Ok(()) } else { Err(error) }
-        })
+        }
+        Ok(())
     }
 }

@@ -6,14 +6,14 @@
 //!
 //! No page is filled past the lease, so the queues hold at most the pages that the kernel had allowed to be dirty (I12).
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 use logmerge_fs::{Bytes, File, InodeNumber, Result, WriteMode};
 use logmerge_runtime::HashMap;
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 
 use crate::watchdog::Watchdog;
 
@@ -35,17 +35,28 @@ pub struct Writebacks {
     queues: Mutex<HashMap<InodeNumber, VecDeque<Writeback>>>,
     queue_count: AtomicUsize,
     queue_removed: Notify,
+    /// The unanswered requests, by their inodes and their numbers in the order of arrival.
+    running_writes: watch::Sender<BTreeSet<(InodeNumber, u64)>>,
+    started_write_count: AtomicU64,
     watchdog: Arc<Watchdog>,
 }
 
 impl Writebacks {
     pub fn new(watchdog: Arc<Watchdog>) -> Self {
-        let (queues, queue_count, queue_removed) = Default::default();
-        Self { queues, queue_count, queue_removed, watchdog }
+        let (queues, queue_count, queue_removed, running_writes, started_write_count) = Default::default();
+        Self { queues, queue_count, queue_removed, running_writes, started_write_count, watchdog }
     }
 
-    /// Returns when the request may be answered.
-    pub async fn write_or_defer(self: &Arc<Self>, writeback: Writeback) -> Result<()> {
+    /// Returns when the request may be answered. Must not be cancelled.
+    pub async fn run_writeback(self: &Arc<Self>, writeback: Writeback) -> Result<()> {
+        let key = (writeback.file.inode(), self.started_write_count.fetch_add(1, Ordering::SeqCst));
+        self.running_writes.send_modify(|writes| _ = writes.insert(key));
+        let result = self.write_or_defer(writeback).await;
+        self.running_writes.send_modify(|writes| _ = writes.remove(&key));
+        result
+    }
+
+    async fn write_or_defer(self: &Arc<Self>, writeback: Writeback) -> Result<()> {
         let inode = writeback.file.inode();
         let write = async {
             self.wait_for_deferred_writes(inode).await;
@@ -65,6 +76,7 @@ impl Writebacks {
     }
 
     async fn drain_queue(self: Arc<Self>, inode: InodeNumber) {
+        let mut has_failed = false;
         loop {
             // A write that starts after a fence fails without requesting the lock.
             self.watchdog.wait_for_lease().await;
@@ -72,9 +84,10 @@ impl Writebacks {
             let Some(result) = self.watchdog.run_until_expiry(writeback.write_data()).await else { continue };
             let mut queues = self.queues.lock();
             let queue = queues.get_mut(&inode).expect("only this task removes the queue");
-            if let Err(error) = result {
+            if let Err(error) = result
+                && !std::mem::replace(&mut has_failed, true)
+            {
                 tracing::warn!(%inode, %error, write_count = queue.len(), "deferred writebacks failed");
-                File::record_lost_writes(queue.drain(..).map(|writeback| writeback.file));
             }
             queue.pop_front();
             if queue.is_empty() {
@@ -93,6 +106,14 @@ impl Writebacks {
             }
             queue_removed.await;
         }
+    }
+
+    /// Returns when each writeback of `inode` that has arrived so far has been applied or has failed.
+    pub async fn wait_for_earlier_writes(&self, inode: InodeNumber) {
+        let earlier_keys = (inode, 0)..(inode, self.started_write_count.load(Ordering::SeqCst));
+        let mut receiver = self.running_writes.subscribe();
+        drop(receiver.wait_for(|writes| writes.range(earlier_keys.clone()).next().is_none()).await);
+        self.wait_for_deferred_writes(inode).await;
     }
 
     pub fn list_deferred_inodes(&self) -> Vec<InodeNumber> {

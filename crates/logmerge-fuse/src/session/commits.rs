@@ -77,6 +77,34 @@ impl MountCommits {
         }
     }
 
+    /// Writes back and drops the pages of open files. Fails if a mapping's stores may remain in the kernel at the `deadline`.
+    pub async fn invalidate_open_files(&self, deadline: impl Future<Output = ()>) -> io::Result<()> {
+        let describe_remaining_files = || {
+            let inodes = self.file_system.list_mapped_inodes().into_iter();
+            describe_inodes(
+                &inodes.filter(|inode| self.files.caches.find_modifiable_file(*inode).is_some()).collect(),
+            )
+        };
+        // If the cluster is unreachable, the watchdog drops the other pages.
+        let wait_for_modified_pages = async {
+            loop {
+                sleep(self.file_system.environment().settings.lease).await;
+                let Some(inodes) = describe_remaining_files() else { return };
+                tracing::warn!(inodes, "waiting for the writeback of mapped files");
+            }
+        };
+        tokio::select! {
+            () = self.files.caches.invalidate_open_files() => return Ok(()),
+            () = wait_for_modified_pages => {}
+            () = deadline => {}
+        }
+        describe_remaining_files().map_or(Ok(()), |inodes| {
+            let message =
+                format!("the last writeback timed out; stores through mappings may be lost ({inodes})");
+            Err(io::Error::new(io::ErrorKind::TimedOut, message))
+        })
+    }
+
     pub async fn close_client(&self, deadline: impl Future<Output = ()>) -> io::Result<()> {
         let close = async {
             self.files.writebacks.wait_for_all_deferred_writes().await;

@@ -19,15 +19,17 @@ struct Round {
     unread_count: usize,
 }
 
-/// Used by one task at a time.
 #[derive(Default)]
 pub struct RequestBarrier {
+    /// Held for the whole of a round.
+    round_mutex: tokio::sync::Mutex<()>,
     round: Mutex<Round>,
     all_read: Condvar,
 }
 
 impl RequestThreads {
     pub async fn wait_for_queued_requests(&self, own_mount: &Arc<OwnMount>) {
+        let _round_guard = self.barrier.round_mutex.lock().await;
         let _suspension = self.parked_threads.suspend_parking();
         *self.barrier.round.lock() = Round { unread_count: self.thread_count, ..Round::default() };
         let calls = (0..self.thread_count).map(|_| {

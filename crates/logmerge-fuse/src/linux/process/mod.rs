@@ -86,6 +86,11 @@ pub fn is_checking_permission(thread_id: u32) -> bool {
     })
 }
 
+/// Whether the thread has the name of `program`.
+pub fn is_running_program(thread_id: u32, program: &str) -> bool {
+    read_thread_file(thread_id, "comm").trim_end() == program
+}
+
 /// Whether the thread is in this process's user namespace, or one with the same user ids.
 pub fn has_own_user_ids(thread_id: u32) -> bool {
     read_thread_file(thread_id, "uid_map") == read_thread_file(std::process::id(), "uid_map")
@@ -149,6 +154,11 @@ impl ThreadStatus {
         Some(self.0.as_ref()?.tgid as u32)
     }
 
+    /// 0 if the session's leader is outside this PID namespace.
+    fn get_session_id(&self) -> Option<u32> {
+        Some(*self.0.as_ref()?.nssid.as_ref()?.first()? as u32)
+    }
+
     fn is_runnable(&self) -> bool {
         self.0.as_ref().is_some_and(|status| status.state.starts_with('R'))
     }
@@ -183,24 +193,33 @@ impl ThreadStatus {
     }
 }
 
-/// Caches the process of each thread, with the time at which it was read.
+/// Both are `None` for a thread that has exited.
+#[derive(Clone, Copy)]
+pub struct ThreadMembership {
+    pub process_id: Option<u32>,
+    pub session_id: Option<u32>,
+}
+
+/// Caches the process and session of each thread, with the time at which they were read.
 #[derive(Default)]
-pub struct ProcessIds(Mutex<HashMap<u32, (Option<u32>, Instant)>>);
+pub struct ProcessIds(Mutex<HashMap<u32, (ThreadMembership, Instant)>>);
 
 impl ProcessIds {
-    pub fn get_process_id(&self, thread_id: u32) -> Option<u32> {
+    pub fn get_membership(&self, thread_id: u32) -> ThreadMembership {
         let mut by_thread = self.0.lock();
-        if let Some((process_id, _)) =
+        if let Some((membership, _)) =
             by_thread.get(&thread_id).filter(|entry| entry.1.elapsed() < PROCESS_ID_TTL)
         {
-            return *process_id;
+            return *membership;
         }
         if by_thread.len() >= MAX_CACHED_THREADS {
             by_thread.clear();
         }
-        let process_id = ThreadStatus::read(thread_id).get_process_id();
-        by_thread.insert(thread_id, (process_id, Instant::now()));
-        process_id
+        let status = ThreadStatus::read(thread_id);
+        let membership =
+            ThreadMembership { process_id: status.get_process_id(), session_id: status.get_session_id() };
+        by_thread.insert(thread_id, (membership, Instant::now()));
+        membership
     }
 }
 

@@ -1,5 +1,6 @@
 //! A sleeping thread's system call, as in `proc_pid_syscall(5)`.
 
+use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
@@ -18,6 +19,7 @@ const APPEND_FLAGS: i32 = libc::RWF_APPEND | libc::RWF_NOAPPEND;
 
 #[derive(Clone, Copy)]
 pub enum SystemCall {
+    Read(ReadArguments),
     Write(WriteArguments),
     /// `sendfile`, `splice` or `copy_file_range`.
     Transfer,
@@ -31,6 +33,17 @@ pub enum SystemCall {
     Sync,
     EnterIoUring,
     Other,
+}
+
+#[derive(Clone, Copy)]
+pub struct ReadArguments {
+    pub descriptor: u32,
+    /// `None` if the call uses the file position.
+    pub offset: Option<u64>,
+    /// Whether `address` and `count` describe an array of `iovec`, instead of a buffer.
+    is_vectored: bool,
+    address: u64,
+    count: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -64,6 +77,17 @@ impl SystemCall {
         Err(Untraceable)
     }
 
+    /// The blocking form of [`Self::read`].
+    pub fn read_blocking(thread_id: u32) -> Result<Self, Untraceable> {
+        for poll_index in 0..MAX_POLL_COUNT {
+            if let Some(result) = Self::try_read(thread_id) {
+                return result;
+            }
+            std::thread::sleep(POLL_INTERVAL.min(Duration::from_micros(10 * poll_index as u64)));
+        }
+        Err(Untraceable)
+    }
+
     /// Returns `None` if the thread is runnable.
     pub(super) fn try_read(thread_id: u32) -> Option<Result<Self, Untraceable>> {
         let text = read_thread_file(thread_id, "syscall");
@@ -89,7 +113,21 @@ impl SystemCall {
         let build_write = |has_offset: bool, flags: u64| {
             Self::Write(WriteArguments { descriptor, has_offset, append_flags: flags as i32 & APPEND_FLAGS })
         };
+        let build_read = |is_vectored: bool, offset: Option<u64>| {
+            Self::Read(ReadArguments {
+                descriptor,
+                offset,
+                is_vectored,
+                address: arguments[1],
+                count: arguments[2],
+            })
+        };
         match number {
+            libc::SYS_read | libc::SYS_readv => build_read(number == libc::SYS_readv, None),
+            libc::SYS_pread64 | libc::SYS_preadv | libc::SYS_preadv2 => build_read(
+                number != libc::SYS_pread64,
+                Some(get_offset(3)).filter(|offset| *offset != u64::MAX),
+            ),
             libc::SYS_write | libc::SYS_writev => build_write(false, 0),
             libc::SYS_pwrite64 | libc::SYS_pwritev => build_write(true, 0),
             libc::SYS_pwritev2 => build_write(get_offset(3) != u64::MAX, arguments[5]),
@@ -125,21 +163,35 @@ fn convert_i386_number(number: libc::c_long) -> Option<libc::c_long> {
     cfg!(target_arch = "x86_64").then_some(native_number)
 }
 
+fn read_words(memory: &File, address: u64, word_count: u64, word_bytes: u64) -> Option<Vec<u64>> {
+    cfg!(target_endian = "little").then_some(())?;
+    let mut bytes = vec![0; (word_count * word_bytes) as usize];
+    memory.read_exact_at(&mut bytes, address).ok()?;
+    let decode_word = |bytes: &[u8]| bytes.iter().rfold(0, |word, byte| word << 8 | u64::from(*byte));
+    Some(Vec::from_iter(bytes.chunks(word_bytes as usize).map(decode_word)))
+}
+
+impl ReadArguments {
+    /// Returns the address and length of each buffer. Reads the thread's memory, like [`AioRequests::list_writes`].
+    pub fn list_buffers(self, thread_id: u32) -> Option<Vec<[u64; 2]>> {
+        if !self.is_vectored {
+            return Some(vec![[self.address, self.count]]);
+        }
+        (self.count <= libc::UIO_MAXIOV as u64).then_some(())?;
+        let memory = Process::new(thread_id as i32).ok()?.mem().ok()?;
+        Some(read_words(&memory, self.address, 2 * self.count, 8)?.as_chunks().0.to_vec())
+    }
+}
+
 impl AioRequests {
     /// Reads the thread's memory. That can fault in a page of this process's own mount, so call it only in
     /// `run_without_descriptors`.
     pub fn list_writes(self, thread_id: u32) -> Option<Vec<WriteArguments>> {
-        (self.request_count <= MAX_AIO_REQUEST_COUNT && cfg!(target_endian = "little")).then_some(())?;
+        (self.request_count <= MAX_AIO_REQUEST_COUNT).then_some(())?;
         let memory = Process::new(thread_id as i32).ok()?.mem().ok()?;
-        let read_words = |address: u64, word_count: u64, word_bytes: u64| {
-            let mut bytes = vec![0; (word_count * word_bytes) as usize];
-            memory.read_exact_at(&mut bytes, address).ok()?;
-            let decode_word = |bytes: &[u8]| bytes.iter().rfold(0, |word, byte| word << 8 | u64::from(*byte));
-            Some(Vec::from_iter(bytes.chunks(word_bytes as usize).map(decode_word)))
-        };
         let mut writes = Vec::new();
-        for iocb_address in read_words(self.array_address, self.request_count, self.pointer_bytes)? {
-            let [_, key_and_flags, command] = *read_words(iocb_address, 3, 8)?.first_chunk()?;
+        for iocb_address in read_words(&memory, self.array_address, self.request_count, self.pointer_bytes)? {
+            let [_, key_and_flags, command] = *read_words(&memory, iocb_address, 3, 8)?.first_chunk()?;
             if AIO_WRITE_OPCODES.contains(&(command as u16)) {
                 writes.push(WriteArguments {
                     descriptor: (command >> 32) as u32,

@@ -3,11 +3,12 @@
 use std::fs::{self, File};
 use std::io::{Seek, SeekFrom};
 use std::os::fd::IntoRawFd;
+use std::os::unix::fs::OpenOptionsExt;
 
 use rustix::process::Signal;
 
 use super::{run_in_each_kernel_mode, run_threads};
-use crate::fixture::wait_until;
+use crate::fixture::{Cluster, wait_until};
 
 #[test]
 fn fsync_reports_a_change_that_an_exited_thread_lost() {
@@ -108,5 +109,38 @@ fn open_directory_is_usable_by_name_after_its_removal_is_lost() {
         cluster.send_signal("mount-0", Signal::CONT);
         result.unwrap();
         assert_eq!(cluster.run_script("cd mnt/0/directory; touch new; ls; cat file"), "file\nnew\ndata");
+    });
+}
+
+/// Stops the first mount until `path`, which it has changed, has been read through the second.
+fn fence_first_mount(cluster: &Cluster, path: &str) {
+    cluster.send_signal("mount-0", Signal::STOP);
+    let result = cluster.get_path("mnt/1").join(path).try_exists();
+    cluster.send_signal("mount-0", Signal::CONT);
+    assert_eq!(result.unwrap(), cluster.get_path("mnt/0").join(path).try_exists().unwrap());
+}
+
+#[test]
+fn recursive_removal_after_a_lost_copy_removes_nothing_in_that_session() {
+    run_in_each_kernel_mode("--set lease=3s --set commit_interval=1h", |cluster, _| {
+        cluster
+            .run_script("cd mnt/0; mkdir input; touch input/{a,b,c} unrelated; sync .; cp -r input output");
+        fence_first_mount(cluster, "output");
+        let script =
+            "cd mnt/0; rm -r input 2> /dev/null || echo refused; setsid --wait rm unrelated; ls -A . input";
+        assert_eq!(cluster.run_script(script), "refused\n.:\ninput\n\ninput:\na\nb\nc\n");
+    });
+}
+
+#[test]
+fn synchronous_append_that_reports_an_earlier_loss_has_no_effect() {
+    run_in_each_kernel_mode("--set lease=3s --set commit_interval=1h", |cluster, [fenced, other, _]| {
+        cluster.run_script("touch mnt/0/log; sync mnt/0");
+        let log = File::options().append(true).custom_flags(libc::O_SYNC).open(fenced.join("log")).unwrap();
+        fs::write(fenced.join("lost"), "data").unwrap();
+        fence_first_mount(cluster, "lost");
+        assert_eq!(rustix::io::write(&log, b"record"), Err(rustix::io::Errno::IO));
+        assert_eq!(rustix::io::write(&log, b"record"), Ok(6));
+        assert_eq!(fs::read(other.join("log")).unwrap(), b"record");
     });
 }

@@ -1,5 +1,6 @@
 use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::io::{IoSliceMut, Read};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
@@ -229,5 +230,53 @@ fn invalidation_does_not_deadlock_with_reads_writes_faults_and_renames() {
         };
         run_with_background(1, replace_file, || drop(run_threads(4, access_files)));
         assert_no_mount_was_fenced(cluster);
+    });
+}
+
+/// Each call needs several READ requests, and its buffers start and end within pages.
+#[test]
+fn vectored_read_into_a_mapping_survives_releases_of_the_mapped_file() {
+    const FILE_BYTES: usize = 6 << 20;
+    run_in_each_kernel_mode("", |_, [local, remote, _]| {
+        let expected = crate::fixture::generate_contents(1, FILE_BYTES);
+        fs::write(remote.join("source"), &expected).unwrap();
+        let mut source =
+            File::options().read(true).custom_flags(libc::O_DIRECT).open(local.join("source")).unwrap();
+        let destination = open_read_write(local.join("destination"));
+        destination.set_len(FILE_BYTES as u64).unwrap();
+        // SAFETY: nothing else changes the file.
+        let mut mapping = unsafe { memmap2::MmapMut::map_mut(&destination) }.unwrap();
+        let revoke_lock = |_, _| {
+            fs::metadata(remote.join("destination")).unwrap();
+            std::thread::sleep(Duration::from_millis(5));
+        };
+        run_with_background(1, revoke_lock, || {
+            for part in mapping.chunks_mut(FILE_BYTES / 2) {
+                let mut buffers = Vec::from_iter(part.chunks_mut(700_001).map(IoSliceMut::new));
+                assert_eq!(source.read_vectored(&mut buffers).unwrap(), FILE_BYTES / 2);
+            }
+        });
+        mapping.flush().unwrap();
+        assert!(fs::read(remote.join("destination")).unwrap() == expected);
+    });
+}
+
+#[test]
+fn committed_rename_includes_the_earlier_stores_through_a_mapping() {
+    run_in_each_kernel_mode("--set lease=3s --set commit_interval=1h", |cluster, [local, remote, _]| {
+        cluster.run_script("cd mnt/0; mkdir directory; printf 0 | tee file directory/file unrelated; sync .");
+        let mappings =
+            ["file", "directory/file"].map(|path| Mapping::new(&open_read_write(local.join(path))));
+        for (mapping, name) in mappings.iter().zip(["file", "directory"]).rev() {
+            mapping.write_byte(0, b'1');
+            // A new process would write the pages back when it unmaps its copy of the mapping.
+            fs::rename(local.join(name), local.join(format!("new-{name}"))).unwrap();
+        }
+        File::open(local.join("unrelated")).unwrap().sync_all().unwrap();
+        cluster.send_signal("mount-0", Signal::KILL);
+        let contents = ["new-file", "new-directory/file"].map(|path| fs::read(remote.join(path)).unwrap());
+        assert_eq!(contents, [b"1"; 2]);
+        drop(mappings);
+        cluster.restart_nodes(&[]);
     });
 }
