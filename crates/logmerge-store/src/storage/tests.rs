@@ -198,7 +198,8 @@ fn capacity_of_a_one_gibibyte_store_exceeds_94_percent() {
 #[tokio::test(start_paused = true)]
 async fn file_stops_growing_under_steady_churn() {
     let mut fixture = Fixture::new(2, 256 << 20);
-    assert!(fixture.disk.get_allocated_bytes() <= 4096);
+    // One page each for the identity and the capacity.
+    assert!(fixture.disk.get_allocated_bytes() <= 2 * 4096);
     for _ in 0..200 {
         fixture.write_blocks([10_000; 100]).await.unwrap();
         fixture.free_random_blocks(0.2);
