@@ -32,6 +32,7 @@ mod sharded;
 mod threads;
 mod watchdog;
 
+pub use crate::file_cache::{TLB_BARRIER_ARGUMENT, run_tlb_barriers};
 pub use crate::mount::{Mount, mount};
 pub use crate::options::MountOptions;
 pub use crate::own_mount::mount_paths::unmount_path;

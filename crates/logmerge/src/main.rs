@@ -145,12 +145,10 @@ fn run_command(CommandLine { command, options }: CommandLine) -> anyhow::Result<
 }
 
 fn main() -> std::process::ExitCode {
-    let is_watchdog =
-        std::env::args_os().nth(1).is_some_and(|argument| argument == logmerge_fuse::WATCHDOG_ARGUMENT);
-    let result = if is_watchdog {
-        logmerge_fuse::run_watchdog().map_err(Into::into)
-    } else {
-        run_command(CommandLine::parse())
+    let result = match std::env::args_os().nth(1).unwrap_or_default().to_str() {
+        Some(logmerge_fuse::WATCHDOG_ARGUMENT) => logmerge_fuse::run_watchdog().map_err(Into::into),
+        Some(logmerge_fuse::TLB_BARRIER_ARGUMENT) => logmerge_fuse::run_tlb_barriers().map_err(Into::into),
+        _ => run_command(CommandLine::parse()),
     };
     let Err(error) = result else {
         return std::process::ExitCode::SUCCESS;

@@ -25,6 +25,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::future_slots::poll_once;
 pub use self::state::MountState;
+use crate::file_cache::run_until_aborted;
 use crate::linux::convert::from_node_id;
 use crate::linux::process::ThreadStatus;
 use crate::linux::request_buffer::populate_request_buffer;
@@ -214,11 +215,9 @@ impl Adapter {
             PendingRequest { thread_id: request.pid(), kind, abort_token: abort_token.clone() };
         pending_requests.lock_shard(request_id).insert(request_id, pending_request);
         spawn_when_woken(async move {
-            let result = tokio::select! {
-                biased;
-                result = future => result,
-                () = abort_token.cancelled() => Err(Error::from_errno(libc::EINTR)),
-            };
+            let max_delay = state.file_system.environment().settings.lease / 4;
+            let result = run_until_aborted(future, abort_token.cancelled(), max_delay).await;
+            let result = result.unwrap_or_else(|| Err(Error::from_errno(libc::EINTR)));
             finish(&state, result);
             pending_requests.lock_shard(request_id).remove(&request_id);
         });

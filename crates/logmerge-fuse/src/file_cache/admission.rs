@@ -133,8 +133,17 @@ impl CachedFile {
         loop {
             let reply =
                 self.wait_for(|state| state.size.unapplied_reply().filter(|_| state.change_count == 0)).await;
+            // On Linux 7.3, an extending write drops that page before it raises the size.
+            let may_wait_for_last_page = {
+                let state = self.lock_state();
+                state.has_reachable_pages
+                    && state.size.previous_bytes().is_some()
+                    && !state.has_buffered_write
+            };
             let probe = match reply.effect {
-                ReplyEffect::Creation | ReplyEffect::Extension => ProgressProbe::new(reply.thread_id),
+                ReplyEffect::Creation | ReplyEffect::Extension if !may_wait_for_last_page => {
+                    ProgressProbe::new(reply.thread_id)
+                }
                 _ => ProgressProbe::for_resize(reply.thread_id),
             };
             let is_unapplied = || {

@@ -6,12 +6,14 @@ use std::time::Instant;
 use logmerge_fs::{LockMode, Result};
 use tokio::time::timeout;
 
+use super::abort::delay_abort;
 use super::admission::RequestGuard;
 use super::grace_period::wait_for_own_threads;
 use super::pages::{WHOLE_FILE, round_to_pages};
 use super::size::{KernelSize, ReplyEffect, UnappliedReply, is_unbounded_offset};
 use super::state::{Access, FileState};
 use super::table::CachedFile;
+use crate::linux::notifications::{raise_size, run_until_blocked};
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum ChangeKind {
@@ -41,7 +43,11 @@ impl Drop for FileChange {
     fn drop(&mut self) {
         let mut state = self.request.file.lock_state();
         state.change_count -= 1;
+        state.is_change_suspended &= self.kind != ChangeKind::Direct;
         state.size.record_reply_time(Instant::now());
+        if self.is_inconsistent && self.is_locked_resize() {
+            state.size.forget_value();
+        }
         drop(state);
         if self.is_inconsistent {
             self.request.file.release_in_background();
@@ -135,6 +141,18 @@ impl FileChange {
     /// Writes back and drops the pages that a change of `length` bytes at `offset`, or at the end, makes outdated. They are not
     /// filled until the result is dropped.
     pub async fn invalidate_pages(&self, offset: Option<u64>, length: u64) -> WrittenPages {
+        loop {
+            let written_pages = self.attempt_invalidation(offset, length).await;
+            if self.file().lock_state().try_resume_change() {
+                return written_pages;
+            }
+            // The restoring threads wait for the fills that this holds back.
+            drop(written_pages);
+            self.file().wait_until(FileState::try_resume_change).await;
+        }
+    }
+
+    async fn attempt_invalidation(&self, offset: Option<u64>, length: u64) -> WrittenPages {
         let written_pages = WrittenPages(self.file().clone());
         let cached_pages = {
             let mut state = self.file().lock_state();
@@ -166,6 +184,8 @@ impl FileChange {
 
     async fn drop_pages(&self, range: Range<u64>, is_last_page: bool) {
         let file = self.file();
+        // After an outage, a pass can wait for a READ that needs a restoration.
+        file.update_state(|state| state.is_change_suspended = self.kind == ChangeKind::Direct);
         let invalidation = file.start_invalidation(range, |_| true).await;
         if let Some(page) = self.get_locked_page() {
             file.lock_state().pages.remove_pages(page.clone());
@@ -181,7 +201,44 @@ impl FileChange {
     /// Runs the library's `operation`, which has no effect if it fails.
     pub async fn apply_operation<T>(&mut self, operation: impl Future<Output = Result<T>>) -> Result<T> {
         let was_inconsistent = std::mem::replace(&mut self.is_inconsistent, true);
-        operation.await.inspect_err(|_| self.is_inconsistent = was_inconsistent)
+        // A resize goes on to delete data after it has taken effect.
+        let result =
+            if self.is_locked_resize() { Box::pin(delay_abort(operation)).await } else { operation.await };
+        result.inspect_err(|_| self.is_inconsistent = was_inconsistent)
+    }
+
+    fn is_locked_resize(&self) -> bool {
+        self.request.is_locked && matches!(self.kind, ChangeKind::Truncation | ChangeKind::Allocation)
+    }
+
+    /// Raises the kernel's size after a write of `kernel_bytes`, which the file has at `true_offset`, while their fills are still held back.
+    ///
+    /// The reply would raise it too late. Until then a writeback zeros the last page past the old size, and `splice` ends there.
+    /// On Linux 7.3 the caller first waits for that page, and so can raise the size after another node's truncation.
+    pub async fn publish_size(&self, kernel_bytes: Range<u64>, true_offset: u64) {
+        let (file, size_bytes) = (self.file(), kernel_bytes.end);
+        let version = {
+            let mut state = file.lock_state();
+            let may_extend = match state.size.value() {
+                KernelSize::Known(old_bytes) => old_bytes < size_bytes,
+                value => value != KernelSize::Unbounded,
+            };
+            let is_direct = self.kind == ChangeKind::Direct && true_offset == kernel_bytes.start;
+            if !(may_extend && is_direct && self.request.is_locked && state.has_reachable_pages) {
+                return;
+            }
+            let reply = UnappliedReply {
+                effect: ReplyEffect::Extension,
+                thread_id: self.thread_id,
+                time: Instant::now(),
+            };
+            state.size.record_reply(reply, size_bytes);
+            state.size.version()
+        };
+        let (kernel, inode) = (file.kernel().clone(), file.inode);
+        Box::pin(delay_abort(run_until_blocked(move || raise_size(kernel.device(), inode, size_bytes))))
+            .await;
+        file.update_state(|state| state.size.record_observation(version, size_bytes));
     }
 
     fn record_reply(&mut self, state: &mut FileState, effect: ReplyEffect, size_bytes: u64) {

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
-use logmerge_fs::{Error, LockMode, Result};
+use logmerge_fs::{Error, File, LockMode, Result};
 use rangemap::RangeSet;
 use tokio::time::timeout;
 
@@ -70,7 +70,8 @@ impl CacheHandle {
             |state: &FileState| !state.is_protected() && state.size.get_known_bytes() == Some(size_bytes);
         // The watchdog cannot cancel the reply, so it is told of the pages before the lease is checked.
         if self.kind.is_buffered_writer || self.kind.is_readable && file.lock_state().pages.may_keep_pages() {
-            self.mark_pages_cached(false);
+            // In legacy mode, a mapping can modify the pages that an earlier handle has read.
+            self.mark_pages_cached(self.kind.is_buffered_writer);
         }
         let needs_size = !is_current(&file.lock_state());
         let _request =
@@ -101,6 +102,18 @@ impl CacheHandle {
     pub async fn prepare_size_read(&self, thread_id: u32) -> Result<RequestGuard> {
         self.file.users.add_caller(thread_id);
         self.file.admit_with_true_size(thread_id, None).await
+    }
+
+    /// Called after a read that bypasses the page cache. If that has seen a running change of the size, `splice` and page faults
+    /// must see it too.
+    pub async fn wait_for_running_resize(&self, file: &File, thread_id: u32) -> Result<()> {
+        let Some(change_number) = self.file.lock_state().get_unapplied_change() else { return Ok(()) };
+        let size_bytes = file.get_size().await?;
+        let is_visible = |state: &FileState| {
+            state.get_unapplied_change() != Some(change_number) || state.is_size_visible(size_bytes)
+        };
+        Box::pin(self.file.wait_for_kernel_size(thread_id, is_visible)).await;
+        Ok(())
     }
 
     pub fn start_page_read(&self, bytes: Range<u64>, thread_id: u32) -> PageRead {

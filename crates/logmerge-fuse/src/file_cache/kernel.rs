@@ -1,7 +1,7 @@
 //! The notifications, and the system calls on its own mount, by which this process reads and changes the kernel's copies.
 
 use std::io;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, IntoRawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -9,13 +9,19 @@ use std::time::{Duration, Instant};
 use logmerge_fs::{Error, FileSystem, InodeNumber, Result};
 use logmerge_runtime::Counter;
 use rustix::fs::{AtFlags, StatxFlags};
+use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
+use super::grace_period::wait_for_all_threads;
+use super::tlb_barrier::BarrierProcesses;
+use crate::linux::blocking::spawn_unqueued;
 use crate::own_mount::{InodeUse, OwnMount, read_status};
 use crate::watchdog::Watchdog;
 
 /// The kernel checks no permission for this namespace, and no inode can have such an xattr.
 pub const LOCK_XATTR_NAME: &str = "system.logmerge.lock";
+/// Each needs several threads (I12).
+const MAX_CONCURRENT_RESTORATIONS: usize = 64;
 
 /// Shared by all files.
 pub struct KernelAccess {
@@ -26,6 +32,8 @@ pub struct KernelAccess {
     pub is_closing: AtomicBool,
     /// When the last grace period for all threads of the host started. Locked during one.
     pub host_grace_period_time: tokio::sync::Mutex<Option<Instant>>,
+    pub restoration_permits: Semaphore,
+    barrier_processes: Arc<BarrierProcesses>,
     pub pass_counter: Counter,
     pub restoration_counter: Counter,
 }
@@ -42,7 +50,7 @@ pub fn get_reopening_path(descriptor: BorrowedFd<'_>) -> String {
 pub async fn run_blocking(function: impl FnOnce() + Send + 'static) {
     // Leaves the FUSE thread, whose scheduling policy a new thread would inherit.
     tokio::task::yield_now().await;
-    let _ = tokio::task::spawn_blocking(function).await;
+    let _ = spawn_unqueued(function).await;
 }
 
 impl KernelAccess {
@@ -54,6 +62,8 @@ impl KernelAccess {
             lease: file_system.environment().settings.lease,
             is_closing: AtomicBool::new(false),
             host_grace_period_time: Default::default(),
+            restoration_permits: Semaphore::new(MAX_CONCURRENT_RESTORATIONS),
+            barrier_processes: Arc::default(),
             pass_counter: metrics
                 .register_metric("fuse_page_invalidations", "Invalidations of one file's kernel pages"),
             restoration_counter: metrics.register_metric(
@@ -110,21 +120,15 @@ impl KernelAccess {
             .map(drop)
     }
 
-    /// Waits until no TLB refers to a page that has been dropped.
-    ///
-    /// A thread that unmaps a file's pages flushes TLBs last. An invalidation that finds a page already unmapped drops it without
-    /// waiting for that thread. The thread holds the kernel's lock of the file's mappings, which a new mapping takes exclusively.
+    /// Waits until no TLB refers to a page that has been dropped. See [`super::tlb_barrier`].
     pub async fn wait_for_tlb_flushes(&self, inode: InodeNumber) {
-        let map_and_unmap = |descriptor: BorrowedFd<'_>| {
-            let file = std::fs::File::open(get_reopening_path(descriptor))?;
-            // The thread's exit closes the file. Before Linux 5.16 that waits for the inode's lock, which a write holds.
-            memmap2::MmapOptions::new().len(1).map_raw_read_only(file.into_raw_fd()).map(|_| 0)
-        };
-        let barrier =
-            self.own_mount.use_kernel_inode(InodeUse { inode, is_refresh: false }, 0, map_and_unmap);
-        let result = timeout(self.get_caller_timeout(), barrier).await;
-        if !matches!(result, Ok(Ok(_))) {
-            tracing::debug!(%inode, ?result, "TLB barrier failed");
+        let barrier = tokio::spawn(self.barrier_processes.clone().run_barrier(self.own_mount.clone(), inode));
+        if let Ok(Ok(Err(error))) = timeout(self.get_caller_timeout(), barrier).await {
+            tracing::debug!(%inode, %error, "TLB barrier failed");
+            // This process may not read the file. A thread stays runnable until it has flushed the TLBs.
+            if error.kind() == io::ErrorKind::PermissionDenied {
+                wait_for_all_threads(self).await;
+            }
         }
     }
 }

@@ -13,6 +13,7 @@
 //!
 //! No descriptor can reach the pages of a closed file, so they need no lock. The next `open` keeps them if the ctime is the same.
 
+mod abort;
 mod admission;
 mod change;
 mod grace_period;
@@ -20,6 +21,7 @@ mod handle;
 mod invalidation;
 mod kernel;
 mod pages;
+mod pending_reads;
 mod restoration;
 mod size;
 mod state;
@@ -27,6 +29,7 @@ mod table;
 #[cfg(test)]
 mod tests;
 mod time_slice;
+mod tlb_barrier;
 mod write_back;
 mod zeroing;
 
@@ -38,17 +41,20 @@ use futures::StreamExt;
 use logmerge_fs::{Attributes, FileSystem, FileType, InodeNumber, LockMode};
 use tokio::time::timeout;
 
+pub use self::abort::{delay_abort, run_until_aborted};
 pub use self::admission::RequestGuard;
 pub use self::change::{ChangeKind, FileChange};
 pub use self::handle::CacheHandle;
 use self::kernel::KernelAccess;
 pub use self::kernel::LOCK_XATTR_NAME;
+use self::pending_reads::PendingReads;
 use self::size::KernelSize;
 pub use self::size::is_unbounded_offset;
 use self::state::FileState;
 pub use self::state::HandleKind;
 pub use self::table::CachedFile;
 use self::table::FileTable;
+pub use self::tlb_barrier::{TLB_BARRIER_ARGUMENT, run_tlb_barriers};
 use crate::linux::notifications::invalidate_attributes;
 use crate::own_mount::OwnMount;
 use crate::watchdog::Watchdog;
@@ -74,6 +80,7 @@ pub enum AttributeUse {
 }
 
 pub struct FileCaches {
+    pub pending_reads: PendingReads,
     table: FileTable,
     kernel: Arc<KernelAccess>,
 }
@@ -85,7 +92,7 @@ async fn visit_files<F: Future<Output = ()>>(files: Vec<CachedFile>, visit: impl
 impl FileCaches {
     pub fn new(file_system: FileSystem, own_mount: Arc<OwnMount>, watchdog: Arc<Watchdog>) -> Self {
         let kernel = Arc::new(KernelAccess::new(file_system, own_mount, watchdog));
-        Self { table: FileTable::new(&kernel), kernel }
+        Self { pending_reads: PendingReads::default(), table: FileTable::new(&kernel), kernel }
     }
 
     pub fn get_file(&self, inode: InodeNumber) -> CachedFile {
@@ -129,7 +136,11 @@ impl FileCaches {
         let mut guard = None;
         if usage == AttributeUse::Stat && file.lock_state().needs_true_size_for_stat(size_bytes) {
             file.users.add_caller(thread_id);
-            guard = file.admit_with_true_size(thread_id, None).await.ok();
+            tokio::select! {
+                biased;
+                result = file.admit_with_true_size(thread_id, None) => guard = result.ok(),
+                () = file.wait_until(|state| state.handles().total == 0) => {}
+            }
         }
         if !matches!(usage, AttributeUse::OwnLookup | AttributeUse::OwnRefresh) {
             file.confirm_thread(thread_id);
@@ -142,14 +153,15 @@ impl FileCaches {
         let mut state = file.lock_state();
         attributes.allocated_bytes = state.estimate_allocated_bytes(attributes);
         match usage {
-            _ if state.handles().total == 0 => state.size.record_discardable_reply(size_bytes),
-            AttributeUse::OwnRefresh => {
+            // A restoration can outlast the last handle.
+            AttributeUse::OwnRefresh if state.handles().total > 0 || state.has_restoring_thread() => {
                 state.zeroing.remove_thread(thread_id);
                 if state.has_restoring_thread() {
                     state.zeroing.add_restoring_thread(thread_id, size_bytes);
                 }
                 attributes.size_bytes = state.choose_refreshed_size(size_bytes);
             }
+            _ if state.handles().total == 0 => state.size.record_discardable_reply(size_bytes),
             _ => invalidate_attributes(self.kernel.device(), attributes.inode),
         }
         guard

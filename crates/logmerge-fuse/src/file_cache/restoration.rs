@@ -138,8 +138,9 @@ impl CachedFile {
     }
 
     async fn attempt_restoration(&self, is_locked: bool, caller_id: u32) -> io::Result<bool> {
-        let reply =
-            self.wait_for(|state| (state.change_count == 0).then(|| state.size.unapplied_reply())).await;
+        let reply = self
+            .wait_for(|state| (!state.has_change_before_restoration()).then(|| state.size.unapplied_reply()))
+            .await;
         if is_locked && self.lock_state().size.get_known_bytes().is_some() {
             return Ok(true);
         }
@@ -151,7 +152,7 @@ impl CachedFile {
         };
         let confirmation = self.wait_for_callers(|state| state.size.unapplied_reply().is_none());
         let is_confirmed = timeout(caller_timeout, confirmation).await == Ok(true);
-        let result = self.run_restoring_threads(caller_id).await;
+        let result = self.run_restoring_threads(is_locked, caller_id).await;
         if !is_confirmed {
             // That caller may yet change the size.
             self.release_in_background();
@@ -161,8 +162,11 @@ impl CachedFile {
 
     /// A thread that has set the size then waits for the pages that the current request has locked. So further threads are
     /// started until one finds the size set. Returns when all have exited.
-    async fn run_restoring_threads(&self, caller_id: u32) -> io::Result<bool> {
+    async fn run_restoring_threads(&self, is_locked: bool, caller_id: u32) -> io::Result<bool> {
         self.kernel().restoration_counter.inc();
+        // Without the lock, the threads may wait for another node. Each such restoration has a blocked caller of its own.
+        let mut permit =
+            if is_locked { self.kernel().restoration_permits.acquire().await.ok() } else { None };
         if !self.update_state(FileState::prepare_restoring_thread) {
             return Ok(false);
         }
@@ -172,6 +176,10 @@ impl CachedFile {
             (FuturesUnordered::from_iter([start_thread()]), POLL_INTERVAL, Ok(false));
         let mut has_exited_thread = false;
         loop {
+            if has_exited_thread || !self.lock_state().has_restoring_thread() {
+                // The remaining threads wait for READ requests, which can take any time.
+                drop(permit.take());
+            }
             match timeout(delay, threads.next()).await {
                 Ok(None) => return result,
                 Ok(Some(kernel_bytes)) => {

@@ -109,7 +109,10 @@ pub struct FileState {
     request_counts: [u32; 2],
     /// Those of them that may change the size.
     pub change_count: u32,
-    /// Whether the last of them is a truncation or an allocation.
+    started_change_count: u64,
+    /// The running change is a direct write that has no effect yet, and waits for READ requests. A restoration may overtake it.
+    pub is_change_suspended: bool,
+    /// Whether the last change is a truncation or an allocation.
     pub is_resizing: bool,
     /// Such requests that have not been admitted yet.
     pub waiting_change_count: u32,
@@ -139,6 +142,8 @@ impl FileState {
             finished_release_count: 0,
             request_counts: [0; 2],
             change_count: 0,
+            started_change_count: 0,
+            is_change_suspended: false,
             is_resizing: false,
             waiting_change_count: 0,
             restoration: None,
@@ -244,8 +249,9 @@ impl FileState {
         !self.has_buffered_write
             && self.size.unapplied_reply().is_none_or(|reply| match reply.effect {
                 ReplyEffect::Assignment | ReplyEffect::Creation => false,
-                // Another node must not see a size before this one's kernel has it. An unbounded size includes it.
-                _ => !is_downgrade || self.size.previous_bytes().is_none(),
+                // Another node must not see a size before this one's kernel has it. An unbounded size includes it, unless
+                // the caller is waiting for a page and raises the size after the next restoration.
+                _ => !(is_downgrade || self.has_reachable_pages) || self.size.previous_bytes().is_none(),
             })
     }
 
@@ -329,7 +335,7 @@ impl FileState {
     pub fn find_blocked_pass(&self, access: &Access) -> Option<u64> {
         let Access::Read { range, .. } = access else { return None };
         let Conflict::Pass(number) = self.pages.find_conflict(range) else { return None };
-        (self.change_count > 0 && self.size.get_known_bytes().is_none()).then_some(number)
+        (self.has_change_before_restoration() && self.size.get_known_bytes().is_none()).then_some(number)
     }
 
     /// Records the pages of a WRITE through the page cache. Returns whether that request must drop them.
@@ -342,9 +348,25 @@ impl FileState {
     /// Returns the argument of [`Self::accepts_assignment`].
     pub fn start_change(&mut self) -> u64 {
         self.change_count += 1;
+        self.started_change_count += 1;
         self.size.confirm_reply();
         self.pages.take_untracked_ctime();
         self.finished_release_count
+    }
+
+    /// The number of the last change, if the kernel may not have its size yet.
+    pub fn get_unapplied_change(&self) -> Option<u64> {
+        (self.change_count > 0 || self.size.previous_bytes().is_some()).then_some(self.started_change_count)
+    }
+
+    pub fn has_change_before_restoration(&self) -> bool {
+        self.change_count > u32::from(self.is_change_suspended)
+    }
+
+    /// Returns `false` while a restoration that may have overtaken the change is running.
+    pub fn try_resume_change(&mut self) -> bool {
+        self.is_change_suspended &= self.restoration.is_some();
+        !self.is_change_suspended
     }
 
     pub fn try_start_change(&mut self, ignores_restoration: bool) -> Option<u64> {
@@ -498,6 +520,7 @@ impl FileState {
         let has_same_size = self.size.value() == KernelSize::Known(attributes.size_bytes)
             && self.size.previous_bytes().is_none();
         let is_cacheable = !self.size.is_contended(now, lease)
+            && !self.has_restoring_thread()
             && (self.handles.total == 0 || has_same_size && !drops_pages && !self.has_modifiable_pages());
         if is_cacheable {
             self.size.record_cached_reply(attributes.size_bytes, now);

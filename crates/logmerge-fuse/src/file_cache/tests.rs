@@ -198,10 +198,10 @@ fn passes_cover_a_sparse_file_backward_in_a_bounded_number() {
 }
 
 #[test]
-fn release_waits_for_an_assignment_and_only_a_downgrade_for_an_extension() {
+fn release_waits_for_an_assignment_and_for_an_extension_of_reachable_pages() {
     let cases = [
         (ReplyEffect::Assignment, None, false),
-        (ReplyEffect::Extension, None, true),
+        (ReplyEffect::Extension, None, false),
         (ReplyEffect::Extension, Some(Shared), false),
     ];
     for (effect, retained, expected) in cases {
@@ -321,7 +321,14 @@ fn read_closes_a_cycle_with_the_pass_of_a_write_only_after_an_outage() {
     assert!(state.pages.try_start_invalidation(&get_page(0)) && state.pages.start_pass().is_some());
     assert_eq!(state.find_blocked_pass(&reads[0]), None);
     state.size.forget_value();
-    assert_eq!(reads.map(|read| state.find_blocked_pass(&read)), [Some(1), None]);
+    assert_eq!(reads.each_ref().map(|read| state.find_blocked_pass(read)), [Some(1), None]);
+
+    state.is_change_suspended = true;
+    assert_eq!(state.find_blocked_pass(&reads[0]), None);
+    assert!(state.try_start_restoration(true) && !state.has_change_before_restoration());
+    assert!(!state.try_resume_change());
+    state.finish_restoration();
+    assert!(state.try_resume_change() && state.has_change_before_restoration());
 }
 
 #[test]

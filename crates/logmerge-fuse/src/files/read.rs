@@ -24,11 +24,10 @@ impl OpenFiles {
         if !self.has_direct_io_mmap() {
             Box::pin(open_file.cache.flush_modified_pages(offset..offset + length as u64)).await;
         }
-        self.get_current_file(file_system, handle)
-            .await?
-            .1
-            .read_slices(offset, length, LockMode::Shared)
-            .await
+        let (_, file) = self.get_current_file(file_system, handle).await?;
+        let slices = file.read_slices(offset, length, LockMode::Shared).await?;
+        open_file.cache.wait_for_running_resize(&file, file_system.caller().id).await?;
+        Ok(slices)
     }
 
     /// Answers a READ that fills pages, unless it fails.
@@ -41,6 +40,11 @@ impl OpenFiles {
         length: usize,
     ) -> Result<()> {
         let open_file = self.handles.inspect(handle, Arc::clone)?;
+        // Only a readahead uses a write-only handle.
+        if !open_file.cache.kind.is_readable {
+            return Err(Error::from_errno(libc::EBADF));
+        }
+        let pending_read = self.caches.pending_reads.add_read(file_system.caller().id, request_id.0);
         let fill = async {
             let mut read =
                 open_file.cache.start_page_read(offset..offset + length as u64, file_system.caller().id);
@@ -64,6 +68,13 @@ impl OpenFiles {
             }
         };
         let mut fill = std::pin::pin!(fill);
+        let mut fill = std::pin::pin!(async {
+            tokio::select! {
+                biased;
+                result = &mut fill => result,
+                () = pending_read.cancellation.cancelled() => Err(Error::from_errno(libc::EAGAIN)),
+            }
+        });
         match self.watchdog.run_until_expiry(&mut fill).await {
             Some(result) => result,
             // Each locked page blocks a thread of the watchdog.

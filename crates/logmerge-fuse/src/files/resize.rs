@@ -5,7 +5,7 @@ use logmerge_fs::{AttributeChanges, Attributes, Error, File, FileSystem, InodeNu
 
 use super::OpenFiles;
 use super::senders::Sender;
-use crate::file_cache::{ChangeKind, FileChange};
+use crate::file_cache::{ChangeKind, FileChange, delay_abort};
 use crate::linux::encoded_reply::EncodedReply;
 
 /// Attributes that the kernel applies whenever the caller next runs, even over a later size. Must be dropped after the reply has
@@ -108,7 +108,7 @@ impl OpenFiles {
         }
         let file = file.or_else(|| self.take_truncating_file(file_system, inode).filter(|_| size_bytes == 0));
         let attributes = change.apply_operation(set_attributes(file_system, inode, file, changes)).await?;
-        change.drop_truncated_page(attributes.size_bytes).await;
+        delay_abort(change.drop_truncated_page(attributes.size_bytes)).await;
         if change.try_finish_assignment(attributes.size_bytes) {
             return Ok(Assignment { attributes, change, phase });
         }

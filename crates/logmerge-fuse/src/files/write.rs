@@ -98,7 +98,11 @@ impl OpenFiles {
             match change.apply_operation(write).await {
                 Err(error) if error.kind() == logmerge_fs::ErrorKind::UnexpectedSize => is_outdated = true,
                 Err(error) if error.errno() == libc::ERESTART => {}
-                result => break result?,
+                result => {
+                    let true_offset = result?;
+                    change.publish_size(bytes.clone(), true_offset).await;
+                    break true_offset;
+                }
             }
         };
 

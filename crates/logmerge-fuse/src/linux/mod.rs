@@ -1,5 +1,6 @@
 //! Linux's interfaces, without any state of the mount.
 
+pub mod blocking;
 pub mod convert;
 pub mod core_dumps;
 pub mod encoded_reply;

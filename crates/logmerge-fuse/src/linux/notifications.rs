@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use logmerge_fs::InodeNumber;
 
+use crate::linux::blocking::spawn_unqueued;
 use crate::linux::process::{Sleep, identify_sleep};
 
 const FUSE_NOTIFY_INVAL_INODE: u32 = 2;
@@ -94,7 +95,7 @@ pub async fn run_until_blocked(notify: impl FnOnce() + Send + 'static) {
     tokio::task::yield_now().await;
     let (thread_id, mut detector) = (Arc::new(AtomicU32::new(0)), BlockingDetector::default());
     let published_id = thread_id.clone();
-    let mut task = tokio::task::spawn_blocking(move || {
+    let mut task = spawn_unqueued(move || {
         published_id.store(rustix::thread::gettid().as_raw_pid() as u32, Ordering::Release);
         notify();
     });

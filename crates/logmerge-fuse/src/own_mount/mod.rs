@@ -26,6 +26,7 @@ use rustix::fs::{AtFlags, CWD, Mode, OFlags, Statx, StatxFlags};
 use rustix::mount::{FsPickFlags, fsconfig_reconfigure, fspick};
 use tokio::runtime::Handle;
 
+use crate::linux::blocking::spawn_unqueued;
 use crate::linux::convert::{GENERATION, from_node_id, to_fuse_attributes};
 use crate::sharded::Sharded;
 
@@ -58,6 +59,18 @@ pub struct OwnMount {
     runtime: Handle,
 }
 
+/// See [`OwnMount::register_child`].
+pub struct ChildRegistration<'a> {
+    own_mount: &'a OwnMount,
+    process_id: u32,
+}
+
+impl Drop for ChildRegistration<'_> {
+    fn drop(&mut self) {
+        self.own_mount.threads.lock_shard(self.process_id).remove(&self.process_id);
+    }
+}
+
 /// Returns the device and inode numbers. Sends no request for the last component.
 pub fn identify_file(directory: impl AsFd, path: impl AsRef<Path>) -> Option<((u32, u32), InodeNumber)> {
     let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
@@ -77,7 +90,7 @@ pub fn read_status(descriptor: BorrowedFd<'_>, sync_flag: AtFlags, fields: Statx
 pub async fn run_without_descriptors<T: Send + 'static>(
     system_calls: impl FnOnce() -> T + Send + 'static,
 ) -> Option<T> {
-    tokio::task::spawn_blocking(|| call_without_descriptors(system_calls)).await.ok()?
+    spawn_unqueued(|| call_without_descriptors(system_calls)).await.ok()?
 }
 
 /// The blocking form of [`run_without_descriptors`].
@@ -140,6 +153,12 @@ impl OwnMount {
 
     pub fn is_own_thread(&self, thread_id: u32) -> bool {
         self.threads.lock_shard(thread_id).contains_key(&thread_id)
+    }
+
+    /// Makes a child process with one thread count as a thread of this one, until the result is dropped.
+    pub fn register_child(&self, process_id: u32, usage: InodeUse) -> ChildRegistration<'_> {
+        self.threads.lock_shard(process_id).insert(process_id, Some(usage));
+        ChildRegistration { own_mount: self, process_id }
     }
 
     pub fn get_use(&self, thread_id: u32) -> Option<InodeUse> {

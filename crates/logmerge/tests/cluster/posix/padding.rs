@@ -2,11 +2,16 @@
 
 use std::fs::{self, File};
 use std::io::{Read, Write};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::process::{Child, Command};
 
+use rustix::process::Signal;
+
+use super::lease_expiry::signal_servers;
+use super::mappings::Mapping;
 use super::sizes::read_with_sendfile;
 use super::{open_read_write, run_in_each_kernel_mode};
+use crate::fixture::wait_until;
 
 /// A process that has inherited a descriptor, never sleeps and sends no request. A mount cannot distinguish it from a
 /// reader that was preempted between finding the last page and reading the size.
@@ -81,5 +86,26 @@ fn truncation_zeros_no_page_that_a_reader_has_found() {
             pipe_reader.read_exact(&mut contents).unwrap();
             assert!(!contents.contains(&0), "truncating_mount={truncating_mount:?}");
         }
+    });
+}
+
+/// Linux 6.17 and 6.18 zero a page past the kernel's size when they write it back. So it must have no data there.
+#[test]
+fn page_has_no_appended_data_past_the_size_that_the_kernel_has() {
+    run_in_each_kernel_mode("--set lease=200s", |cluster, [mount, ..]| {
+        let path = mount.join("file");
+        fs::write(&path, [1; 10]).unwrap();
+        let file = open_read_write(path.clone());
+        let writer = File::options().write(true).custom_flags(libc::O_DSYNC).open(path).unwrap();
+        let mapping = Mapping::new_read_only(&file, 4096);
+        writer.write_all_at(&[1], 0).unwrap();
+        signal_servers(cluster, Signal::STOP);
+        std::thread::scope(|scope| {
+            scope.spawn(|| writer.write_all_at(&[2; 10], 10).unwrap());
+            wait_until(|| mapping.try_read_byte(10) == Some(2));
+            let contents = read_with_sendfile(&file, 0, 4096);
+            signal_servers(cluster, Signal::CONT);
+            assert_eq!(contents.unwrap(), [[1; 10], [2; 10]].concat());
+        });
     });
 }
