@@ -259,6 +259,11 @@ impl<S: StateMachine> Leadership<S> {
         Some(leadership)
     }
 
+    /// Whether a command is proposed and not applied.
+    pub fn has_pending_commands(&self) -> bool {
+        self.0.queues.lock().as_ref().is_some_and(|queues| !queues.output_senders.is_empty())
+    }
+
     pub(crate) fn end(&self) {
         self.0.ended.cancel();
         let _queues = self.0.queues.lock().take();

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use logmerge_rpc::MAX_LEASE_RATIO;
 use logmerge_rpc::messages::StoreReport;
 use tokio::time::Instant;
 
@@ -97,6 +98,14 @@ impl StoreHealth {
     /// Until its first probe ends, a store is neither reachable nor unreachable.
     pub fn is_unreachable(&self) -> bool {
         self.has_last_probe_failed && !self.is_reachable()
+    }
+
+    /// Becomes true sooner than the store counts as down or unreachable: before the fence of a client with the shortest
+    /// permitted lease.
+    pub fn may_delay_writes(&self) -> bool {
+        self.report_time.elapsed() >= self.lease / MAX_LEASE_RATIO
+            || self.has_last_probe_failed
+            || self.report.write_error.is_some()
     }
 
     /// Whether the store lacks blocks other than those of the latest commits.

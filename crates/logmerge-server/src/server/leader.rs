@@ -115,12 +115,21 @@ impl Leader {
         map.groups.len() - count_writable_groups(map, &store_ids)
     }
 
-    /// While a group is unwritable, a healthy client may be unable to commit and release a lock. A fence would only
-    /// discard its changes. Silent and evicted clients are still fenced.
+    /// While a group or the Raft log is unwritable, a healthy client may be unable to commit and release a lock. A fence
+    /// would only discard its changes. Silent and evicted clients are still fenced.
     pub async fn extend_revocations_during_store_outages(&self) -> Result<(), NotLeader> {
         loop {
+            let get_applied_index = || self.leadership.read(ClusterState::applied_index);
+            let (applied_index, had_pending_commands) =
+                (get_applied_index(), self.leadership.has_pending_commands());
             tokio::time::sleep(self.lease() / 50).await;
-            if self.count_unwritable_groups(self.leadership.read(ClusterState::clone).cluster_map()) > 0 {
+            let is_log_stalled = had_pending_commands && get_applied_index() == applied_index;
+            let store_ids: Vec<_> = (self.store_health.lock().iter())
+                .filter_map(|(&store_id, health)| (!health.may_delay_writes()).then_some(store_id))
+                .collect();
+            let state = self.leadership.read(ClusterState::clone);
+            let map = state.cluster_map();
+            if is_log_stalled || count_writable_groups(map, &store_ids) < map.groups.len() {
                 self.sessions.restart_revocation_deadlines();
             }
         }
