@@ -145,6 +145,17 @@ pub struct Credentials {
     pub(crate) server_config: Arc<ServerConfig>,
 }
 
+/// The certificates never expire, so a node whose clock is outside their nominal validity must accept them too.
+#[derive(Debug)]
+struct FixedTime;
+
+impl rustls::time_provider::TimeProvider for FixedTime {
+    fn current_time(&self) -> Option<rustls::pki_types::UnixTime> {
+        const YEAR_2000: std::time::Duration = std::time::Duration::from_secs(946_684_800);
+        Some(rustls::pki_types::UnixTime::since_unix_epoch(YEAR_2000))
+    }
+}
+
 impl Credentials {
     /// Reads `directory/ROLE.pem`, and checks that it was issued for `cluster_id` and `role`.
     pub fn load(directory: &Path, cluster_id: ClusterId, role: Role) -> Result<Self, ConfigError> {
@@ -196,12 +207,14 @@ impl Credentials {
             .with_root_certificates(roots.clone())
             .with_client_auth_cert(vec![certificate.clone()], key.clone_key())?;
         client_config.resumption = Resumption::disabled();
+        client_config.time_provider = Arc::new(FixedTime);
 
         let mut server_config = ServerConfig::builder_with_provider(provider.clone())
             .with_safe_default_protocol_versions()?
             .with_client_cert_verifier(WebPkiClientVerifier::builder_with_provider(roots, provider).build()?)
             .with_single_cert(vec![certificate], key)?;
         server_config.send_tls13_tickets = 0;
+        server_config.time_provider = Arc::new(FixedTime);
 
         Ok(Self {
             role,

@@ -1,4 +1,4 @@
-//! Ends the connections of credentials that have been replaced.
+//! Ends the connections of credentials, or to a server address, that have been replaced.
 
 use std::io;
 use std::pin::Pin;
@@ -20,7 +20,7 @@ impl RevocableStream {
         if self.is_revoked.load(Ordering::Relaxed) {
             return Err(io::Error::new(
                 io::ErrorKind::ConnectionAborted,
-                "this node's credentials were replaced",
+                "this node's credentials or the server's address were replaced",
             ));
         }
         Ok(Pin::new(&mut self.stream))

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use logmerge_format::StoreId;
 use logmerge_runtime::{
-    ByteStream, ClusterConfig, ConfigError, Counter, Environment, StreamListener, TaskThread,
+    ByteStream, ClusterConfig, ConfigError, Counter, Environment, HashMap, StreamListener, TaskThread,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -36,18 +36,23 @@ struct TransportParts {
     refused_peers: RefusedPeers,
     /// By server index. Starts as `config.servers`.
     current_server_addresses: parking_lot::Mutex<Vec<String>>,
+    /// By current server address, the flag that ends the connections to it.
+    address_revocations: parking_lot::Mutex<HashMap<String, Arc<AtomicBool>>>,
     leader_index: AtomicUsize,
 }
 
 impl Transport {
     pub fn new(environment: Environment, config: Arc<ClusterConfig>, credentials: Credentials) -> Self {
         let current_server_addresses = config.servers.clone().into();
+        let address_revocations =
+            HashMap::from_iter(config.servers.iter().map(|address| (address.clone(), Arc::default()))).into();
         Self(Arc::new(TransportParts {
             environment,
             config,
             credentials: (credentials, Arc::default()).into(),
             refused_peers: RefusedPeers::default(),
             current_server_addresses,
+            address_revocations,
             leader_index: AtomicUsize::new(0),
         }))
     }
@@ -107,7 +112,7 @@ impl Transport {
             .map_or_else(|| address.to_owned(), |index| self.0.current_server_addresses.lock()[index].clone())
     }
 
-    /// Directs later connections to the server addresses of `config`. Returns whether any has changed.
+    /// Switches to the server addresses of `config`, and ends the connections to others. Returns whether any has changed.
     pub fn update_server_addresses(&self, config: &ClusterConfig) -> Result<bool, ConfigError> {
         let mut addresses = self.0.current_server_addresses.lock();
         // A server that answered under two indexes would count twice toward a quorum.
@@ -121,6 +126,11 @@ impl Transport {
                 "cluster_id and the number and order of servers cannot change (cluster_id={}, servers={addresses:?})",
                 self.config().cluster_id
             )));
+        }
+        let mut revocations = self.0.address_revocations.lock();
+        for (old, new) in addresses.iter().zip(&config.servers).filter(|(old, new)| old != new) {
+            revocations.remove(old).inspect(|is_revoked| is_revoked.store(true, Ordering::Relaxed));
+            revocations.insert(new.clone(), Arc::default());
         }
         Ok(std::mem::replace(&mut *addresses, config.servers.clone()) != config.servers)
     }
@@ -145,10 +155,14 @@ impl Transport {
         } else {
             self.resolve_server_address(address)
         };
+        let address_revocation = self.0.address_revocations.lock().get(address).cloned();
         // The TLS state takes kilobytes, which every caller's future would otherwise hold permanently.
         let handshake = Box::pin(async {
-            let (stream, credentials) =
-                self.bind_credentials(self.environment().network.connect(address).await?);
+            let mut stream = self.environment().network.connect(address).await?;
+            if let Some(is_revoked) = address_revocation {
+                stream = Box::new(RevocableStream { stream, is_revoked });
+            }
+            let (stream, credentials) = self.bind_credentials(stream);
             let mut stream = SecureStream::connect(stream, &credentials, service).await?;
             let lease = self.environment().settings.lease;
             stream
