@@ -134,6 +134,37 @@ impl Inode {
         Ok(self.find_acl(operation, kind)?.as_ref().map(Acl::encode))
     }
 
+    /// Whether the mode and the access ACL give `access`, a union of `R_OK`, `W_OK` and `X_OK`, to `uid` with `gids`. See `acl(5)`.
+    pub fn grants_access(
+        &self,
+        operation: &mut Operation<'_>,
+        uid: u32,
+        gids: &[u32],
+        access: u32,
+    ) -> Result<bool> {
+        let InodeValue { mode, uid: owner_uid, gid: owner_gid, .. } = self.value;
+        let includes_access = |bits: u32| bits & access == access;
+        if uid == owner_uid {
+            return Ok(includes_access(mode >> 6));
+        }
+        // Linux ignores an ACL whose mask is empty.
+        let Some(Acl(entries)) =
+            self.find_acl(operation, AclKind::Access)?.filter(|_| mode & libc::S_IRWXG != 0)
+        else {
+            return Ok(includes_access(if gids.contains(&owner_gid) { mode >> 3 } else { mode }));
+        };
+        let is_sufficient = |entry: &AclEntry| includes_access(u32::from(entry.permissions) & mode >> 3);
+        let user_entry = entries.iter().find(|entry| entry.tag == NAMED_USER && entry.id == uid);
+        let group_entries = entries.iter().filter(|entry| {
+            entry.tag == OWNING_GROUP && gids.contains(&owner_gid)
+                || entry.tag == NAMED_GROUP && gids.contains(&entry.id)
+        });
+        Ok(user_entry
+            .map(is_sufficient)
+            .or(group_entries.map(is_sufficient).max())
+            .unwrap_or(includes_access(mode)))
+    }
+
     /// Restricts a new inode by the default ACL of its `directory`, or else by `umask`.
     pub fn inherit_acls(
         &mut self,
@@ -182,8 +213,11 @@ impl FileSystem {
         self.modify_inode(inode, None, |operation, inode| {
             ensure(inode.file_type != FileType::Symlink, libc::EOPNOTSUPP)?;
             ensure(kind == AclKind::Access || inode.is_directory() || acl.is_none(), libc::EACCES)?;
+            self.check_owner(inode)?;
             inode.update_ctime(operation);
             if let (Some(acl), AclKind::Access) = (&acl, kind) {
+                let clears_setgid = clears_setgid
+                    || inode.value.mode & libc::S_ISGID != 0 && !self.may_keep_setgid(inode, inode.value.gid);
                 let cleared_bits = if clears_setgid { libc::S_ISGID | 0o777 } else { 0o777 };
                 inode.value.mode = inode.value.mode & !cleared_bits | acl.get_mode();
             }

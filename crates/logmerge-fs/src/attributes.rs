@@ -13,7 +13,7 @@ use crate::inode::{Entry, Inode, read_symlink_target};
 use crate::losses::HandleStatus;
 use crate::orphans::{Cleanup, reclaim_inode};
 use crate::types::PERMISSION_MASK;
-use crate::{AttributeChanges, Attributes, FileSystem, FileType, Owner, Result, TimeChange};
+use crate::{AttributeChanges, Attributes, FileSystem, FileType, Result, TimeChange};
 
 impl FileSystem {
     /// Returns the attributes of `name` in `parent`.
@@ -31,13 +31,6 @@ impl FileSystem {
     /// Whether this client shares the right to change `directory` with others, which locking its time would revoke.
     pub fn is_concurrent_writer(&self, directory: InodeNumber) -> bool {
         self.shared.client.is_concurrent_writer(directory)
-    }
-
-    /// Returns the owner of `inode`, and locks it for a change.
-    pub async fn get_owner(&self, inode: InodeNumber) -> Result<Owner> {
-        let InodeValue { uid, gid, .. } =
-            self.run(|operation| Inode::load(operation, inode, LockMode::Exclusive)).await?.value;
-        Ok(Owner { uid, gid })
     }
 
     /// The inodes that have a [`File`](crate::File), a [`Directory`](crate::Directory) or an [`InodePin`](crate::InodePin) on this client.
@@ -70,7 +63,11 @@ impl FileSystem {
 
     /// Applies `changes` atomically, and returns the new attributes.
     pub async fn set_attributes(&self, inode: InodeNumber, changes: AttributeChanges) -> Result<Attributes> {
-        self.modify_inode(inode, None, |operation, inode| inode.apply_changes(operation, &changes)).await
+        self.modify_inode(inode, None, |operation, inode| {
+            let changes = self.check_attribute_changes(operation, inode, changes)?;
+            inode.apply_changes(operation, self, &changes)
+        })
+        .await
     }
 
     /// Applies `modify` to an inode that has no pending truncation, and stores it. A truncation that `modify`
@@ -133,6 +130,7 @@ impl Inode {
     pub fn apply_changes(
         &mut self,
         operation: &mut Operation<'_>,
+        caller: &FileSystem,
         changes: &AttributeChanges,
     ) -> Result<Attributes> {
         let now = Timestamp::from(operation.read_clock());
@@ -154,7 +152,7 @@ impl Inode {
         }
         let changes_owner = changes.uid.is_some() || changes.gid.is_some();
         if !self.is_directory() && (changes_owner || changes.size_bytes.is_some() || changes.clear_setid) {
-            self.remove_privileges(operation, changes.clear_setid)?;
+            self.remove_privileges(operation, caller, changes.clear_setid)?;
         }
         if let Some(permissions) = changes.permissions {
             self.value.mode = self.value.mode & !PERMISSION_MASK | permissions & PERMISSION_MASK;
@@ -173,9 +171,17 @@ impl Inode {
     }
 
     /// What a write, truncate or chown removes: file capabilities and, with `clear_setid`, the set-id bits.
-    pub fn remove_privileges(&mut self, operation: &mut Operation<'_>, clear_setid: bool) -> Result<()> {
+    pub fn remove_privileges(
+        &mut self,
+        operation: &mut Operation<'_>,
+        caller: &FileSystem,
+        clear_setid: bool,
+    ) -> Result<()> {
         if clear_setid {
-            let setgid = if self.value.mode & libc::S_IXGRP != 0 { libc::S_ISGID } else { 0 };
+            let InodeValue { mode, gid, .. } = self.value;
+            let clears_setgid = mode & libc::S_ISGID != 0
+                && (mode & libc::S_IXGRP != 0 || !caller.may_keep_setgid(self, gid));
+            let setgid = if clears_setgid { libc::S_ISGID } else { 0 };
             self.value.mode &= !(libc::S_ISUID | setgid);
         }
         self.delete_xattr(operation, b"security.capability").map(drop)

@@ -14,15 +14,6 @@ use crate::error::ensure;
 use crate::inode::{Entry, Inode};
 use crate::{Attributes, CreateOptions, Error, File, FileSystem, FileType, MAX_SYMLINK_BYTES, Owner, Result};
 
-/// Checks that the entry `key` is absent, and returns its directory.
-fn prepare_new_entry(operation: &mut Operation<'_>, parent: InodeNumber, key: &Key) -> Result<Inode> {
-    Entry::declare_change(operation, parent, key);
-    let directory = Inode::load_directory(operation, parent)?;
-    ensure(Entry::find(operation, key, LockMode::Exclusive)?.is_none(), libc::EEXIST)?;
-    operation.touch_directory(parent)?;
-    Ok(directory)
-}
-
 impl FileSystem {
     /// Creates and opens a regular file, as `O_CREAT | O_EXCL` does.
     pub async fn create(
@@ -50,14 +41,27 @@ impl FileSystem {
         name: impl AsRef<OsStr>,
         options: impl Into<CreateOptions>,
     ) -> Result<(File, Attributes, bool)> {
-        let (key, options) = (Entry::build_key(parent, name.as_ref())?, options.into());
+        self.open_or_create_with_access(parent, name.as_ref(), options.into(), 0).await
+    }
+
+    /// Like [`open_or_create`](Self::open_or_create). A mount's caller needs `access`, a union of `R_OK` and `W_OK`, to an existing file.
+    pub async fn open_or_create_with_access(
+        &self,
+        parent: InodeNumber,
+        name: &OsStr,
+        options: CreateOptions,
+        access: u32,
+    ) -> Result<(File, Attributes, bool)> {
+        let key = Entry::build_key(parent, name)?;
         let open_or_create = |operation: &mut Operation<'_>| {
             Entry::declare_change(operation, parent, &key);
             let existing = Entry::find(operation, &key, LockMode::Exclusive)?;
             let inode = if let Some(entry) = existing {
                 ensure(!entry.is_directory(), libc::EISDIR)?;
                 ensure(entry.file_type == FileType::Regular, libc::EEXIST)?;
-                Inode::load(operation, entry.inode, LockMode::Shared)?
+                let inode = Inode::load(operation, entry.inode, LockMode::Shared)?;
+                self.check_open(operation, &inode, access)?;
+                inode
             } else {
                 let mut inode = self.link_new_inode(operation, parent, &key, FileType::Regular, options)?;
                 inode.store(operation)?;
@@ -79,9 +83,10 @@ impl FileSystem {
         let options = options.into();
         let create = |operation: &mut Operation<'_>| {
             let directory = Inode::load_directory(operation, parent)?;
+            self.check_entry_change(operation, &directory)?;
             let mut inode = self.allocate_inode(operation, &directory, FileType::Regular, options)?;
             inode.value.link_count = 0;
-            inode.value.flags = InodeValue::LINKABLE;
+            inode.value.flags |= InodeValue::LINKABLE;
             inode.store(operation)?;
             operation.open_inode(inode.number)?;
             Ok(inode.to_attributes())
@@ -154,7 +159,7 @@ impl FileSystem {
         let key = Entry::build_key(parent, name.as_ref())?;
         self.run_change(&[parent, inode], |operation| {
             operation.declare_read(&Key::for_inode(inode), LockMode::Exclusive);
-            prepare_new_entry(operation, parent, &key)?;
+            self.prepare_new_entry(operation, parent, &key)?;
             let mut inode = Inode::load(operation, inode, LockMode::Exclusive)?;
             ensure(!inode.is_directory(), libc::EPERM)?;
             ensure(inode.value.link_count > 0 || inode.has_flag(InodeValue::LINKABLE), libc::ENOENT)?;
@@ -187,6 +192,21 @@ impl FileSystem {
         .await
     }
 
+    /// Checks that the caller may add the entry `key`, and returns its directory.
+    fn prepare_new_entry(
+        &self,
+        operation: &mut Operation<'_>,
+        parent: InodeNumber,
+        key: &Key,
+    ) -> Result<Inode> {
+        Entry::declare_change(operation, parent, key);
+        let directory = Inode::load_directory(operation, parent)?;
+        ensure(Entry::find(operation, key, LockMode::Exclusive)?.is_none(), libc::EEXIST)?;
+        self.check_entry_change(operation, &directory)?;
+        operation.touch_directory(parent)?;
+        Ok(directory)
+    }
+
     /// Writes the entry `key` for a new inode, which the caller stores.
     pub(crate) fn link_new_inode(
         &self,
@@ -196,7 +216,7 @@ impl FileSystem {
         file_type: FileType,
         options: CreateOptions,
     ) -> Result<Inode> {
-        let directory = prepare_new_entry(operation, parent, key)?;
+        let directory = self.prepare_new_entry(operation, parent, key)?;
         let inode = self.allocate_inode(operation, &directory, file_type, options)?;
         inode.to_entry().store(operation, key)?;
         Ok(inode)
@@ -217,7 +237,17 @@ impl FileSystem {
             }
         }
         let number = operation.allocate_inode()?;
+        self.shared.get_kernel().inspect(|kernel| kernel.record_new_inode(self.caller.id, number));
         let mut inode = Inode::new(operation, number, file_type, permissions, owner);
+        // A file that inherits a group that its creator is not in must not be setgid.
+        let setgid_bits = libc::S_ISGID | libc::S_IXGRP;
+        if !inode.is_directory()
+            && permissions & setgid_bits == setgid_bits
+            && directory.value.mode & libc::S_ISGID != 0
+            && !self.may_keep_setgid(directory, owner.gid)
+        {
+            inode.value.mode &= !libc::S_ISGID;
+        }
         inode.inherit_acls(operation, directory, umask).map(|()| inode)
     }
 }

@@ -132,10 +132,11 @@ impl Inode {
         operation: &mut Operation<'_>,
         offset: u64,
         data: Bytes,
+        caller: &FileSystem,
         clear_setid: bool,
     ) -> Result<()> {
         self.write_range(operation, offset, data)?;
-        self.remove_privileges(operation, clear_setid)?;
+        self.remove_privileges(operation, caller, clear_setid)?;
         self.update_mtime_and_ctime(operation);
         Ok(())
     }
@@ -307,7 +308,7 @@ impl File {
                 }
             };
             if !data.is_empty() {
-                inode.write_contents(operation, offset, data, clear_setid)?;
+                inode.write_contents(operation, offset, data, &self.to_file_system(), clear_setid)?;
             }
             Ok((offset, is_writeback.then(|| operation.get_transaction())))
         };
@@ -323,7 +324,8 @@ impl File {
 
     /// Like [`FileSystem::set_attributes`], and the handle fails if the change is lost.
     pub async fn set_attributes(&self, changes: AttributeChanges) -> Result<Attributes> {
-        self.modify_inode(|operation, inode| inode.apply_changes(operation, &changes)).await
+        self.modify_inode(|operation, inode| inode.apply_changes(operation, &self.to_file_system(), &changes))
+            .await
     }
 
     /// `ftruncate`.
@@ -341,7 +343,7 @@ impl File {
                 inode.value.size_bytes = size_bytes;
                 inode.update_mtime_and_ctime(operation);
             }
-            inode.remove_privileges(operation, self.caller.uid != 0)
+            inode.remove_privileges(operation, &self.to_file_system(), self.caller.uid != 0)
         })
         .await
     }
@@ -354,7 +356,7 @@ impl File {
             let zero_batch = |operation: &mut Operation<'_>, inode: &mut Inode| {
                 operation.use_delete_credit();
                 inode.update_mtime_and_ctime(operation);
-                inode.remove_privileges(operation, self.caller.uid != 0)?;
+                inode.remove_privileges(operation, &self.to_file_system(), self.caller.uid != 0)?;
                 inode.zero_range(operation, start..end)
             };
             resume_offset = run_step(start > offset, || self.modify_inode(zero_batch)).await?;

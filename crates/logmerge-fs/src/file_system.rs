@@ -87,6 +87,23 @@ pub trait Kernel: Send + Sync {
     fn get_session_id(&self, caller_id: u32) -> Option<u32> {
         self.get_process_id(caller_id)
     }
+
+    /// Like the next two methods, it is called inside an operation and must not call the client.
+    fn read_credentials(&self, _caller: Caller) -> crate::Credentials {
+        crate::Credentials::default()
+    }
+
+    /// The attributes of `item` in the last reply to the thread `caller_id`, which the kernel's permission checks have used.
+    fn get_checked_attributes(
+        &self,
+        _caller_id: u32,
+        _item: crate::CheckedItem<'_>,
+    ) -> Option<crate::Attributes> {
+        None
+    }
+
+    /// Called before any other caller can find `inode`. The operation may yet fail, or restart with another inode.
+    fn record_new_inode(&self, _caller_id: u32, _inode: InodeNumber) {}
 }
 
 /// One client of a cluster. Clones share it.

@@ -41,7 +41,7 @@ impl FileSystem {
                 return Ok(Removal::Guarded { source: None });
             }
             check_expected_directory(operation, expected_directory, Some(entry))?;
-            let removed = self.unlink_inode(operation, &directory, entry, is_directory)?;
+            let removed = self.unlink_inode(operation, (&directory, name), entry, is_directory)?;
             operation.delete(key.clone())?;
             operation.touch_directory(parent)?;
             Ok(Removal::Done(removed))
@@ -51,11 +51,11 @@ impl FileSystem {
         Ok(unlinked)
     }
 
-    /// Drops the link that `entry` of `directory` holds. The caller deletes or overwrites the entry.
+    /// Drops the link that `entry` holds at `location`, a directory and a name. The caller deletes or overwrites the entry.
     pub(crate) fn unlink_inode(
         &self,
         operation: &mut Operation<'_>,
-        directory: &Inode,
+        location: (&Inode, &OsStr),
         entry: Entry,
         expects_directory: bool,
     ) -> Result<(UnlinkedInode, Cleanup)> {
@@ -70,16 +70,10 @@ impl FileSystem {
             time = operation.lock_directory_time(entry.inode)?;
         }
         let mut inode = Inode::load(operation, entry.inode, LockMode::Exclusive)?;
-        self.check_sticky_bit(directory, &inode)?;
+        self.check_removal(operation, location, &inode)?;
         let cleanup = inode.remove_link(operation)?;
         let is_deleted = inode.has_flag(InodeValue::DELETION_PENDING);
         Ok((UnlinkedInode { attributes: inode.to_complete_attributes(time), is_deleted }, cleanup))
-    }
-
-    /// The kernel makes this check before the name is locked, when it may still refer to another file.
-    pub(crate) fn check_sticky_bit(&self, directory: &Inode, child: &Inode) -> Result<()> {
-        let is_exempt = [0, directory.value.uid, child.value.uid].contains(&self.caller.uid);
-        ensure(directory.value.mode & libc::S_ISVTX == 0 || is_exempt, libc::EPERM)
     }
 }
 

@@ -160,13 +160,13 @@ impl FileSystem {
             match target {
                 Some(target) if mode == RenameMode::Exchange => {
                     ensure(!is_ancestor(operation, target, new_parent, parent)?, libc::EINVAL)?;
-                    self.move_inode(operation, target, &target_directory, parent, &source_key)?;
+                    self.move_inode(operation, target, (&target_directory, new_name), parent, &source_key)?;
                 }
                 Some(target) => {
                     ensure(!is_ancestor(operation, target, new_parent, parent)?, libc::ENOTEMPTY)?;
                     replaced = Some(self.unlink_inode(
                         operation,
-                        &target_directory,
+                        (&target_directory, new_name),
                         target,
                         source.is_directory(),
                     )?);
@@ -174,7 +174,7 @@ impl FileSystem {
                 }
                 None => operation.delete(source_key.clone())?,
             }
-            self.move_inode(operation, source, &source_directory, new_parent, &target_key)?;
+            self.move_inode(operation, source, (&source_directory, name), new_parent, &target_key)?;
             if let owner @ Some(_) = request.whiteout_owner
                 && mode != RenameMode::Exchange
             {
@@ -218,13 +218,14 @@ impl FileSystem {
         &self,
         operation: &mut Operation<'_>,
         entry: Entry,
-        old_directory: &Inode,
+        old_location: (&Inode, &OsStr),
         new_parent: InodeNumber,
         new_key: &Key,
     ) -> Result<()> {
         let mut inode = Inode::load(operation, entry.inode, LockMode::Exclusive)?;
-        self.check_sticky_bit(old_directory, &inode)?;
-        if inode.is_directory() {
+        self.check_removal(operation, old_location, &inode)?;
+        if inode.is_directory() && inode.parent() != new_parent {
+            self.check_parent_change(operation, old_location, &inode)?;
             inode.value.parent_or_device = new_parent.0;
         }
         inode.update_ctime(operation);

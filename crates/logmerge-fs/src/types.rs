@@ -153,7 +153,7 @@ pub struct AttributeChanges {
     pub atime: Option<TimeChange>,
     /// The new modification time.
     pub mtime: Option<TimeChange>,
-    /// Clears setuid, and setgid if the file is group-executable.
+    /// Clears setuid, and setgid if the file is group-executable or a mount's caller is outside its group.
     pub clear_setid: bool,
 }
 

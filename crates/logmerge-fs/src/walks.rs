@@ -3,7 +3,7 @@
 use std::ffi::OsStr;
 
 use logmerge_client::{InodeUse, LockMode, Operation};
-use logmerge_format::InodeNumber;
+use logmerge_format::{InodeNumber, Key};
 
 use crate::inode::{Entry, Inode};
 use crate::{Attributes, FileSystem, FileType, InodePin, Result};
@@ -27,8 +27,36 @@ impl FileSystem {
         always_pins: bool,
     ) -> Result<WalkEntry> {
         let key = Entry::build_key(parent, name)?;
+        self.read_walk_entry(|_| Ok(&key), always_pins).await
+    }
+
+    /// Looks up `target` for a rename whose lookup of `source` has found `inode`. If `inode` has since moved from `source` to `target`,
+    /// looks up `source` instead. So the result is `inode` only if that has both names.
+    pub async fn lookup_rename_target(
+        &self,
+        source: (InodeNumber, &OsStr),
+        target: (InodeNumber, &OsStr),
+        inode: InodeNumber,
+        always_pins: bool,
+    ) -> Result<WalkEntry> {
+        let (source_key, target_key) =
+            (&Entry::build_key(source.0, source.1)?, &Entry::build_key(target.0, target.1)?);
+        let select_key = |operation: &mut Operation<'_>| {
+            operation.declare_read(source_key, LockMode::Shared);
+            let is_at_target = Entry::load(operation, target_key, LockMode::Shared)?.inode == inode;
+            Ok(if is_at_target { source_key } else { target_key })
+        };
+        self.read_walk_entry(select_key, always_pins).await
+    }
+
+    async fn read_walk_entry<'a>(
+        &self,
+        select_key: impl Fn(&mut Operation<'_>) -> Result<&'a Key>,
+        always_pins: bool,
+    ) -> Result<WalkEntry> {
         let lookup = |operation: &mut Operation<'_>| {
-            let inode = Inode::load_child(operation, &key)?;
+            let key = select_key(operation)?;
+            let inode = Inode::load_child(operation, key)?;
             let is_pinned = always_pins || inode.file_type == FileType::Fifo;
             if is_pinned {
                 operation.open_inode(inode.number)?;

@@ -121,6 +121,8 @@ impl FileSystem {
         ensure(value.len() <= MAX_VALUE_BYTES, libc::E2BIG)?;
         let value = Bytes::copy_from_slice(value);
         self.modify_inode(inode, None, |operation, inode| {
+            self.check_xattr_change(operation, inode, name)?;
+            inode.update_ctime(operation);
             inode.store_xattr(operation, name, value.clone(), mode)
         })
         .await
@@ -133,6 +135,7 @@ impl FileSystem {
         }
         let name = validate_name(name.as_ref())?;
         self.modify_inode(inode, None, |operation, inode| {
+            self.check_xattr_change(operation, inode, name)?;
             operation.use_delete_credit();
             inode.update_ctime(operation);
             ensure(inode.delete_xattr(operation, name)?, libc::ENODATA)

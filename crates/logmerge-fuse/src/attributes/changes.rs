@@ -1,41 +1,32 @@
 //! SETATTR and LINK, whose attributes the kernel assigns whenever the caller next runs.
 
 use fuser::{FileHandle, RequestId};
-use logmerge_fs::{AttributeChanges, Attributes, Error, FileSystem, InodeNumber, Result, TimeChange};
-use rustix::thread::CapabilitySet;
+use logmerge_fs::{AclKind, AttributeChanges, Attributes, FileSystem, InodeNumber, Result};
 
 use super::KernelAttributes;
 use crate::files::Assignment;
 use crate::linux::convert::GENERATION;
 use crate::linux::encoded_reply::EncodedReply;
-use crate::linux::process::ThreadStatus;
 
 /// The attributes to reply with, unless the request has been answered, and a guard to drop afterward.
 pub type AssignmentReply = Option<(Attributes, Assignment)>;
 
 impl KernelAttributes {
-    /// Repeats the kernel's check that the caller may make `changes`. The kernel uses its copy of the owner without a
-    /// request, however old that is.
-    async fn check_owner(
+    /// Runs a SETXATTR of an ACL.
+    pub async fn set_acl(
         &self,
         caller: &FileSystem,
         inode: InodeNumber,
-        changes: &AttributeChanges,
+        kind: AclKind,
+        value: &[u8],
+        clears_setgid: bool,
     ) -> Result<()> {
-        let capability = match changes {
-            AttributeChanges { uid: Some(_), .. } | AttributeChanges { gid: Some(_), .. } => {
-                CapabilitySet::CHOWN
-            }
-            AttributeChanges { permissions: Some(_), .. }
-            | AttributeChanges { atime: Some(TimeChange::At(_)), .. }
-            | AttributeChanges { mtime: Some(TimeChange::At(_)), .. } => CapabilitySet::FOWNER,
-            _ => return Ok(()),
-        };
-        let uid = caller.caller().uid;
-        let is_permitted = uid == 0
-            || uid == caller.get_owner(inode).await?.uid
-            || ThreadStatus::read(caller.caller().id).has_capability(capability);
-        is_permitted.then_some(()).ok_or(Error::from_errno(libc::EPERM))
+        caller.set_acl(inode, kind, value, clears_setgid).await?;
+        // The reply has no attributes, and overlayfs then copies the kernel's mode without a request.
+        if kind == AclKind::Access {
+            self.update_owner(caller, inode).await;
+        }
+        Ok(())
     }
 
     /// Runs a SETATTR: `chmod`, `chown`, `utimensat` or a truncation.
@@ -47,8 +38,9 @@ impl KernelAttributes {
         handle: Option<FileHandle>,
         mut changes: AttributeChanges,
     ) -> Result<AssignmentReply> {
-        self.check_owner(caller, inode, &changes).await?;
-        changes.clear_setid |= changes.uid.or(changes.gid).is_some();
+        // The kernel leaves the set-id bits to the file system, so the request that is to clear only them is empty.
+        changes.clear_setid |=
+            changes.uid.or(changes.gid).is_some() || changes == AttributeChanges::default();
         let files = &self.files;
         let change = async {
             // Such a request only has the size assigned, and must not change the ctime.

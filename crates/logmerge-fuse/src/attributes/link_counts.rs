@@ -107,7 +107,8 @@ impl KernelAttributes {
     pub async fn protect_link_count(&self, thread_id: u32, reply: &mut AttributeReply, is_discardable: bool) {
         let inode = reply.attributes.inode;
         if self.own_mount.get_use(thread_id).is_some_and(|usage| usage.inode == inode && !usage.is_refresh) {
-            return self.invalidate_attributes(inode);
+            self.invalidate_attributes(inode);
+            return;
         }
         if !self.pending_removals.contains(inode) {
             return;
@@ -122,7 +123,7 @@ impl KernelAttributes {
     }
 
     /// Frequent invalidations would make the kernel discard every reply to a refresh of the count, size or permissions.
-    async fn wait_for_own_threads(&self, inode: InodeNumber) {
+    pub(super) async fn wait_for_own_threads(&self, inode: InodeNumber) {
         let deadline = Instant::now() + MAX_INVALIDATION_DELAY;
         while self.own_mount.is_refreshing(inode) && Instant::now() < deadline {
             tokio::time::sleep(POLL_INTERVAL).await;

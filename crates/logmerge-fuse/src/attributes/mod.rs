@@ -20,7 +20,7 @@ use crate::file_cache::{AttributeUse, RequestGuard};
 use crate::files::OpenFiles;
 use crate::linux::convert::to_node_id;
 use crate::linux::encoded_reply::EncodedReply;
-use crate::linux::notifications::invalidate_attributes;
+use crate::linux::notifications::try_invalidate_attributes;
 use crate::own_mount::OwnMount;
 use crate::watchdog::Watchdog;
 
@@ -53,9 +53,18 @@ impl KernelAttributes {
     }
 
     /// Makes the kernel forget the ACLs of `inode`, and discard the attributes and ACLs in the replies to earlier requests.
-    fn invalidate_attributes(&self, inode: InodeNumber) {
+    /// Returns whether the kernel has the inode.
+    pub fn invalidate_attributes(&self, inode: InodeNumber) -> bool {
         let node_id = InodeNumber(to_node_id(inode, self.own_mount.root()).0);
-        invalidate_attributes(self.watchdog.device().as_fd(), node_id);
+        try_invalidate_attributes(self.watchdog.device().as_fd(), node_id)
+    }
+
+    /// Called before each GETXATTR reply with an ACL, or with its absence. The kernel would cache that without a time limit (I10).
+    pub async fn prepare_acl_reply(&self, thread_id: u32, inode: InodeNumber) {
+        if !self.own_mount.is_own_thread(thread_id) {
+            Box::pin(self.wait_for_own_threads(inode)).await;
+        }
+        self.invalidate_attributes(inode);
     }
 
     /// Runs a GETATTR.

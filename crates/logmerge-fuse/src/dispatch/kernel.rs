@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use logmerge_fs::{InodeEvent, InodeNumber, Kernel, LockMode};
+use logmerge_fs::{Attributes, Caller, CheckedItem, Credentials, InodeEvent, InodeNumber, Kernel, LockMode};
 
 use crate::dispatch::MountState;
 
@@ -22,6 +22,18 @@ impl Kernel for MountState {
 
     async fn handle_inode_event(self: Arc<Self>, event: InodeEvent) {
         self.directories.apply_inode_event(event).await
+    }
+
+    fn read_credentials(&self, caller: Caller) -> Credentials {
+        crate::linux::process::read_credentials(caller)
+    }
+
+    fn get_checked_attributes(&self, caller_id: u32, item: CheckedItem<'_>) -> Option<Attributes> {
+        self.names.thread_replies.get_attributes(caller_id, item)
+    }
+
+    fn record_new_inode(&self, caller_id: u32, inode: InodeNumber) {
+        self.names.pending_creations.record_new_inode(caller_id, inode)
     }
 
     fn get_process_id(&self, caller_id: u32) -> Option<u32> {

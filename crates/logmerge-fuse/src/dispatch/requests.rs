@@ -241,7 +241,7 @@ impl Filesystem for Adapter {
     ) {
         let (parent, name, target) = (self.to_inode(parent), name.to_owned(), target.to_owned());
         self.respond(Ordinary, request, reply, send_entry, |context| async move {
-            context.caller.symlink(parent, name, target, Some(to_owner(owner))).await
+            context.names.create_symlink(&context.caller, (parent, &name), &target, to_owner(owner)).await
         });
     }
 
@@ -544,7 +544,9 @@ impl Filesystem for Adapter {
         let inode = self.record_inode_lock(inode);
         self.respond(Ordinary, request, reply, send_empty, |context| async move {
             match logmerge_fs::AclKind::from_xattr_name(&name) {
-                Some(kind) => context.caller.set_acl(inode, kind, &value, clears_setgid).await,
+                Some(kind) => {
+                    context.attributes.set_acl(&context.caller, inode, kind, &value, clears_setgid).await
+                }
                 None => context.caller.set_xattr(inode, &name, &value, mode).await,
             }
         });

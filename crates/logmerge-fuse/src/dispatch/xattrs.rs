@@ -3,7 +3,7 @@
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 
-use logmerge_fs::{Bytes, Error, InodeNumber, Result};
+use logmerge_fs::{AclKind, Bytes, Error, InodeNumber, Result};
 
 use crate::dispatch::Context;
 
@@ -11,6 +11,9 @@ impl Context {
     pub async fn get_xattr(&self, inode: InodeNumber, name: &OsStr) -> Result<Bytes> {
         if inode == self.own_mount.root() && name == crate::session::commits::LOSSES_XATTR_NAME {
             return self.commits.describe_losses().map(Bytes::from).ok_or(Error::from_errno(libc::ENODATA));
+        }
+        if AclKind::from_xattr_name(name).is_some() {
+            self.attributes.prepare_acl_reply(self.thread_id(), inode).await;
         }
         self.caller.get_xattr(inode, name).await.inspect_err(|error| {
             // `truncate` and `chown` read `security.capability`, and `cap_inode_need_killpriv` ignores an error.

@@ -37,6 +37,7 @@ struct OpenFile {
     file: File,
     uses_page_cache: bool,
     is_appending: bool,
+    is_executing: bool,
     opener_id: u32,
 }
 

@@ -14,11 +14,14 @@ use parking_lot::MutexGuard;
 
 use super::{OPENER_SHARD_COUNT, OpenFile, OpenFiles};
 use crate::file_cache::{CacheHandle, CachedFile, ChangeKind, FileChange, HandleKind};
-use crate::linux::process::{ThreadStatus, wait_until_exiting};
+use crate::linux::process::wait_until_exiting;
 
 pub type OpenReply = (FileHandle, FopenFlags);
 /// The last part must be dropped after the reply has been written.
 pub type CreateReply = (Attributes, OpenReply, Option<FileChange>);
+
+/// `__FMODE_EXEC`, which the kernel adds to the flags of the OPEN of an `execve`.
+const EXECUTION_FLAG: i32 = 0x20;
 
 fn has_flag(flags: OpenFlags, flag: i32) -> bool {
     flags.0 & flag != 0
@@ -72,7 +75,8 @@ impl OpenFiles {
         let mut reply_flags = FopenFlags::empty();
         reply_flags.set(FopenFlags::FOPEN_DIRECT_IO, !uses_page_cache);
         reply_flags.set(FopenFlags::FOPEN_KEEP_CACHE, keeps_pages);
-        Ok((OpenFile { cache, file, uses_page_cache, is_appending, opener_id }, reply_flags))
+        let is_executing = has_flag(flags, EXECUTION_FLAG);
+        Ok((OpenFile { cache, file, uses_page_cache, is_appending, is_executing, opener_id }, reply_flags))
     }
 
     /// `attributes` were read after `file` was opened.
@@ -144,19 +148,20 @@ impl OpenFiles {
         flags: OpenFlags,
         clear_setid: bool,
     ) -> Result<CreateReply> {
-        let (file, mut attributes, is_created) = file_system.open_or_create(parent, name, options).await?;
-        if is_created {
-            return self.open_created_file(file_system, (file, attributes), flags).await;
-        }
         let reads = flags.acc_mode() != OpenAccMode::O_WRONLY;
         let writes = flags.acc_mode() != OpenAccMode::O_RDONLY || has_flag(flags, libc::O_TRUNC);
         let access = (i32::from(reads) * libc::R_OK + i32::from(writes) * libc::W_OK) as u32;
-        if !ThreadStatus::read(file_system.caller().id).has_access(
-            file_system.caller().uid,
-            &attributes,
-            access,
-        ) {
-            return Err(Error::from_errno(libc::EACCES));
+        let (file, mut attributes, is_created) =
+            file_system.open_or_create_with_access(parent, name, options, access).await?;
+        if is_created {
+            return self.open_created_file(file_system, (file, attributes), flags).await;
+        }
+        // The kernel would refuse the open only after the truncation.
+        let is_running = |other: &Arc<OpenFile>| other.is_executing && other.file.inode() == file.inode();
+        if has_flag(flags, libc::O_TRUNC)
+            && !self.handles.filter_map(|other| is_running(other).then_some(())).is_empty()
+        {
+            return Err(Error::from_errno(libc::ETXTBSY));
         }
         let cached_file = self.caches.get_file(file.inode());
         if has_flag(flags, libc::O_TRUNC) {

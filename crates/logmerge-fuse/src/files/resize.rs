@@ -143,6 +143,9 @@ impl OpenFiles {
             let _invalidation = change.invalidate_pages(None, 0).await;
             self.writebacks.wait_for_deferred_writes(file.inode()).await;
             change.apply_operation(file.extend_to(min_bytes)).await?;
+        } else if mode == FallocateFlags::FALLOC_FL_KEEP_SIZE {
+            // This sets the ctime and clears the set-id bits.
+            change.apply_operation(file.extend_to(0)).await?;
         }
         change.finish_allocation(min_bytes);
         Ok(change)

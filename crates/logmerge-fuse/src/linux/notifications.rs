@@ -27,8 +27,13 @@ pub fn is_connected(device: BorrowedFd<'_>) -> bool {
     unsafe { libc::poll(&mut entry, 1, 0) <= 0 }
 }
 
-/// The message ends with `unreadable_bytes` at the null address.
-fn send_notification(device: BorrowedFd<'_>, code: u32, arguments: [[u8; 8]; 3], unreadable_bytes: usize) {
+/// The message ends with `unreadable_bytes` at the null address. Returns whether the kernel has accepted it.
+fn send_notification(
+    device: BorrowedFd<'_>,
+    code: u32,
+    arguments: [[u8; 8]; 3],
+    unreadable_bytes: usize,
+) -> bool {
     // `fuse_out_header`
     let mut header = [0, code, 0, 0];
     header[0] = (size_of_val(&header) + size_of_val(&arguments) + unreadable_bytes) as u32;
@@ -44,7 +49,9 @@ fn send_notification(device: BorrowedFd<'_>, code: u32, arguments: [[u8; 8]; 3],
         if !matches!(error.raw_os_error(), Some(libc::EFAULT | libc::ENOENT)) {
             tracing::warn!(code, %error, "notification failed");
         }
+        return false;
     }
+    true
 }
 
 /// Writes back and drops pages, and waits for each locked one. A `length` of 0 extends to the end of the file.
@@ -54,8 +61,13 @@ pub fn drop_pages(device: BorrowedFd<'_>, inode: InodeNumber, offset: u64, lengt
 
 /// The kernel then also discards the attributes in the replies to earlier LOOKUP and GETATTR requests.
 pub fn invalidate_attributes(device: BorrowedFd<'_>, inode: InodeNumber) {
+    try_invalidate_attributes(device, inode);
+}
+
+/// Like [`invalidate_attributes`]. Returns whether the kernel has the inode.
+pub fn try_invalidate_attributes(device: BorrowedFd<'_>, inode: InodeNumber) -> bool {
     // A negative offset drops no page.
-    drop_pages(device, inode, u64::MAX, 0);
+    send_notification(device, FUSE_NOTIFY_INVAL_INODE, [inode.0, u64::MAX, 0].map(u64::to_ne_bytes), 0)
 }
 
 /// Makes the kernel's size at least `size_bytes`, which must not be 0, and makes the kernel discard the attributes of

@@ -1,12 +1,14 @@
-//! MKDIR and MKNOD, and the options of every new file.
+//! MKDIR, MKNOD and SYMLINK, and the steps of every creation.
 
 use std::ffi::OsStr;
+use std::path::Path;
 
-use logmerge_fs::{Attributes, CreateOptions, FileSystem, FileType, InodeNumber, Result};
+use logmerge_fs::{Attributes, CreateOptions, FileSystem, FileType, InodeNumber, Owner, Result};
 
 use super::KernelNames;
+use super::pending_creations::CreationGuard;
 use super::resolved_names::ResolvedName;
-use crate::linux::process::ThreadStatus;
+use crate::attributes::AttributeReply;
 
 impl KernelNames {
     pub async fn create_directory(
@@ -15,6 +17,7 @@ impl KernelNames {
         (parent, name): (InodeNumber, &OsStr),
         options: CreateOptions,
     ) -> Result<Attributes> {
+        let _guard = self.pending_creations.start_creation(caller.caller().id);
         let attributes @ Attributes { inode, .. } = caller.mkdir(parent, name, options).await?;
         // overlayfs renames a new directory without a lookup.
         self.resolved_names.record_cached_name((parent, name), ResolvedName::Directory(inode));
@@ -25,7 +28,7 @@ impl KernelNames {
             name,
             Some(caller.use_inode(inode)),
         );
-        Ok(attributes)
+        Ok(self.prepare_creation_reply(caller, attributes).await.attributes)
     }
 
     pub async fn create_node(
@@ -36,30 +39,53 @@ impl KernelNames {
         device: u32,
         options: CreateOptions,
     ) -> Result<Attributes> {
-        let options = self.build_file_options(caller, parent, options).await?;
+        let _guard = self.start_file_creation(caller, parent);
         let attributes = caller.mknod(parent, name, file_type, device.into(), options).await?;
         self.retained_inodes.retain_if_fifo(caller, &attributes).await;
-        Ok(attributes)
+        if file_type == FileType::Regular {
+            // Records the kernel's size.
+            self.files.caches.get_new_file(attributes.inode);
+        }
+        Ok(self.prepare_creation_reply(caller, attributes).await.attributes)
     }
 
-    /// A file that inherits a group that its creator is not in must not be setgid. Before Linux 6.0 the kernel
-    /// leaves that rule to the file system.
-    pub(super) async fn build_file_options(
+    pub async fn create_symlink(
         &self,
         caller: &FileSystem,
-        parent: InodeNumber,
-        mut options: CreateOptions,
-    ) -> Result<CreateOptions> {
+        (parent, name): (InodeNumber, &OsStr),
+        target: &Path,
+        owner: Owner,
+    ) -> Result<Attributes> {
+        let _guard = self.pending_creations.start_creation(caller.caller().id);
+        let attributes = caller.symlink(parent, name, target, Some(owner)).await?;
+        Ok(self.prepare_creation_reply(caller, attributes).await.attributes)
+    }
+
+    /// Keep the result until [`Self::prepare_creation_reply`] has returned.
+    pub(super) fn start_file_creation(&self, caller: &FileSystem, parent: InodeNumber) -> CreationGuard<'_> {
         self.directories.yield_to_dentry_moves(caller.caller().id, [parent; 2]);
-        let setgid_bits = libc::S_ISGID | libc::S_IXGRP;
-        if options.permissions & setgid_bits == setgid_bits && caller.caller().uid != 0 {
-            let directory = caller.get_attributes(parent).await?;
-            if directory.permissions & libc::S_ISGID != 0
-                && !ThreadStatus::read(caller.caller().id).is_in_group(directory.gid)
-            {
-                options.permissions &= !libc::S_ISGID;
-            }
-        }
-        Ok(options)
+        self.pending_creations.start_creation(caller.caller().id)
+    }
+
+    /// The last step of a request whose reply creates an inode in the kernel.
+    pub(super) async fn prepare_creation_reply(
+        &self,
+        caller: &FileSystem,
+        attributes: Attributes,
+    ) -> AttributeReply {
+        let (thread_id, mut reply) = (caller.caller().id, AttributeReply::new(attributes));
+        // A retried CREATE can find another thread's file.
+        self.wait_for_creator(thread_id, attributes.inode).await;
+        self.attributes.prepare_creation_reply(thread_id, &mut reply).await;
+        self.pending_creations
+            .record_reply(thread_id, attributes.inode, |inode| self.attributes.invalidate_attributes(inode));
+        reply
+    }
+
+    /// Returns whether it has waited.
+    pub(super) async fn wait_for_creator(&self, thread_id: u32, inode: InodeNumber) -> bool {
+        self.pending_creations
+            .wait_for_creator(thread_id, inode, |inode| self.attributes.invalidate_attributes(inode))
+            .await
     }
 }

@@ -3,7 +3,7 @@
 use std::ffi::OsStr;
 
 use fuser::Generation;
-use logmerge_fs::{Error, FileSystem, FileType, InodeNumber, InodeUse, Result, WalkEntry};
+use logmerge_fs::{CheckedItem, Error, FileSystem, FileType, InodeNumber, InodeUse, Result, WalkEntry};
 
 use super::KernelNames;
 use crate::attributes::AttributeReply;
@@ -11,6 +11,7 @@ use crate::directories::lookup_barrier::LookupGuard;
 use crate::directories::move_retries::wait_until;
 use crate::directories::moved_directories::Revalidation;
 use crate::file_cache::AttributeUse;
+use crate::linux::process::is_creating_name;
 use crate::own_mount::{ALIAS_DIRECTORY, build_placeholder_attributes};
 
 /// Must be dropped after the reply has been written.
@@ -29,10 +30,51 @@ impl KernelNames {
     ) -> Result<LookupReply> {
         let (contents, guard) = match self.own_mount.is_own_thread(caller.caller().id) {
             true => (Box::pin(self.lookup_cached_entry(caller, parent, name)).await?, None),
-            false => self.lookup_current_entry(caller, parent, name).await?,
+            false => (self.lookup_current_entry(caller, parent, name).await)
+                .map_err(|error| self.convert_restart_error(caller.caller().id, error))?,
         };
         let generation = self.directories.locations.get_generation(&contents.attributes);
         Ok(LookupReply { contents, generation, _guard: guard })
+    }
+
+    /// A LOOKUP restarts its call only if the name exists. The kernel does not restart a call that is about to create the name.
+    fn convert_restart_error(&self, thread_id: u32, error: Error) -> Error {
+        if error.errno() != libc::ESTALE || !is_creating_name(thread_id) {
+            return error;
+        }
+        self.directories.finish_move_retry(thread_id);
+        self.directories.retries.finish_retry(thread_id);
+        Error::from_errno(libc::EEXIST)
+    }
+
+    /// The kernel looks up the two names of a rename in turn, and reports success without a request if they have one inode. Another
+    /// node's rename in between must not cause that. So `result` is replaced with what the source names now. RENAME carries only
+    /// names, and its operation finds the true entries. Returns `false` if that would move a directory's dentry, so that the call
+    /// must be restarted.
+    async fn separate_rename_target(
+        &self,
+        caller: &FileSystem,
+        target: (InodeNumber, &OsStr),
+        result: &mut Result<WalkEntry>,
+    ) -> bool {
+        let (thread_id, item) = (caller.caller().id, CheckedItem::Entry(target.0, target.1));
+        let found = result.as_ref().ok().map(|entry| entry.attributes);
+        let source =
+            found.and_then(|found| self.thread_replies.record_lookup(thread_id, target, found.inode));
+        self.thread_replies.record_attributes(caller.caller(), item, found.filter(|_| source.is_none()));
+        let Some((found, (parent, name))) = found.zip(source) else { return true };
+        let is_retrying = self.directories.retries.is_retrying(thread_id);
+        let replacement =
+            Box::pin(caller.lookup_rename_target((parent, &name), target, found.inode, is_retrying)).await;
+        let has_directory = found.file_type == FileType::Directory
+            || replacement.as_ref().is_ok_and(|entry| entry.directory_use.is_some());
+        if !has_directory {
+            if let Ok(entry) = &replacement {
+                self.wait_for_creator(thread_id, entry.attributes.inode).await;
+            }
+            *result = replacement;
+        }
+        !has_directory
     }
 
     async fn lookup_current_entry(
@@ -47,7 +89,8 @@ impl KernelNames {
             Box::pin(directories.restore_dentry(directory)).await;
         }
         directories.repeat_ignored_restart(thread_id)?;
-        let (result, mut guard) = self.read_current_entry(caller, parent, name).await;
+        let (mut result, mut guard) = self.read_current_entry(caller, parent, name).await;
+        let needs_restart = !self.separate_rename_target(caller, (parent, name), &mut result).await;
         let found = result.as_ref().ok().map(|entry| &entry.attributes);
         let revalidation = match unhashed_directory {
             Some(_) => Revalidation::Other,
@@ -60,6 +103,9 @@ impl KernelNames {
             self.resolved_names.record_lookup(thread_id, (parent, name), result.as_ref().ok());
         }
         let WalkEntry { attributes, pin, directory_use } = result?;
+        if needs_restart {
+            return Err(directories.restart_call(thread_id, directory_use.map(|directory| directory.inode())));
+        }
         if let Some(pin) = pin {
             if attributes.file_type == FileType::Fifo {
                 self.retained_inodes.add_fifo_reference(pin.clone());
@@ -93,7 +139,13 @@ impl KernelNames {
         let (is_retrying, mut has_waited) = (directories.retries.is_retrying(thread_id), false);
         loop {
             let notification_count = directories.lookup_barrier.count_notifications();
-            let entry = match caller.lookup_for_walk(parent, name, is_retrying).await {
+            let result = caller.lookup_for_walk(parent, name, is_retrying).await;
+            if let Ok(entry) = &result
+                && self.wait_for_creator(thread_id, entry.attributes.inode).await
+            {
+                continue;
+            }
+            let entry = match result {
                 Ok(entry) if entry.directory_use.is_some() => entry,
                 result => return (result, None),
             };
@@ -161,6 +213,11 @@ impl KernelNames {
     ) -> Result<AttributeReply> {
         let (locations, thread_id) = (&self.directories.locations, caller.caller().id);
         let (is_alias, usage) = (parent == ALIAS_DIRECTORY, self.own_mount.get_use(thread_id));
+        // An unanswered CREATE may be waiting for this thread.
+        if let Some(usage) = usage.filter(|usage| is_alias && self.pending_creations.is_answered(usage.inode))
+        {
+            self.wait_for_creator(thread_id, usage.inode).await;
+        }
         if let Some(usage) = usage.filter(|usage| is_alias && !usage.is_refresh)
             && self.files.caches.find_open_file(usage.inode).is_some()
         {

@@ -5,18 +5,22 @@ mod listings;
 mod lookups;
 mod name_changes;
 mod opens;
+mod pending_creations;
 mod resolved_names;
 mod retained_inodes;
+mod thread_replies;
 
 use std::sync::Arc;
 
-use logmerge_fs::{FileSystem, InodeNumber, Result};
+use logmerge_fs::{CheckedItem, FileSystem, InodeNumber, Result};
 
 use self::listings::ListingPolicy;
 pub use self::lookups::LookupReply;
 pub use self::opens::CreationReply;
+use self::pending_creations::PendingCreations;
 use self::resolved_names::ResolvedNames;
 use self::retained_inodes::RetainedInodes;
+use self::thread_replies::ThreadReplies;
 use crate::attributes::{AttributeReply, KernelAttributes};
 use crate::directories::KernelDirectories;
 use crate::files::OpenFiles;
@@ -33,6 +37,8 @@ pub struct KernelNames {
     listing_policy: ListingPolicy,
     resolved_names: ResolvedNames,
     retained_inodes: RetainedInodes,
+    pub pending_creations: PendingCreations,
+    pub thread_replies: ThreadReplies,
 }
 
 impl KernelNames {
@@ -43,7 +49,8 @@ impl KernelNames {
         own_mount: Arc<OwnMount>,
         needs_flush: bool,
     ) -> Self {
-        let (listing_policy, resolved_names, retained_inodes) = Default::default();
+        let (listing_policy, resolved_names, retained_inodes, pending_creations, thread_replies) =
+            Default::default();
         Self {
             attributes,
             directories,
@@ -53,6 +60,8 @@ impl KernelNames {
             listing_policy,
             resolved_names,
             retained_inodes,
+            pending_creations,
+            thread_replies,
         }
     }
 
@@ -64,15 +73,23 @@ impl KernelNames {
         inode: InodeNumber,
     ) -> Result<AttributeReply> {
         self.directories.wait_for_directory_moves(caller.caller().id, request_id, inode).await;
-        self.attributes.get_attributes(caller, inode).await.or_else(|error| {
+        self.thread_replies.record_getattr(caller.caller().id);
+        let reply = self.attributes.get_attributes(caller, inode).await.or_else(|error| {
             self.retained_inodes.find_deleted_directory(caller, inode, error).map(AttributeReply::new)
-        })
+        })?;
+        self.thread_replies.record_attributes(
+            caller.caller(),
+            CheckedItem::Inode(inode),
+            Some(reply.attributes),
+        );
+        Ok(reply)
     }
 
     pub fn forget_inode(&self, inode: InodeNumber, lookup_count: u64) {
         if inode == ALIAS_DIRECTORY {
             return self.own_mount.cache_alias_directory();
         }
+        self.pending_creations.finish_creation(inode);
         self.retained_inodes.forget_inode(inode, lookup_count);
         self.directories.locations.forget_inode(inode, lookup_count);
     }

@@ -6,16 +6,14 @@ use std::sync::Arc;
 
 use fuser::RequestId;
 use logmerge_fs::{
-    Attributes, Caller, Error, ErrorKind, FileSystem, FileType, InodeNumber, Owner, RenameMode,
-    RenameOutcome, RenameRequest, Result,
+    Attributes, Error, ErrorKind, FileSystem, FileType, InodeNumber, Owner, RenameMode, RenameOutcome,
+    RenameRequest, Result,
 };
-use rustix::thread::CapabilitySet;
 
 use super::KernelNames;
 use super::resolved_names::ResolvedName;
 use crate::attributes::{AssignmentReply, RemovalGuard};
 use crate::directories::KernelDirectories;
-use crate::linux::process::ThreadStatus;
 
 /// Updates the paths of its directories when dropped. After a fatal signal, the kernel moves no dentry even if the rename is applied.
 struct AbortedRenameGuard<'a> {
@@ -43,11 +41,9 @@ impl KernelNames {
     ) -> Result<Option<RemovalGuard>> {
         let resolved = self.resolved_names.resolve_name(caller.caller().id, (parent, name));
         let _move_lock = self.directories.finish_move_retry(caller.caller().id);
-        let remove = |file_system: FileSystem| async move {
-            file_system.remove_entry(parent, name, is_directory, resolved.get_directory()).await
-        };
+        let remove = caller.remove_entry(parent, name, is_directory, resolved.get_directory());
         let fence_count = caller.fence_count();
-        let unlinked = self.run_removal(caller, remove).await?;
+        let unlinked = self.run_removal(caller, pin!(remove)).await?;
         self.retained_inodes
             .retain_if_directory(caller, unlinked, resolved.get_directory(), fence_count)
             .await;
@@ -67,6 +63,10 @@ impl KernelNames {
         let names = &self.resolved_names;
         let [source, target] =
             [&from, &to].map(|(parent, name)| names.resolve_name(caller.caller().id, (*parent, name)));
+        // The two lookups of this name have found different inodes, and the kernel would mark the second as replaced.
+        if from == to && target.get_directory().is_some() {
+            return Err(self.directories.restart_call(caller.caller().id, target.get_directory()));
+        }
         let (removed, exchanged) = match mode {
             RenameMode::Exchange => (ResolvedName::Absent, target),
             _ => (target, ResolvedName::Absent),
@@ -88,28 +88,25 @@ impl KernelNames {
                 None => Vec::new(),
             },
         };
-        let rename = |file_system: FileSystem| {
-            let mut move_lock = move_lock.take();
-            async move {
-                loop {
-                    let directories = match file_system.try_rename(request, &mut move_lock).await? {
-                        RenameOutcome::Renamed(replaced) => return Ok(replaced),
-                        RenameOutcome::NeedsMoveLock(directories) => directories,
-                    };
-                    let lock = move_lock.get_or_insert_with(|| file_system.create_move_lock());
-                    Box::pin(self.directories.wait_for_move_lock(
-                        caller.caller().id,
-                        lock,
-                        directories,
-                        may_restart,
-                    ))
-                    .await?;
-                }
+        let rename = async move {
+            loop {
+                let directories = match caller.try_rename(request, &mut move_lock).await? {
+                    RenameOutcome::Renamed(replaced) => return Ok(replaced),
+                    RenameOutcome::NeedsMoveLock(directories) => directories,
+                };
+                let lock = move_lock.get_or_insert_with(|| caller.create_move_lock());
+                Box::pin(self.directories.wait_for_move_lock(
+                    caller.caller().id,
+                    lock,
+                    directories,
+                    may_restart,
+                ))
+                .await?;
             }
         };
         let fence_count = caller.fence_count();
         let mut abort_guard = AbortedRenameGuard { kernel: &self.directories, directories };
-        let result = self.run_removal(caller, rename).await;
+        let result = self.run_removal(caller, pin!(rename)).await;
         abort_guard.directories = [None; 2];
         let replaced = result?;
         self.directories.yield_to_dentry_moves(caller.caller().id, [*parent, *new_parent]);
@@ -141,18 +138,13 @@ impl KernelNames {
         self.attributes.add_link(caller, request_id, pin!(link)).await
     }
 
-    /// Runs an operation that removes a name. The library's sticky bit check knows only the caller's uid, so a
-    /// refusal is overruled for a caller with `CAP_FOWNER`, whose scope the kernel has already checked.
-    async fn run_removal<T, F: Future<Output = Result<T>>>(
+    /// Runs an operation that removes a name.
+    async fn run_removal<T>(
         &self,
         caller: &FileSystem,
-        mut remove: impl FnMut(FileSystem) -> F,
+        remove: impl Future<Output = Result<T>>,
     ) -> Result<T> {
-        let is_exempt = || ThreadStatus::read(caller.caller().id).has_capability(CapabilitySet::FOWNER);
-        let mut result = remove(caller.clone()).await;
-        if result.as_ref().is_err_and(|error| error.errno() == libc::EPERM && is_exempt()) {
-            result = remove(caller.with_caller(Caller { uid: 0, ..caller.caller() })).await;
-        }
+        let result = remove.await;
         match result.as_ref().map_err(Error::kind) {
             Err(ErrorKind::DirectoryMoved) => {
                 return Err(self.directories.restart_call(caller.caller().id, None));

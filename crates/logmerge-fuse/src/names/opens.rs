@@ -54,7 +54,7 @@ impl KernelNames {
         clear_setid: bool,
     ) -> Result<CreationReply> {
         let (files, is_exclusive) = (&self.files, flags.0 & libc::O_EXCL != 0);
-        let options = self.build_file_options(caller, parent, options).await?;
+        let _guard = self.start_file_creation(caller, parent);
         let convert_conflict = |error: Error| match error.errno() {
             libc::EEXIST if !is_exclusive => Error::from_errno(libc::ESTALE),
             _ => error,
@@ -80,8 +80,8 @@ impl KernelNames {
         options: CreateOptions,
         flags: OpenFlags,
     ) -> Result<CreationReply> {
-        let created =
-            caller.create_unnamed(parent, self.build_file_options(caller, parent, options).await?).await?;
+        let _guard = self.start_file_creation(caller, parent);
+        let created = caller.create_unnamed(parent, options).await?;
         let reply = self.files.open_created_file(caller, created, flags).await?;
         Ok(self.finish_creation(caller, reply).await)
     }
@@ -92,8 +92,7 @@ impl KernelNames {
         (attributes, mut opened, change): CreateReply,
     ) -> CreationReply {
         self.finish_open(caller, &mut opened);
-        let mut contents = AttributeReply::new(attributes);
-        self.attributes.prepare_creation_reply(caller.caller().id, &mut contents).await;
+        let contents = self.prepare_creation_reply(caller, attributes).await;
         CreationReply { contents, opened, _change: change }
     }
 }

@@ -8,7 +8,7 @@ mod system_call;
 use std::io;
 use std::time::{Duration, Instant};
 
-use logmerge_fs::Attributes;
+use logmerge_fs::{Caller, Credentials};
 use logmerge_runtime::HashMap;
 use parking_lot::Mutex;
 use procfs::FromRead;
@@ -91,9 +91,39 @@ pub fn is_running_program(thread_id: u32, program: &str) -> bool {
     read_thread_file(thread_id, "comm").trim_end() == program
 }
 
+/// Whether the thread, which is waiting for a LOOKUP reply, is known to be about to create that name: in `mkdir`, `mknod`, `symlink` or `link`.
+pub fn is_creating_name(thread_id: u32) -> bool {
+    KernelFunctions::read_request_stack(thread_id).is_some_and(|stack| {
+        stack.contains_any(&[" filename_create"]) && !stack.contains_any(&["_parentat", " link_path_walk"])
+    })
+}
+
 /// Whether the thread is in this process's user namespace, or one with the same user ids.
 pub fn has_own_user_ids(thread_id: u32) -> bool {
     read_thread_file(thread_id, "uid_map") == read_thread_file(std::process::id(), "uid_map")
+}
+
+/// The ids of this process's user namespace that the thread's maps. `file_name` is `uid_map` or `gid_map`.
+fn read_mapped_ids(thread_id: u32, file_name: &str) -> Vec<std::ops::Range<u64>> {
+    let text = read_thread_file(thread_id, file_name);
+    // The second column has the reader's ids, unless the reader is in the same namespace.
+    let column = usize::from(text != read_thread_file(std::process::id(), file_name));
+    let parse_line = |line: &str| {
+        let numbers = Vec::from_iter(line.split_whitespace().map_while(|word| word.parse::<u64>().ok()));
+        numbers.get(2).map(|count| numbers[column]..numbers[column] + count)
+    };
+    text.lines().filter_map(parse_line).collect()
+}
+
+/// Returns none if the kernel has overridden the thread's credentials for the request, as overlayfs does. `/proc` does not show those.
+pub fn read_credentials(caller: Caller) -> Credentials {
+    let status = ThreadStatus::read(caller.id).0.filter(|status| status.fuid == caller.uid);
+    status.map_or_else(Credentials::default, |status| Credentials {
+        gids: status.groups.into_iter().chain([status.fgid]).collect(),
+        capabilities: status.capeff,
+        mapped_uids: read_mapped_ids(caller.id, "uid_map"),
+        mapped_gids: read_mapped_ids(caller.id, "gid_map"),
+    })
 }
 
 /// Probes at each `interval` until the thread is exiting or has a fatal signal. An exiting thread sends no INTERRUPT.
@@ -175,22 +205,6 @@ impl ThreadStatus {
     pub fn has_capability(&self, capability: CapabilitySet) -> bool {
         self.0.as_ref().is_some_and(|status| status.capeff & capability.bits() != 0)
     }
-
-    pub fn is_in_group(&self, gid: u32) -> bool {
-        self.0.as_ref().is_some_and(|status| status.fgid == gid || status.groups.contains(&gid))
-    }
-
-    /// The permission check of `open`. `access` is a union of `R_OK` and `W_OK`.
-    pub fn has_access(&self, uid: u32, attributes: &Attributes, access: u32) -> bool {
-        let shift = match (uid == attributes.uid, self.is_in_group(attributes.gid)) {
-            (true, _) => 6,
-            (false, true) => 3,
-            (false, false) => 0,
-        };
-        // A capability held in a user namespace does not apply to every file, so only root's counts.
-        attributes.permissions >> shift & access == access
-            || uid == 0 && self.has_capability(CapabilitySet::DAC_OVERRIDE)
-    }
 }
 
 /// Both are `None` for a thread that has exited.
@@ -231,13 +245,17 @@ mod tests {
     fn thread_with_a_truncated_name_maps_to_its_process_and_group() {
         let read_status = || {
             rustix::thread::set_name(c"caf\xc3").unwrap();
-            ThreadStatus::read(rustix::thread::gettid().as_raw_pid() as u32)
+            let id = rustix::thread::gettid().as_raw_pid() as u32;
+            (
+                ThreadStatus::read(id),
+                read_credentials(Caller { id, uid: rustix::process::geteuid().as_raw() }),
+            )
         };
-        let status = std::thread::spawn(read_status).join().unwrap();
+        let (status, credentials) = std::thread::spawn(read_status).join().unwrap();
         assert_eq!(status.get_process_id(), Some(std::process::id()));
         assert!(!status.has_fatal_signal());
         assert_eq!(
-            [rustix::process::getegid().as_raw(), 54_321].map(|gid| status.is_in_group(gid)),
+            [rustix::process::getegid().as_raw(), 54_321].map(|gid| credentials.gids.contains(&gid)),
             [true, false]
         );
         assert_eq!(ThreadStatus::read(0).get_process_id(), None);
