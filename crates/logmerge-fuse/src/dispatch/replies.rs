@@ -47,6 +47,19 @@ pub fn send_created(_: ReplyContext<'_>, reply: ReplyCreate, creation: CreationR
     reply.created(TTL, &to_fuse_attributes(&creation.contents.attributes), GENERATION, handle, flags);
 }
 
+/// No path reaches the dentry of an `O_TMPFILE` file, so it need not expire. overlayfs would otherwise look up its name, `/`.
+pub fn send_unnamed_file(_: ReplyContext<'_>, reply: ReplyCreate, creation: CreationReply) {
+    let (attributes, (handle, flags)) = (to_fuse_attributes(&creation.contents.attributes), creation.opened);
+    reply.created_with_ttls(
+        TTL,
+        &Duration::from_secs(u32::MAX.into()),
+        &attributes,
+        GENERATION,
+        handle,
+        flags,
+    );
+}
+
 pub fn send_listing(_: ReplyContext<'_>, mut reply: ReplyDirectory, entries: Vec<(DirectoryEntry, u64)>) {
     for (entry, offset) in entries {
         let is_full =

@@ -333,7 +333,7 @@ impl Filesystem for Adapter {
         reply: ReplyCreate,
     ) {
         let (parent, options) = (self.to_inode(parent), to_create_options(mode, umask, owner));
-        self.respond(Ordinary, request, reply, send_created, |context| async move {
+        self.respond(Ordinary, request, reply, send_unnamed_file, |context| async move {
             context.names.create_unnamed_file(&context.caller, parent, options, flags).await
         });
     }
