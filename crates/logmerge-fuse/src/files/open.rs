@@ -33,6 +33,18 @@ fn is_recently_modified(file_system: &FileSystem, attributes: &Attributes) -> bo
     attributes.mtime > Timestamp::from(environment.clock.get_wall_time_nanos().saturating_sub(lease_nanos))
 }
 
+/// Whether `fs.protected_regular` at `level` forbids `O_CREAT` of an existing file in `directory`. See `proc_sys_fs(5)`.
+fn is_protected_file(level: u8, directory: &Attributes, owner_uid: u32, caller_uid: u32) -> bool {
+    let writer_bits = match level {
+        0 => 0,
+        1 => libc::S_IWOTH,
+        _ => libc::S_IWOTH | libc::S_IWGRP,
+    };
+    directory.permissions & libc::S_ISVTX != 0
+        && directory.permissions & writer_bits != 0
+        && ![directory.uid, caller_uid].contains(&owner_uid)
+}
+
 impl OpenFiles {
     fn lock_opened_handles(&self, thread_id: u32) -> MutexGuard<'_, HashMap<u32, FileHandle>> {
         self.last_opened_handles[thread_id as usize % OPENER_SHARD_COUNT].lock()
@@ -156,6 +168,14 @@ impl OpenFiles {
         if is_created {
             return self.open_created_file(file_system, (file, attributes), flags).await;
         }
+        let directory = file_system.get_attributes_for_walk(parent, false).await?.0;
+        let protection_level = std::fs::read_to_string("/proc/sys/fs/protected_regular")
+            .ok()
+            .and_then(|text| text.trim().parse().ok())
+            .unwrap_or(0);
+        if is_protected_file(protection_level, &directory, attributes.uid, file_system.caller().uid) {
+            return Err(Error::from_errno(libc::EACCES));
+        }
         // The kernel would refuse the open only after the truncation.
         let is_running = |other: &Arc<OpenFile>| other.is_executing && other.file.inode() == file.inode();
         if has_flag(flags, libc::O_TRUNC)
@@ -222,5 +242,26 @@ impl OpenFiles {
         // If they fail, the users of this handle must be told.
         self.writebacks.wait_for_deferred_writes(file.inode()).await;
         result
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::own_mount::build_placeholder_attributes;
+
+    #[test]
+    fn only_a_third_users_file_in_a_shared_sticky_directory_is_protected() {
+        let is_protected = |level, permissions, owner_uid| {
+            let directory = build_placeholder_attributes(
+                InodeNumber::ROOT,
+                logmerge_fs::FileType::Directory,
+                permissions,
+            );
+            is_protected_file(level, &Attributes { uid: 1, ..directory }, owner_uid, 2)
+        };
+        assert_eq!([1, 2, 3].map(|owner_uid| is_protected(1, 0o1777, owner_uid)), [false, false, true]);
+        assert_eq!([0, 1, 2].map(|level| is_protected(level, 0o1770, 3)), [false, false, true]);
+        assert!(!is_protected(2, 0o777, 3));
     }
 }
