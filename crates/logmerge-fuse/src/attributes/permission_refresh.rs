@@ -76,6 +76,16 @@ impl KernelPermissions {
         })
     }
 
+    /// After a timeout the kernel may still have the old permissions, so the next reply starts another refresh.
+    fn finish_refresh(&self, inode: InodeNumber, refresh: &Refresh, result: io::Result<()>) {
+        let has_timed_out = result.is_err_and(|error| error.kind() == io::ErrorKind::TimedOut);
+        self.update_inode(inode, None, |tracked| {
+            if tracked.refresh.as_ref().is_some_and(|pending| Arc::ptr_eq(pending, refresh)) {
+                tracked.refresh = has_timed_out.then(Refresh::default);
+            }
+        });
+    }
+
     /// If `inode` has left the table, makes its next reply start a refresh.
     pub fn track_inode(&self, inode: InodeNumber) {
         self.update_inode(inode, None, |_| ());
@@ -175,12 +185,33 @@ impl KernelAttributes {
             return;
         }
         self.wait_for_assignments(inode).await;
-        if let Err(error) = self.own_mount.refresh_kernel_inode(inode, thread_id, update_permissions).await {
+        let result = self.own_mount.refresh_kernel_inode(inode, thread_id, update_permissions).await;
+        if let Err(error) = &result {
             tracing::warn!(%inode, %error, "permission refresh failed");
         }
         *has_run = true;
-        self.permissions.update_inode(inode, None, |tracked| {
-            tracked.refresh.take_if(|pending| Arc::ptr_eq(pending, &refresh))
-        });
+        self.permissions.finish_refresh(inode, &refresh, result);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::own_mount::build_placeholder_attributes;
+
+    #[test]
+    fn refresh_is_repeated_after_a_timeout() {
+        let (permissions, inode) = (KernelPermissions::default(), InodeNumber(3));
+        let record_mode = |mode| {
+            permissions.record_reply(&build_placeholder_attributes(
+                inode,
+                logmerge_fs::FileType::Regular,
+                mode,
+            ))
+        };
+        assert!(record_mode(0o644).is_none());
+        permissions.finish_refresh(inode, &record_mode(0o600).unwrap(), Err(io::ErrorKind::TimedOut.into()));
+        permissions.finish_refresh(inode, &record_mode(0o600).unwrap(), Ok(()));
+        assert!(record_mode(0o600).is_none());
     }
 }
