@@ -30,7 +30,10 @@ def run_calls(root):
     check_result(libc.linkat(AT_FDCWD, source, AT_FDCWD, b"tmpfile", AT_SYMLINK_FOLLOW))
 
     time.sleep(3)
-    results = {"read": [try_call(read_file, "tmpfile") for _ in range(3)], "unlink": try_call(os.unlink, "tmpfile")}
+    results = {
+        "read": [try_call(read_file, "tmpfile") for _ in range(3)],
+        "unlink": try_call(os.unlink, "tmpfile"),
+    }
     os.chdir("/")
     os.close(descriptor)
     check_result(libc.umount2(f"{root}/merged".encode(), 0))
