@@ -117,3 +117,32 @@ async fn restored_lock_that_was_released_later_is_granted_again() {
     assert_eq!(get_counter(&writer, "client_lock_requests"), request_count + 1);
     assert_eq!(["client_streams", "client_fences"].map(|name| get_counter(&writer, name)), [2, 0]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn burst_of_closes_behind_an_early_release_causes_no_fence() {
+    let (cluster, [writer, reader], inode) = start_writer_and_reader().await;
+    let mut open_inodes = Vec::new();
+    for _ in 0..17_000 {
+        let open_inode = run_operation(&writer, |operation| operation.allocate_inode()).await;
+        run_operation(&writer, |operation| operation.open_inode(open_inode)).await;
+        open_inodes.push(open_inode);
+    }
+    // The new stream reports the open inodes, so each close sends a message.
+    cluster.network().reset_connections("client-0");
+    sleep(Duration::from_secs(1)).await;
+    let (key, last_inode) = (Key::for_inode(inode), open_inodes[open_inodes.len() - 1]);
+    assert_eq!(reader.check_open_elsewhere(last_inode).await, Ok(true));
+    put_item(&writer, &key, "written").await;
+    let leader = cluster.wait_for_leader().await;
+    for follower in (0..3).map(NodeId::Server).filter(|server| *server != leader) {
+        cluster.network().set_send_delay(&follower.to_host(), Duration::from_millis(200));
+    }
+    let close_inodes = async {
+        wait_for_early_release(&writer).await;
+        open_inodes.iter().for_each(|inode| writer.close_inode(*inode));
+    };
+    assert_eq!(tokio::join!(get_item(&reader, &key), close_inodes).0.unwrap(), "written");
+    sleep(Settings::default().lease * 3).await;
+    assert_eq!(get_counter(&writer, "client_fences"), 0);
+    assert_eq!(reader.check_open_elsewhere(last_inode).await, Ok(false));
+}

@@ -21,7 +21,7 @@ use super::held_releases::HeldReleases;
 use super::host::ShardHost;
 use super::metrics::LatencySampler;
 use super::shard::Shard;
-use super::validation::{validate_message, validate_report};
+use super::validation::{MessageError, validate_message, validate_report};
 use crate::ClusterState;
 use crate::locks::LockStream;
 
@@ -33,6 +33,8 @@ enum ConnectionError {
     TimedOut(#[from] Elapsed),
     #[error("a shard refused the stream")]
     Refused,
+    #[error("too many messages wait for a commit or a recovery")]
+    QueueFull,
     #[error("protocol violation: {0}")]
     Protocol(String),
 }
@@ -85,8 +87,14 @@ impl ShardStream {
         Ok(())
     }
 
-    fn check_protocol(&self, result: Result<(), String>) -> Result<(), ConnectionError> {
-        result.inspect_err(|_| self.shard.evict_client(&self.lock_stream)).map_err(ConnectionError::Protocol)
+    fn check_protocol(&self, result: Result<(), MessageError>) -> Result<(), ConnectionError> {
+        result.map_err(|error| match error {
+            MessageError::Protocol(reason) => {
+                self.shard.evict_client(&self.lock_stream);
+                ConnectionError::Protocol(reason)
+            }
+            MessageError::QueueFull => ConnectionError::QueueFull,
+        })
     }
 
     fn apply_message(&self, host: &ShardHost, message: ClientShardMessage) -> Result<(), ConnectionError> {
@@ -225,7 +233,8 @@ impl Connection<'_> {
         };
         host.context.load.message_count.inc();
         host.metrics.message_count.inc();
-        stream.check_protocol(validate_message(&stream.shard.keys, &message))?;
+        stream
+            .check_protocol(validate_message(&stream.shard.keys, &message).map_err(MessageError::Protocol))?;
         if host.context.state.applied_index() < raft_index {
             let start_time = Instant::now();
             timeout(host.environment().settings.lease, host.context.state.wait_for_index(raft_index)).await?;

@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 
 use logmerge_rpc::messages::ClientLockMessage;
 
-use super::validation::check_request_count;
+use super::validation::{MessageError, check_queue_length};
 
 #[derive(Default)]
 pub(super) struct HeldReleases(VecDeque<ClientLockMessage>);
@@ -29,8 +29,8 @@ impl HeldReleases {
                 && matches!(message, ClientLockMessage::Release(_) | ClientLockMessage::CloseInodes(_))
     }
 
-    pub fn hold_message(&mut self, message: ClientLockMessage) -> Result<(), String> {
-        check_request_count(self.0.len()).map(|()| self.0.push_back(message))
+    pub fn hold_message(&mut self, message: ClientLockMessage) -> Result<(), MessageError> {
+        check_queue_length(self.0.len()).map(|()| self.0.push_back(message))
     }
 
     /// Returns the next message that may take effect. The records `applied_numbers` have applied, and no later one has.

@@ -18,7 +18,7 @@ use tokio::sync::{Notify, mpsc};
 
 use super::control::{Handover, ShardReport};
 use super::load::LoadSampler;
-use super::validation::check_request_count;
+use super::validation::{MessageError, check_queue_length, check_request_count};
 use crate::ClusterState;
 use crate::locks::{InodeUserTable, LockRequest, LockStatus, LockStream, LockTable, UNREPORTED_CLIENTS};
 
@@ -195,15 +195,14 @@ impl Shard {
         })?
     }
 
-    /// An error is a protocol violation.
     pub fn handle_message(
         &self,
         stream: &Arc<LockStream>,
         message: ClientShardMessage,
-    ) -> Result<(), String> {
+    ) -> Result<(), MessageError> {
         match message {
             ClientShardMessage::Lock(message) if !self.is_collecting.load(Ordering::Acquire) => {
-                self.apply_lock_message(stream, message)
+                self.apply_lock_message(stream, message).map_err(MessageError::Protocol)
             }
             message => {
                 self.update_state(|state| self.apply_or_defer(state, stream, message)).unwrap_or(Ok(()))
@@ -216,22 +215,27 @@ impl Shard {
         state: &mut ShardState,
         stream: &Arc<LockStream>,
         message: ClientShardMessage,
-    ) -> Result<(), String> {
+    ) -> Result<(), MessageError> {
         let client_id = stream.client_id;
         let Some(current) = state.streams.get_mut(&client_id).filter(|_| !stream.is_closed()) else {
             return Ok(());
         };
         match message {
             message if state.phase.defers_message(&message) => {
-                check_request_count(current.deferred.len())?;
+                check_queue_length(current.deferred.len())?;
                 current.deferred.push(message);
             }
-            ClientShardMessage::Lock(message) => self.apply_lock_message(stream, message)?,
+            ClientShardMessage::Lock(message) => {
+                self.apply_lock_message(stream, message).map_err(MessageError::Protocol)?
+            }
             ClientShardMessage::DirectoryCommitted(directory) => {
                 self.locks.record_directory_commit(client_id, directory)
             }
             ClientShardMessage::Change(message) => {
-                state.inode_users.handle_message(client_id, message, self.locks.get_time(), &*self.locks)?;
+                state
+                    .inode_users
+                    .handle_message(client_id, message, self.locks.get_time(), &*self.locks)
+                    .map_err(MessageError::Protocol)?;
                 Self::dispatch_messages(state);
             }
         }
@@ -318,7 +322,8 @@ impl Shard {
                 (stream.lock_stream.clone(), std::mem::take(&mut stream.deferred))
             };
             for (stream, messages) in Vec::from_iter(state.streams.values_mut().map(take_deferred)) {
-                if let Err(reason) =
+                // `messages` has fit the queue before.
+                if let Err(MessageError::Protocol(reason)) =
                     messages.into_iter().try_for_each(|message| self.apply_or_defer(state, &stream, message))
                 {
                     tracing::error!(client_id = stream.client_id.0, reason, "a client violated the protocol");

@@ -16,6 +16,19 @@ pub(crate) fn check_request_count(unanswered_count: usize) -> Result<(), String>
     Ok(())
 }
 
+/// Why a shard ends a stream.
+#[derive(Debug, PartialEq)]
+pub(super) enum MessageError {
+    Protocol(String),
+    /// Too many messages wait for a commit or a recovery. Nothing limits a correct client's closes and releases, so it is not
+    /// evicted. The report on its next stream replaces them.
+    QueueFull,
+}
+
+pub(super) fn check_queue_length(message_count: usize) -> Result<(), MessageError> {
+    (message_count < MAX_REQUEST_COUNT).then_some(()).ok_or(MessageError::QueueFull)
+}
+
 fn check_range(keys: &ShardKeys, range: &KeyRange) -> Result<(), String> {
     if !range.is_lock_range() || !keys.contains_range(range) {
         return Err(format!("not a lock range of this shard (range={range:?}, shard_keys={keys:?})"));
