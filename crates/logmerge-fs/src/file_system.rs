@@ -22,6 +22,7 @@ use crate::inode::Inode;
 use crate::losses::{CallerProcess, LossTracker, Removal};
 use crate::orphans::Orphans;
 use crate::pages::PageWriters;
+use crate::pins::FencedOpens;
 use crate::{Error, FileType, Owner, Result};
 
 /// The options of [`FileSystem::connect`].
@@ -123,6 +124,7 @@ pub(crate) struct Shared {
     pub default_owner: Owner,
     pub losses: LossTracker,
     pub orphans: Orphans,
+    fenced_opens: FencedOpens,
     pub lock_holders: LockHolders,
     fence_count: AtomicU64,
     pub page_writers: PageWriters,
@@ -140,6 +142,7 @@ impl FileSystem {
             default_owner: options.owner,
             losses: LossTracker::default(),
             orphans: Orphans::start(client.clone()),
+            fenced_opens: FencedOpens::default(),
             lock_holders: LockHolders::new(),
             fence_count: AtomicU64::new(0),
             page_writers: PageWriters::default(),
@@ -343,14 +346,23 @@ impl ClientListener for Shared {
     }
 
     async fn handle_inode_event(&self, event: InodeEvent) {
-        if let Some(kernel) = self.get_kernel() {
-            kernel.handle_inode_event(event).await;
-        }
+        let notify_kernel = async {
+            if let Some(kernel) = self.get_kernel() {
+                kernel.handle_inode_event(event.clone()).await;
+            }
+        };
+        let relock_inodes = async {
+            if let InodeEvent::Reconnected(inodes) = &event {
+                self.fenced_opens.relock_inodes(&self.client, inodes.clone()).await;
+            }
+        };
+        futures::join!(notify_kernel, relock_inodes);
     }
 
     fn handle_fence(&self, lost_advisory_locks: Vec<AdvisoryLock>) {
         self.fence_count.fetch_add(1, Ordering::Release);
         self.losses.record_fence();
+        self.fenced_opens.record_fence(&self.client);
         self.lock_holders.fail_handles(&lost_advisory_locks);
     }
 

@@ -1,7 +1,11 @@
 //! Keeps an inode of any type from being deleted.
 
-use logmerge_client::LockMode;
+use std::collections::BTreeSet;
+
+use futures::{StreamExt, stream};
+use logmerge_client::{Client, LockMode};
 use logmerge_format::InodeNumber;
+use parking_lot::Mutex;
 
 use crate::inode::Inode;
 use crate::{File, FileSystem, Result};
@@ -32,5 +36,29 @@ impl FileSystem {
         })
         .await?;
         Ok(InodePin::new(self, inode))
+    }
+}
+
+const MAX_CONCURRENT_RELOCKS: usize = 256;
+
+/// The inodes that were open at a fence. A client that has locked one since then considers it closed, and would delete it.
+#[derive(Default)]
+pub(crate) struct FencedOpens(Mutex<BTreeSet<InodeNumber>>);
+
+impl FencedOpens {
+    pub fn record_fence(&self, client: &Client) {
+        *self.0.lock() = BTreeSet::from_iter(client.list_open_inodes());
+    }
+
+    /// Revokes the exclusive locks on those that are among `reported_inodes`. The next grant lists them as open.
+    pub async fn relock_inodes(&self, client: &Client, mut reported_inodes: BTreeSet<InodeNumber>) {
+        reported_inodes.retain(|inode| self.0.lock().remove(inode));
+        let lock_inode = |inode| async move {
+            if let Err(error) = client.run(|operation| Inode::find(operation, inode, LockMode::Shared)).await
+            {
+                tracing::debug!(%inode, %error, "locking an open inode after a fence failed");
+            }
+        };
+        stream::iter(reported_inodes).for_each_concurrent(MAX_CONCURRENT_RELOCKS, lock_inode).await;
     }
 }

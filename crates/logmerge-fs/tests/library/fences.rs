@@ -220,3 +220,17 @@ async fn sync_of_a_file_whose_rename_was_lost_fails_for_another_caller() {
     assert_eq!(get_errno(file.sync().await), libc::EIO);
     file.sync().await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn file_that_was_locked_during_a_fence_counts_as_open_after_the_rejoin() {
+    let (cluster, [client, other]) = start_cluster().await;
+    let file = client.create_path("file").await.unwrap();
+    client.commit().await.unwrap();
+    cluster.network().isolate_host("client-0");
+    other.write("file", "contents").await.unwrap();
+    cluster.network().heal_partitions();
+    tokio::time::sleep(Settings::default().lease).await;
+    assert_eq!(client.fence_count(), 1);
+    other.remove_file("file").await.unwrap();
+    assert_eq!(file.read_at(0, 100).await.unwrap(), "contents");
+}
