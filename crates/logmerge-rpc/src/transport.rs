@@ -1,5 +1,6 @@
 //! Making and accepting authenticated connections.
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
@@ -11,7 +12,8 @@ use logmerge_runtime::{
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::task::{JoinError, JoinSet};
+use tokio::task::{AbortHandle, JoinError, JoinSet};
+use tokio::time::{Instant, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::channel::create_channel;
@@ -23,6 +25,10 @@ use crate::{Backoff, Credentials, PROTOCOL_VERSION, Receiver, Role, RpcError, Se
 
 /// Further connections wait in the kernel's accept queue.
 const MAX_CONCURRENT_HANDSHAKES: usize = 4096;
+/// Peers that have not authenticated use at most the descriptor limit divided by this.
+const HANDSHAKE_DESCRIPTOR_DIVISOR: usize = 4;
+/// At either limit, a handshake is aborted after `lease / HANDSHAKE_EVICTION_DIVISOR`, before a queued peer's attempt times out.
+const HANDSHAKE_EVICTION_DIVISOR: u32 = 4;
 
 /// The environment, configuration and credentials of one node. Cheap to clone.
 #[derive(Clone)]
@@ -187,6 +193,7 @@ impl Transport {
             listener,
             store_id: None,
             handshakes: JoinSet::new(),
+            eviction_queue: VecDeque::new(),
             failure_count,
         })
     }
@@ -241,6 +248,8 @@ pub struct Listener {
     listener: Box<dyn StreamListener>,
     store_id: Option<StoreId>,
     handshakes: JoinSet<Result<Incoming, RpcError>>,
+    /// Each of `handshakes`, with the time from which it may be aborted, oldest first.
+    eviction_queue: VecDeque<(AbortHandle, Instant)>,
     failure_count: Counter,
 }
 
@@ -253,23 +262,37 @@ impl Listener {
     /// Returns the next connection that passes the handshake, and logs those that fail. Cancel-safe.
     pub async fn accept(&mut self) -> Incoming {
         let mut backoff = Backoff::new(self.transport.environment());
+        let max_count = MAX_CONCURRENT_HANDSHAKES
+            .min(self.listener.get_descriptor_limit() / HANDSHAKE_DESCRIPTOR_DIVISOR);
+        let eviction_delay = self.transport.environment().settings.lease / HANDSHAKE_EVICTION_DIVISOR;
         loop {
+            let is_full = self.eviction_queue.len() >= max_count;
+            let eviction_time = self.eviction_queue.front().map_or_else(Instant::now, |(_, time)| *time);
             tokio::select! {
                 biased;
-                Some(joined) = self.handshakes.join_next() => {
-                    match joined {
+                Some(joined) = self.handshakes.join_next_with_id() => {
+                    let task_id = joined.as_ref().map_or_else(JoinError::id, |(task_id, _)| *task_id);
+                    if let Some(index) = self.eviction_queue.iter().position(|(task, _)| task.id() == task_id) {
+                        self.eviction_queue.remove(index);
+                    }
+                    match joined.map(|(_, result)| result) {
                         Ok(Ok(incoming)) => return incoming,
                         Ok(Err(error @ RpcError::Disconnected(_))) => tracing::debug!(%error, "handshake abandoned"),
                         Ok(Err(error)) => tracing::warn!(%error, "connection refused"),
+                        Err(error) if error.is_cancelled() => tracing::warn!(max_count, "too many handshakes; the oldest was aborted"),
                         Err(error) => tracing::warn!(%error, "handshake task failed"),
                     }
                     self.failure_count.inc();
                 }
-                accepted = self.listener.accept(), if self.handshakes.len() < MAX_CONCURRENT_HANDSHAKES => {
+                () = sleep_until(eviction_time), if is_full => {
+                    self.eviction_queue.pop_front().inspect(|(task, _)| task.abort());
+                }
+                accepted = self.listener.accept(), if self.handshakes.len() < max_count => {
                     match accepted {
                         Ok((stream, address)) => {
                             let transport = self.transport.clone();
-                            self.handshakes.spawn(transport.accept_stream(stream, address, self.store_id));
+                            let task = self.handshakes.spawn(transport.accept_stream(stream, address, self.store_id));
+                            self.eviction_queue.push_back((task, Instant::now() + eviction_delay));
                         }
                         Err(error) => {
                             tracing::warn!(%error, "accept failed");

@@ -31,6 +31,11 @@ pub trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin {
 pub trait StreamListener: Send {
     /// Returns the stream and the address of its peer. Cancellation loses no connection.
     async fn accept(&mut self) -> io::Result<(Box<dyn ByteStream>, String)>;
+
+    /// The process's limit on open files and connections.
+    fn get_descriptor_limit(&self) -> usize {
+        usize::MAX
+    }
 }
 
 /// Addresses are `host:port`.

@@ -1,11 +1,12 @@
 //! The operating system's clock, network, randomness and disk.
 
 use std::io;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use async_trait::async_trait;
+use rustix::process::{Resource, getrlimit};
 use rustix::time::{ClockId, clock_gettime};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -14,6 +15,8 @@ use crate::{ByteStream, Clock, Environment, Executor, Network, Random, Settings,
 
 /// Every client reconnects at once after a failover. The kernel lowers this to `net.core.somaxconn`.
 const ACCEPT_BACKLOG: u32 = 65_535;
+/// Accepted connections leave `RLIMIT_NOFILE` divided by this to files and outgoing connections.
+const DESCRIPTOR_RESERVE_DIVISOR: usize = 8;
 
 impl Environment {
     pub fn for_system(settings: Settings) -> Self {
@@ -100,6 +103,17 @@ struct SystemListener {
 impl StreamListener for SystemListener {
     async fn accept(&mut self) -> io::Result<(Box<dyn ByteStream>, String)> {
         let (stream, peer_address) = self.listener.accept().await?;
+        let limit = self.get_descriptor_limit();
+        // The kernel assigns the lowest free number, so no accepted connection keeps one of the reserve.
+        if stream.as_raw_fd() as usize >= limit - limit / DESCRIPTOR_RESERVE_DIVISOR {
+            return Err(io::Error::other(format!(
+                "too few free descriptors; raise RLIMIT_NOFILE (limit={limit})"
+            )));
+        }
         Ok((self.network.configure_stream(stream)?, peer_address.to_string()))
+    }
+
+    fn get_descriptor_limit(&self) -> usize {
+        getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize)
     }
 }

@@ -220,3 +220,17 @@ fn saved_credentials_are_private_and_checked_on_load() {
     std::fs::write(directory.join("store.pem"), "truncated").unwrap();
     assert_error_contains(Credentials::load(&directory, CLUSTER_ID, Role::Store), "expected a private key");
 }
+
+#[tokio::test(start_paused = true)]
+async fn idle_connections_at_the_handshake_limit_do_not_exclude_a_client() {
+    let fixture = Fixture::new();
+    let _server = fixture.start_server(0, async |_| {}).await;
+    let client = fixture.create_client_transport();
+    let mut idle_streams = Vec::new();
+    for _ in 0..5 {
+        let connections = (0..1000).map(|_| client.environment().network.connect(SERVER_ADDRESS));
+        idle_streams.extend(futures::future::try_join_all(connections).await.unwrap());
+        tokio::time::sleep(LEASE / 1000).await;
+    }
+    client.connect::<(), ()>(SERVER_ADDRESS, Service::Session).await.unwrap();
+}
