@@ -5,19 +5,18 @@
 //! end. Offsets therefore count entries as long as no part of the directory is listed again after a change.
 
 use std::ffi::{OsStr, OsString};
-use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::io;
 use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
 
-use tempfile::SpooledTempFile;
+use logmerge_format::MAX_NAME_BYTES;
+
+use crate::spill_log::{SpillAccount, SpillLog};
 
 /// `.` and `..` come first. This offset has the empty name as its cursor.
 pub(crate) const DOT_ENTRY_COUNT: u64 = 2;
-/// Each part of the log moves to an unnamed temporary file at this size (I12). It exceeds one batch.
-const MAX_MEMORY_BYTES: usize = 1 << 20;
-/// Holds the unnamed temporary files of large directory streams. `TMPDIR` is ignored: it may be on the mount that this
-/// process serves, or on another network file system.
-pub const TEMPORARY_DIRECTORY: &str = "/var/tmp";
+/// A stream keeps its last batch even if its user has no capacity left, so the batch is then this short.
+const MIN_BATCH_COUNT: usize = 16;
 const BOUNDARY_BYTES: u64 = size_of::<u64>() as u64;
 /// A smaller log is never discarded.
 const MIN_DISCARDED_COUNT: u64 = 1 << 12;
@@ -25,39 +24,42 @@ const MIN_DISCARDED_COUNT: u64 = 1 << 12;
 pub(crate) struct Cursors {
     /// The offsets that have a cursor. Never empty.
     offsets: Range<u64>,
-    names: SpooledTempFile,
+    names: SpillLog,
     /// The position in `names` of the start of each name, and of the end of the last.
-    boundaries: SpooledTempFile,
+    boundaries: SpillLog,
     /// The size of the log at its first rewind.
     first_pass_count: Option<u64>,
-    temporary_directory: &'static str,
-}
-
-fn read_range(file: &mut SpooledTempFile, bytes: Range<u64>) -> io::Result<Vec<u8>> {
-    let mut buffer = vec![0; (bytes.end - bytes.start) as usize];
-    file.seek(SeekFrom::Start(bytes.start))?;
-    file.read_exact(&mut buffer).map(|()| buffer)
+    /// The last offset after which the names differed from the log, and the offset at which the log has the new names.
+    last_branch: Option<(u64, u64)>,
 }
 
 impl Cursors {
-    pub fn new(temporary_directory: &'static str) -> Self {
-        Self::with_batch(temporary_directory, DOT_ENTRY_COUNT, &[OsStr::new("")])
+    pub fn new(account: SpillAccount) -> Self {
+        let mut cursors = Self {
+            offsets: 0..0,
+            names: SpillLog::new(account.clone()),
+            boundaries: SpillLog::new(account),
+            first_pass_count: None,
+            last_branch: None,
+        };
+        cursors.restart_log(DOT_ENTRY_COUNT, &[OsStr::new("")]);
+        cursors
     }
 
-    fn with_batch(temporary_directory: &'static str, first_offset: u64, batch: &[&OsStr]) -> Self {
-        let [names, boundaries] =
-            [temporary_directory; 2].map(|path| SpooledTempFile::new_in(MAX_MEMORY_BYTES, path));
-        let mut cursors = Self {
-            offsets: first_offset..first_offset,
-            names,
-            boundaries,
-            first_pass_count: None,
-            temporary_directory,
-        };
-        let result =
-            cursors.boundaries.write_all(&0u64.to_ne_bytes()).and_then(|()| cursors.append_names(batch));
-        result.expect("one batch stays in memory");
-        cursors
+    fn restart_log(&mut self, first_offset: u64, batch: &[&OsStr]) {
+        for log in [&mut self.names, &mut self.boundaries] {
+            *log = SpillLog::new(log.account.clone());
+        }
+        (self.offsets, self.first_pass_count, self.last_branch) = (first_offset..first_offset, None, None);
+        // A failure leaves the batch in memory until the next restart.
+        self.boundaries.append_bytes(&0u64.to_ne_bytes()).and(self.append_names(batch)).ok();
+    }
+
+    /// Lowers `count` to what `record_batch` can keep.
+    pub fn limit_batch_count(&self, count: usize) -> usize {
+        let has_capacity =
+            self.names.account.has_capacity((count + 1) * (MAX_NAME_BYTES + BOUNDARY_BYTES as usize));
+        if has_capacity { count } else { count.min(MIN_BATCH_COUNT) }
     }
 
     pub fn last_offset(&self) -> u64 {
@@ -71,7 +73,7 @@ impl Cursors {
         if self.offsets.start > DOT_ENTRY_COUNT
             || count >= MIN_DISCARDED_COUNT && count > 2 * *self.first_pass_count.get_or_insert(count)
         {
-            *self = Self::new(self.temporary_directory);
+            self.restart_log(DOT_ENTRY_COUNT, &[OsStr::new("")]);
         }
     }
 
@@ -83,17 +85,27 @@ impl Cursors {
     /// Records that `batch` follows `offset`, whose cursor is `cursor`. Returns the offsets after each name of a nonempty
     /// prefix of `batch`.
     pub fn record_batch(&mut self, offset: u64, cursor: &OsStr, batch: &[&OsStr]) -> io::Result<Range<u64>> {
-        let logged = self.read_names(offset + 1, batch.len())?;
-        let equal_count = logged.iter().zip(batch).take_while(|(old, new)| old == *new).count();
-        if (1..logged.len()).contains(&equal_count) || equal_count == batch.len() {
-            return Ok(offset + 1..offset + 1 + equal_count as u64);
+        let branch = self.last_branch.filter(|branch| branch.0 == offset).map(|branch| branch.1);
+        let mut equal_count = 0;
+        for first_offset in [offset + 1].into_iter().chain(branch) {
+            let logged = self.read_names(first_offset, batch.len())?;
+            equal_count = logged.iter().zip(batch).take_while(|(old, new)| old == *new).count();
+            if (1..logged.len()).contains(&equal_count) || equal_count == batch.len() {
+                return Ok(first_offset..first_offset + equal_count as u64);
+            } else if equal_count > 0 {
+                break;
+            }
         }
         let first_offset = self.offsets.end - equal_count as u64;
+        if first_offset != offset + 1 {
+            self.last_branch = Some((offset, first_offset));
+        }
         if let Err(error) = self.append_names(&batch[equal_count..]) {
-            // An unusable temporary directory must not fail a sequential listing.
-            tracing::warn!(%error, directory = self.temporary_directory, "writing a temporary file failed; seekdir to earlier offsets will fail");
-            *self =
-                Self::with_batch(self.temporary_directory, first_offset - 1, &[&[cursor], batch].concat());
+            // A lack of space must not fail a sequential listing.
+            if self.offsets.start == DOT_ENTRY_COUNT {
+                tracing::warn!(%error, uid = self.names.account.uid, "writing a temporary file failed; seekdir to earlier offsets will fail");
+            }
+            self.restart_log(first_offset - 1, &[&[cursor], batch].concat());
         }
         Ok(first_offset..self.offsets.end)
     }
@@ -105,9 +117,9 @@ impl Cursors {
         let (index, count) =
             (first_offset - self.offsets.start, (self.offsets.end - first_offset).min(limit as u64));
         let bytes =
-            read_range(&mut self.boundaries, index * BOUNDARY_BYTES..(index + count + 1) * BOUNDARY_BYTES)?;
+            self.boundaries.read_range(index * BOUNDARY_BYTES..(index + count + 1) * BOUNDARY_BYTES)?;
         let boundaries: Vec<_> = bytes.as_chunks().0.iter().copied().map(u64::from_ne_bytes).collect();
-        let names = read_range(&mut self.names, boundaries[0]..boundaries[count as usize])?;
+        let names = self.names.read_range(boundaries[0]..boundaries[count as usize])?;
         let to_index = |boundary| (boundary - boundaries[0]) as usize;
         Ok(boundaries
             .windows(2)
@@ -116,22 +128,27 @@ impl Cursors {
     }
 
     fn append_names(&mut self, batch: &[&OsStr]) -> io::Result<()> {
-        let (start, mut names, mut boundaries) = (self.names.seek(SeekFrom::End(0))?, Vec::new(), Vec::new());
+        let (start, mut names, mut boundaries) = (self.names.size_bytes(), Vec::new(), Vec::new());
         for name in batch {
             names.extend_from_slice(name.as_bytes());
             boundaries.extend((start + names.len() as u64).to_ne_bytes());
         }
-        self.names.write_all(&names)?;
-        self.boundaries.seek(SeekFrom::End(0))?;
-        self.boundaries.write_all(&boundaries)?;
         self.offsets.end += batch.len() as u64;
-        Ok(())
+        self.names.append_bytes(&names).and(self.boundaries.append_bytes(&boundaries))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::spill_log::{SpillStore, TEMPORARY_DIRECTORY};
+
+    fn create_cursors(directory: &'static str, max_memory_bytes: usize) -> Cursors {
+        Cursors::new(SpillAccount {
+            store: SpillStore::new(directory, max_memory_bytes, 1 << 30).into(),
+            uid: 0,
+        })
+    }
 
     /// Lists `names` from the start, and returns the last offset.
     fn list_names(cursors: &mut Cursors, names: impl Iterator<Item = u64>) -> u64 {
@@ -144,23 +161,39 @@ mod tests {
 
     #[test]
     fn large_log_leaves_memory_and_is_reused_by_an_unchanged_listing() {
-        let mut cursors = Cursors::new(TEMPORARY_DIRECTORY);
+        let mut cursors = create_cursors(TEMPORARY_DIRECTORY, 2 << 20);
         (0..3).for_each(|_| assert_eq!(list_names(&mut cursors, 3..=10_000), 10_000));
-        assert!(cursors.names.is_rolled());
+        assert!(cursors.names.account.reserve_memory(900 << 10).is_some());
         assert_eq!(cursors.get_cursor(77).unwrap().unwrap(), *format!("{:0200}", 77));
     }
 
     #[test]
     fn unusable_temporary_directory_discards_only_earlier_offsets() {
-        let mut cursors = Cursors::new("/nonexistent");
+        let mut cursors = create_cursors("/nonexistent", 2 << 20);
         (0..2).for_each(|_| assert_eq!(list_names(&mut cursors, 3..=20_000), 20_000));
         assert_eq!(cursors.get_cursor(77).unwrap(), None);
         assert_eq!(cursors.get_cursor(19_999).unwrap().unwrap(), *format!("{:0200}", 19_999));
     }
 
     #[test]
+    fn listing_without_capacity_continues_in_short_batches() {
+        let mut cursors = create_cursors("/nonexistent", 0);
+        assert_eq!(list_names(&mut cursors, 3..=1000), 1000);
+        assert_eq!(cursors.limit_batch_count(1024), MIN_BATCH_COUNT);
+        assert!(cursors.names.size_bytes() < 4096);
+    }
+
+    #[test]
+    fn repeated_seeks_after_one_change_do_not_extend_the_log() {
+        let mut cursors = create_cursors(TEMPORARY_DIRECTORY, 2 << 20);
+        let names = ["a", "b", "c"].map(OsStr::new);
+        assert_eq!(cursors.record_batch(2, "".as_ref(), &names).unwrap(), 3..6);
+        (0..3).for_each(|_| assert_eq!(cursors.record_batch(2, "".as_ref(), &names[1..]).unwrap(), 6..8));
+    }
+
+    #[test]
     fn polling_a_changing_directory_keeps_the_log_bounded() {
-        let mut cursors = Cursors::new(TEMPORARY_DIRECTORY);
+        let mut cursors = create_cursors(TEMPORARY_DIRECTORY, 2 << 20);
         for pass in 0..100 {
             assert!(list_names(&mut cursors, pass..pass + 500) < 3 * MIN_DISCARDED_COUNT);
         }

@@ -10,9 +10,10 @@ use logmerge_client::{ListingState, LockMode, Operation};
 use logmerge_format::{InodeNumber, KeyKind, KeyRange};
 use parking_lot::Mutex;
 
-use crate::cursors::{Cursors, DOT_ENTRY_COUNT, TEMPORARY_DIRECTORY};
+use crate::cursors::{Cursors, DOT_ENTRY_COUNT};
 use crate::error::ensure;
 use crate::inode::{Entry, Inode};
+use crate::spill_log::{Reservation, SpillAccount};
 use crate::xattr::extract_name;
 use crate::{Attributes, DirectoryEntry, Error, FileSystem, FileType, InodePin, Result};
 
@@ -73,11 +74,15 @@ impl FileSystem {
         Ok(Directory {
             file_system: self.clone(),
             pin: InodePin::new(self, inode),
-            cursors: Mutex::new(Cursors::new(TEMPORARY_DIRECTORY)),
+            cursors: Mutex::new(Cursors::new(self.get_spill_account())),
             listing_state: Mutex::default(),
             next_offsets: Mutex::default(),
             readahead: Mutex::default(),
         })
+    }
+
+    fn get_spill_account(&self) -> SpillAccount {
+        SpillAccount { store: self.shared.spill_store.clone(), uid: self.caller.uid }
     }
 
     /// Returns the `..` of a directory.
@@ -120,7 +125,7 @@ pub struct Directory {
     /// The offsets that continue the listing: those of the last entries returned, of which the caller may use only some.
     next_offsets: Mutex<Range<u64>>,
     /// The last batch, if the item cache lacks it because other clients write the directory.
-    readahead: Mutex<Option<Listing>>,
+    readahead: Mutex<Option<(Listing, Reservation)>>,
 }
 
 impl Directory {
@@ -173,6 +178,7 @@ impl Directory {
             Error::new(libc::EINVAL, format!("directory offset was discarded (offset={offset})"))
         })?;
         let after_name = (!cursor.is_empty()).then_some(cursor.as_os_str());
+        let limit = self.cursors.lock().limit_batch_count(limit);
         let entries = self.list_entries(after_name, limit).await?;
         let names: Vec<_> = entries.iter().map(|entry| entry.name.as_os_str()).collect();
         let offsets =
@@ -183,17 +189,24 @@ impl Directory {
 
     async fn list_entries(&self, after_name: Option<&OsStr>, limit: usize) -> Result<Vec<DirectoryEntry>> {
         if let Some(entries) =
-            self.readahead.lock().as_ref().and_then(|listing| listing.get_entries(after_name, limit))
+            self.readahead.lock().as_ref().and_then(|(listing, _)| listing.get_entries(after_name, limit))
         {
             return Ok(entries);
         }
         let mut state = self.listing_state.lock().clone();
         let mut listing = self.file_system.read_listing(self.inode(), after_name, limit, &mut state).await?;
         *self.listing_state.lock() = state;
-        if !listing.is_uncached {
-            listing.entries.truncate(limit);
-            return Ok(listing.entries);
+        let name_bytes = listing.entries.iter().map(|entry| entry.name.len()).sum::<usize>();
+        let size_bytes = name_bytes + listing.entries.capacity() * size_of::<DirectoryEntry>();
+        *self.readahead.lock() = None;
+        if listing.is_uncached
+            && let Some(reservation) = self.file_system.get_spill_account().reserve_memory(size_bytes)
+        {
+            let entries = listing.entries.iter().take(limit).cloned().collect();
+            *self.readahead.lock() = Some((listing, reservation));
+            return Ok(entries);
         }
-        Ok(self.readahead.lock().insert(listing).entries.iter().take(limit).cloned().collect())
+        listing.entries.truncate(limit);
+        Ok(listing.entries)
     }
 }

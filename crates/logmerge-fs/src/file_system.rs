@@ -127,6 +127,7 @@ pub(crate) struct Shared {
     fenced_opens: FencedOpens,
     pub lock_holders: LockHolders,
     fence_count: AtomicU64,
+    pub spill_store: Arc<crate::spill_log::SpillStore>,
     pub page_writers: PageWriters,
     kernel: Mutex<Option<Weak<dyn Kernel>>>,
     server_client: OnceLock<ServerClient>,
@@ -148,6 +149,7 @@ impl FileSystem {
             page_writers: PageWriters::default(),
             kernel: Mutex::new(None),
             server_client: OnceLock::new(),
+            spill_store: Arc::default(),
             client,
         });
         shared.client.set_listener(Arc::<Shared>::downgrade(&shared));
