@@ -26,7 +26,7 @@ use crate::{Client, ClientError, Operation};
 
 /// A move is accepted out of order after this many leases. An older move waits at most that long for one faulty node.
 const MAX_DEFERRAL_LEASES: u32 = 2;
-/// A retry lock that waits for a user gives up its position after `lease / REQUEUE_DIVISOR`, if it delays others.
+/// A retry lock that waits for a user gives up its position after `lease / REQUEUE_DIVISOR`, once, if it delays others.
 const REQUEUE_DIVISOR: u32 = 50;
 /// Two retry locks that need each other's acceptance wait for `lease / EXCLUSION_DIVISOR`.
 const EXCLUSION_DIVISOR: u32 = 400;
@@ -36,6 +36,8 @@ const STALLED_MOVE_DIVISOR: u32 = 4;
 #[derive(Clone, Copy, PartialEq)]
 enum LocalPhase {
     Moving,
+    /// A retry lock that has given up its position. It moves nothing, and its requests only show when all users have answered.
+    Suspended,
     /// A retry lock that waits for earlier moves.
     AwaitingRetry,
     /// A retry lock that accepts no move.
@@ -102,7 +104,10 @@ impl MoveLocks {
     }
 
     fn count_retries(&self, times: impl std::ops::RangeBounds<HybridTime>) -> usize {
-        self.local.range(times).filter(|(_, phase)| **phase != LocalPhase::Moving).count()
+        self.local
+            .range(times)
+            .filter(|(_, phase)| !matches!(phase, LocalPhase::Moving | LocalPhase::Suspended))
+            .count()
     }
 
     fn is_delaying_others(&self, time: HybridTime) -> bool {
@@ -138,18 +143,21 @@ impl Client {
     /// Returns a retry lock that also permits the moves of `directories`.
     pub async fn lock_moves_for_retry(&self, directories: &[InodeNumber]) -> Result<MoveLock, ClientError> {
         let lease = self.shared.settings().lease;
-        let mut requeue_interval = lease / REQUEUE_DIVISOR;
         let mut lock = MoveLock::new(&self.shared, LocalPhase::AwaitingRetry);
-        while timeout(requeue_interval, lock.request_directories(directories))
+        while timeout(lease / REQUEUE_DIVISOR, lock.request_directories(directories))
             .await
             .ok()
             .transpose()?
             .is_none()
         {
-            // The user may be dead. A growing interval ensures progress if all clients are slow instead.
             if self.shared.state.lock().inode_uses.move_locks.is_delaying_others(lock.time) {
+                // A user may be dead. Once all have answered or are fenced, the lock takes a position that it keeps, so
+                // no two locks can displace each other repeatedly.
+                lock.set_phase(LocalPhase::Suspended);
+                lock.request_directories(directories).await?;
                 lock = MoveLock::new(&self.shared, LocalPhase::AwaitingRetry);
-                requeue_interval += requeue_interval / 64;
+                lock.request_directories(directories).await?;
+                break;
             }
         }
         let mut earlier_count = usize::MAX;
@@ -334,7 +342,8 @@ impl State {
         let mut accepted_ids = Vec::new();
         for (id, remote) in remote.iter_mut().filter(|(_, remote)| remote.phase == RemotePhase::Deferred) {
             let has_precedence = |(time, phase): (&HybridTime, &LocalPhase)| {
-                *phase == LocalPhase::Retrying || (*time, client_id) < (remote.time, id.client_id)
+                *phase == LocalPhase::Retrying
+                    || *phase != LocalPhase::Suspended && (*time, client_id) < (remote.time, id.client_id)
             };
             remote.phase = match local.iter().any(has_precedence) {
                 false => RemotePhase::Accepted,

@@ -191,3 +191,31 @@ fn user_of_a_directory_lists_no_parent_and_delays_one_rename_when_it_is_cut_off(
         renamer.close().await.unwrap();
     });
 }
+
+#[test]
+fn retry_locks_that_wait_for_a_slow_user_do_not_displace_each_other() {
+    const SEND_DELAY: Duration = Duration::from_millis(700);
+    let mut options = create_options();
+    options.settings.lease = Settings::default().lease;
+    Simulation::run(options, async |Simulation { cluster, .. }| {
+        let mounts = start_mounts(cluster, 2, 1).await;
+        let transport = cluster.create_transport("slow", Role::Client);
+        let slow_user = FileSystem::connect(transport, Options::default()).await.unwrap();
+        let directories =
+            join_all(["0/0", "1/0"].map(async |path| slow_user.resolve_path(path).await.unwrap())).await;
+        let _uses = Vec::from_iter(directories.iter().map(|directory| slow_user.use_inode(*directory)));
+        sleep(Settings::default().lease / 5).await;
+        cluster.network().set_send_delay("slow", SEND_DELAY);
+        for mount_indexes in [[0, 0], [0, 1]] {
+            let lock_directory = async |(mount_index, directory): (usize, &InodeNumber)| {
+                mounts[mount_index].client.lock_moves_for_retry(&[*directory]).await.unwrap();
+            };
+            let start_time = Instant::now();
+            join_all(mount_indexes.into_iter().zip(&directories).map(lock_directory)).await;
+            let elapsed = start_time.elapsed();
+            assert!(elapsed < SEND_DELAY * 3, "mount_indexes={mount_indexes:?}, elapsed={elapsed:?}");
+        }
+        slow_user.close().await.unwrap();
+        close_mounts(&mounts).await;
+    });
+}
