@@ -141,6 +141,7 @@ impl Client {
             let connection = session::find_first_leader(&shared).await.map_err(ClientError::Refused)?;
             tasks.spawn(session::run_session(shared.clone(), connection));
             tasks.spawn(listener::run_invalidations(shared.clone(), invalidations));
+            tasks.spawn(crate::locks::run_writer_probes(shared.clone()));
             tasks.spawn(listener::run_orphan_sweeps(shared.clone()));
             tasks.spawn(listener::run_lock_confirmations(shared.clone()));
             tasks.spawn(crate::inode_uses::run_inode_events(shared.clone()));

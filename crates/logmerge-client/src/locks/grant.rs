@@ -32,7 +32,7 @@ impl State {
                     reply.send(is_open).ok();
                 }
             }
-            ServerLockMessage::ProbeWriter(directory) => self.answer_writer_probe(directory),
+            ServerLockMessage::ProbeWriter(probe) => self.queue_writer_probe(probe),
             ServerLockMessage::DirectoryWalked(directory) => self.commit_for_walker(directory),
         }
     }

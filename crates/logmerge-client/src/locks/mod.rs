@@ -25,4 +25,5 @@ pub(crate) use offers::OfferHistory;
 pub(crate) use policy::{LockUsage, get_view_bounds};
 pub(crate) use release::PendingRevocation;
 pub(crate) use scan::ScanLocks;
+pub(crate) use shared_directories::{PendingProbe, run_writer_probes};
 pub(crate) use volatile::VolatileLocks;

@@ -147,7 +147,6 @@ impl State {
         let wait = self.shards.lock_waits.get_mut(&wait_id).expect("the caller has the wait");
         let &mut Part { shard_id, ticket, ref mut locks, .. } = &mut wait.parts[part_index];
         let locks = if wait.pin_timeout.is_some() { locks.clone() } else { std::mem::take(locks) };
-        locks.iter().for_each(|lock| self.record_write_request(lock));
         self.metrics.lock_requests.inc();
         self.send_shard_request(shard_id, ShardRequest::Locks(wait_id), |request_id| {
             ClientLockMessage::RequestLocks { request_id, ticket, locks }

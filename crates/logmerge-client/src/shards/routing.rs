@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use logmerge_format::{InodeNumber, Item, Key, KeyKind, KeyRange};
+use logmerge_format::{HybridTime, InodeNumber, Item, Key, KeyKind, KeyRange};
 use logmerge_rpc::messages::{
-    ClientChangeMessage, ClientLockMessage, ClientShardMessage, LockMode, LockSpec, Release, ShardId,
-    Transfer, UsedInodes,
+    ClientChangeMessage, ClientLockMessage, ClientShardMessage, LockMode, Release, ShardId, Transfer,
+    UsedInodes,
 };
 use logmerge_runtime::{HashMap, HashSet};
 
@@ -19,10 +19,10 @@ const MAX_UNREPORTED_GRANTS: u64 = 32;
 /// Limits the `DirectoryCommitted` messages.
 #[derive(Default)]
 pub(super) struct DirectoryNotices {
-    /// The directories of which a shard may count this client as an active writer, and until when. It must hear of a commit at once.
-    active: HashMap<InodeNumber, Duration>,
     /// The directories whose shards have recently heard of a commit, which keeps them contended.
     notified: HashSet<InodeNumber>,
+    /// The ctime of this client's last change to each shared directory of its recent commits.
+    committed_ctimes: HashMap<InodeNumber, HybridTime>,
     reset_time: Duration,
 }
 
@@ -133,56 +133,39 @@ impl State {
         let (now, notices) = (self.get_monotonic_time(), &mut self.shards.directory_notices);
         if now >= notices.reset_time {
             notices.notified = HashSet::default();
-            notices.active.retain(|_, expiry| now < *expiry);
+            let window = self.environment.settings.compute_lock_timeouts().writer_window;
+            let window_start =
+                self.process.hybrid_clock.get_latest_time().saturating_sub(window.as_nanos() as u64);
+            notices.committed_ctimes.retain(|_, ctime| *ctime > window_start);
             notices.reset_time = now + self.environment.settings.commit_interval / 2;
         }
         notices
     }
 
-    pub(super) fn record_write_request(&mut self, LockSpec { required, mode, .. }: &LockSpec) {
-        if let Some(fields) = required.start.parse_fields()
-            && matches!(
-                (fields.kind, mode),
-                (KeyKind::DirectoryTime, LockMode::ConcurrentWrite)
-                    | (KeyKind::DirectoryEntry, LockMode::Exclusive)
-            )
-        {
-            self.mark_active_writer(fields.inode);
-        }
-    }
-
-    /// Call it when a shard may start to count this client as an active writer of `directory`.
-    pub fn mark_active_writer(&mut self, directory: InodeNumber) {
-        let expiry =
-            self.get_monotonic_time() + self.environment.settings.compute_lock_timeouts().writer_window * 2;
-        self.get_directory_notices().active.insert(directory, expiry);
+    /// The ctime of this client's last change to a shared directory. May be 0 if that is older than `writer_window`.
+    pub fn get_own_ctime(&self, directory: InodeNumber) -> HybridTime {
+        let uncommitted =
+            self.items.get_uncommitted(&Key::for_directory_time(directory)).and_then(|change| change.ctime);
+        uncommitted.or(self.shards.directory_notices.committed_ctimes.get(&directory).copied()).unwrap_or(0)
     }
 
     /// Call it with the items of each commit record that is sent.
     pub fn notify_directory_shards(&mut self, items: &[Item]) {
-        for key in items.iter().map(|item| &item.key).filter(|key| key.kind() == Some(KeyKind::DirectoryTime))
+        for Item { key, sequence, .. } in
+            items.iter().filter(|item| item.key.kind() == Some(KeyKind::DirectoryTime))
         {
             let is_shared = self.locks.get_mode(key) == Some(LockMode::ConcurrentWrite);
             let Some(directory) = key.parse_fields().filter(|_| is_shared).map(|fields| fields.inode) else {
                 continue;
             };
-            let (now, notices) = (self.get_monotonic_time(), self.get_directory_notices());
-            let is_active = notices.active.remove(&directory).is_some_and(|expiry| now < expiry);
+            let notices = self.get_directory_notices();
+            notices.committed_ctimes.insert(directory, *sequence);
             // A directory whose other names this client holds is not contended.
             let is_due = notices.notified.insert(directory)
                 && self.locks.get_mode(&Key::for_entry(directory, &[])) != Some(LockMode::Exclusive);
-            // The first part has the directory's time.
-            for (index, (shard_id, _)) in
-                self.shards.map.split_range(&KeyRange::for_inodes(directory, directory)).enumerate()
-            {
-                let is_urgent = is_active && index == 0;
-                if is_due || is_urgent {
-                    self.shards.queue_message(
-                        shard_id,
-                        ClientShardMessage::DirectoryCommitted(directory),
-                        !is_urgent,
-                    );
-                }
+            let range = KeyRange::for_inodes(directory, directory);
+            for (shard_id, _) in self.shards.map.split_range(&range).filter(|_| is_due) {
+                self.shards.queue_message(shard_id, ClientShardMessage::DirectoryCommitted(directory), true);
             }
         }
     }

@@ -11,6 +11,7 @@ pub(crate) struct Signals {
     pub state_changed: Notify,
     pub advisory_locks_changed: Notify,
     pub commit_needed: Notify,
+    pub probe_received: Notify,
     pub sweep_requested: Notify,
     pub confirmation_requested: Notify,
     /// Holds at most one entry for each revocation, lease expiry and fence.
@@ -25,6 +26,7 @@ impl Signals {
             advisory_locks_changed,
             commit_needed,
             sweep_requested,
+            probe_received: Notify::new(),
             confirmation_requested: Notify::new(),
             invalidations,
         }

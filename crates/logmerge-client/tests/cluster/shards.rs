@@ -328,7 +328,16 @@ async fn unlocked_directory_time_from_a_lagging_host_includes_every_commit() {
         let committed_time = run_operation(&writers[0], touch).await;
         writers[0].commit().await.unwrap();
         join_all(writers[1..].iter().map(|writer| run_operation(writer, touch))).await;
-        let time = run_operation(&reader, |operation| operation.get_directory_time(directory)).await;
+        let touch_forever = async {
+            loop {
+                sleep(Duration::from_millis(5)).await;
+                join_all(writers[1..].iter().map(|writer| run_operation(writer, touch))).await;
+            }
+        };
+        let time = tokio::select! {
+            time = run_operation(&reader, |operation| operation.get_directory_time(directory)) => time,
+            never = touch_forever => never,
+        };
         assert_eq!(time.map(|time| time.ctime), Some(committed_time));
     };
     run_with_lagging_host(&cluster, read).await;

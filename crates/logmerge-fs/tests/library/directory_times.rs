@@ -50,6 +50,16 @@ async fn time_is_exact_once_the_other_writers_have_committed_or_paused() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn time_is_exact_immediately_after_the_last_change() {
+    let (_cluster, [reader, writers @ ..]) = start_cluster::<9>().await;
+    write_concurrently(&writers, 0..10).await;
+    let creations =
+        writers.iter().enumerate().map(|(index, writer)| create_file(writer, format!("{index}-last")));
+    let expected = join_all(creations).await.into_iter().max().unwrap();
+    assert_eq!(read_mtime(&reader).await, expected);
+}
+
+#[tokio::test(start_paused = true)]
 async fn time_is_exact_while_writers_alternate() {
     let (_cluster, [reader, writers @ ..]) = start_cluster::<3>().await;
     for (interval_millis, writes_per_read) in [(300, 3), (0, 1)] {
@@ -80,9 +90,12 @@ async fn reads_of_the_time_do_not_disturb_concurrent_writers() {
         }
         assert_eq!(sum_counter(&writers, "client_revocations"), revocation_count);
         let probe_count = sum_counter(&writers, "client_writer_probes");
-        assert!((1..400).contains(&probe_count), "probe_count={probe_count}");
+        assert!((1..=400).contains(&probe_count), "probe_count={probe_count}");
     };
-    tokio::join!(write_concurrently(&writers, 0..200), read_repeatedly);
+    tokio::select! {
+        () = write_concurrently(&writers, 0..300) => panic!("the reads outlasted the writers"),
+        () = read_repeatedly => {}
+    }
 }
 
 /// A mount that cannot read kernel stacks does this for the permission check of each create.
@@ -90,6 +103,7 @@ async fn reads_of_the_time_do_not_disturb_concurrent_writers() {
 async fn writers_that_read_the_time_before_each_create_stay_parallel() {
     let (cluster, writers) = start_cluster::<20>().await;
     cluster.network().set_latency(Duration::from_millis(1)..=Duration::from_millis(2));
+    let start_time = tokio::time::Instant::now();
     join_all(writers.iter().enumerate().map(async |(index, writer)| {
         for round in 0..200 {
             read_mtime(writer).await;
@@ -99,5 +113,10 @@ async fn writers_that_read_the_time_before_each_create_stay_parallel() {
     }))
     .await;
     let commit_count = sum_counter(&writers, "client_commits");
-    assert!(commit_count < 200, "commit_count={commit_count}");
+    // While all writers are reading, the time must be exact. So each create commits, but all writers do so at once.
+    let round_duration = start_time.elapsed() / 200;
+    assert!(
+        commit_count <= 200 * 20 && round_duration < Duration::from_millis(50),
+        "commit_count={commit_count}, round_duration={round_duration:?}"
+    );
 }

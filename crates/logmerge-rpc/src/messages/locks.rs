@@ -199,9 +199,9 @@ pub enum ClientLockMessage {
         request_id: RequestId,
         inode: InodeNumber,
     },
-    /// Whether the client has changed `directory` within the last window, and has not sent that change's commit.
+    /// Whether the client has changed the directory after receiving `probe`. It waits for that if it has changed it recently.
     WriterProbed {
-        directory: InodeNumber,
+        probe: WriterProbe,
         is_writing: bool,
     },
 }
@@ -219,7 +219,14 @@ pub enum ServerLockMessage {
         is_open: bool,
     },
     /// Answered by `WriterProbed`.
-    ProbeWriter(InodeNumber),
+    ProbeWriter(WriterProbe),
     /// A hint that a further client has looked up this directory, which this client may be writing.
     DirectoryWalked(InodeNumber),
+}
+
+/// Asks whether a client keeps changing a directory.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WriterProbe {
+    pub directory: InodeNumber,
+    pub query_id: u64,
 }

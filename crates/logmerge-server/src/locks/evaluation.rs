@@ -40,8 +40,8 @@ impl UnblockedRequests {
 
     /// Must follow each change of `partition.active_writers` that can advance a query.
     pub fn flush_writer_queries(&mut self, table: &LockTable, partition: &mut Partition) {
-        for (client_id, directory) in partition.active_writers.probes.drain(..) {
-            table.send_message(client_id, ServerLockMessage::ProbeWriter(directory));
+        for (client_id, probe) in partition.active_writers.probes.drain(..) {
+            table.send_message(client_id, ServerLockMessage::ProbeWriter(probe));
         }
         self.remove_blocker(partition.active_writers.resumed_readers.drain(..));
     }
@@ -87,10 +87,7 @@ impl<'a> Evaluation<'a> {
         let client_id = waiter.stream.client_id;
         request.locks.retain(|lock| {
             let unlocked_time = get_time_directory(lock).filter(|directory| {
-                let partition = self.partitions.get_for_range(&lock.required);
-                lock.mode == LockMode::Shared
-                    && partition.contention.is_contended(*directory)
-                    && partition.active_writers.has_concurrent_writers(*directory, client_id)
+                lock.mode == LockMode::Shared && waiter.actively_written_directory.get() == Some(directory)
             });
             request.unlocked_times.extend(unlocked_time);
             unlocked_time.is_none()

@@ -31,6 +31,8 @@ pub(super) struct Waiter {
     /// The request waits for an unresponsive holder, so younger requests may pass it. Changes only while all of
     /// `partitions` are locked.
     pub is_stalled: AtomicBool,
+    /// Set by a writer query that permits the unlocked read of this directory's time.
+    pub actively_written_directory: std::sync::OnceLock<InodeNumber>,
     /// Younger requests that wait for this one.
     pub dependents: Mutex<Dependents>,
     /// Locked only after all of `partitions`.

@@ -19,7 +19,7 @@ use std::time::Duration;
 use logmerge_format::{ClientId, InodeGroup, InodeNumber, KeyFields, KeyKind, KeyRange};
 use logmerge_rpc::messages::{
     ClientReport, ContendedDirectory, LockMode, LockSpec, MAX_CONTENDED_DIRECTORIES, Release, RequestId,
-    ServerLockMessage, ShardKeys, Ticket, Transfer,
+    ServerLockMessage, ShardKeys, Ticket, Transfer, WriterProbe,
 };
 use logmerge_runtime::{Counter, HashMap, LockTimeouts, Metrics, Settings};
 use parking_lot::{Mutex, RwLock};
@@ -167,7 +167,6 @@ impl LockTable {
         for lock in &locks {
             let partition = evaluation.partitions.get_for_range(&lock.required);
             self.record_directory_request(partition, stream.client_id, lock);
-            evaluation.unblocked.flush_writer_queries(self, partition);
         }
         let arrival_number = self.last_arrival_number.fetch_add(1, Ordering::Relaxed) + 1;
         let waiter = Arc::new(Waiter {
@@ -176,6 +175,7 @@ impl LockTable {
             partitions,
             blocker_count: 0.into(),
             is_stalled: false.into(),
+            actively_written_directory: Default::default(),
             dependents: Default::default(),
             request: Default::default(),
         });
@@ -193,7 +193,7 @@ impl LockTable {
             | (KeyKind::DirectoryEntry, LockMode::Exclusive) => {
                 contention.record_write_request(inode, client_id, self.get_time());
                 if contention.is_contended(inode) {
-                    active_writers.record_write(inode, client_id);
+                    active_writers.record_name_request(inode, client_id);
                 }
             }
             (KeyKind::DirectoryEntry, _) if contention.is_contended(inode) => {
@@ -203,11 +203,12 @@ impl LockTable {
         }
     }
 
-    pub fn record_probe_answer(&self, stream: &LockStream, directory: InodeNumber, is_writing: bool) {
+    pub fn record_probe_answer(&self, stream: &LockStream, probe: WriterProbe, is_writing: bool) {
+        let directory = probe.directory;
         let mut evaluation = Evaluation::start(self, PartitionSet::for_group(directory.group()));
         if !stream.is_closed() {
             let partition = evaluation.partitions.get_for_group(directory.group());
-            partition.active_writers.record_answer(directory, stream.client_id, is_writing);
+            partition.active_writers.record_answer(probe, stream.client_id, is_writing);
             evaluation.unblocked.flush_writer_queries(self, partition);
             evaluation.evaluate_unblocked();
         }
@@ -217,7 +218,6 @@ impl LockTable {
         let mut partitions = self.partitions.lock_set(PartitionSet::for_group(directory.group()));
         let partition = partitions.get_for_group(directory.group());
         partition.contention.record_commit(directory, client_id, self.get_time());
-        partition.active_writers.record_commit(directory, client_id);
     }
 
     /// Grants exclusively those of `ranges` that no other client holds or waits for.

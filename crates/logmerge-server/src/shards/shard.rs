@@ -256,8 +256,8 @@ impl Shard {
             }
             ClientLockMessage::ReclaimLocks(ranges) => self.locks.reclaim_locks(stream, ranges),
             ClientLockMessage::CloseInodes(inodes) => self.locks.close_inodes(stream, &inodes),
-            ClientLockMessage::WriterProbed { directory, is_writing } => {
-                self.locks.record_probe_answer(stream, directory, is_writing)
+            ClientLockMessage::WriterProbed { probe, is_writing } => {
+                self.locks.record_probe_answer(stream, probe, is_writing)
             }
             ClientLockMessage::CheckOpenElsewhere { request_id, inode } => {
                 self.locks.check_open_elsewhere(stream, request_id, inode)

@@ -86,7 +86,7 @@ fn specify_file(mode: LockMode) -> LockSpec {
 struct Events {
     grants: Vec<(u64, Box<Grant>)>,
     revocations: Vec<(u64, Revocation)>,
-    probed_clients: Vec<u64>,
+    probed_clients: Vec<(u64, logmerge_rpc::messages::WriterProbe)>,
 }
 
 impl Events {
@@ -103,8 +103,8 @@ fn take_events(table: &mut TestTable) -> Events {
                 ServerShardMessage::Lock(ServerLockMessage::Grant(grant)) => {
                     events.grants.push((client, grant))
                 }
-                ServerShardMessage::Lock(ServerLockMessage::ProbeWriter(_)) => {
-                    events.probed_clients.push(client)
+                ServerShardMessage::Lock(ServerLockMessage::ProbeWriter(probe)) => {
+                    events.probed_clients.push((client, probe))
                 }
                 ServerShardMessage::Lock(ServerLockMessage::Revoke(revocation)) => {
                     events.revocations.push((client, revocation))
@@ -200,19 +200,23 @@ fn contended_directory_time_is_read_unlocked_until_its_writers_stop() {
         let events = request_locks(&mut table, client, None, vec![specify_time(ConcurrentWrite)]);
         answer_revocations(&mut table, events);
     }
-    let contended = request_locks(&mut table, 99, None, vec![specify_time(Shared)]);
-    assert_eq!(contended.grants[0].1.unlocked_times, [DIRECTORY]);
-    assert!(contended.revocations.is_empty());
+    let answer_probes = |table: &mut TestTable, events: &Events, writing_count| {
+        for (index, &(client, probe)) in events.probed_clients.iter().enumerate() {
+            table.locks.record_probe_answer(table.get_stream(client), probe, index < writing_count);
+        }
+        take_events(table)
+    };
+    let first_query = request_locks(&mut table, 98, None, vec![specify_time(Shared)]);
+    assert!(request_locks(&mut table, 99, None, vec![specify_time(Shared)]).grants.is_empty());
+    let second_query = answer_probes(&mut table, &first_query, 4);
+    assert_eq!(second_query.get_granted_clients(), [98]);
+    assert_eq!(second_query.grants[0].1.unlocked_times, [DIRECTORY]);
+    assert_eq!((second_query.probed_clients.len(), second_query.revocations.len()), (4, 0));
 
-    table.locks.advance_time(Duration::from_millis(100));
-    let first_round = request_locks(&mut table, 99, None, vec![specify_time(Shared)]);
-    assert_eq!((first_round.probed_clients.len(), first_round.revocations.len()), (4, 0));
     // Nobody answers the first round. In the second, only one client is writing.
     table.locks.advance_time(Duration::from_millis(300));
-    let second_round = take_events(&mut table).probed_clients.into_iter();
-    second_round
-        .for_each(|client| table.locks.record_probe_answer(table.get_stream(client), DIRECTORY, client == 0));
-    assert_eq!(take_events(&mut table).revocations.len() as u64, writer_count);
+    let second_round = take_events(&mut table);
+    assert_eq!(answer_probes(&mut table, &second_round, 1).revocations.len() as u64, writer_count);
 }
 
 #[test]
