@@ -52,11 +52,21 @@ fn walk_from(
             }
         };
     }
+    ensure(current.is_directory() || !requires_directory(path), libc::ENOTDIR)?;
     Ok(current)
 }
 
+/// [`Path`] omits a final `.` from its components.
+fn ends_with_dot(path: &Path) -> bool {
+    path.as_os_str().as_bytes().rsplit(|byte| *byte == b'/').find(|name| !name.is_empty()) == Some(b".")
+}
+
+fn requires_directory(path: &Path) -> bool {
+    path.as_os_str().as_bytes().ends_with(b"/") || ends_with_dot(path)
+}
+
 fn split_path(path: &Path) -> Result<(&Path, &OsStr)> {
-    (path.parent().zip(path.file_name()))
+    (path.parent().zip(path.file_name()).filter(|_| !ends_with_dot(path)))
         .ok_or_else(|| Error::new(libc::EINVAL, format!("path does not end in a name (path={path:?})")))
 }
 
@@ -108,6 +118,18 @@ impl FileSystem {
         self.call_with_directories([parent_path], move |[parent]| call(parent, name)).await
     }
 
+    /// Fails unless the last component of `path` is a directory, and not a symlink to one.
+    async fn check_directory_entry(&self, path: &Path) -> Result<()> {
+        let (parent_path, name) = split_path(path)?;
+        self.run(|operation| {
+            let parent = walk_path(operation, parent_path)?;
+            ensure(parent.is_directory(), libc::ENOTDIR)?;
+            let entry = Entry::load(operation, &Entry::build_key(parent.inode, name)?, LockMode::Shared)?;
+            ensure(entry.is_directory(), libc::ENOTDIR)
+        })
+        .await
+    }
+
     /// `stat`.
     pub async fn metadata(&self, path: impl AsRef<Path>) -> Result<Attributes> {
         let path = path.as_ref();
@@ -131,6 +153,7 @@ impl FileSystem {
     /// Opens a file as `O_CREAT | O_TRUNC` does, except that a dangling symlink fails with `ENOENT`.
     pub async fn create_path(&self, path: impl AsRef<Path>) -> Result<File> {
         let path = path.as_ref();
+        ensure(!requires_directory(path), libc::EISDIR)?;
         let open_or_create = |parent, name| self.open_or_create(parent, name, FILE_PERMISSIONS);
         let file = loop {
             match self.call_with_parent(path, open_or_create).await {
@@ -203,6 +226,9 @@ impl FileSystem {
 
     /// Removes a name that is not a directory. A symlink is removed itself, and its target stays.
     pub async fn remove_file(&self, path: impl AsRef<Path>) -> Result<()> {
+        if requires_directory(path.as_ref()) {
+            return self.check_directory_entry(path.as_ref()).await.and(Err(Error::from_errno(libc::EISDIR)));
+        }
         self.call_with_parent(path.as_ref(), |parent, name| self.unlink(parent, name)).await
     }
 
@@ -215,6 +241,9 @@ impl FileSystem {
     pub async fn rename_path(&self, from: impl AsRef<Path>, to: impl AsRef<Path>) -> Result<()> {
         let ((parent_path, name), (new_parent_path, new_name)) =
             (split_path(from.as_ref())?, split_path(to.as_ref())?);
+        if requires_directory(from.as_ref()) || requires_directory(to.as_ref()) {
+            self.check_directory_entry(from.as_ref()).await?;
+        }
         self.call_with_directories([parent_path, new_parent_path], |[parent, new_parent]| {
             self.rename(parent, name, new_parent, new_name, RenameMode::Replace)
         })

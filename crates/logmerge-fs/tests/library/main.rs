@@ -8,6 +8,7 @@ mod fences;
 mod files;
 mod namespace;
 mod partial_chunks;
+mod paths;
 mod permissions;
 mod read_costs;
 mod threads;
