@@ -193,7 +193,13 @@ impl Client {
     /// Concurrent callers share one commit. A [`TransactionHandle`](crate::TransactionHandle) tells whether an
     /// earlier fence lost an operation.
     pub async fn commit(&self) -> Result<Sequence, ClientError> {
-        let handle = self.shared.state.lock().start_commit();
+        let handle = {
+            let mut state = self.shared.state.lock();
+            if state.process.lifecycle() == Lifecycle::Closed {
+                return Err(ClientError::Closed);
+            }
+            state.start_commit()
+        };
         handle.wait_for_commit().await
     }
 

@@ -225,3 +225,10 @@ async fn store_that_missed_writes_is_not_healthy_until_it_has_them() {
     cluster.network().heal_partitions();
     assert!(cluster.wait_until_healthy().await.stores[0].reconciled_version >= missed_version);
 }
+
+#[tokio::test(start_paused = true)]
+async fn commit_after_close_fails() {
+    let (_cluster, [client]) = start_cluster(Settings::default()).await;
+    client.close().await.unwrap();
+    assert_eq!(client.commit().await, Err(ClientError::Closed));
+}
