@@ -25,8 +25,7 @@ pub trait ClientListener: Send + Sync {
     /// The leader asks this client to delete the orphans that nobody has open. Calls do not overlap.
     async fn sweep_orphans(&self);
 
-    /// Returns when the advisory locks on `inodes` of every file that has been closed so far are released. Calls do
-    /// not overlap.
+    /// Returns when the advisory locks on `inodes` of every file that has been closed so far are released.
     async fn finish_closes(&self, _inodes: Vec<InodeNumber>) {}
 
     /// Calls can overlap.

@@ -75,7 +75,7 @@ pub trait Kernel: Send + Sync {
 
     /// Returns when [`File::unlock_all`](crate::File::unlock_all) has started for each file that was closed before
     /// the call. `has_closed_descriptor` is whether a file in question has had a call of
-    /// [`File::close_descriptor`](crate::File::close_descriptor). Calls do not overlap.
+    /// [`File::close_descriptor`](crate::File::close_descriptor). Calls can overlap.
     async fn deliver_closes(self: Arc<Self>, has_closed_descriptor: bool);
 
     /// Returns when the kernel's copies of the inodes in use reflect `event`. Calls can overlap.

@@ -16,7 +16,10 @@ impl Kernel for MountState {
     async fn deliver_closes(self: Arc<Self>, has_closed_descriptor: bool) {
         // Without FLUSH requests, no closed descriptor is reported.
         if has_closed_descriptor || self.options.local_posix_locks {
-            self.threads.wait_for_queued_requests(&self.own_mount).await;
+            // The caller may be a lock request that is cancelled.
+            tokio::spawn(async move { self.threads.wait_for_queued_requests(&self.own_mount).await })
+                .await
+                .ok();
         }
     }
 

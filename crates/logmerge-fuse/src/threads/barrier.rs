@@ -21,15 +21,21 @@ struct Round {
 
 #[derive(Default)]
 pub struct RequestBarrier {
-    /// Held for the whole of a round.
-    round_mutex: tokio::sync::Mutex<()>,
     round: Mutex<Round>,
     all_read: Condvar,
+    /// Locked for a whole round. Has the start time of the last one.
+    last_start_time: tokio::sync::Mutex<Option<Instant>>,
 }
 
 impl RequestThreads {
+    /// Concurrent callers share the next round. The future must not be dropped, since its round would overlap the next.
     pub async fn wait_for_queued_requests(&self, own_mount: &Arc<OwnMount>) {
-        let _round_guard = self.barrier.round_mutex.lock().await;
+        let call_time = Instant::now();
+        let mut last_start_time = self.barrier.last_start_time.lock().await;
+        if *last_start_time > Some(call_time) {
+            return;
+        }
+        *last_start_time = Some(Instant::now());
         let _suspension = self.parked_threads.suspend_parking();
         *self.barrier.round.lock() = Round { unread_count: self.thread_count, ..Round::default() };
         let calls = (0..self.thread_count).map(|_| {
