@@ -41,8 +41,9 @@ impl Inode {
             if chunk_index * CHUNK_SIZE < self.value.size_bytes {
                 old_length = operation.get_chunk_length(self.number, chunk_index)?.unwrap_or(0);
             }
-            let (key, extent) =
-                (Key::for_data(self.number, chunk_index), Extent::Inline(data.split_to(range.len())));
+            // A slice would keep the caller's whole buffer allocated, but count only with its length against the caches' limits.
+            let extent = Extent::Inline(Bytes::copy_from_slice(&data.split_to(range.len())));
+            let key = Key::for_data(self.number, chunk_index);
             let new_length = operation.splice_chunk(key, range.start, extent, CHUNK_BYTES)?;
             self.value.size_bytes = (chunk_index * CHUNK_SIZE + new_length as u64).max(self.value.size_bytes);
             self.record_chunk_length(operation, chunk_index, old_length, new_length);

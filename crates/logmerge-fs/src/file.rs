@@ -263,7 +263,7 @@ impl File {
         Ok(offset)
     }
 
-    /// One atomic write of up to [`MAX_ATOMIC_BYTES`], without copying whole chunks. Returns its offset.
+    /// One atomic write of up to [`MAX_ATOMIC_BYTES`]. Returns its offset.
     /// `clear_setid` is as in [`AttributeChanges`].
     pub async fn write_bytes(&self, data: Bytes, mode: WriteMode, clear_setid: bool) -> Result<u64> {
         self.write_bytes_if(data, mode, clear_setid, || Ok(())).await

@@ -1,4 +1,4 @@
-//! Changes part of a chunk without copying or reading the rest. See `journal/partial-chunks.md`.
+//! Changes part of a chunk without reading its stored parts. See `journal/partial-chunks.md`.
 
 use std::ops::Range;
 
@@ -7,8 +7,6 @@ use logmerge_format::{CHUNK_BYTES, Chunk, Extent};
 
 /// Adjacent extents in memory are copied into one up to this length.
 const MAX_JOINED_BYTES: usize = 4 << 10;
-/// A remainder of an extent in memory is copied up to this length, so that it does not keep a large buffer allocated.
-const MAX_COPIED_REMAINDER_BYTES: usize = 16 << 10;
 /// A chunk is rewritten at one block more, so 16 small overwrites share the cost of one rewrite.
 const MAX_BLOCK_COUNT: usize = 17;
 /// Appends of any length stay within it, since two adjacent extents are longer than `MAX_JOINED_BYTES`.
@@ -48,9 +46,8 @@ fn append_range(chunk: &mut Chunk, source: &Chunk, range: Range<usize>) {
         end += extent.length_bytes();
         let part = range.start.clamp(start, end) - start..range.end.clamp(start, end) - start;
         match extent {
-            Extent::Inline(contents)
-                if part.len() < contents.len() && part.len() <= MAX_COPIED_REMAINDER_BYTES =>
-            {
+            // A slice would keep more memory allocated than `dirty_limit` and the block cache count.
+            Extent::Inline(contents) if part.len() < contents.len() => {
                 append_extent(chunk, Extent::Inline(Bytes::copy_from_slice(&contents[part])));
             }
             _ => append_extent(chunk, extent.slice(part)),
