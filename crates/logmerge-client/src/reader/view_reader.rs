@@ -8,11 +8,16 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use logmerge_btree::NodeReader;
 use logmerge_format::{BlockError, IndexUnit, InodeNumber, Item, Key, KeyRange, Sequence};
 use logmerge_rpc::messages::{DirectorySources, LogSource, View};
 
 use super::MergedCursor;
+
+/// A lookup adds a concurrent read for this many log trees that it has read, so at most a fifth of its reads are unnecessary.
+const SEQUENTIAL_READ_COUNT: usize = 4;
+const MAX_CONCURRENT_READS: usize = 128;
 
 pub struct ViewReader<'a> {
     nodes: &'a NodeReader,
@@ -55,15 +60,25 @@ impl<'a> ViewReader<'a> {
             }
         };
         sources.sort_by_key(|source| Reverse(source.max_sequence));
-        let mut newest: Option<Item> = None;
-        for (index, source) in sources.iter().enumerate() {
-            if newest.as_ref().is_some_and(|item| item.sequence >= source.max_sequence) {
+        let (mut newest, mut read_indexes) = (None::<Item>, BTreeSet::new());
+        let mut sources = sources.into_iter();
+        loop {
+            let batch_count = (read_indexes.len() / SEQUENTIAL_READ_COUNT).clamp(1, MAX_CONCURRENT_READS);
+            let is_newer =
+                |source: &LogSource| newest.as_ref().is_none_or(|item| item.sequence < source.max_sequence);
+            let unread =
+                sources.by_ref().take_while(is_newer).filter(|source| read_indexes.insert(source.root_index));
+            let roots = Vec::from_iter(
+                unread.take(batch_count).map(|source| self.view.log_roots[source.root_index as usize]),
+            );
+            if roots.is_empty() {
                 break;
             }
-            if sources[..index].iter().all(|earlier| earlier.root_index != source.root_index) {
-                self.log_tree_read_count += 1;
-                let root = self.view.log_roots[source.root_index as usize];
-                newest = choose_newer_item(newest, self.nodes.get_item(Some(root), key).await?);
+            self.log_tree_read_count += roots.len() as u64;
+            for item in
+                try_join_all(roots.into_iter().map(|root| self.nodes.get_item(Some(root), key))).await?
+            {
+                newest = choose_newer_item(newest, item);
             }
         }
         if newest.is_none() {
