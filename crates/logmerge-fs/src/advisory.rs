@@ -220,14 +220,14 @@ impl File {
     pub async fn test_lock(&self, lock: FileLock) -> Result<Option<FileLock>> {
         let conflict =
             self.description.shared.client.test_advisory_lock(self.build_lock_request(lock)?).await?;
-        Ok(conflict.map(FileLock::from_message))
+        self.check_usable().map(|()| conflict.map(FileLock::from_message))
     }
 
     /// `F_SETLK`: returns whether the lock was acquired.
     pub async fn try_lock(&self, lock: FileLock) -> Result<bool> {
         let acquire =
             self.description.shared.client.try_acquire_advisory_lock(self.build_lock_request(lock)?);
-        Ok(self.run_as_holder(lock.owner, acquire).await?.is_none())
+        self.run_as_holder(lock, async { Ok(acquire.await?.is_none()) }).await
     }
 
     /// `F_SETLKW`: waits for the lock, or fails with `EINTR` when `interrupt` completes.
@@ -236,21 +236,32 @@ impl File {
     pub async fn lock(&self, lock: FileLock, interrupt: impl Future<Output = ()>) -> Result<()> {
         let request = self.build_lock_request(lock)?;
         let acquire = self.description.shared.client.acquire_advisory_lock(request, interrupt);
-        ensure(self.run_as_holder(lock.owner, acquire).await?, libc::EINTR)
+        ensure(self.run_as_holder(lock, async { Ok(acquire.await?) }).await?, libc::EINTR)
     }
 
     /// Registers `owner` before `acquire`, for a fence just after the grant, and again when it ends or is dropped, because a
     /// concurrent `close_descriptor` removes the registration.
-    async fn run_as_holder<T>(&self, owner: LockOwner, acquire: impl Future<Output = T>) -> T {
-        self.description.wait_for_previous_owner(owner).await;
-        self.description.register_holder(owner);
-        let _guard = RegistrationGuard(&self.description, owner);
-        acquire.await
+    async fn run_as_holder(
+        &self,
+        lock: FileLock,
+        acquire: impl Future<Output = Result<bool>>,
+    ) -> Result<bool> {
+        self.description.wait_for_previous_owner(lock.owner).await;
+        self.description.register_holder(lock.owner);
+        let _guard = RegistrationGuard(&self.description, lock.owner);
+        let is_acquired = acquire.await?;
+        // The request is repeated after a fence, which may have ended a lock that it was to upgrade.
+        let result = self.check_usable();
+        if is_acquired && result.is_err() {
+            self.description.shared.client.release_advisory_lock(lock.to_message(self.inode())).await?;
+        }
+        result.map(|()| is_acquired)
     }
 
     /// `F_UNLCK`: releases the byte range of `lock`.
     pub async fn unlock(&self, lock: FileLock) -> Result<()> {
-        Ok(self.description.shared.client.release_advisory_lock(self.build_lock_request(lock)?).await?)
+        self.description.shared.client.release_advisory_lock(self.build_lock_request(lock)?).await?;
+        self.check_usable()
     }
 
     /// `close`: releases every lock of `owner` on this inode, through whichever handle it was acquired.

@@ -76,3 +76,24 @@ async fn cancelled_lock_does_not_undo_a_concurrent_lock_of_its_owner() {
     assert_eq!(tokio::join!(cancel_after_delay(file.try_lock(lock), 20), file.try_lock(lock)).1, Ok(true));
     assert_eq!(remote.test_lock(lock).await, Ok(Some(lock)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn upgrade_or_unlock_fails_if_a_fence_ends_its_lock_meanwhile() {
+    let (cluster, clients) = start_cluster().await;
+    let ([file, remote], exclusive) =
+        (open_shared_file(&cluster, &clients).await, create_lock(1, 0..=9, true));
+    assert!(file.try_lock(create_lock(1, 0..=19, false)).await.unwrap());
+    cluster.network().isolate_host("client-0");
+    let lock_remotely = async {
+        remote.lock(exclusive, std::future::pending()).await.unwrap();
+        remote.unlock(exclusive).await.unwrap();
+        cluster.network().heal_partitions();
+    };
+    let (upgrade, unlock, ()) = tokio::join!(
+        file.lock(exclusive, std::future::pending()),
+        file.unlock(create_lock(1, 10..=19, false)),
+        lock_remotely
+    );
+    assert_eq!([get_errno(upgrade), get_errno(unlock)], [libc::EIO; 2]);
+    assert_eq!(remote.test_lock(exclusive).await, Ok(None));
+}
