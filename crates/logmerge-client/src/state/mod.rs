@@ -113,6 +113,8 @@ impl State {
     pub fn reset_registration(&mut self) -> Vec<AdvisoryLock> {
         self.process.lease.clear_expiry();
         let rejoining = Self {
+            // A record may have applied unanswered, and the view of a listing outlives the fence.
+            last_commit_tick: self.advance_tick(),
             process: std::mem::take(&mut self.process),
             inode_uses: self.inode_uses.reset_registration(),
             lock_attempts: std::mem::take(&mut self.lock_attempts),

@@ -234,3 +234,25 @@ async fn file_that_was_locked_during_a_fence_counts_as_open_after_the_rejoin() {
     other.remove_file("file").await.unwrap();
     assert_eq!(file.read_at(0, 100).await.unwrap(), "contents");
 }
+
+#[tokio::test(start_paused = true)]
+async fn directory_stream_does_not_return_to_an_old_view_after_a_fence() {
+    let (cluster, [client, other]) = start_cluster().await;
+    for index in 0..10_000 {
+        client.create(ROOT, format!("{index:05}"), 0o644).await.unwrap();
+    }
+    client.commit().await.unwrap();
+    client.remove_file("09999").await.unwrap();
+    let directory = client.open_directory(ROOT).await.unwrap();
+    let mut entries = directory.read_entries(0, 10).await.unwrap();
+    other.create(ROOT, "00100-new", 0o644).await.unwrap();
+    entries = directory.read_entries(entries[entries.len() - 1].1, 10).await.unwrap();
+    client.remove_file("09998").await.unwrap();
+    client.commit().await.unwrap();
+    fence_first_client(&cluster, &client, &other).await;
+    let mut last_name = None;
+    while let Some((entry, offset)) = entries.pop() {
+        (last_name, entries) = (Some(entry.name), directory.read_entries(offset, 1000).await.unwrap());
+    }
+    assert_eq!(last_name.unwrap(), "09997");
+}
