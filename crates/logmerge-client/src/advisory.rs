@@ -25,12 +25,15 @@ struct AttemptGuard<'a> {
     shared: &'a Shared,
     request_id: RequestId,
     reply: oneshot::Receiver<Option<AdvisoryLock>>,
+    /// A grant turns a write lock of the owner into a read lock.
+    is_downgrade: bool,
+    is_answered: bool,
 }
 
 impl AttemptGuard<'_> {
     /// Returns the conflicting lock, if any. Fails if the stream has ended.
     async fn wait_for_reply(mut self) -> Result<Option<AdvisoryLock>, oneshot::error::RecvError> {
-        (&mut self.reply).await
+        (&mut self.reply).await.inspect(|_| self.is_answered = true)
     }
 }
 
@@ -43,7 +46,7 @@ impl Drop for AttemptGuard<'_> {
         if attempt.is_awaited {
             state.signals.state_changed.notify_waiters();
         }
-        if !self.reply.is_terminated() {
+        if !self.is_answered {
             state.cancel_lock_attempt(attempt);
         }
     }
@@ -128,7 +131,8 @@ impl Client {
     ) -> Result<Option<AdvisoryLock>, ClientError> {
         self.release_before_upgrade(lock).await?;
         loop {
-            if let Ok(conflict) = self.start_lock_attempt(lock, true).await?.wait_for_reply().await {
+            let attempt = self.start_lock_attempt(lock, true).await?;
+            if let Some(conflict) = self.finish_lock_attempt(attempt, lock).await? {
                 return Ok(conflict);
             }
         }
@@ -151,7 +155,7 @@ impl Client {
                 () = &mut interrupt => return Ok(false),
             };
             // A request in flight is not interrupted, so a call that meets no conflict never fails with `EINTR`.
-            if attempt.wait_for_reply().await == Ok(None) {
+            if self.finish_lock_attempt(attempt, lock).await? == Some(None) {
                 return Ok(true);
             }
             tokio::select! {
@@ -183,10 +187,31 @@ impl Client {
                     ClientAdvisoryMessage::Advisory { request_id, action, lock, confirms_conflict }
                 })?;
             state.lock_attempts.push(LockAttempt { request_id, lock, replaced: None, is_awaited: false });
-            Some((request_id, reply))
+            let is_downgraded =
+                |held: &AdvisoryLock| held.is_exclusive && held.overlaps_with_same_owner(&lock);
+            Some((request_id, reply, !lock.is_exclusive && state.advisory_locks.iter().any(is_downgraded)))
         };
-        let (request_id, reply) = self.shared.wait_until(try_send).await?;
-        Ok(AttemptGuard { shared: &self.shared, request_id, reply })
+        let (request_id, reply, is_downgrade) = self.shared.wait_until(try_send).await?;
+        Ok(AttemptGuard { shared: &self.shared, request_id, reply, is_downgrade, is_answered: false })
+    }
+
+    /// Returns the conflicting lock, if any, or `None` if the answer was lost and the request had no effect.
+    async fn finish_lock_attempt(
+        &self,
+        attempt: AttemptGuard<'_>,
+        lock: AdvisoryLock,
+    ) -> Result<Option<Option<AdvisoryLock>>, ClientError> {
+        let is_downgrade = attempt.is_downgrade;
+        let reply = attempt.wait_for_reply().await;
+        if reply.is_ok() || !is_downgrade {
+            return Ok(reply.ok());
+        }
+        // Another client may have a read lock by now, so the caller must not get a result that implies its write lock.
+        loop {
+            if let Ok(conflict) = self.start_lock_attempt(lock, true).await?.wait_for_reply().await {
+                return conflict.map_or(Ok(Some(None)), |_| Err(ClientError::IncompleteDowngrade));
+            }
+        }
     }
 
     /// As on Linux, an upgrade of a `flock` first drops the shared lock, so that two upgrades cannot deadlock.

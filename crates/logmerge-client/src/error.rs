@@ -19,6 +19,9 @@ pub enum ClientError {
     /// The client was fenced before the changes were committed. It rejoins by itself.
     #[error("the client was fenced and its uncommitted changes are lost")]
     Fenced,
+    /// The answer to a downgrade was lost, and its repetition met a lock on bytes that the owner did not hold.
+    #[error("the write lock became a read lock, but the rest of the requested range has a conflicting lock")]
+    IncompleteDowngrade,
     #[error("the client is closed")]
     Closed,
     /// Every server refused the credentials, the cluster id or the protocol version.

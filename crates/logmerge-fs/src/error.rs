@@ -113,6 +113,7 @@ impl From<ClientError> for Error {
         let kind = match error {
             ClientError::BacklogFull => ErrorKind::BacklogFull,
             ClientError::NoSpace => ErrorKind::Posix(libc::ENOSPC),
+            ClientError::IncompleteDowngrade => ErrorKind::Posix(libc::EIO),
             ClientError::Fenced => ErrorKind::Fenced,
             ClientError::Closed => ErrorKind::Closed,
             ClientError::Refused(_) => ErrorKind::Refused,

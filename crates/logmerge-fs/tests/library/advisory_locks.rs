@@ -97,3 +97,18 @@ async fn upgrade_or_unlock_fails_if_a_fence_ends_its_lock_meanwhile() {
     assert_eq!([get_errno(upgrade), get_errno(unlock)], [libc::EIO; 2]);
     assert_eq!(remote.test_lock(exclusive).await, Ok(None));
 }
+
+#[tokio::test(start_paused = true)]
+async fn downgrade_whose_reply_is_lost_is_not_interrupted() {
+    let (cluster, clients) = start_cluster().await;
+    let ([file, remote], shared) = (open_shared_file(&cluster, &clients).await, create_lock(1, 0..=9, false));
+    assert!(file.try_lock(create_lock(1, 0..=9, true)).await.unwrap());
+    cluster.network().partition_one_way(&cluster.wait_for_leader().await.to_host(), "client-0");
+    let lock_remotely = async {
+        remote.lock(shared, std::future::pending()).await.unwrap();
+        cluster.network().reset_connections("client-0");
+        cluster.network().heal_partitions();
+    };
+    assert_eq!(tokio::join!(file.lock(shared, sleep(Duration::from_millis(1))), lock_remotely).0, Ok(()));
+    assert_eq!(remote.test_lock(shared).await, Ok(None));
+}
