@@ -1,6 +1,7 @@
 //! `flock` and `fcntl` locks. The leader arbitrates them; this module ties them to open files.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use logmerge_client::{AdvisoryLock, Client, ClientListener};
 use logmerge_format::InodeNumber;
@@ -216,11 +217,22 @@ impl File {
         Ok(lock.to_message(self.inode()))
     }
 
+    /// Like `check_usable`, and also fails if a fence has lost the file or let another client delete it.
+    async fn check_after_fence(&self) -> Result<()> {
+        let (fence_count, checked_count) =
+            (self.to_file_system().fence_count(), &self.description.checked_fence_count);
+        if checked_count.load(Ordering::Relaxed) < fence_count {
+            Box::pin(self.inspect_inode(|_, _| Ok(()))).await?;
+            checked_count.fetch_max(fence_count, Ordering::Relaxed);
+        }
+        self.check_usable()
+    }
+
     /// `F_GETLK`: returns a lock, on any client, that conflicts with `lock`.
     pub async fn test_lock(&self, lock: FileLock) -> Result<Option<FileLock>> {
         let conflict =
             self.description.shared.client.test_advisory_lock(self.build_lock_request(lock)?).await?;
-        self.check_usable().map(|()| conflict.map(FileLock::from_message))
+        self.check_after_fence().await.map(|()| conflict.map(FileLock::from_message))
     }
 
     /// `F_SETLK`: returns whether the lock was acquired.
@@ -246,12 +258,13 @@ impl File {
         lock: FileLock,
         acquire: impl Future<Output = Result<bool>>,
     ) -> Result<bool> {
+        self.check_after_fence().await?;
         self.description.wait_for_previous_owner(lock.owner).await;
         self.description.register_holder(lock.owner);
         let _guard = RegistrationGuard(&self.description, lock.owner);
         let is_acquired = acquire.await?;
         // The request is repeated after a fence, which may have ended a lock that it was to upgrade.
-        let result = self.check_usable();
+        let result = self.check_after_fence().await;
         if is_acquired && result.is_err() {
             self.description.shared.client.release_advisory_lock(lock.to_message(self.inode())).await?;
         }

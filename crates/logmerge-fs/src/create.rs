@@ -14,6 +14,19 @@ use crate::error::ensure;
 use crate::inode::{Entry, Inode};
 use crate::{Attributes, CreateOptions, Error, File, FileSystem, FileType, MAX_SYMLINK_BYTES, Owner, Result};
 
+impl File {
+    /// Like [`File::new`]. The handle fails if `creation` is lost.
+    fn with_creation(
+        file_system: &FileSystem,
+        inode: InodeNumber,
+        creation: Option<logmerge_client::TransactionHandle>,
+    ) -> Self {
+        let file = Self::new(file_system, inode);
+        creation.into_iter().for_each(|transaction| file.description.status.record_change(transaction));
+        file
+    }
+}
+
 impl FileSystem {
     /// Creates and opens a regular file, as `O_CREAT | O_EXCL` does.
     pub async fn create(
@@ -27,10 +40,10 @@ impl FileSystem {
             let mut inode = self.link_new_inode(operation, parent, &key, FileType::Regular, options)?;
             operation.open_inode(inode.number)?;
             inode.store(operation)?;
-            Ok(inode.to_attributes())
+            Ok((inode.to_attributes(), operation.get_transaction()))
         };
-        let attributes = self.run_change(&[parent], create).await?;
-        Ok((File::new(self, attributes.inode), attributes))
+        let (attributes, creation) = self.run_change(&[parent], create).await?;
+        Ok((File::with_creation(self, attributes.inode, Some(creation)), attributes))
     }
 
     /// Atomically opens a regular file or creates it, and returns whether it was created. Fails with `EISDIR` if
@@ -68,10 +81,11 @@ impl FileSystem {
                 inode
             };
             operation.open_inode(inode.number)?;
-            Ok((inode.to_attributes(), existing.is_none()))
+            Ok((inode.to_attributes(), existing.is_none().then(|| operation.get_transaction())))
         };
-        let (attributes, is_created) = self.run_change(&[parent], open_or_create).await?;
-        Ok((File::new(self, attributes.inode), attributes, is_created))
+        let (attributes, creation) = self.run_change(&[parent], open_or_create).await?;
+        let is_created = creation.is_some();
+        Ok((File::with_creation(self, attributes.inode, creation), attributes, is_created))
     }
 
     /// `O_TMPFILE`: creates and opens a file without a name. [`link`](Self::link) can give it one.
@@ -89,11 +103,11 @@ impl FileSystem {
             inode.value.flags |= InodeValue::LINKABLE;
             inode.store(operation)?;
             operation.open_inode(inode.number)?;
-            Ok(inode.to_attributes())
+            Ok((inode.to_attributes(), operation.get_transaction()))
         };
-        let attributes = self.run_change(&[], create).await?;
+        let (attributes, creation) = self.run_change(&[], create).await?;
         self.shared.orphans.track_inode(attributes.inode);
-        Ok((File::new(self, attributes.inode), attributes))
+        Ok((File::with_creation(self, attributes.inode, Some(creation)), attributes))
     }
 
     /// Creates the directory `name` in `parent`. Fails with `EEXIST` if the name exists.

@@ -87,6 +87,8 @@ pub(crate) struct FileDescription {
     pub inode: InodeNumber,
     pub status: Arc<HandleStatus>,
     pub is_page_writer: AtomicBool,
+    /// The client's fence count when a lock call last found the inode.
+    pub checked_fence_count: std::sync::atomic::AtomicU64,
 }
 
 impl Drop for FileDescription {
@@ -164,6 +166,7 @@ impl File {
             inode,
             status: Arc::default(),
             is_page_writer: false.into(),
+            checked_fence_count: 0.into(),
         };
         Self { description: Arc::new(description), caller: file_system.caller }
     }

@@ -112,3 +112,17 @@ async fn downgrade_whose_reply_is_lost_is_not_interrupted() {
     assert_eq!(tokio::join!(file.lock(shared, sleep(Duration::from_millis(1))), lock_remotely).0, Ok(()));
     assert_eq!(remote.test_lock(shared).await, Ok(None));
 }
+
+#[tokio::test(start_paused = true)]
+async fn lock_fails_on_a_file_whose_creation_was_lost() {
+    let (cluster, [client, other]) = start_cluster().await;
+    let (created, opened) =
+        (client.create_path("file").await.unwrap(), client.open_path("file").await.unwrap());
+    cluster.network().isolate_host("client-0");
+    other.create_path("file").await.unwrap();
+    cluster.network().heal_partitions();
+    for file in [&opened, &created] {
+        assert_eq!(get_errno(file.try_lock(create_lock(1, 0..=9, true)).await), libc::EIO);
+    }
+    assert_eq!(get_errno(created.check_usable()), libc::EIO);
+}
