@@ -69,8 +69,12 @@ impl KernelAttributes {
 
     /// Runs a GETATTR.
     pub async fn get_attributes(&self, caller: &FileSystem, inode: InodeNumber) -> Result<AttributeReply> {
-        let is_own_thread = self.own_mount.is_own_thread(caller.caller().id);
-        let usage = if is_own_thread { AttributeUse::OwnRefresh } else { AttributeUse::Stat };
+        let thread_id = caller.caller().id;
+        let usage = match self.own_mount.get_use(thread_id) {
+            Some(usage) if !usage.is_refresh => AttributeUse::OwnLookup,
+            _ if self.own_mount.is_own_thread(thread_id) => AttributeUse::OwnRefresh,
+            _ => AttributeUse::Stat,
+        };
         self.read_attributes(caller, inode, usage).await
     }
 

@@ -63,6 +63,7 @@ impl Adapter {
         let signal = CancellationToken::new();
         self.respond(Interruptible(signal.clone()), request, reply, send_empty, |context| async move {
             let file = context.files.get_file(&context.caller, handle)?;
+            let lock = Box::pin(context.files.resolve_lock(&context.caller, handle, lock)).await?;
             match lock_type {
                 LockType::Unlock => return file.unlock(lock).await,
                 _ if waits => file.lock(lock, signal.cancelled()).await?,
@@ -352,6 +353,8 @@ impl Filesystem for Adapter {
         // Only a direct read names a lock owner.
         if lock_owner.is_some() {
             return self.respond(Ordinary, request, reply, send_slices, |context| async move {
+                let bytes = offset..offset + u64::from(length);
+                context.write_back_files(context.files.find_unflushed_file(handle, bytes)?).await;
                 let slices =
                     context.files.read_file(&context.caller, handle, offset, length as usize).await?;
                 context.files.copy_to_mapped_buffer(&context.caller, handle, offset, &slices).await?;
@@ -594,6 +597,7 @@ impl Filesystem for Adapter {
     ) {
         let lock = to_posix_lock(owner, first_byte, last_byte, lock_type);
         self.respond(Ordinary, request, reply, send_conflict, |context| async move {
+            let lock = Box::pin(context.files.resolve_lock(&context.caller, handle, lock)).await?;
             context.files.get_file(&context.caller, handle)?.test_lock(lock).await
         });
     }

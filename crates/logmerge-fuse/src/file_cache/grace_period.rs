@@ -1,14 +1,14 @@
 //! Grace periods for the threads that are about to read the kernel's size, and expect it to be the old one.
 //!
-//! `read` and `splice` find the last page, which is padded with zeros, and then read the size. `stat` and `lseek` find the
-//! attributes valid and then read it. None of them holds a lock or sleeps in between, so a thread has passed once it has slept
+//! `read` and `splice` find the last page, which is padded with zeros, and then read the size. `lseek` requests the
+//! attributes and then reads it. None of them holds a lock or sleeps in between, so a thread has passed once it has slept
 //! or used CPU time. Only runnable threads are waited for, so this forms no wait cycle.
 
 use std::time::Instant;
 
 use parking_lot::Mutex;
 use smallvec::SmallVec;
-use tokio::time::timeout_at;
+use tokio::time::{timeout, timeout_at};
 
 use super::kernel::{KernelAccess, run_blocking};
 use crate::linux::process::{
@@ -44,9 +44,17 @@ impl FileUsers {
 
     pub fn add_caller(&self, thread_id: u32) {
         let mut caller_ids = self.caller_ids.lock();
-        if !caller_ids.contains(&thread_id) {
-            caller_ids.insert(0, thread_id);
-            caller_ids.truncate(MAX_CALLER_COUNT);
+        caller_ids.retain(|caller_id| *caller_id != thread_id);
+        caller_ids.insert(0, thread_id);
+        caller_ids.truncate(MAX_CALLER_COUNT);
+    }
+
+    /// Has no deadline: a thread that has requested the size reads the kernel's, however late it runs.
+    pub async fn wait_for_callers(&self, kernel: &KernelAccess) {
+        let caller_ids = self.caller_ids.lock().to_vec();
+        let mut wait = std::pin::pin!(run_blocking(move || wait_for_runnable_threads(caller_ids, None)));
+        while timeout(kernel.get_caller_timeout(), &mut wait).await.is_err() {
+            kernel.file_system.report_invalidation_progress();
         }
     }
 
@@ -70,23 +78,21 @@ impl FileUsers {
     }
 }
 
+/// Returns `false` after the timeout.
 pub async fn wait_for_threads(
     kernel: &KernelAccess,
     list_threads: impl FnOnce() -> Vec<u32> + Send + 'static,
-) {
+) -> bool {
     let deadline = Instant::now() + kernel.get_caller_timeout();
-    let _ = timeout_at(
-        deadline.into(),
-        run_blocking(move || wait_for_runnable_threads(list_threads(), deadline)),
-    )
-    .await;
+    let wait = run_blocking(move || wait_for_runnable_threads(list_threads(), Some(deadline)));
+    timeout_at(deadline.into(), wait).await.is_ok() && Instant::now() < deadline
 }
 
 pub async fn wait_for_own_threads(kernel: &KernelAccess) {
-    wait_for_threads(kernel, || list_descendant_threads(vec![std::process::id()])).await
+    wait_for_threads(kernel, || list_descendant_threads(vec![std::process::id()])).await;
 }
 
-/// For `stat`, which needs no descriptor. Concurrent calls share one grace period.
+/// Concurrent calls share one grace period.
 pub async fn wait_for_all_threads(kernel: &KernelAccess) {
     let call_time = Some(Instant::now());
     let mut last_start_time = kernel.host_grace_period_time.lock().await;

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use logmerge_fs::{Error, File, LockMode, Result};
 use rangemap::RangeSet;
@@ -10,11 +10,15 @@ use tokio::time::timeout;
 
 use super::admission::RequestGuard;
 use super::pages::round_to_pages;
+use super::size::is_near_unbounded_size;
 use super::state::{Access, FileState, HandleKind};
 use super::table::CachedFile;
 use crate::linux::notifications::{POLL_INTERVAL, invalidate_attributes};
 use crate::linux::process::ProgressProbe;
 use crate::watchdog::WatchedFile;
+
+/// How long a READ waits for a restoration that the READ itself may be preventing.
+const BLOCKED_RESTORATION_DELAY: Duration = Duration::from_millis(100);
 
 /// Counts one handle until it is dropped. The library's `File` must outlive it.
 pub struct CacheHandle {
@@ -98,6 +102,20 @@ impl CacheHandle {
         self.file.lock_state().size.is_contended(Instant::now(), self.file.kernel().lease)
     }
 
+    /// Whether a sender that has just computed `offset` from the kernel's size has used the true one.
+    pub fn had_true_size(&self, offset: u64) -> bool {
+        let is_true =
+            |state: &FileState| state.has_lock(LockMode::Shared) && state.size.get_known_bytes().is_some();
+        !is_near_unbounded_size(offset) && is_true(&self.file.lock_state())
+    }
+
+    /// Returns the distance of `offset` from the kernel's size, if that is unbounded and near `offset`.
+    pub async fn subtract_unbounded_size(&self, offset: u64, thread_id: u32) -> Option<i64> {
+        is_near_unbounded_size(offset).then_some(())?;
+        let kernel_bytes = self.file.kernel().read_cached_size(self.file.inode, thread_id).await.ok()?;
+        is_near_unbounded_size(kernel_bytes).then(|| offset as i64 - kernel_bytes as i64)
+    }
+
     /// Called for a GETATTR whose sender then uses the kernel's size instead of the reply's. Keep the result until the reply.
     pub async fn prepare_size_read(&self, thread_id: u32) -> Result<RequestGuard> {
         self.file.users.add_caller(thread_id);
@@ -135,15 +153,18 @@ impl CacheHandle {
     pub async fn admit_page_read(&self, read: &mut PageRead) -> Result<LockMode> {
         let (file, kernel) = (&self.file, self.file.kernel());
         loop {
-            let _request = tokio::select! {
+            let (_request, needs_size) = tokio::select! {
                 biased;
-                request = file.admit_with_true_size(read.thread_id, Some(&read.access)) => request?,
+                request = file.admit_with_true_size(read.thread_id, Some(&read.access)) => (request?, true),
+                request = Box::pin(self.admit_without_size(&read.access)) => (request?, false),
                 // This unlocks the pages, and the kernel repeats a failed readahead.
                 () = self.wait_for_deadlock(&read.access) => return Err(Error::from_errno(libc::ETIMEDOUT)),
             };
             let mut state = file.lock_state();
             let had_pages = state.pages.has_pages();
-            if state.try_add_read(&read.access, kernel.file_system.fence_count()) {
+            let try_add_read =
+                if needs_size { FileState::try_add_read } else { FileState::try_add_unpadded_read };
+            if try_add_read(&mut state, &read.access, kernel.file_system.fence_count()) {
                 self.mark_pages_cached(state.has_modifiable_pages());
                 if !had_pages && state.has_modifiable_pages() {
                     // The cached `st_blocks` omits these pages.
@@ -151,6 +172,26 @@ impl CacheHandle {
                 }
                 read.size_version = state.size.version();
                 return Ok(state.get_page_lock_mode());
+            }
+        }
+    }
+
+    /// The kernel accepts no size during `fallocate` or a write through the page cache, whose caller may be waiting for the pages of
+    /// `access`. Pages without padding need none. Never returns for any other READ that is not a readahead.
+    async fn admit_without_size(&self, access: &Access) -> Result<RequestGuard> {
+        let (file, Access::Read { range, .. }) = (&self.file, access) else {
+            unreachable!("access={access:?}")
+        };
+        loop {
+            file.wait_until(|state| state.may_block_restoration(access)).await;
+            tokio::time::sleep(BLOCKED_RESTORATION_DELAY).await;
+            let request = file.admit_request(access).await?;
+            file.kernel().watchdog.wait_until_idle().await;
+            file.kernel().check_not_closing()?;
+            if range.end <= file.kernel().file_system.get_attributes(file.inode).await?.size_bytes {
+                return Ok(request);
+            } else if self.try_fail_readahead(range.clone()) {
+                return Err(Error::from_errno(libc::ETIMEDOUT));
             }
         }
     }
@@ -209,11 +250,6 @@ impl CacheHandle {
     /// The ranges in which a mapping may have stored data that the file does not have yet.
     pub fn list_modifiable_ranges(&self) -> RangeSet<u64> {
         self.file.lock_state().list_modifiable_ranges()
-    }
-
-    /// Has the kernel write back what mappings have stored in `bytes`.
-    pub async fn flush_modified_pages(&self, bytes: Range<u64>) {
-        self.file.drop_modifiable_pages(bytes).await
     }
 
     /// The client's fence count when the oldest cached page was read.

@@ -6,14 +6,14 @@ use std::time::Instant;
 use logmerge_fs::LockMode;
 use tokio::time::{sleep, timeout, timeout_at};
 
-use super::grace_period::{wait_for_all_threads, wait_for_threads};
+use super::grace_period::wait_for_threads;
 use super::kernel::run_blocking;
 use super::pages::WHOLE_FILE;
 use super::size::KernelSize;
 use super::state::FileState;
 use super::table::CachedFile;
 use crate::linux::notifications::{
-    POLL_INTERVAL, UNBOUNDED_BYTES, drop_pages, invalidate_attributes, raise_size, run_until_blocked,
+    POLL_INTERVAL, UNBOUNDED_BYTES, drop_pages, raise_size, run_until_blocked,
 };
 
 /// Holds back the fills of a range until it is dropped.
@@ -51,6 +51,7 @@ impl Invalidation {
 
     /// Requires that the file has no pages.
     async fn make_size_unbounded(&self) {
+        self.0.lock_state().size.record_contention(Instant::now());
         let old_size = self.0.lock_state().size.value();
         if old_size == KernelSize::Unbounded {
             return;
@@ -83,16 +84,8 @@ impl CachedFile {
     /// A grace period for the threads that use the file through a descriptor.
     pub(super) async fn wait_for_users(&self) {
         let file = self.clone();
-        wait_for_threads(self.kernel(), move || file.users.list_threads()).await;
-    }
-
-    async fn stop_caching_attributes(&self) {
-        if self.lock_state().size.record_contention(Instant::now(), self.kernel().lease) {
-            invalidate_attributes(self.kernel().device(), self.inode);
-            tokio::select! {
-                () = wait_for_all_threads(self.kernel()) => self.lock_state().size.finish_attribute_grace_period(),
-                () = self.wait_until(|state| state.handles().total == 0) => {}
-            }
+        if !wait_for_threads(self.kernel(), move || file.users.list_threads()).await {
+            self.users.wait_for_callers(self.kernel()).await;
         }
     }
 
@@ -101,7 +94,6 @@ impl CachedFile {
         let file = self.clone();
         // An aborted request must not end the invalidation before the raise.
         let task = tokio::spawn(async move {
-            file.stop_caching_attributes().await;
             let invalidation = file.start_invalidation(WHOLE_FILE, |_| true).await;
             if let Some(page) = locked_page {
                 file.lock_state().pages.remove_pages(page.clone());
@@ -119,14 +111,9 @@ impl CachedFile {
             sleep(POLL_INTERVAL).await;
         }
         let needs_raise = |state: &FileState| retained.is_none() && state.has_lock(LockMode::Shared);
-        if needs_raise(&self.lock_state()) {
-            self.stop_caching_attributes().await;
-        }
         self.wait_until(|state| state.try_start_release(retained)).await;
         let invalidation = self.stop_requests_and_drop_pages(retained).await;
         if needs_raise(&self.lock_state()) {
-            // The file may have been closed and opened again.
-            self.stop_caching_attributes().await;
             invalidation.make_size_unbounded().await;
             if self.lock_state().has_ambiguous_direct_writes() {
                 let kernel = self.kernel();

@@ -222,6 +222,9 @@ impl PageState {
     }
 
     pub fn finish_invalidation(&mut self) {
+        if self.is_invalidating_file() {
+            self.failed_readaheads.clear();
+        }
         self.invalidated_range = None;
         self.fence_count = self.fence_count.filter(|_| self.has_pages());
         self.limit_range_count();

@@ -16,6 +16,11 @@ pub fn is_unbounded_offset(offset: u64) -> bool {
     (UNBOUNDED_BYTES..UNBOUNDED_BYTES + UNBOUNDED_RANGE_BYTES).contains(&offset)
 }
 
+/// Whether `offset` may be relative to an unbounded size.
+pub fn is_near_unbounded_size(offset: u64) -> bool {
+    offset.abs_diff(UNBOUNDED_BYTES) < UNBOUNDED_RANGE_BYTES
+}
+
 /// The kernel's size once it has applied the last reply.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum KernelSize {
@@ -65,24 +70,14 @@ pub struct SizeState {
     previous_bytes: Option<u64>,
     /// The other sizes that an append which holds the inode's kernel lock may have read.
     earlier_sizes: SmallVec<[u64; 2]>,
-    /// When attributes last got a TTL.
-    ttl_time: Option<Instant>,
     /// When the size last had to become unbounded.
     contention_time: Option<Instant>,
 }
 
 impl SizeState {
-    pub fn new(value: KernelSize, now: Instant) -> Self {
+    pub fn new(value: KernelSize) -> Self {
         let (version, unapplied_reply, previous_bytes, earlier_sizes, contention_time) = Default::default();
-        Self {
-            value,
-            version,
-            unapplied_reply,
-            previous_bytes,
-            earlier_sizes,
-            ttl_time: Some(now),
-            contention_time,
-        }
+        Self { value, version, unapplied_reply, previous_bytes, earlier_sizes, contention_time }
     }
 
     pub fn value(&self) -> KernelSize {
@@ -122,11 +117,6 @@ impl SizeState {
         if self.value != KernelSize::Unbounded {
             self.set_value(KernelSize::UNKNOWN);
         }
-    }
-
-    pub fn record_cached_reply(&mut self, size_bytes: u64, now: Instant) {
-        self.ttl_time = Some(now);
-        self.record_discardable_reply(size_bytes);
     }
 
     /// Records attributes that the kernel discards if another change of the inode overlaps their request.
@@ -213,19 +203,12 @@ impl SizeState {
             || self.earlier_sizes.len() > MAX_EARLIER_SIZE_COUNT
     }
 
-    /// If so, attributes get no TTL, so that the size can become unbounded again without a grace period for `stat`.
+    /// Whether the size has had to become unbounded within the last `lease`.
     pub fn is_contended(&self, now: Instant, lease: Duration) -> bool {
         self.contention_time.is_some_and(|time| now < time + lease)
     }
 
-    /// Returns whether a thread may be using cached attributes. The delay until a TTL starts, the TTL, and the delay
-    /// until a thread runs are each at most an eighth of `lease`.
-    pub fn record_contention(&mut self, now: Instant, lease: Duration) -> bool {
+    pub fn record_contention(&mut self, now: Instant) {
         self.contention_time = Some(now);
-        self.ttl_time.is_some_and(|time| now < time + lease / 8 * 3)
-    }
-
-    pub fn finish_attribute_grace_period(&mut self) {
-        self.ttl_time = None;
     }
 }

@@ -324,10 +324,21 @@ impl FileState {
 
     /// Returns `false` if the READ of an admitted `access` must be admitted again.
     pub fn try_add_read(&mut self, access: &Access, fence_count: u64) -> bool {
+        self.size.get_known_bytes().is_some() && self.try_add_unpadded_read(access, fence_count)
+    }
+
+    /// The same for pages that end before the file does. They are valid with any size that is not too small.
+    pub fn try_add_unpadded_read(&mut self, access: &Access, fence_count: u64) -> bool {
         let Access::Read { range, arrival_pass_count } = access else { return false };
         self.has_lock(self.get_page_lock_mode())
-            && self.size.get_known_bytes().is_some()
             && self.pages.try_add_read(range.clone(), *arrival_pass_count, fence_count)
+    }
+
+    /// Whether the caller of a change may be waiting for the READ of `access`, and keeping the kernel from accepting a size.
+    pub fn may_block_restoration(&self, access: &Access) -> bool {
+        let is_allocating =
+            self.is_resizing && self.change_count == 0 && self.size.get_known_bytes().is_none();
+        is_allocating && self.has_lock(LockMode::Shared) || self.find_blocked_pass(access).is_some()
     }
 
     /// The number of the pass that may close a wait cycle after an outage: the READ of `access` waits for a restoration, that for
@@ -512,7 +523,8 @@ impl FileState {
     /// Returns whether the kernel may apply and cache `attributes`.
     ///
     /// A thread that applies a new size then zeros the last page past it, even if the file has grown by then. One that applies a
-    /// new mtime drops every page, which a file that is being written through a mapping would have to read again.
+    /// new mtime drops every page, which a file that is being written through a mapping would have to read again. It also waits for the
+    /// fills that an invalidation holds back.
     pub fn try_cache_attributes(&mut self, attributes: &Attributes, now: Instant, lease: Duration) -> bool {
         let drops_pages = self.handles.writable > 0
             && self.pages.has_pages()
@@ -521,9 +533,10 @@ impl FileState {
             && self.size.previous_bytes().is_none();
         let is_cacheable = !self.size.is_contended(now, lease)
             && !self.has_restoring_thread()
+            && self.pages.find_conflict(&WHOLE_FILE) == Conflict::None
             && (self.handles.total == 0 || has_same_size && !drops_pages && !self.has_modifiable_pages());
         if is_cacheable {
-            self.size.record_cached_reply(attributes.size_bytes, now);
+            self.size.record_discardable_reply(attributes.size_bytes);
             self.cached_mtime = Some(attributes.mtime);
         }
         is_cacheable

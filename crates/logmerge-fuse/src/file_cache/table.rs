@@ -80,7 +80,7 @@ impl FileTable {
         let shard = self.get_shard(inode);
         let ShardEntries { used_files, sizes, page_ctimes } = &mut *shard.entries.lock();
         CachedFile::new(used_files.entry(inode).or_insert_with(|| {
-            let size = sizes.remove(inode).unwrap_or_else(|| SizeState::new(initial_size, Instant::now()));
+            let size = sizes.remove(inode).unwrap_or_else(|| SizeState::new(initial_size));
             Arc::new(SharedFile {
                 inode,
                 shard: shard.clone(),
@@ -111,10 +111,10 @@ impl FileTable {
             return file.lock_state().try_cache_attributes(attributes, now, kernel.lease);
         }
         let mut size =
-            entries.sizes.remove(inode).unwrap_or_else(|| SizeState::new(KernelSize::Known(size_bytes), now));
+            entries.sizes.remove(inode).unwrap_or_else(|| SizeState::new(KernelSize::Known(size_bytes)));
         let is_cacheable = !size.is_contended(now, kernel.lease);
         if is_cacheable {
-            size.record_cached_reply(size_bytes, now);
+            size.record_discardable_reply(size_bytes);
         }
         entries.sizes.insert(inode, size);
         is_cacheable

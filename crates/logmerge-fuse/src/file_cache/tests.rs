@@ -38,8 +38,7 @@ fn build_attributes(size_bytes: u64, time: u64) -> Attributes {
 }
 
 fn open_file(kind: HandleKind) -> FileState {
-    let mut state =
-        FileState::new(SizeState::new(KernelSize::Known(SIZE_BYTES), Instant::now()), PageState::default());
+    let mut state = FileState::new(SizeState::new(KernelSize::Known(SIZE_BYTES)), PageState::default());
     state.add_handle(kind);
     state
 }
@@ -231,7 +230,7 @@ fn kernel_applies_no_attributes_that_change_the_size_of_an_open_file() {
     let (mut state, now) = (open_locked_file(READER, Shared), Instant::now());
     let [same, other] = [SIZE_BYTES, 10].map(|size_bytes| build_attributes(size_bytes, 2));
     assert!(state.try_cache_attributes(&same, now, LEASE) && !state.try_cache_attributes(&other, now, LEASE));
-    assert!(state.size.record_contention(now, LEASE));
+    state.size.record_contention(now);
     assert!(
         !state.try_cache_attributes(&same, now, LEASE)
             && state.try_cache_attributes(&same, now + LEASE, LEASE)

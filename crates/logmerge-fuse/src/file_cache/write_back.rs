@@ -1,7 +1,6 @@
 //! Has the kernel write back a file's modified pages, and keep them.
 
 use std::io;
-use std::ops::Range;
 use std::os::fd::{BorrowedFd, IntoRawFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -9,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use tokio::time::timeout;
 
 use super::kernel::get_reopening_path;
-use super::pages::{WHOLE_FILE, round_to_pages};
+use super::pages::WHOLE_FILE;
 use super::state::FileState;
 use super::table::CachedFile;
 use crate::own_mount::InodeUse;
@@ -42,14 +41,14 @@ impl CachedFile {
         // An invalidation needs no path and no permission.
         if let Err(error) = result {
             tracing::debug!(inode = %self.inode, %error, "sync_file_range failed");
-            self.drop_modifiable_pages(WHOLE_FILE).await;
+            self.drop_modifiable_pages().await;
         }
     }
 
-    pub(super) async fn drop_modifiable_pages(&self, bytes: Range<u64>) {
-        if self.lock_state().list_modifiable_ranges().overlaps(&bytes) {
+    async fn drop_modifiable_pages(&self) {
+        if self.lock_state().has_modifiable_pages() {
             let has_no_write = |state: &FileState| state.pages.written_range.is_none();
-            self.start_invalidation(round_to_pages(bytes), has_no_write).await.drop_pages().await;
+            self.start_invalidation(WHOLE_FILE, has_no_write).await.drop_pages().await;
         }
     }
 }

@@ -5,6 +5,7 @@ mod open;
 mod read;
 mod resize;
 mod senders;
+mod size_checks;
 mod write;
 mod writebacks;
 

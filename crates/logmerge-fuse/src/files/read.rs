@@ -1,15 +1,25 @@
 //! READ and LSEEK, and the GETATTR that precedes a use of the kernel's size.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use fuser::{FileHandle, RequestId, Whence};
-use logmerge_fs::{Bytes, Error, FileSystem, LockMode, Result};
+use logmerge_fs::{Bytes, Error, FileSystem, InodeNumber, LockMode, Result};
 
 use super::OpenFiles;
 use crate::file_cache::RequestGuard;
 use crate::linux::encoded_reply::EncodedReply;
 
 impl OpenFiles {
+    /// Returns the inode of `handle` if a READ of `bytes` that bypasses the page cache must first have modified pages written back.
+    pub fn find_unflushed_file(&self, handle: FileHandle, bytes: Range<u64>) -> Result<Option<InodeNumber>> {
+        self.handles.inspect(handle, |open_file| {
+            // A newer kernel has done that.
+            (!self.has_direct_io_mmap() && open_file.cache.list_modifiable_ranges().overlaps(&bytes))
+                .then(|| open_file.file.inode())
+        })
+    }
+
     /// Runs a READ that bypasses the page cache.
     pub async fn read_file(
         &self,
@@ -20,10 +30,6 @@ impl OpenFiles {
     ) -> Result<Vec<Bytes>> {
         let open_file = self.handles.inspect(handle, Arc::clone)?;
         open_file.cache.file.prepare_direct_read().await?;
-        // A newer kernel has done this.
-        if !self.has_direct_io_mmap() {
-            Box::pin(open_file.cache.flush_modified_pages(offset..offset + length as u64)).await;
-        }
         let (_, file) = self.get_current_file(file_system, handle).await?;
         let slices = file.read_slices(offset, length, LockMode::Shared).await?;
         open_file.cache.wait_for_running_resize(&file, file_system.caller().id).await?;

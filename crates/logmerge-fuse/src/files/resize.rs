@@ -5,6 +5,7 @@ use logmerge_fs::{AttributeChanges, Attributes, Error, File, FileSystem, InodeNu
 
 use super::OpenFiles;
 use super::senders::Sender;
+use super::size_checks::check_size_limit;
 use crate::file_cache::{ChangeKind, FileChange, delay_abort};
 use crate::linux::encoded_reply::EncodedReply;
 
@@ -106,6 +107,7 @@ impl OpenFiles {
             // Another node may change the size before `changes` are applied.
             (changes.size_bytes, changes.mtime) = (None, changes.mtime.or(Some(TimeChange::Now)));
         }
+        check_size_limit(file_system, inode, size_bytes).await?;
         let file = file.or_else(|| self.take_truncating_file(file_system, inode).filter(|_| size_bytes == 0));
         let attributes = change.apply_operation(set_attributes(file_system, inode, file, changes)).await?;
         delay_abort(change.drop_truncated_page(attributes.size_bytes)).await;
@@ -131,6 +133,9 @@ impl OpenFiles {
         let (open_file, file) = self.get_current_file(file_system, handle).await?;
         let mut change =
             open_file.cache.file.start_change(ChangeKind::Allocation, file_system.caller().id).await?;
+        if !mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE) {
+            check_size_limit(file_system, file.inode(), offset.saturating_add(length)).await?;
+        }
         if mode.intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE) {
             // The kernel zeros its pages only after the reply. A writeback until then would restore the punched bytes.
             let _invalidation = change.invalidate_pages(Some(offset), length).await;

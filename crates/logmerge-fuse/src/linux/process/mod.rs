@@ -19,7 +19,7 @@ pub use self::progress::{
     ProgressProbe, Sleep, identify_sleep, is_suspended, list_all_threads, list_descendant_threads,
     wait_for_runnable_threads,
 };
-pub use self::system_call::{SystemCall, WriteArguments};
+pub use self::system_call::{EndRelativeRange, SystemCall, WriteArguments};
 
 /// Enough for `stat`, and for the innermost 64 frames, which is all that `stack` has.
 const USUAL_FILE_BYTES: usize = 4096;
@@ -124,6 +124,19 @@ pub fn read_credentials(caller: Caller) -> Credentials {
         mapped_uids: read_mapped_ids(caller.id, "uid_map"),
         mapped_gids: read_mapped_ids(caller.id, "gid_map"),
     })
+}
+
+/// The thread's `RLIMIT_FSIZE`, if that is finite.
+pub fn read_file_size_limit(thread_id: u32) -> Option<u64> {
+    let limits = read_thread_file(thread_id, "limits");
+    limits.split_once("Max file size")?.1.split_whitespace().next()?.parse().ok()
+}
+
+pub fn send_thread_signal(thread_id: u32, signal: i32) {
+    if let Some(process_id) = ThreadStatus::read(thread_id).get_process_id() {
+        // SAFETY: the call accesses no memory.
+        unsafe { libc::syscall(libc::SYS_tgkill, process_id, thread_id, signal) };
+    }
 }
 
 /// Probes at each `interval` until the thread is exiting or has a fatal signal. An exiting thread sends no INTERRUPT.

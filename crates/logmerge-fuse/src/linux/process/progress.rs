@@ -216,9 +216,9 @@ impl RunnableThread {
 }
 
 /// Blocks until each of `thread_ids` that is runnable has slept or used CPU time, or until `deadline`.
-pub fn wait_for_runnable_threads(thread_ids: Vec<u32>, deadline: Instant) {
+pub fn wait_for_runnable_threads(thread_ids: Vec<u32>, deadline: Option<Instant>) {
     let mut threads = Vec::from_iter(thread_ids.into_iter().filter_map(RunnableThread::read));
-    while !threads.is_empty() && Instant::now() < deadline {
+    while !threads.is_empty() && deadline.is_none_or(|deadline| Instant::now() < deadline) {
         std::thread::sleep(RUNNABLE_POLL_INTERVAL);
         threads.retain_mut(|thread| !thread.has_progressed());
     }

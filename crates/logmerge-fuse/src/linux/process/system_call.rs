@@ -15,6 +15,8 @@ const MAX_POLL_COUNT: usize = 10_000;
 const MAX_AIO_REQUEST_COUNT: u64 = 1024;
 /// `IOCB_CMD_PWRITE` and `IOCB_CMD_PWRITEV`.
 const AIO_WRITE_OPCODES: [u16; 2] = [1, 8];
+const LOCK_COMMANDS: [i32; 6] =
+    [libc::F_GETLK, libc::F_SETLK, libc::F_SETLKW, libc::F_OFD_GETLK, libc::F_OFD_SETLK, libc::F_OFD_SETLKW];
 const APPEND_FLAGS: i32 = libc::RWF_APPEND | libc::RWF_NOAPPEND;
 
 #[derive(Clone, Copy)]
@@ -28,6 +30,8 @@ pub enum SystemCall {
         descriptor: u32,
         size_bytes: u64,
     },
+    /// An `fcntl` that sets or tests a lock.
+    Lock(LockArguments),
     /// `fsync`, `fdatasync` or `close`.
     Flush,
     Sync,
@@ -60,6 +64,19 @@ pub struct AioRequests {
     array_address: u64,
     request_count: u64,
     pointer_bytes: u64,
+}
+
+#[derive(Clone, Copy)]
+pub struct LockArguments {
+    /// That of a `struct flock`.
+    address: u64,
+}
+
+/// The `l_start` and `l_len` of a `struct flock` with `SEEK_END`.
+#[derive(Clone, Copy)]
+pub struct EndRelativeRange {
+    pub start: i64,
+    pub length: i64,
 }
 
 /// This process may not trace the thread.
@@ -139,6 +156,9 @@ impl SystemCall {
             }),
             libc::SYS_ftruncate => Self::Truncate { descriptor, size_bytes: get_offset(1) },
             libc::SYS_fsync | libc::SYS_fdatasync | libc::SYS_close => Self::Flush,
+            libc::SYS_fcntl if LOCK_COMMANDS.contains(&(arguments[1] as i32)) => {
+                Self::Lock(LockArguments { address: arguments[2] })
+            }
             libc::SYS_sync => Self::Sync,
             libc::SYS_io_uring_enter => Self::EnterIoUring,
             _ => Self::Other,
@@ -180,6 +200,16 @@ impl ReadArguments {
         (self.count <= libc::UIO_MAXIOV as u64).then_some(())?;
         let memory = Process::new(thread_id as i32).ok()?.mem().ok()?;
         Some(read_words(&memory, self.address, 2 * self.count, 8)?.as_chunks().0.to_vec())
+    }
+}
+
+impl LockArguments {
+    /// Returns `None` for any other `l_whence`. Reads the thread's memory, like [`AioRequests::list_writes`].
+    pub fn read_end_relative_range(self, thread_id: u32) -> Option<EndRelativeRange> {
+        let memory = Process::new(thread_id as i32).ok()?.mem().ok()?;
+        let [type_and_whence, start, length] = *read_words(&memory, self.address, 3, 8)?.first_chunk()?;
+        let range = EndRelativeRange { start: start as i64, length: length as i64 };
+        (i32::from((type_and_whence >> 16) as u16) == libc::SEEK_END).then_some(range)
     }
 }
 

@@ -618,3 +618,23 @@ fn seek_to_the_end_during_the_termination_of_its_mount_is_exact_or_fails() {
         });
     });
 }
+
+/// The kernel takes any resize of a file whose size is unbounded for a shrink.
+#[test]
+fn file_size_limit_applies_to_a_resize_after_a_remote_change() {
+    run_in_each_kernel_mode("", |cluster, _| {
+        let script = r#"python3 -c '
+import ctypes, errno, os, resource, signal
+signals, libc = [], ctypes.CDLL(None, use_errno=True)
+signal.signal(signal.SIGXFSZ, lambda *_: signals.append(1))
+local, remote = (os.open(f"mnt/{index}/file", os.O_RDWR | os.O_CREAT) for index in range(2))
+os.ftruncate(remote, 3000)
+resource.setrlimit(resource.RLIMIT_FSIZE, (1000, 1000))
+for size in map(ctypes.c_long, (4000, 2000)):
+    for resize in (lambda: libc.ftruncate(local, size), lambda: libc.fallocate(local, 0, ctypes.c_long(0), size)):
+        os.pwrite(remote, b"x", 0)
+        print(resize() and errno.errorcode[ctypes.get_errno()], os.fstat(remote).st_size, len(signals))
+' | cat"#;
+        assert_eq!(cluster.run_script(script), "EFBIG 3000 1\nEFBIG 3000 2\n0 2000 2\n0 2000 2\n");
+    });
+}

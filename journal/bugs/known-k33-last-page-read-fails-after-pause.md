@@ -1,0 +1,17 @@
+# A read of the last page fails once after the mount was paused
+
+Script: `known/k33-last-page-read-fails-after-pause`. It was a known defect, which a tester (a model) reproduced. It is still open.
+
+**Cause.** A thread that has lowered the kernel's size waits for the last page, and then zeros it past that size. If the mount loses the lock before it answers the page's READ, and the file grows, that thread would zero data.
+So the mount fails the READ. If the reader's one retry locks the page before that thread does, it fails too, with `EIO`.
+
+The `ETIMEDOUT` of the same report came from a wait cycle with a write, which is [fixed](pages-sigbus_after_server_outage.md).
+
+| Option, from the kernel's source | Why not |
+|---|---|
+| Answer the READ | The reader can copy the zeros before the thread drops the page |
+| Give the kernel the old size until the thread has left | Calls that start meanwhile get a false end of file |
+| Lower the size by a short READ, which zeros nothing | The kernel ignores it after any invalidation since the request, and the mount learns that only after the padding is readable |
+| Send no size while a READ of its page is pending | That READ is what needs the size |
+
+`pages/growing_files_after_pauses` runs the same workload, and checks that no reader gets zeros or stays blocked.
