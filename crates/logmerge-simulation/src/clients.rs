@@ -154,6 +154,7 @@ impl<'a> Clients<'a> {
         let options = WorkloadOptions {
             seed: random.random(),
             shared_group_count: u64::from(total_thread_count).div_ceil(4),
+            claims_files: false,
             max_file_bytes: choose_value(random, &[200, 10_000, 10_000, 300_000]),
             request_interval: LEASE * total_thread_count
                 / choose_value(random, &[50, 50, 50, 150, 150, 150, 150, 800]),

@@ -62,6 +62,8 @@ pub struct WorkloadOptions {
     pub shared_group_count: u64,
     /// File sizes are log-uniform up to this.
     pub max_file_bytes: usize,
+    /// Each request creates a group's first file, or removes it by a rename to a name that all clients use.
+    pub claims_files: bool,
     /// The mean pause between two requests of a thread.
     pub request_interval: Duration,
 }
@@ -175,6 +177,7 @@ impl WorkloadThread {
         let mut executor = requests::Executor {
             backend: &mut *self.backend,
             max_file_bytes: self.options.max_file_bytes,
+            claims_files: self.options.claims_files,
             temporary_id: self.random.random(),
         };
         recorder.append_record(Record::Invoke { thread_id, time: recorder.get_time(), request });
@@ -217,6 +220,13 @@ impl WorkloadThread {
             slot: self.random.random_range(0..SLOT_COUNT),
         };
         let value = self.random.random_range(1..1 << 56);
+        if self.options.claims_files {
+            let object = Object { group_id: self.choose_shared_group(), slot: 0 };
+            return Request::Change(
+                object,
+                if self.random.random_ratio(1, 8) { Change::Create(value) } else { Change::Remove },
+            );
+        }
         let change = match (self.random.random_range(0..100), object.kind()) {
             (0..4, _) if !is_private_phase || self.random.random_ratio(1, 8) => return Request::Commit,
             (0..8, _) => return Request::ListGroup(object.group_id),

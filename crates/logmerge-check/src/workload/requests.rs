@@ -16,6 +16,7 @@ const TEMPORARY_DIRECTORY: &str = "temporary";
 pub(super) struct Executor<'a> {
     pub backend: &'a mut dyn Backend,
     pub max_file_bytes: usize,
+    pub claims_files: bool,
     pub temporary_id: u64,
 }
 
@@ -116,6 +117,9 @@ impl Executor<'_> {
                 let temporary_path = format!("{}/removed-{:x}", object.group_id, self.temporary_id);
                 self.backend.rename_path(&path, &temporary_path, RenameMode::Replace).await?;
                 self.remove_temporary(object, &temporary_path).await?;
+            }
+            (Change::Remove, ObjectKind::File) if self.claims_files => {
+                self.backend.rename_path(&path, &format!("{path}.claimed"), RenameMode::Replace).await?;
             }
             (Change::Remove, _) => self.backend.remove_file(&path).await?,
         }

@@ -54,6 +54,9 @@ pub struct LoadOptions {
     /// File sizes are log-uniform up to this
     #[arg(long, value_name = "SIZE", default_value = "400KiB")]
     max_file_size: ByteSize,
+    /// Only create one file in each shared group and race to rename it, as pipelines claim jobs. For runs without fences
+    #[arg(long)]
+    claim_files: bool,
     /// The directory below each mount point. The check needs every history that has used it
     #[arg(long = "directory", value_name = "NAME", default_value = DEFAULT_DIRECTORY_NAME)]
     directory_name: String,
@@ -122,6 +125,7 @@ impl Load {
             let options = WorkloadOptions {
                 seed,
                 shared_group_count: self.options.shared_group_count.into(),
+                claims_files: self.options.claim_files,
                 max_file_bytes: self.options.max_file_size.as_u64() as usize,
                 request_interval: rate
                     .map_or(Duration::ZERO, |rate| Duration::from_secs(rate_divisor.into()) / rate),

@@ -43,6 +43,15 @@ fn kernel_caches_are_coherent_with_the_default_lease() {
 }
 
 #[test]
+fn history_of_racing_claims_is_linearizable() {
+    let cluster = Cluster::start("--mounts 3");
+    cluster.run_command("faults workload mnt/0 mnt/1 mnt/2 --history claims --duration 10s --threads 1 --shared-groups 1 --max-file-size 100B --claim-files");
+    cluster.run_command(
+        "faults check claims --max-clock-skew 0ms --server-logs server-0/log server-1/log server-2/log",
+    );
+}
+
+#[test]
 fn check_fails_if_committed_files_are_missing_at_the_end() {
     let cluster = Cluster::start("");
     let check_arguments =
