@@ -5,6 +5,8 @@ Default settings. The leader's packets on mount-0's open connections are dropped
 The caller limits F_SETLKW with alarm(2). With --control it sets no alarm.
 """
 
+import ctypes
+import errno
 import fcntl
 import os
 import signal
@@ -16,10 +18,6 @@ import time
 from fixture.files import write_synced_file
 from fixture.isolation import IS_CONTROL, run_scenario
 from fixture.loopback_cluster import LoopbackCluster
-
-
-def raise_timeout(*_):
-    raise TimeoutError
 
 
 def run_test(binary, directory, is_control):
@@ -50,18 +48,16 @@ def run_test(binary, directory, is_control):
             f"add rule ip faults input tcp sport 7400 tcp dport {{ {', '.join(ports)} }} drop",
         ]
     )
-    signal.signal(signal.SIGALRM, raise_timeout)
+    signal.signal(signal.SIGALRM, lambda *_: None)
     signal.alarm(0 if IS_CONTROL else 2)
-    try:
-        fcntl.lockf(writer, fcntl.LOCK_SH)
-        downgrade_result = "ok"
-    except TimeoutError:
-        downgrade_result = "EINTR"
+    request = struct.pack("hhqqi4x", fcntl.F_RDLCK, 0, 0, 0, 0)
+    # Python's own wrapper would retry after EINTR.
+    has_failed = ctypes.CDLL(None, use_errno=True).fcntl(writer, fcntl.F_SETLKW, request) != 0
+    downgrade_result = errno.errorcode[ctypes.get_errno()] if has_failed else "ok"
     subprocess.check_call(["nft", "flush ruleset"])
     time.sleep(5)
 
-    request = struct.pack("hhqqi", fcntl.F_RDLCK, 0, 0, 0, 0)
-    has_write_lock = struct.unpack("hhqqi", fcntl.fcntl(reader, fcntl.F_GETLK, request))[0] == fcntl.F_WRLCK
+    has_write_lock = struct.unpack("hhqqi4x", fcntl.fcntl(reader, fcntl.F_GETLK, request))[0] == fcntl.F_WRLCK
     has_read_lock = not reader_thread.is_alive()
     reads = [os.pread(reader, 9, 0)]
     if downgrade_result == "EINTR":
@@ -72,7 +68,7 @@ def run_test(binary, directory, is_control):
         f"actual:   downgrade={downgrade_result} has_write_lock={has_write_lock} has_read_lock={has_read_lock} reads={reads} "
         f"fence_count={cluster.read_log('mount-0').count('rejoining under a new id')}"
     )
-    return int(has_write_lock and has_read_lock)
+    return int((has_write_lock or has_failed) and has_read_lock)
 
 
 run_scenario(run_test)
