@@ -121,6 +121,7 @@ pub enum ServerError {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct StoreReport {
     pub store_id: StoreId,
+    pub wall_time_nanos: u64,
     /// The part of `capacity_bytes` that is occupied, per-block overhead and unpublished blocks included.
     pub used_bytes: u64,
     /// The store holds every block that was live in its groups at this map epoch.

@@ -2,6 +2,7 @@
 
 mod admission;
 mod lease;
+mod reference_clock;
 mod relay_policy;
 mod soft_state;
 mod stream;
@@ -50,6 +51,7 @@ struct Context {
     /// Each stream holds a clone.
     stream_counter: Arc<()>,
     relay_policy: RelayPolicy,
+    reference_clock: reference_clock::ReferenceClock,
     /// [`ClusterLoad::stored_bytes`].
     stored_bytes: AtomicU64,
     /// Copied from admission at each tick, so that store reports do not wait for `state`.
@@ -215,6 +217,7 @@ impl SessionService {
             registration_lock: tokio::sync::RwLock::default(),
             stream_counter: Arc::default(),
             relay_policy: RelayPolicy::default(),
+            reference_clock: reference_clock::ReferenceClock::new(environment.clone()),
             stored_bytes: AtomicU64::new(0),
             space_request_time: Mutex::default(),
             throttled_count: AtomicU64::new(0),
@@ -237,6 +240,10 @@ impl SessionService {
             );
         });
         Self { context, _timers: AbortOnDropHandle::new(timers) }
+    }
+
+    pub fn reference_clock(&self) -> &reference_clock::ReferenceClock {
+        &self.context.reference_clock
     }
 
     /// Serves one stream until it, or this leadership, ends.

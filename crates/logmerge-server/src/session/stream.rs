@@ -93,6 +93,7 @@ impl<'a> Stream<'a> {
         let ClientMessage::Open { client_id, stream_number, name, lease, report } = message else {
             return Err(StreamError::Protocol("the first message is not Open".into()));
         };
+        context.reference_clock.wait_for_reports(context.cluster_state.read(|state| state.max_time())).await;
         let client_id =
             match client_id {
                 Some(client_id) => context.leadership.confirm_leadership().await.map(|()| client_id)?,
@@ -120,7 +121,7 @@ impl<'a> Stream<'a> {
         if !is_renewed {
             return Err(StreamError::NotRenewable);
         }
-        let leader_time = context.environment.clock.get_wall_time_nanos();
+        let leader_time = context.reference_clock.get_wall_time();
         self.sender.send(&ServerMessage::Opened {
             client_id,
             raft_index: context.cluster_state.applied_index(),
@@ -201,7 +202,7 @@ impl<'a> Stream<'a> {
                 if lease.lock().try_renew(context.get_time()) {
                     let confirmation = async move {
                         context.leadership.confirm_leadership().await?;
-                        let leader_time = context.environment.clock.get_wall_time_nanos();
+                        let leader_time = context.reference_clock.get_wall_time();
                         Ok(ServerMessage::LeaseRenewed { sent_at, leader_time })
                     };
                     self.replies.push(confirmation.boxed());

@@ -232,6 +232,7 @@ impl Reconciler {
             missing_block_count,
             fetched_block_count: state.fetched_blocks.get(),
             has_corrupt_blocks,
+            wall_time_nanos: state.environment.clock.get_wall_time_nanos(),
             placement_progress: placement_progress.unwrap_or_default(),
             write_error: self.write_monitor.poll_error(&state.storage, state.get_lease()),
         };
