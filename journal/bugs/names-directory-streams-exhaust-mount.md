@@ -6,7 +6,7 @@ A stream logs its names so that an offset keeps its meaning. The memory limit wa
 
 - The logs of a client now share one store, with quotas for each uid and for all. A stream's readahead counts as memory too.
 - They share one temporary file. With a file for each stream, a memory limit would have let a user exhaust the mount's descriptors instead.
-- A stream without capacity discards its earlier offsets, as it did for an unusable `/var/tmp`, and reads 16 names at a time. Outside the quotas it keeps about 8 KiB.
+- A stream without capacity discards its earlier offsets, as it did for an unusable `/var/tmp`, and reads 64 names at a time. Outside the quotas it keeps up to 17 KiB.
 - A repeated seek to one offset reuses the names that it has appended.
 
 The script and the unit tests of `spill_log.rs` and `cursors.rs` show it.

@@ -16,7 +16,7 @@ use crate::spill_log::{SpillAccount, SpillLog};
 /// `.` and `..` come first. This offset has the empty name as its cursor.
 pub(crate) const DOT_ENTRY_COUNT: u64 = 2;
 /// A stream keeps its last batch even if its user has no capacity left, so the batch is then this short.
-const MIN_BATCH_COUNT: usize = 16;
+const MIN_BATCH_COUNT: usize = 64;
 const BOUNDARY_BYTES: u64 = size_of::<u64>() as u64;
 /// A smaller log is never discarded.
 const MIN_DISCARDED_COUNT: u64 = 1 << 12;

@@ -4,12 +4,13 @@ Usage: SCRIPT LOGMERGE [--control]
 --control closes each stream after its listing, and seeks to offset 0 instead of 2.
 """
 
+import contextlib
 import ctypes
 import os
 import resource
 import time
 
-from fixture.files import libc, try_call, write_file
+from fixture.files import libc, write_file
 from fixture.isolation import IS_CONTROL, run_scenario
 from fixture.local_cluster import get_mount_pid, start_cluster
 from fixture.processes import start_child
@@ -29,10 +30,12 @@ def get_resident_mib(pid):
 
 def get_temporary_mib(pid):
     paths = [f"/proc/{pid}/fd/{name}" for name in os.listdir(f"/proc/{pid}/fd")]
-    return (
-        sum(os.stat(path).st_size for path in paths if try_call(os.readlink, path).endswith("(deleted)"))
-        >> 20
-    )
+    size_bytes = 0
+    for path in paths:
+        with contextlib.suppress(FileNotFoundError):
+            if os.readlink(path).endswith("(deleted)"):
+                size_bytes += os.stat(path).st_size
+    return size_bytes >> 20
 
 
 def measure_growth(function, get_usage):
@@ -82,6 +85,9 @@ def main(binary, directory, is_control):
             read_entries(descriptor)
 
     memory_mib = measure_growth(keep_streams_open, lambda: get_resident_mib(pid))
+    # The streams are released asynchronously, and their space would hide the next growth.
+    while get_temporary_mib(pid) > 0:
+        time.sleep(0.1)
     disk_mib = measure_growth(seek_in_one_stream, lambda: get_temporary_mib(pid))
     print(f"expected: the mount's memory and temporary files each grow by less than {MAX_GROWTH_MIB} MiB")
     print(
