@@ -38,11 +38,18 @@ pub fn initialize_process(default_log_filter: &str) -> io::Result<()> {
 pub fn watch_termination() -> io::Result<impl Future<Output = ()>> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     Ok(async move {
-        tokio::select! {
-            _ = terminate.recv() => tracing::info!(signal = "SIGTERM", "stopping"),
-            _ = interrupt.recv() => tracing::info!(signal = "SIGINT", "stopping"),
-        }
+        let signal = tokio::select! {
+            _ = terminate.recv() => "SIGTERM",
+            _ = interrupt.recv() => "SIGINT",
+        };
+        tracing::info!(signal, process_id = std::process::id(), "stopping");
     })
+}
+
+/// Whether `log_line` is the one that [`watch_termination`] writes in the process `process_id`.
+pub fn is_termination_record(log_line: &str, process_id: i32) -> bool {
+    serde_json::from_str::<serde_json::Value>(log_line)
+        .is_ok_and(|record| record["message"] == "stopping" && record["process_id"] == process_id)
 }
 
 /// Returns `HOST:DETAIL`, which identifies a client or a worker in the servers' logs.

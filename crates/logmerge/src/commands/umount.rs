@@ -4,16 +4,19 @@ use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, bail};
 use rustix::fs::inotify;
 use rustix::io::Errno;
 use rustix::mount::UnmountFlags;
 
-use crate::mount_table::{is_mounted, resolve_mount_point, unmount_file_system};
+use crate::mount_table::{check_topmost_mount, resolve_mount_point, unmount_file_system};
 
 const MAX_LOSS_DESCRIPTION_BYTES: usize = 4096;
+/// The mount's process briefly opens its own mount to apply other nodes' changes, so `EBUSY` is retried for this long.
+const BUSY_TIMEOUT: Duration = Duration::from_secs(2);
+const BUSY_RETRY_INTERVAL: Duration = Duration::from_millis(2);
 
 const EXAMPLES: &str =
     "Returns after the mount's last commit. Fails, and leaves the mount in service, if it is in use or cannot commit.
@@ -35,7 +38,7 @@ pub struct Arguments {
 pub async fn run(Arguments { mount_point, timeout }: Arguments) -> anyhow::Result<()> {
     let mount_point = resolve_mount_point(&mount_point)?;
     let path = mount_point.display();
-    ensure!(is_mounted(&mount_point)?, "no logmerge file system is mounted (mount_point={path})");
+    check_topmost_mount(&mount_point)?;
     // The daemon also commits when it exits, but only `fsync` can report a failure to this process.
     match call_with_timeout(&mount_point, File::sync_all, timeout).await {
         // A request that is queued when the connection ends fails with `ECONNABORTED`.
@@ -45,6 +48,8 @@ pub async fn run(Arguments { mount_point, timeout }: Arguments) -> anyhow::Resul
             );
             return unmount_file_system(&mount_point, UnmountFlags::DETACH);
         }
+        // The mounted subdirectory has been deleted, so it was empty.
+        Err(error) if is_deleted(&error) => {}
         result => result.with_context(|| format!("commit failed (mount_point={path})"))?,
     }
     let losses =
@@ -53,11 +58,16 @@ pub async fn run(Arguments { mount_point, timeout }: Arguments) -> anyhow::Resul
     losses.map_or(Ok(()), |message| bail!("unmounted, but {message}"))
 }
 
+fn is_deleted(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::NotFound | ErrorKind::StaleNetworkFileHandle)
+}
+
 fn read_losses(mount_point: &Path) -> rustix::io::Result<Option<String>> {
     let mut buffer = [0; MAX_LOSS_DESCRIPTION_BYTES];
     match rustix::fs::getxattr(mount_point, logmerge_fuse::LOSSES_XATTR_NAME, &mut buffer) {
         // A mount of an earlier version does not support the name.
         Err(Errno::NODATA | Errno::OPNOTSUPP) => Ok(None),
+        Err(errno) if is_deleted(&errno.into()) => Ok(None),
         length => Ok(Some(String::from_utf8_lossy(&buffer[..length?]).into_owned())),
     }
 }
@@ -65,10 +75,12 @@ fn read_losses(mount_point: &Path) -> rustix::io::Result<Option<String>> {
 /// Waits for the exit of the mount's process, unless it still serves a copy of the mount.
 async fn unmount_and_wait(mount_point: &Path, timeout: Duration) -> anyhow::Result<()> {
     let path = mount_point.display();
-    let shutdown_events =
-        watch_shutdown(mount_point).with_context(|| format!("inotify watch failed (mount_point={path})"))?;
-    unmount_file_system(mount_point, UnmountFlags::empty())?;
-    if rustix::io::ioctl_fionread(&shutdown_events)? == 0 {
+    let shutdown_events = match watch_shutdown(mount_point) {
+        Err(errno) if is_deleted(&errno.into()) => None,
+        result => Some(result.with_context(|| format!("inotify watch failed (mount_point={path})"))?),
+    };
+    unmount_when_idle(mount_point).await?;
+    if shutdown_events.map(rustix::io::ioctl_fionread).transpose()? == Some(0) {
         eprintln!(
             "note: the mount's process still serves a bind mount or another mount namespace (mount_point={path})"
         );
@@ -78,6 +90,20 @@ async fn unmount_and_wait(mount_point: &Path, timeout: Duration) -> anyhow::Resu
     call_with_timeout(mount_point, File::lock, timeout)
         .await
         .with_context(|| format!("wait for the mount's process failed (mount_point={path})"))
+}
+
+async fn unmount_when_idle(mount_point: &Path) -> anyhow::Result<()> {
+    // `fusermount3` reports only the text of the error.
+    let is_busy = |error: &anyhow::Error| error.root_cause().to_string().contains("resource busy");
+    let deadline = Instant::now() + BUSY_TIMEOUT;
+    loop {
+        match unmount_file_system(mount_point, UnmountFlags::empty()) {
+            Err(error) if is_busy(&error) && Instant::now() < deadline => {
+                tokio::time::sleep(BUSY_RETRY_INTERVAL).await
+            }
+            result => return result,
+        }
+    }
 }
 
 /// Opens `path` and calls `function`, on a thread that stays blocked after the `timeout`.

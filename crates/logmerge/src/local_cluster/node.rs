@@ -20,6 +20,7 @@ use tokio::io::unix::AsyncFd;
 
 use super::LocalCluster;
 use crate::mount_table::{is_mounted, unmount_file_system};
+use crate::process::is_termination_record;
 
 const ADDRESS_FILE_NAME: &str = "address";
 const LOG_TAIL_BYTES: usize = 4096;
@@ -154,7 +155,8 @@ impl Node<'_> {
             result => Process {
                 // SAFETY: an `OwnedFd` stays open and keeps its number until it is dropped.
                 descriptor: unsafe { AsyncFd::register(result?) }?,
-                is_killed: has_pending_kill(process_id),
+                process_id,
+                is_killed: has_pending_signal(process_id, Signal::KILL),
             },
         };
         match pid_file.try_lock() {
@@ -165,25 +167,39 @@ impl Node<'_> {
         }
     }
 
+    /// Whether this node's `process` has been sent a signal that ends it.
+    pub(super) fn is_stopping(&self, process: &Process) -> bool {
+        let is_termination = |line: &str| is_termination_record(line, process.process_id.as_raw_pid());
+        let has_signal = |signal| has_pending_signal(process.process_id, signal);
+        process.is_killed
+            || [Signal::TERM, Signal::INT].into_iter().any(has_signal)
+            || self.read_log_tail().unwrap_or_default().lines().any(is_termination)
+    }
+
     pub fn read_last_log_line(&self) -> io::Result<String> {
+        Ok(self.read_log_tail()?.lines().last().unwrap_or_default().to_owned())
+    }
+
+    fn read_log_tail(&self) -> io::Result<String> {
         let file = File::open(self.get_log_path())?;
         let mut tail = [0; LOG_TAIL_BYTES];
         let length = file.read_at(&mut tail, file.metadata()?.len().saturating_sub(LOG_TAIL_BYTES as u64))?;
-        Ok(String::from_utf8_lossy(&tail[..length]).lines().last().unwrap_or_default().to_owned())
+        Ok(String::from_utf8_lossy(&tail[..length]).into_owned())
     }
 }
 
-fn has_pending_kill(process_id: Pid) -> bool {
+fn has_pending_signal(process_id: Pid, signal: Signal) -> bool {
     let status = fs::read_to_string(format!("/proc/{process_id}/status")).unwrap_or_default();
     let pending_mask =
         status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix("ShdPnd:")?.trim(), 16).ok());
-    pending_mask.is_some_and(|mask| mask & (1 << (Signal::KILL.as_raw() - 1)) != 0)
+    pending_mask.is_some_and(|mask| mask & (1 << (signal.as_raw() - 1)) != 0)
 }
 
 pub(super) struct Process {
     descriptor: AsyncFd<OwnedFd>,
+    process_id: Pid,
     /// The process has been sent SIGKILL, and may still be releasing its resources.
-    pub(super) is_killed: bool,
+    is_killed: bool,
 }
 
 impl Process {

@@ -26,27 +26,31 @@ impl LocalCluster {
         start_timeout: Duration,
     ) -> anyhow::Result<usize> {
         let transport = Transport::for_system(config, Role::Admin)?;
-        let mut children = Vec::new();
-        for node in self.list_all_nodes()? {
-            let start_node = async {
-                match node.find_process()? {
-                    Some(process) if !process.is_killed => return Ok(None),
-                    Some(process) => timeout(start_timeout, process.wait_for_exit())
-                        .await
-                        .context("its killed process has not exited")??,
-                    None => {}
-                }
-                let options = if node.role == NodeRole::Mount { mount_options } else { &[] };
-                node.start_process(|command| _ = command.args(options)).map(|child| Some((node, child)))
-            };
-            children.extend(start_node.await.with_context(|| format!("start {node} failed"))?);
-        }
-
+        let (mut children, mut unstarted_nodes) = (Vec::new(), self.list_all_nodes()?);
         let awaited_name = RefCell::default();
-        let result = tokio::select! {
-            result = watch_children(&mut children) => result,
-            result = self.wait_for_nodes(transport, &awaited_name) => result,
-            () = sleep(start_timeout) => Err(anyhow::anyhow!("no answer from {} (timeout={start_timeout:?})", awaited_name.borrow())),
+        // A process that is still running may have been sent a signal, and stop during the wait.
+        let result = loop {
+            for node in std::mem::take(&mut unstarted_nodes) {
+                let start = start_unless_running(node, mount_options, start_timeout);
+                match start.await.with_context(|| format!("start {node} failed"))? {
+                    Some(child) => children.push((node, child)),
+                    None => unstarted_nodes.push(node),
+                }
+            }
+            let wait_for_stop = async {
+                while unstarted_nodes.iter().all(is_running) {
+                    sleep(POLL_INTERVAL).await;
+                }
+            };
+            let result = tokio::select! {
+                () = wait_for_stop => continue,
+                result = watch_children(&mut children) => result,
+                result = self.wait_for_nodes(transport.clone(), &awaited_name) => result,
+                () = sleep(start_timeout) => Err(anyhow::anyhow!("no answer from {} (timeout={start_timeout:?})", awaited_name.borrow())),
+            };
+            if result.is_err() || unstarted_nodes.iter().all(is_running) {
+                break result;
+            }
         };
         if let Err(error) = result {
             bail!(
@@ -105,6 +109,26 @@ impl LocalCluster {
         }
         Ok(())
     }
+}
+
+fn is_running(node: &Node<'_>) -> bool {
+    matches!(node.find_process(), Ok(Some(process)) if !node.is_stopping(&process))
+}
+
+async fn start_unless_running(
+    node: Node<'_>,
+    mount_options: &[String],
+    exit_timeout: Duration,
+) -> anyhow::Result<Option<Child>> {
+    match node.find_process()? {
+        Some(process) if !node.is_stopping(&process) => return Ok(None),
+        Some(process) => timeout(exit_timeout, process.wait_for_exit())
+            .await
+            .context("its killed process has not exited")??,
+        None => {}
+    }
+    let options = if node.role == NodeRole::Mount { mount_options } else { &[] };
+    node.start_process(|command| _ = command.args(options)).map(Some)
 }
 
 /// Fails when one of `children` exits, and otherwise never returns.
