@@ -3,6 +3,7 @@
 pub mod blocking;
 pub mod convert;
 pub mod core_dumps;
+pub mod detached_mount;
 pub mod encoded_reply;
 pub mod notifications;
 pub mod process;

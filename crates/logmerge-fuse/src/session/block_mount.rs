@@ -11,8 +11,10 @@ use std::path::Path;
 
 use linux_raw_sys::loop_device::{LO_FLAGS_AUTOCLEAR, LOOP_CONFIGURE, LOOP_CTL_GET_FREE, loop_config};
 use rustix::fs::{AtFlags, FileType, MemfdFlags, Mode, OFlags};
-use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, MountFlags};
+use rustix::mount::MountFlags;
 use rustix::thread::{CapabilitySet, UnshareFlags};
+
+use crate::linux::detached_mount::create_detached_mount;
 
 /// The source and the subtype in the mount table.
 pub const FILE_SYSTEM_NAME: &str = "logmerge";
@@ -30,7 +32,7 @@ pub fn may_mount_block_devices() -> io::Result<bool> {
 
 /// Mounts at the absolute path `mount_point`, for all users. Returns the FUSE device.
 pub fn mount_on_loop_device(mount_point: &Path, flags: MountFlags) -> io::Result<OwnedFd> {
-    let node_directory = create_detached_directory()?;
+    let node_directory = create_detached_mount("tmpfs")?;
     let _loop_device = attach_loop_device(&node_directory).map_err(|error| {
         let message = format!(
             "attach loop device failed: {error} (a mount by root needs /dev/loop-control, or --no-loop-device)"
@@ -54,13 +56,6 @@ pub fn mount_on_loop_device(mount_point: &Path, flags: MountFlags) -> io::Result
     };
     std::thread::scope(|scope| scope.spawn(mount).join()).expect("system calls do not panic")?;
     Ok(fuse_device.into())
-}
-
-/// Returns the root of a `tmpfs` that has no path, and ends with its last descriptor.
-fn create_detached_directory() -> io::Result<OwnedFd> {
-    let context = rustix::mount::fsopen("tmpfs", FsOpenFlags::FSOPEN_CLOEXEC)?;
-    rustix::mount::fsconfig_create(&context)?;
-    Ok(rustix::mount::fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())?)
 }
 
 /// Returns an open loop device, whose node is `FILE_SYSTEM_NAME` in `node_directory`.

@@ -28,6 +28,8 @@ pub struct Slot {
 pub struct SharedState {
     pub lease_nanos: AtomicU64,
     pub mount_process_id: AtomicI32,
+    /// Of the watchdog that was started last.
+    pub watchdog_process_id: AtomicI32,
     /// The major and minor device numbers of the mount.
     pub device: [AtomicU32; 2],
     /// When the client stops using its caches, on `CLOCK_BOOTTIME`.

@@ -10,6 +10,7 @@
 //!
 //! It repeats 2 and 3 when the mount process exits. See `journal/lease-expiry.md`.
 
+mod abort;
 mod memory;
 mod pages;
 mod process;
@@ -18,7 +19,7 @@ mod timer;
 
 use std::fs::File;
 use std::io;
-use std::os::fd::{AsRawFd, BorrowedFd};
+use std::os::fd::{AsRawFd, BorrowedFd, IntoRawFd, RawFd};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
@@ -51,6 +52,8 @@ const FUSE_DEV_IOC_CLONE: rustix::ioctl::Opcode = rustix::ioctl::opcode::read::<
 pub struct Watchdog {
     pub memory: SharedMemory,
     memory_file: File,
+    /// See [`pin_mount_namespace`].
+    namespace_descriptor: RawFd,
     free_slots: Mutex<Vec<usize>>,
     device: OnceLock<File>,
     is_expired: watch::Sender<bool>,
@@ -91,29 +94,53 @@ fn clone_device(device: BorrowedFd<'_>) -> io::Result<File> {
     }
 }
 
+/// Returns a descriptor of the mount namespace. Every process that has a device must keep one open until it exits.
+///
+/// An exiting process leaves its namespace before the kernel releases its files. The last one would thus unmount the file system
+/// with its device still open, and wait forever for the reply to DESTROY. The descriptor defers that unmount until all files are released.
+fn pin_mount_namespace() -> io::Result<RawFd> {
+    File::open("/proc/self/ns/mnt").map(IntoRawFd::into_raw_fd)
+}
+
 impl Watchdog {
+    /// Call it before mounting.
     pub fn new(lease: Duration) -> io::Result<Self> {
         let memory_file = SharedMemory::create_file()?;
         let memory = SharedMemory::map_file(&memory_file)?;
         memory.lease_nanos.store(lease.as_nanos() as u64, SeqCst);
         memory.mount_process_id.store(rustix::process::getpid().as_raw_pid(), SeqCst);
         let (free_slots, device, is_expired, failure) = Default::default();
-        Ok(Self { memory, memory_file, free_slots, device, is_expired, failure })
+        let namespace_descriptor = pin_mount_namespace()?;
+        Ok(Self { memory, memory_file, namespace_descriptor, free_slots, device, is_expired, failure })
     }
 
     /// Starts the watchdog, and restarts it if it is killed. It exits after this process or the connection ends.
-    pub fn start_process(&self, session_device: BorrowedFd<'_>, mount_point: &Path) -> io::Result<()> {
+    pub fn start_process(
+        self: &Arc<Self>,
+        session_device: BorrowedFd<'_>,
+        mount_point: &Path,
+    ) -> io::Result<()> {
         let ((major, minor), _) =
             identify_file(rustix::fs::CWD, mount_point).ok_or(io::ErrorKind::NotConnected)?;
         self.memory.device[0].store(major, SeqCst);
         self.memory.device[1].store(minor, SeqCst);
+        if let Err(error) = abort::start_abort_process(&self.memory, self.memory_file.try_clone()?) {
+            tracing::info!(%error, "no process aborts the connection if the mount and its watchdog are killed");
+        }
         let device = clone_device(session_device)?;
         let mut command = Command::new("/proc/self/exe");
         command.arg0("logmerge").arg(WATCHDOG_ARGUMENT).current_dir("/");
         command.stdin(self.memory_file.try_clone()?).stdout(self.device.get_or_init(|| device).try_clone()?);
-        let parent_id = rustix::process::getpid();
-        // SAFETY: the function is async-signal-safe.
-        unsafe { command.pre_exec(move || process::prepare_process(parent_id)) };
+        let (parent_id, watchdog) = (rustix::process::getpid(), self.clone());
+        // SAFETY: the closure is async-signal-safe.
+        unsafe {
+            command.pre_exec(move || {
+                watchdog.memory.watchdog_process_id.store(rustix::process::getpid().as_raw_pid(), SeqCst);
+                // Clears `FD_CLOEXEC`.
+                libc::fcntl(watchdog.namespace_descriptor, libc::F_SETFD, 0);
+                process::prepare_process(parent_id)
+            })
+        };
         supervisor::start_supervisor(command, self.memory.get_lease(), self.failure.clone())
     }
 

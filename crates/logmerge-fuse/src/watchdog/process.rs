@@ -10,6 +10,7 @@ use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use super::abort::{ABORT_PROCESS_NAME, open_abort_file, run_abort_process};
 use super::memory::{SharedMemory, SharedState, Slot};
 use super::pages::{CachedFile, PageInvalidation, wait_for_workers};
 use super::timer::{ExpiryTimer, read_clock};
@@ -24,6 +25,8 @@ const FUSE_NOTIFY_RESEND: i32 = 7;
 const RESUMPTIONS_PER_LEASE: u32 = 80;
 /// The time in which a thread that has found the last page reads the size: 250 ms by default.
 const IDLE_PERIODS_PER_LEASE: u32 = 40;
+const RAISE_BATCH_LENGTH: usize = 256;
+const MAX_RAISING_THREAD_COUNT: usize = 64;
 
 fn build_signal_set(signals: &[Signal]) -> libc::sigset_t {
     // SAFETY: zeros are the empty set, and `sigaddset` only writes to it.
@@ -34,18 +37,26 @@ fn build_signal_set(signals: &[Signal]) -> libc::sigset_t {
     }
 }
 
-/// Runs between `fork` and `exec`. Signals to the process group or the service of the mount must not stop the watchdog.
-pub fn prepare_process(parent_id: Pid) -> io::Result<()> {
+/// Runs between `fork` and `exec`. Signals to the process group or the service of the mount must not stop the new process.
+pub fn detach_from_signals() -> io::Result<()> {
     let signals = build_signal_set(&[PARENT_EXIT_SIGNAL, Signal::TERM, Signal::INT, Signal::HUP]);
     // SAFETY: `signals` is a valid set.
     unsafe { libc::sigprocmask(libc::SIG_BLOCK, &signals, std::ptr::null_mut()) };
-    rustix::process::setsid()?;
+    Ok(rustix::process::setsid().map(drop)?)
+}
+
+/// Runs between `fork` and `exec` of the watchdog.
+pub fn prepare_process(parent_id: Pid) -> io::Result<()> {
+    detach_from_signals()?;
     rustix::process::set_parent_process_death_signal(Some(PARENT_EXIT_SIGNAL))?;
     if rustix::process::getppid() == Some(parent_id) { Ok(()) } else { Err(Errno::SRCH.into()) }
 }
 
 /// The main function of the process that [`mount`](crate::mount) starts with [`WATCHDOG_ARGUMENT`](crate::WATCHDOG_ARGUMENT).
 pub fn run_watchdog() -> io::Result<()> {
+    if std::env::args_os().next().is_some_and(|name| name == ABORT_PROCESS_NAME) {
+        return run_abort_process();
+    }
     rustix::thread::set_name(c"mount-watchdog")?;
     crate::linux::core_dumps::disable_core_dumps();
     let state: &SharedState = Box::leak(Box::new(SharedMemory::map_file(&io::stdin())?));
@@ -67,18 +78,18 @@ pub fn run_watchdog() -> io::Result<()> {
     runtime.block_on(invalidate_after_exit(state));
     // The last thread of the mount process may still come to wait for a request.
     if let Some(descriptor) = mount_process {
-        // SAFETY: the pointer is to one valid entry.
-        unsafe {
-            libc::poll(
-                &mut libc::pollfd { fd: descriptor.as_raw_fd(), events: libc::POLLIN, revents: 0 },
-                1,
-                -1,
-            )
-        };
+        wait_for_exit(&descriptor, None);
     }
     // `fail_requests` ends the blocked notifications.
     runtime.block_on(wait_for_workers());
     Ok(())
+}
+
+/// Returns whether every thread of `process`, a pidfd, has exited within `timeout`.
+pub fn wait_for_exit(process: &OwnedFd, timeout: Option<Duration>) -> bool {
+    let mut entry = libc::pollfd { fd: process.as_raw_fd(), events: libc::POLLIN, revents: 0 };
+    // SAFETY: the pointer is to one valid entry.
+    unsafe { libc::poll(&mut entry, 1, timeout.map_or(-1, |timeout| timeout.as_millis() as i32)) > 0 }
 }
 
 /// Returns `None` if the mount process has exited.
@@ -153,7 +164,19 @@ fn start_page_invalidation(state: &SharedState, predicate: impl Fn(&Slot) -> boo
 }
 
 fn raise_sizes(state: &SharedState) {
-    state.list_used_slots().for_each(|(inode, _)| raise_size(DEVICE, inode, UNBOUNDED_BYTES));
+    let inodes = Vec::from_iter(state.list_used_slots().map(|(inode, _)| inode));
+    let batches = parking_lot::Mutex::new(inodes.chunks(RAISE_BATCH_LENGTH));
+    let raise_batches = || {
+        for inode in std::iter::from_fn(|| batches.lock().next()).flatten() {
+            raise_size(DEVICE, *inode, UNBOUNDED_BYTES);
+        }
+    };
+    std::thread::scope(|scope| {
+        for _ in 0..MAX_RAISING_THREAD_COUNT.min(inodes.len() / RAISE_BATCH_LENGTH) {
+            let _ = std::thread::Builder::new().spawn_scoped(scope, raise_batches);
+        }
+        raise_batches();
+    });
 }
 
 async fn wait_until(interval: Duration, condition: impl Fn() -> bool) {
@@ -233,9 +256,7 @@ async fn invalidate_after_exit(state: &SharedState) {
         timeout(state.get_lease() / 4, wait_until(POLL_INTERVAL, || pages.has_reached_every_page())).await;
     // Without `resend_requests`, only an abort ends the requests that block notifications. Those keep the file system
     // mounted, so if one remains, the device number was not reused when the file was opened.
-    let (major, minor) = state.get_device();
-    let abort_path = format!("/sys/fs/fuse/connections/{}/abort", major << 20 | minor);
-    if let Ok(mut abort_file) = std::fs::File::options().write(true).open(abort_path)
+    if let Ok(mut abort_file) = open_abort_file(state)
         && pages.count_blocked_notifications() > 0
     {
         let _ = abort_file.write_all(b"1");

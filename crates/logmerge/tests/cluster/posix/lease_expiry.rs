@@ -51,7 +51,7 @@ fn has_exited(process_id: Pid) -> bool {
         .map_or(true, |status| status.contains("State:\tZ"))
 }
 
-fn find_watchdog(cluster: &Cluster, node: &str) -> Option<Pid> {
+pub fn find_watchdog(cluster: &Cluster, node: &str) -> Option<Pid> {
     let threads = fs::read_dir(format!("/proc/{}/task", cluster.get_process_id(node))).ok()?;
     let parent_thread = threads
         .flatten()

@@ -12,6 +12,7 @@ mod directory_users;
 mod fences;
 mod hard_links;
 mod kernel_cache;
+mod killed_mounts;
 mod lease_expiry;
 mod limits;
 mod listings;

@@ -1,0 +1,26 @@
+//! The end of a connection whose mount process and watchdog are killed.
+
+use rustix::process::{PidfdFlags, PidfdGetfdFlags, Signal, kill_process, pidfd_getfd, pidfd_open};
+
+use super::lease_expiry::find_watchdog;
+use super::{run_as_root, run_in_each_kernel_mode};
+use crate::fixture::wait_until;
+
+/// This process's copy of the device has the effect of a killed thread that waits for a page.
+#[test]
+fn connection_is_aborted_although_a_device_stays_open() {
+    run_as_root(|| {
+        run_in_each_kernel_mode("--set lease=4s", |cluster, [mount, ..]| {
+            let watchdog_id = find_watchdog(cluster, "mount-0").unwrap();
+            let watchdog = pidfd_open(watchdog_id, PidfdFlags::empty()).unwrap();
+            let _device = pidfd_getfd(watchdog, libc::STDOUT_FILENO, PidfdGetfdFlags::empty()).unwrap();
+            cluster.send_signal("mount-0", Signal::STOP);
+            kill_process(watchdog_id, Signal::KILL).unwrap();
+            cluster.send_signal("mount-0", Signal::KILL);
+            let path = mount.clone();
+            let call = std::thread::spawn(move || path.metadata());
+            wait_until(|| call.is_finished());
+            assert_eq!(mount.metadata().unwrap_err().raw_os_error(), Some(libc::ENOTCONN));
+        })
+    });
+}
