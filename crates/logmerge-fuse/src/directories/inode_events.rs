@@ -7,9 +7,15 @@ use logmerge_fs::{InodeEvent, InodeNumber};
 use logmerge_runtime::HashSet;
 
 use super::KernelDirectories;
+use crate::linux::notifications::POLL_INTERVAL;
+use crate::linux::process::{is_running_program, wait_until_exiting};
 
 impl KernelDirectories {
     pub async fn apply_inode_event(self: &Arc<Self>, event: InodeEvent) {
+        let _guard = match event {
+            InodeEvent::Moved(_) | InodeEvent::OwnerChanged(_) => Some(self.event_lock.read().await),
+            _ => None,
+        };
         match event {
             InodeEvent::Unlocked(directories) => {
                 tokio::join!(
@@ -36,7 +42,21 @@ impl KernelDirectories {
             InodeEvent::Reconnected(inodes) => {
                 self.lookup_barrier.start_notification().await;
                 self.recheck_inodes(&inodes).await;
+                self.recheck_locations(&inodes).await;
             }
+        }
+    }
+
+    /// Call it in a STATFS, which `umount` sends before it unmounts. Events then wait until it exits, or for a 20th of the lease.
+    pub async fn pause_events_for_unmount(&self, thread_id: u32) {
+        let timeout = self.file_system.environment().settings.lease / 20;
+        if is_running_program(thread_id, "umount")
+            && let Ok(guard) = tokio::time::timeout(timeout, self.event_lock.clone().write_owned()).await
+        {
+            tokio::spawn(async move {
+                let _ = tokio::time::timeout(timeout, wait_until_exiting(thread_id, POLL_INTERVAL)).await;
+                drop(guard);
+            });
         }
     }
 
@@ -57,5 +77,17 @@ impl KernelDirectories {
             }
         };
         tokio::join!(self.update_directory_paths(directories), update_owners);
+    }
+
+    /// Updates the paths of those of `inodes` that have left their cached locations. `/proc` does not show every reference to a directory.
+    async fn recheck_locations(self: &Arc<Self>, inodes: &BTreeSet<InodeNumber>) {
+        for &inode in inodes {
+            if let Some((parent, name)) = self.locations.get_location(inode)
+                && !(self.file_system.lookup_for_walk(parent, &name, false).await)
+                    .is_ok_and(|entry| entry.attributes.inode == inode)
+            {
+                self.update_directory_paths(HashSet::from_iter([inode])).await;
+            }
+        }
     }
 }

@@ -1,11 +1,13 @@
 //! Directories that another node has moved, removed or given to another owner.
 
+mod dentry_paths;
 mod inode_events;
 pub mod lookup_barrier;
 pub mod move_retries;
 pub mod moved_directories;
 mod pruning;
 mod stale;
+mod submounts;
 mod working_directories;
 
 use std::sync::Arc;
@@ -28,6 +30,8 @@ pub struct KernelDirectories {
     pub retries: Arc<Retries>,
     pub streams: HandleTable<Arc<Directory>>,
     move_retries: MoveRetries,
+    /// Shared by the events that access this process's own mount, and so make it busy.
+    event_lock: Arc<tokio::sync::RwLock<()>>,
     /// The kernel has the root without a lookup.
     _root_use: InodeUse,
     file_system: FileSystem,
@@ -48,6 +52,7 @@ impl KernelDirectories {
             retries: Arc::default(),
             streams: HandleTable::new(),
             move_retries: MoveRetries::default(),
+            event_lock: Arc::default(),
             _root_use: file_system.use_inode(own_mount.root()),
             locations,
             file_system,

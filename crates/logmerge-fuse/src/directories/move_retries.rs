@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 use super::KernelDirectories;
 use crate::directories::moved_directories::insert_transient;
 use crate::linux::notifications::POLL_INTERVAL;
-use crate::linux::process::ProgressProbe;
+use crate::linux::process::{ProgressProbe, read_call_registers};
 use crate::sharded::Sharded;
 
 /// A rename waits for its move lock under kernel locks for `lease / LOCKED_WAIT_DIVISOR` at most.
@@ -28,6 +28,8 @@ const MAX_DENTRY_MOVE_DELAY: Duration = Duration::from_millis(3);
 enum Phase {
     /// The thread's next call must let a dentry move take a kernel lock first.
     Yielding,
+    /// A LOOKUP has confirmed an old name of the directory. The registers identify the system call.
+    UsingOldName(InodeNumber, String),
     /// The thread's next GETATTR may start a retry.
     Failed(Failure, Instant),
     /// Started by the given GETATTR. The lock is `None` after a timeout.
@@ -137,7 +139,7 @@ impl KernelDirectories {
             && !self.locations.is_move_thread(thread_id)
             && matches!(
                 self.move_retries.phases.lock_shard(thread_id).get(&thread_id),
-                None | Some(Phase::Yielding)
+                None | Some(Phase::Yielding | Phase::UsingOldName(..))
             )
     }
 
@@ -146,6 +148,15 @@ impl KernelDirectories {
         self.prepare_move_retry(thread_id, moved_directory, true);
         self.pin_retry_lookups(thread_id);
         create_restart_error()
+    }
+
+    /// Makes the GETATTR of `directory` that follows the thread's LOOKUP restart its system call, if that is possible.
+    pub(super) async fn restart_at_next_request(&self, thread_id: u32, directory: InodeNumber) {
+        if self.may_restart_call(thread_id)
+            && let Some(registers) = read_call_registers(thread_id).await
+        {
+            self.set_phase(thread_id, Phase::UsingOldName(directory, registers));
+        }
     }
 
     /// Call it in a RENAME, whose kernel locks block dentry moves and other renames. With `may_restart`, a wait that delays
@@ -210,23 +221,34 @@ impl KernelDirectories {
         thread_id: u32,
         request_id: RequestId,
         inode: InodeNumber,
-    ) {
-        let failure = match self.move_retries.phases.lock_shard(thread_id).get(&thread_id) {
-            None | Some(Phase::Retrying(..)) => return,
-            Some(Phase::Yielding) => None,
-            Some(Phase::Failed(failure, _)) => Some(failure.clone()),
+    ) -> Result<()> {
+        let phase = {
+            let mut phases = self.move_retries.phases.lock_shard(thread_id);
+            if matches!(phases.get(&thread_id), None | Some(Phase::Retrying(..))) {
+                return Ok(());
+            }
+            phases.remove(&thread_id)
         };
         let (locations, lease) = (&self.locations, self.file_system.environment().settings.lease);
-        self.finish_move_retry(thread_id);
-        match failure {
-            Some(failure) if inode == self.own_mount.root() || locations.may_be_cached(inode) => {
+        match phase {
+            Some(Phase::Failed(failure, _))
+                if inode == self.own_mount.root() || locations.may_be_cached(inode) =>
+            {
                 Box::pin(self.start_move_retry(thread_id, request_id, failure)).await
             }
-            Some(_) => {}
-            None => {
+            Some(Phase::Yielding) => {
                 drop(Box::pin(timeout(lease / 100, wait_until(|| !locations.has_move_from(|_| true)))).await)
             }
+            // A later call, such as `fstat`, may not be restartable.
+            Some(Phase::UsingOldName(directory, registers))
+                if directory == inode
+                    && Box::pin(read_call_registers(thread_id)).await.as_ref() == Some(&registers) =>
+            {
+                return Err(self.restart_call(thread_id, Some(directory)));
+            }
+            _ => {}
         }
+        Ok(())
     }
 
     async fn start_move_retry(
@@ -245,7 +267,7 @@ impl KernelDirectories {
                     recently_moved.into_iter().chain(moved_directory),
                 ))
                 .await;
-                wait_until(|| Arc::strong_count(&self.move_retries.path_updates) == 1).await;
+                wait_until(|| !self.has_path_update()).await;
             };
             let _ = timeout(lease / if is_certain { 2 } else { 8 }, update_paths).await;
             Some(lock)

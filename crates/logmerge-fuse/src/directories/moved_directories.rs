@@ -19,6 +19,7 @@ use rustix::fs::{AtFlags, CWD, StatxFlags};
 use rustix::io::Errno;
 use tokio::sync::oneshot;
 
+use super::dentry_paths::RootPath;
 use crate::linux::convert::GENERATION;
 use crate::own_mount::run_without_descriptors;
 
@@ -59,6 +60,8 @@ struct References {
     removal_count: u64,
     /// A previous parent under which the kernel may still have the dentry.
     old_parent: Option<InodeNumber>,
+    /// The last attempt to move the dentry to its current path has failed.
+    has_failed_move: bool,
     directory_use: Option<InodeUse>,
     /// The inodes that lookups have last found in the directory, latest first.
     children: VecDeque<InodeNumber>,
@@ -231,7 +234,9 @@ impl DirectoryLocations {
                 old_parent = old_parent.or(Some(parent));
             }
             dentries.insert_directory(directory, location);
-            dentries.references.entry(directory).and_modify(|references| references.old_parent = old_parent);
+            dentries.references.entry(directory).and_modify(|references| {
+                (references.old_parent, references.has_failed_move) = (old_parent, false)
+            });
         }
         if let Some(dentry_move) = dentries.moves.get_mut(&thread_id) {
             dentry_move.old_parent = old_parent.or(dentry_move.old_parent);
@@ -302,8 +307,43 @@ impl DirectoryLocations {
     }
 
     /// Records that `directory` cannot be looked up, so that later lookups do not try to move it again.
-    pub fn cancel_move(&self, directory: InodeNumber) {
-        self.0.lock().references.entry(directory).and_modify(|references| references.old_parent = None);
+    pub fn cancel_move(&self, directory: InodeNumber, is_at_old_path: bool) {
+        self.0.lock().references.entry(directory).and_modify(|references| {
+            (references.old_parent, references.has_failed_move) = (None, is_at_old_path)
+        });
+    }
+
+    /// Returns the directory whose dentry a LOOKUP that starts now may be revalidating, unless that dentry cannot be moved.
+    pub fn find_revalidated_directory(&self, parent: InodeNumber, name: &OsStr) -> Option<InodeNumber> {
+        let (location, dentries) = ((parent, name.to_owned()), self.0.lock());
+        let get_former_directory = || {
+            let (directory, time) = dentries.former_directories.get(&location)?;
+            (time.elapsed() < FORMER_LOCATION_TTL).then_some(directory)
+        };
+        let directory = *dentries.directories.get(&location).or_else(get_former_directory)?;
+        (!dentries.references.get(&directory)?.has_failed_move).then_some(directory)
+    }
+
+    /// Counts a LOOKUP reply that moves no dentry.
+    pub fn add_reference(&self, directory: InodeNumber) {
+        self.0.lock().references.entry(directory).and_modify(|references| references.lookup_count += 1);
+    }
+
+    /// Returns whether `directory` was at `old_location`. A lookup of `new_name` by a thread of this process then moves its dentry.
+    pub fn try_change_name(
+        &self,
+        directory: InodeNumber,
+        old_location: Location,
+        new_name: OsString,
+    ) -> bool {
+        let mut dentries = self.0.lock();
+        let is_at_location = dentries.directories.get(&old_location) == Some(&directory);
+        if is_at_location {
+            dentries.remove_directory(directory);
+            dentries.insert_directory(directory, (old_location.0, new_name));
+            dentries.record_former_location(directory, old_location);
+        }
+        is_at_location
     }
 
     /// Whether `move_dentry` is moving a dentry out of a parent that matches `predicate`.
@@ -498,7 +538,12 @@ impl DirectoryLocations {
     }
 
     /// Looks up `path` on this process's own mount until the kernel has moved its dentry. Returns the inode that it names.
-    pub async fn move_dentry(&self, path: PathBuf, timeout: Duration) -> Result<InodeNumber, Errno> {
+    pub async fn move_dentry(
+        &self,
+        root_path: RootPath,
+        path: PathBuf,
+        timeout: Duration,
+    ) -> Result<InodeNumber, Errno> {
         let (dentries, deadline) = (self.0.clone(), Instant::now() + timeout);
         let lookup = tokio::spawn(run_without_descriptors(move || {
             let thread_id = rustix::thread::gettid().as_raw_pid() as u32;
@@ -507,9 +552,11 @@ impl DirectoryLocations {
                 .moves
                 .insert(thread_id, DentryMove { start_time: Instant::now(), old_parent: None });
             let result = loop {
-                wait_for_parent_lock(&path);
-                let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::STATX_DONT_SYNC;
-                let result = rustix::fs::statx(CWD, &path, flags, StatxFlags::INO);
+                let result = root_path.resolve_path(&path).and_then(|path| {
+                    wait_for_parent_lock(&path);
+                    let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::STATX_DONT_SYNC;
+                    rustix::fs::statx(CWD, &path, flags, StatxFlags::INO)
+                });
                 dentries.lock().finish_splice(thread_id, !matches!(result, Err(Errno::STALE)));
                 match result {
                     Err(Errno::STALE) if Instant::now() < deadline => {

@@ -11,10 +11,12 @@ use logmerge_runtime::HashSet;
 use rustix::io::Errno;
 
 use super::KernelDirectories;
+use super::dentry_paths::RootPath;
 use crate::directories::move_retries::wait_until;
 use crate::linux::notifications::POLL_INTERVAL;
 use crate::linux::process::ProgressProbe;
 use crate::own_mount::mount_paths::list_processes;
+use crate::own_mount::run_without_descriptors;
 
 /// Until the kernel has applied a local rename, a lookup can find the old dentry. The backoff lasts a 40th of the lease.
 const MAX_PATH_FAILURE_COUNT: u32 = 8;
@@ -29,12 +31,21 @@ impl KernelDirectories {
                     .filter_map(|path| state.own_mount.identify_own_inode(rustix::fs::CWD, path.join("cwd"))),
             )
         };
-        let mut directories = tokio::task::spawn_blocking(list_working_directories).await.unwrap_or_default();
+        let mut directories = run_without_descriptors(list_working_directories).await.unwrap_or_default();
         directories.extend(self.streams.filter_map(|directory| Some(directory.inode())));
         directories.retain(|directory| {
             *directory != self.own_mount.root() && self.locations.is_within(*directory, ancestor)
         });
         directories
+    }
+
+    pub fn start_path_updates(self: &Arc<Self>, directories: HashSet<InodeNumber>) {
+        let state = self.clone();
+        tokio::spawn(async move { state.update_directory_paths(directories).await });
+    }
+
+    pub fn has_path_update(&self) -> bool {
+        Arc::strong_count(&self.move_retries.path_updates) > 1
     }
 
     pub async fn update_directory_paths(self: &Arc<Self>, directories: HashSet<InodeNumber>) {
@@ -71,23 +82,18 @@ impl KernelDirectories {
         let (deadline, mut previous_path, mut failure_count) = (Instant::now() + timeout, None, 0);
         let get_old_name = |directory| locations.get_location(directory).map(|(_, name)| name);
         // Each step can overlap another rename.
-        while self.file_system.get_parent(directory).await.is_ok()
-            && let Ok(root_path) = self.own_mount.find_root_path().await
+        while self.is_linked(directory).await
+            && let Ok(root_path) = RootPath::find(&self.own_mount).await
         {
-            match self
-                .file_system
-                .find_directory_path(self.own_mount.root(), directory, get_old_name)
-                .await
-                .map(|path| root_path.join(path))
-            {
-                Ok(path) => match locations.move_dentry(path.clone(), timeout).await {
+            match self.file_system.find_directory_path(self.own_mount.root(), directory, get_old_name).await {
+                Ok(path) => match locations.move_dentry(root_path, path.clone(), timeout).await {
                     Ok(found) if found == directory => return,
                     _ if previous_path.replace(path.clone()) != Some(path) => failure_count = 1,
                     Ok(_) | Err(Errno::NOENT) if failure_count < MAX_PATH_FAILURE_COUNT => {
                         tokio::time::sleep(lease / 10_000 * (1 << failure_count)).await;
                         failure_count += 1;
                     }
-                    // The path is unsearchable or too long, or another mount covers it.
+                    // The path is unsearchable, or another mount covers it.
                     _ => break,
                 },
                 Err(error) if error.is_not_found() => tokio::time::sleep(POLL_INTERVAL).await,
@@ -97,7 +103,8 @@ impl KernelDirectories {
                 break;
             }
         }
-        locations.cancel_move(directory);
+        let cached_path = locations.get_relative_path(self.own_mount.root(), directory);
+        locations.cancel_move(directory, previous_path.is_none() || cached_path != previous_path);
     }
 
     /// A failed revalidation has unhashed the dentry of `directory`, in which `getcwd` now fails with `ENOENT`.
@@ -106,7 +113,7 @@ impl KernelDirectories {
         let state = self.clone();
         let update = tokio::spawn(async move {
             // Usually it has been removed.
-            if state.file_system.get_parent(directory).await.is_ok() {
+            if state.is_linked(directory).await {
                 state.update_directory_paths(state.list_used_directories(directory).await).await;
             }
         });

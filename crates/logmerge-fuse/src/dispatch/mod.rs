@@ -55,6 +55,8 @@ implement_error_reply! {
 pub enum RequestKind {
     /// A system call waits for it. A fatal signal drops it; programs do not expect `EINTR` from a disk file system.
     Ordinary,
+    /// Like `Ordinary`, but removes a name. After `EINTR`, the kernel would unhash its dentries and detach the mounts below them.
+    Removal,
     /// Like `Ordinary`, but no caller is refused.
     Unrestricted,
     /// Like `Unrestricted`, but its thread may not be waiting for it.
@@ -174,19 +176,24 @@ impl Adapter {
         send: fn(ReplyContext<'_>, R, T),
         operation: impl FnOnce(Context) -> F,
     ) {
-        if matches!(kind, RequestKind::Ordinary)
+        if matches!(kind, RequestKind::Ordinary | RequestKind::Removal)
             && let Err(errno) = self.check_caller(request.pid())
         {
             return reply.send_error(errno);
         }
-        let is_synchronous = matches!(kind, RequestKind::Ordinary | RequestKind::Unrestricted);
+        let is_synchronous =
+            matches!(kind, RequestKind::Ordinary | RequestKind::Removal | RequestKind::Unrestricted);
         let (state, request_id, thread_id) = (&self.state, request.request_id(), request.pid());
         let running_request = state.threads.begin_request(if is_synchronous { thread_id } else { 0 });
         populate_request_buffer(request);
-        let finish = move |state: &MountState, result| {
+        let is_removal = matches!(kind, RequestKind::Removal);
+        let finish = move |state: &MountState, result: Result<T>| {
             let context = ReplyContext { state, thread_id };
             match result {
                 Ok(output) => send(context, reply, output),
+                Err(error) if is_removal && error.errno() == libc::EINTR => {
+                    reply.send_error(Errno::ECANCELED)
+                }
                 Err(error) => reply.send_error(context.convert_error(&error)),
             }
         };

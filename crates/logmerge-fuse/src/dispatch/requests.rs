@@ -10,7 +10,7 @@ use fuser::*;
 use logmerge_fs::{Bytes, Error, FileLock, InodeNumber, RenameMode, XattrMode};
 use tokio_util::sync::CancellationToken;
 
-use super::RequestKind::{Background, Interruptible, Ordinary, Uninterruptible, Unrestricted};
+use super::RequestKind::{Background, Interruptible, Ordinary, Removal, Uninterruptible, Unrestricted};
 use super::replies::*;
 use super::{Adapter, Context};
 use crate::files::WriteRequest;
@@ -45,7 +45,7 @@ impl Adapter {
         reply: ReplyEmpty,
     ) {
         let (parent, name) = (self.to_inode(parent), name.to_owned());
-        self.respond(Ordinary, request, reply, send_empty, |context| async move {
+        self.respond(Removal, request, reply, send_empty, |context| async move {
             context.write_back_own_files(&context.caller).await;
             context.names.remove_entry(&context.caller, parent, &name, is_directory).await
         });
@@ -266,7 +266,7 @@ impl Filesystem for Adapter {
         };
         let (from, to) =
             ((self.to_inode(parent), name.to_owned()), (self.to_inode(new_parent), new_name.to_owned()));
-        self.respond(Ordinary, request, reply, send_empty, |context| async move {
+        self.respond(Removal, request, reply, send_empty, |context| async move {
             let moved_count = if mode == RenameMode::Exchange { 2 } else { 1 };
             context.write_back_renamed_files(&context.caller, &[&from, &to][..moved_count]).await;
             context.names.rename_entry(&context.caller, from, to, mode, whiteout_owner).await
@@ -522,7 +522,9 @@ impl Filesystem for Adapter {
         }
         self.respond(Ordinary, request, reply, send_usage, |context| async move {
             context.commit_for_program("umount").await;
-            context.caller.get_usage().await
+            let usage = context.caller.get_usage().await;
+            context.directories.pause_events_for_unmount(context.thread_id()).await;
+            usage
         });
     }
 

@@ -28,6 +28,7 @@ impl KernelNames {
             name,
             Some(caller.use_inode(inode)),
         );
+        self.directories.locations.start_splice(caller.caller().id, inode);
         Ok(self.prepare_creation_reply(caller, attributes).await.attributes)
     }
 

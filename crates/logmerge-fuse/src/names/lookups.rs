@@ -89,7 +89,17 @@ impl KernelNames {
             Box::pin(directories.restore_dentry(directory)).await;
         }
         directories.repeat_ignored_restart(thread_id)?;
+        let cached_directory = directories.locations.find_revalidated_directory(parent, name);
         let (mut result, mut guard) = self.read_current_entry(caller, parent, name).await;
+        if let Some(directory) = cached_directory
+            && !result.as_ref().is_ok_and(|entry| entry.attributes.inode == directory)
+        {
+            drop(guard);
+            if let Some(reply) = Box::pin(self.confirm_old_name(caller, directory, (parent, name))).await {
+                return Ok((reply, None));
+            }
+            (result, guard) = Box::pin(self.read_current_entry(caller, parent, name)).await;
+        }
         let needs_restart = !self.separate_rename_target(caller, (parent, name), &mut result).await;
         let found = result.as_ref().ok().map(|entry| &entry.attributes);
         let revalidation = match unhashed_directory {
@@ -229,7 +239,8 @@ impl KernelNames {
         }
         let inode =
             if is_alias { usage.map(|usage| usage.inode) } else { locations.get_directory(parent, name) };
-        let inode = inode.ok_or(Error::from_errno(libc::ENOENT))?;
+        // The directory may have moved during the walk. After `EINTR`, the kernel keeps the dentry that it is revalidating.
+        let inode = inode.ok_or(Error::from_errno(if is_alias { libc::ENOENT } else { libc::EINTR }))?;
         let reply = self.attributes.read_attributes(caller, inode, AttributeUse::OwnLookup).await?;
         match reply.attributes.file_type {
             FileType::Directory if is_alias => return Err(Error::from_errno(libc::ENOENT)),

@@ -3,6 +3,7 @@
 mod creation;
 mod listings;
 mod lookups;
+mod moved_names;
 mod name_changes;
 mod opens;
 mod pending_creations;
@@ -72,7 +73,7 @@ impl KernelNames {
         request_id: fuser::RequestId,
         inode: InodeNumber,
     ) -> Result<AttributeReply> {
-        self.directories.wait_for_directory_moves(caller.caller().id, request_id, inode).await;
+        self.directories.wait_for_directory_moves(caller.caller().id, request_id, inode).await?;
         self.thread_replies.record_getattr(caller.caller().id);
         let reply = self.attributes.get_attributes(caller, inode).await.or_else(|error| {
             self.retained_inodes.find_deleted_directory(caller, inode, error).map(AttributeReply::new)

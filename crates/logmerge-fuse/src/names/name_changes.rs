@@ -24,9 +24,7 @@ struct AbortedRenameGuard<'a> {
 impl Drop for AbortedRenameGuard<'_> {
     fn drop(&mut self) {
         if self.directories != [None; 2] {
-            let (kernel, directories) =
-                (self.kernel.clone(), self.directories.into_iter().flatten().collect());
-            tokio::spawn(async move { kernel.update_directory_paths(directories).await });
+            self.kernel.start_path_updates(self.directories.into_iter().flatten().collect());
         }
     }
 }
@@ -40,10 +38,13 @@ impl KernelNames {
         is_directory: bool,
     ) -> Result<Option<RemovalGuard>> {
         let resolved = self.resolved_names.resolve_name(caller.caller().id, (parent, name));
+        let may_restart = is_directory && self.directories.may_restart_call(caller.caller().id);
         let _move_lock = self.directories.finish_move_retry(caller.caller().id);
         let remove = caller.remove_entry(parent, name, is_directory, resolved.get_directory());
         let fence_count = caller.fence_count();
-        let unlinked = self.run_removal(caller, pin!(remove)).await?;
+        let unlinked = self
+            .run_removal(caller, pin!(remove), ([None; 2], resolved.get_directory()), may_restart)
+            .await?;
         self.retained_inodes
             .retain_if_directory(caller, unlinked, resolved.get_directory(), fence_count)
             .await;
@@ -106,7 +107,8 @@ impl KernelNames {
         };
         let fence_count = caller.fence_count();
         let mut abort_guard = AbortedRenameGuard { kernel: &self.directories, directories };
-        let result = self.run_removal(caller, pin!(rename)).await;
+        let result =
+            self.run_removal(caller, pin!(rename), (directories, removed.get_directory()), may_restart).await;
         abort_guard.directories = [None; 2];
         let replaced = result?;
         self.directories.yield_to_dentry_moves(caller.caller().id, [*parent, *new_parent]);
@@ -138,13 +140,20 @@ impl KernelNames {
         self.attributes.add_link(caller, request_id, pin!(link)).await
     }
 
-    /// Runs an operation that removes a name.
+    /// Runs an operation that removes a name. The last two arguments are those of [`Self::replace_not_found_error`].
     async fn run_removal<T>(
         &self,
         caller: &FileSystem,
         remove: impl Future<Output = Result<T>>,
+        directories: ([Option<InodeNumber>; 2], Option<InodeNumber>),
+        may_restart: bool,
     ) -> Result<T> {
-        let result = remove.await;
+        let result = match remove.await {
+            Err(error) if error.is_not_found() => {
+                Err(Box::pin(self.replace_not_found_error(caller, error, directories, may_restart)).await)
+            }
+            result => result,
+        };
         match result.as_ref().map_err(Error::kind) {
             Err(ErrorKind::DirectoryMoved) => {
                 return Err(self.directories.restart_call(caller.caller().id, None));

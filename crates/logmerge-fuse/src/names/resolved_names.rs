@@ -73,6 +73,11 @@ impl ResolvedNames {
         }
     }
 
+    /// Records the result of the thread's lookup, which other threads may not get.
+    pub fn record_old_name(&self, thread_id: u32, name: Name<'_>, resolved: ResolvedName) {
+        self.insert(Some(thread_id), name, resolved);
+    }
+
     /// Records a dentry that any thread may use without a lookup.
     pub fn record_cached_name(&self, name: Name<'_>, resolved: ResolvedName) {
         self.insert(None, name, resolved);
@@ -84,6 +89,7 @@ impl ResolvedNames {
         let (shard, shared_key) = (self.shards.lock_shard(hash), (hash, None));
         let entries = [
             shard.other_names.get(&(hash, Some(thread_id))),
+            shard.directories.get(&(hash, Some(thread_id))),
             shard.other_names.get(&shared_key),
             shard.directories.get(&shared_key),
         ];

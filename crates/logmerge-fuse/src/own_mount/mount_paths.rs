@@ -37,16 +37,34 @@ fn unescape_path(field: &[u8]) -> Option<PathBuf> {
     Some(OsString::from_vec(path).into())
 }
 
-/// Includes bind mounts.
-fn list_mount_points((major, minor): (u32, u32)) -> Vec<PathBuf> {
-    let device_field = format!("{major}:{minor}");
+/// A line of `mountinfo`.
+struct MountEntry {
+    mount_id: u64,
+    parent_id: u64,
+    device: (u32, u32),
+    /// The mounted directory's path in its file system.
+    root: PathBuf,
+    mount_point: PathBuf,
+}
+
+fn read_mount_table(process_path: &Path) -> Vec<MountEntry> {
     let parse_line = |line: &[u8]| {
         let mut fields = line.split(|byte| *byte == b' ');
-        fields.nth(2).filter(|field| *field == device_field.as_bytes())?;
-        unescape_path(fields.nth(1)?)
+        let mut get_text = || str::from_utf8(fields.next()?).ok();
+        let (mount_id, parent_id) = (get_text()?.parse().ok()?, get_text()?.parse().ok()?);
+        let (major, minor) = get_text()?.split_once(':')?;
+        let device = (major.parse().ok()?, minor.parse().ok()?);
+        let (root, mount_point) = (unescape_path(fields.next()?)?, unescape_path(fields.next()?)?);
+        Some(MountEntry { mount_id, parent_id, device, root, mount_point })
     };
-    let table = std::fs::read("/proc/self/mountinfo").unwrap_or_default();
+    let table = std::fs::read(process_path.join("mountinfo")).unwrap_or_default();
     table.split(|byte| *byte == b'\n').filter_map(parse_line).collect()
+}
+
+/// Includes bind mounts.
+fn list_mount_points(device: (u32, u32)) -> Vec<PathBuf> {
+    let entries = read_mount_table(Path::new("/proc/self")).into_iter();
+    entries.filter(|entry| entry.device == device).map(|entry| entry.mount_point).collect()
 }
 
 /// Distinguishes a mount from its bind mounts. Sends no request for the last component.
@@ -87,6 +105,25 @@ impl OwnMount {
     pub fn list_descriptor_inodes(&self) -> logmerge_runtime::HashSet<InodeNumber> {
         let paths = list_processes().flat_map(|process_path| list_paths(&process_path.join("fd")));
         paths.filter_map(|path| self.identify_own_inode(CWD, path)).collect()
+    }
+
+    /// The mount points within this file system, relative to its root, in the mount namespaces of the processes that this one may inspect.
+    pub fn list_submount_paths(&self) -> Vec<PathBuf> {
+        let (mut namespaces, mut paths) = (logmerge_runtime::HashSet::default(), Vec::new());
+        for process_path in std::iter::once(PathBuf::from("/proc/self")).chain(list_processes()) {
+            if !process_path.join("ns/mnt").read_link().is_ok_and(|namespace| namespaces.insert(namespace)) {
+                continue;
+            }
+            let entries = read_mount_table(&process_path);
+            for parent in entries.iter().filter(|entry| self.device.get() == Some(&entry.device)) {
+                let children = entries.iter().filter(|entry| entry.parent_id == parent.mount_id);
+                paths.extend(children.filter_map(|child| {
+                    let suffix = child.mount_point.strip_prefix(&parent.mount_point).ok()?;
+                    Some(parent.root.strip_prefix("/").ok()?.join(suffix))
+                }));
+            }
+        }
+        paths
     }
 
     /// Returns a link to a file that is mapped by some process. Needs `CAP_SYS_ADMIN`.

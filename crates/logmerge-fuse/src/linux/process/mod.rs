@@ -153,6 +153,12 @@ pub async fn wait_until_exiting(thread_id: u32, interval: Duration) {
     }
 }
 
+/// The number, arguments and stack pointer of the system call of a thread that is waiting for a reply.
+pub async fn read_call_registers(thread_id: u32) -> Option<String> {
+    SystemCall::read(thread_id).await.ok()?;
+    Some(read_thread_file(thread_id, "syscall"))
+}
+
 /// The contents of `/proc/TID/stat`, unless the thread has exited.
 pub struct ThreadStatistics(Option<Stat>);
 

@@ -31,6 +31,7 @@ mod programs;
 mod races;
 mod removed_inodes;
 mod sizes;
+mod submounts;
 mod working_directories;
 
 use std::path::PathBuf;

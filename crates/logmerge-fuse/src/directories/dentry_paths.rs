@@ -1,0 +1,73 @@
+//! Paths of any length on this process's own mount, whose root another mount may cover.
+
+use std::io;
+use std::os::fd::{FromRawFd, OwnedFd};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use rustix::io::Errno;
+use rustix::process::{chdir, fchdir};
+use rustix::thread::UnshareFlags;
+
+use crate::own_mount::OwnMount;
+
+/// Leaves room for two more names.
+const MAX_PART_BYTES: usize = libc::PATH_MAX as usize - 1024;
+/// A `file_handle` of the type `FILEID_INO64_GEN`, with 12 bytes: the two halves of the root's node id, and its generation.
+const ROOT_HANDLE: [u32; 5] = [12, 0x81, 0, 1, 0];
+
+#[derive(Clone, PartialEq)]
+pub enum RootPath {
+    Direct(PathBuf),
+    /// No path leads to the root. These lead to other inodes of the mount.
+    Covered(Vec<PathBuf>),
+}
+
+fn unshare_working_directory() -> Result<(), Errno> {
+    // SAFETY: no descriptor is unshared.
+    unsafe { rustix::thread::unshare_unsafe(UnshareFlags::FS) }
+}
+
+/// Opens the root of the working directory's mount. Needs `CAP_DAC_READ_SEARCH`.
+fn open_root_by_handle() -> Result<OwnedFd, Errno> {
+    let flags = libc::O_PATH | libc::O_CLOEXEC;
+    // SAFETY: the kernel only reads the handle, and returns a new descriptor.
+    unsafe {
+        match libc::syscall(libc::SYS_open_by_handle_at, libc::AT_FDCWD, ROOT_HANDLE.as_ptr(), flags) {
+            -1 => Err(Errno::from_io_error(&io::Error::last_os_error()).unwrap_or(Errno::IO)),
+            descriptor => Ok(OwnedFd::from_raw_fd(descriptor as i32)),
+        }
+    }
+}
+
+impl RootPath {
+    pub async fn find(own_mount: &Arc<OwnMount>) -> io::Result<Self> {
+        if let Ok(path) = own_mount.find_root_path().await {
+            return Ok(Self::Direct(path));
+        }
+        let list_paths = |state: &OwnMount, _| Ok(state.list_start_paths(0).map(|(path, _)| path).collect());
+        tokio::spawn(own_mount.clone().run_own_thread(list_paths)).await?.map(Self::Covered)
+    }
+
+    /// Converts `relative_path`, which starts at the root, to a path that system calls accept. May change the working directory
+    /// of the calling thread.
+    pub fn resolve_path(&self, relative_path: &Path) -> Result<PathBuf, Errno> {
+        let mut path = match self {
+            Self::Direct(path) => path.clone(),
+            Self::Covered(paths) => {
+                unshare_working_directory()?;
+                paths.iter().find_map(|path| chdir(path).ok()).ok_or(Errno::ACCESS)?;
+                fchdir(open_root_by_handle()?)?;
+                PathBuf::new()
+            }
+        };
+        for name in relative_path {
+            if path.as_os_str().len() > MAX_PART_BYTES {
+                unshare_working_directory()?;
+                chdir(std::mem::take(&mut path))?;
+            }
+            path.push(name);
+        }
+        Ok(path)
+    }
+}
