@@ -13,7 +13,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::error::ensure;
 use crate::file::FileDescription;
-use crate::losses::HandleStatus;
+use crate::losses::{HandleStatus, LossTracker};
 use crate::{File, MAX_FILE_BYTES, Result};
 
 /// Locks of one owner replace each other and never conflict. The number is unique within a client. The two
@@ -100,14 +100,14 @@ impl LockHolders {
         }
     }
 
-    pub fn fail_handles(&self, lost_locks: &[AdvisoryLock]) {
+    pub fn fail_handles(&self, lost_locks: &[AdvisoryLock], losses: &LossTracker) {
         let by_inode = self.by_inode.read();
         for lock in lost_locks {
             let owner = FileLock::from_message(*lock).owner;
             let holders = by_inode.get(&lock.inode).into_iter().flatten();
             holders
                 .filter(|holder| holder.owner == owner)
-                .for_each(|holder| holder.handle.record_lost_lock());
+                .for_each(|holder| losses.record_lost_lock(&holder.handle));
         }
     }
 
@@ -212,6 +212,9 @@ impl Drop for RegistrationGuard<'_> {
 
 impl File {
     fn build_lock_request(&self, lock: FileLock) -> Result<AdvisoryLock> {
+        if let Some(process) = self.to_file_system().get_caller_process() {
+            self.description.status.record_locking_process(process.id);
+        }
         self.check_usable()?;
         ensure(lock.first_byte <= lock.last_byte && lock.last_byte <= MAX_FILE_BYTES, libc::EINVAL)?;
         Ok(lock.to_message(self.inode()))
@@ -280,6 +283,7 @@ impl File {
     /// `close`: releases every lock of `owner` on this inode, through whichever handle it was acquired.
     pub async fn close_descriptor(&self, owner: LockOwner) -> Result<()> {
         let holders = &self.description.shared.lock_holders;
+        self.description.shared.losses.record_close(&self.to_file_system(), &self.description.status);
         let releases = holders.remove_holders(self.inode(), |holder| {
             holder.has_closed_descriptor |= Arc::ptr_eq(&holder.handle, &self.description.status);
             holder.owner == owner

@@ -306,8 +306,11 @@ impl FileSystem {
         inodes: &[InodeNumber],
         mut body: impl FnMut(&mut Operation<'_>) -> Result<T>,
     ) -> Result<T> {
-        let (output, transaction) =
-            self.run(|operation| Ok((body(operation)?, operation.get_transaction()))).await?;
+        let checked_body = |operation: &mut Operation<'_>| {
+            self.shared.losses.check_no_lost_lock(self)?;
+            Ok((body(operation)?, operation.get_transaction()))
+        };
+        let (output, transaction) = self.run(checked_body).await?;
         self.shared.losses.record_change(transaction, self.caller.id, || self.get_caller_process(), inodes);
         Ok(output)
     }
@@ -365,7 +368,7 @@ impl ClientListener for Shared {
         self.fence_count.fetch_add(1, Ordering::Release);
         self.losses.record_fence();
         self.fenced_opens.record_fence(&self.client);
-        self.lock_holders.fail_handles(&lost_advisory_locks);
+        self.lock_holders.fail_handles(&lost_advisory_locks, &self.losses);
     }
 
     async fn sweep_orphans(&self) {

@@ -8,9 +8,13 @@
 //!
 //! In `cp a b && rm a`, the process that lost the change has exited by then. So renames and removals also fail for the other
 //! processes of its session (`setsid(2)`). They fail for a while instead of once, since `rm -r` continues after an error.
+//!
+//! An advisory lock can protect other files too, as SQLite's protects its journal. So a process that lost one can change nothing
+//! until it closes that handle.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
 
 use crossbeam_utils::CachePadded;
 use logmerge_client::{ClientError, TransactionHandle, TransactionStatus};
@@ -27,6 +31,9 @@ const MAX_SUBJECT_COUNT: usize = 1 << 20;
 /// Caller ids are reused, so a removal fails only this long after the first change that follows the fence. A session's
 /// removals fail for this long after the first of them.
 const REMOVAL_GUARD_DURATION: Duration = Duration::from_secs(60);
+
+/// The processes remembered for one handle (I12).
+const MAX_LOCKING_PROCESS_COUNT: usize = 256;
 
 /// The process of a caller.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -121,6 +128,8 @@ pub(crate) struct LossTracker {
     history: Mutex<VecDeque<TransactionChanges>>,
     thread_changes: ThreadLocal<CachePadded<Mutex<Vec<ThreadChanges>>>>,
     may_have_losses: AtomicBool,
+    /// Each process that lost an advisory lock, with the handle of that lock, until it closes the handle.
+    lost_lock_holders: Mutex<Vec<(u32, Weak<HandleStatus>)>>,
 }
 
 impl LossTracker {
@@ -179,6 +188,37 @@ impl LossTracker {
         });
         changes.caller_ids.insert(caller_id);
         thread_changes.push(changes);
+    }
+
+    pub fn record_lost_lock(&self, handle: &Arc<HandleStatus>) {
+        let mut status = handle.0.lock();
+        if !std::mem::replace(&mut status.has_lost_lock, true) {
+            let holders = status.locking_process_ids.iter().map(|id| (*id, Arc::downgrade(handle)));
+            self.lost_lock_holders.lock().extend(holders);
+        }
+    }
+
+    /// Called when `caller` closes a descriptor of `handle`. The handle itself is dropped later.
+    pub fn record_close(&self, caller: &FileSystem, handle: &Arc<HandleStatus>) {
+        if handle.has_lost_lock()
+            && let Some(process) = caller.get_caller_process()
+        {
+            let mut holders = self.lost_lock_holders.lock();
+            holders.retain(|(id, other)| (*id, other.as_ptr()) != (process.id, Arc::as_ptr(handle)));
+        }
+    }
+
+    /// Fails if the process of `caller` has an open handle that lost an advisory lock.
+    pub fn check_no_lost_lock(&self, caller: &FileSystem) -> Result<()> {
+        let Some(process) = self.identify_after_loss(caller) else { return Ok(()) };
+        let mut holders = self.lost_lock_holders.lock();
+        holders.retain(|(_, handle)| handle.strong_count() > 0);
+        if holders.iter().any(|(id, _)| *id == process.id) {
+            let message =
+                format!("process lost a file lock in a fence; close that file (process_id={})", process.id);
+            return Err(Error::with_kind(ErrorKind::Fenced, message));
+        }
+        Ok(())
     }
 
     /// Call it after [`Self::record_change`] for the directories.
@@ -341,6 +381,8 @@ pub(crate) struct HandleStatus(Mutex<HandleChanges>);
 struct HandleChanges {
     is_failed: bool,
     has_lost_lock: bool,
+    /// The processes that have made lock requests through the handle, the latest first.
+    locking_process_ids: Vec<u32>,
     /// Of a writeback that failed for another reason than a fence. Reported once.
     writeback_error: Option<Error>,
     uncommitted: Vec<TransactionHandle>,
@@ -367,8 +409,11 @@ impl HandleStatus {
         self.0.lock().writeback_error.take().map_or(Ok(()), Err)
     }
 
-    pub fn record_lost_lock(&self) {
-        self.0.lock().has_lost_lock = true;
+    pub fn record_locking_process(&self, process_id: u32) {
+        let process_ids = &mut self.0.lock().locking_process_ids;
+        process_ids.retain(|other| *other != process_id);
+        process_ids.insert(0, process_id);
+        process_ids.truncate(MAX_LOCKING_PROCESS_COUNT);
     }
 
     pub fn has_lost_lock(&self) -> bool {

@@ -11,7 +11,7 @@ pub struct MountOptions {
     pub thread_count: Option<usize>,
     /// Leaves the FUSE features that Linux 5.14 lacks unnegotiated. For testing that kernel's code path.
     pub legacy_kernel: bool,
-    /// Keeps `fcntl` locks within this node, which saves the FLUSH request of each `close`. Off by default because
+    /// Keeps `fcntl` locks within this node, which saves the FLUSH request of each read-only `close`. Off by default because
     /// such locks do not exclude other nodes; turn it on if no application shares them. `flock` is unaffected.
     /// See `journal/fuse-adapter.md`.
     pub local_posix_locks: bool,

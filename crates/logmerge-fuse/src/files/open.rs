@@ -86,6 +86,8 @@ impl OpenFiles {
             kind.is_buffered_writer || !(is_writable || self.has_direct_io_mmap() && is_being_written());
         let mut reply_flags = FopenFlags::empty();
         reply_flags.set(FopenFlags::FOPEN_DIRECT_IO, !uses_page_cache);
+        // The FLUSH of a writable handle reports its lost writes.
+        reply_flags.set(FopenFlags::FOPEN_NOFLUSH, !is_writable);
         reply_flags.set(FopenFlags::FOPEN_KEEP_CACHE, keeps_pages);
         let is_executing = has_flag(flags, EXECUTION_FLAG);
         Ok((OpenFile { cache, file, uses_page_cache, is_appending, is_executing, opener_id }, reply_flags))

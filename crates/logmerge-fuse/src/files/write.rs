@@ -7,7 +7,9 @@
 use std::sync::Arc;
 
 use fuser::{FileHandle, WriteFlags};
-use logmerge_fs::{Bytes, Error, FileSystem, InodeNumber, LockMode, Result, WriteMode, WritePosition};
+use logmerge_fs::{
+    Bytes, Caller, Error, FileSystem, InodeNumber, LockMode, Result, WriteMode, WritePosition,
+};
 
 use super::OpenFiles;
 use super::senders::{Sender, WriteOrigin};
@@ -154,7 +156,8 @@ impl OpenFiles {
         let open_file = self.handles.inspect(request.handle, Arc::clone)?;
         let fence_count = open_file.cache.get_page_fence_count().unwrap_or(file_system.fence_count());
         let writeback = Writeback {
-            file: open_file.file.with_caller(file_system.caller()),
+            // The thread that causes a writeback need not be the one that has modified the pages.
+            file: open_file.file.with_caller(Caller::default()),
             data: request.data,
             mode: WriteMode::Writeback { offset: request.offset, fence_count },
         };

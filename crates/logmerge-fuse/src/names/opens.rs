@@ -20,7 +20,9 @@ pub struct CreationReply {
 
 impl KernelNames {
     fn finish_open(&self, caller: &FileSystem, (_, flags): &mut OpenReply) {
-        flags.set(FopenFlags::FOPEN_NOFLUSH, !self.needs_flush);
+        if self.needs_flush {
+            flags.remove(FopenFlags::FOPEN_NOFLUSH);
+        }
         self.directories.retries.finish_retry(caller.caller().id);
         self.directories.finish_move_retry(caller.caller().id);
     }
