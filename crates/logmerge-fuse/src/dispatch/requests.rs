@@ -13,6 +13,7 @@ use tokio_util::sync::CancellationToken;
 use super::RequestKind::{Background, Interruptible, Ordinary, Removal, Uninterruptible, Unrestricted};
 use super::replies::*;
 use super::{Adapter, Context};
+use crate::file_cache::WaitingChange;
 use crate::files::WriteRequest;
 use crate::linux::convert::{
     from_fuse_file_type, to_attribute_changes, to_create_options, to_owner, to_posix_lock,
@@ -21,11 +22,10 @@ use crate::own_mount::send_alias_directory;
 use crate::session::negotiate::negotiate_features;
 
 impl Adapter {
-    /// Called for a request other than a WRITE, whose sender holds the kernel's lock of the inode.
-    fn record_inode_lock(&self, node_id: INodeNo) -> InodeNumber {
+    /// Called for a request other than a WRITE, whose sender holds the kernel's lock of the inode. Keep the second part while it waits.
+    fn record_inode_lock(&self, node_id: INodeNo) -> (InodeNumber, Option<WaitingChange>) {
         let inode = self.to_inode(node_id);
-        self.state.files.caches.confirm_earlier_requests(inode);
-        inode
+        (inode, self.state.files.caches.confirm_earlier_requests(inode))
     }
 
     fn forget_inodes(&self, lookup_counts: impl IntoIterator<Item = (INodeNo, u64)>) {
@@ -161,9 +161,10 @@ impl Filesystem for Adapter {
         clear_setid: bool,
         reply: ReplyAttr,
     ) {
-        let inode = self.record_inode_lock(inode);
+        let (inode, lock_holder) = self.record_inode_lock(inode);
         let changes = to_attribute_changes(changes, clear_setid);
         self.respond(Ordinary, request, reply, send_assignment, |context| async move {
+            let _lock_holder = lock_holder;
             // The kernel holds writebacks back during a truncation.
             if changes.mtime.is_some() && changes.size_bytes.is_none() {
                 context.write_back_files([inode]).await;
@@ -274,9 +275,10 @@ impl Filesystem for Adapter {
     }
 
     fn link(&self, request: &Request, inode: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        let inode = self.record_inode_lock(inode);
+        let (inode, lock_holder) = self.record_inode_lock(inode);
         let (parent, name) = (self.to_inode(parent), name.to_owned());
         self.respond(Ordinary, request, reply, send_link, |context| async move {
+            let _lock_holder = lock_holder;
             context.write_back_files([inode]).await;
             context.names.link_inode(&context.caller, context.request_id, inode, (parent, &name)).await
         });
@@ -431,8 +433,9 @@ impl Filesystem for Adapter {
         _data_only: bool,
         reply: ReplyEmpty,
     ) {
-        self.record_inode_lock(inode);
+        let (_, lock_holder) = self.record_inode_lock(inode);
         self.respond(Ordinary, request, reply, send_empty, |context| async move {
+            let _lock_holder = lock_holder;
             context.files.sync_file(&context.caller, handle).await
         });
     }
@@ -473,8 +476,9 @@ impl Filesystem for Adapter {
         mode: FallocateFlags,
         reply: ReplyEmpty,
     ) {
-        self.record_inode_lock(inode);
+        let (_, lock_holder) = self.record_inode_lock(inode);
         self.respond(Ordinary, request, reply, send_empty, |context| async move {
+            let _lock_holder = lock_holder;
             context.files.allocate_range(&context.caller, handle, offset, length, mode).await
         });
     }
@@ -488,8 +492,9 @@ impl Filesystem for Adapter {
         whence: Whence,
         reply: ReplyLseek,
     ) {
-        self.record_inode_lock(inode);
+        let (_, lock_holder) = self.record_inode_lock(inode);
         self.respond(Ordinary, request, reply, send_offset, |context| async move {
+            let _lock_holder = lock_holder;
             context.files.seek_file(&context.caller, handle, offset, whence).await
         });
     }
@@ -546,8 +551,9 @@ impl Filesystem for Adapter {
             _ => return reply.error(Errno::EINVAL),
         };
         let (name, value) = (name.to_owned(), value.to_owned());
-        let inode = self.record_inode_lock(inode);
+        let (inode, lock_holder) = self.record_inode_lock(inode);
         self.respond(Ordinary, request, reply, send_empty, |context| async move {
+            let _lock_holder = lock_holder;
             match logmerge_fs::AclKind::from_xattr_name(&name) {
                 Some(kind) => {
                     context.attributes.set_acl(&context.caller, inode, kind, &value, clears_setgid).await
@@ -580,8 +586,9 @@ impl Filesystem for Adapter {
             return reply.error(Errno::EOPNOTSUPP);
         }
         let name = name.to_owned();
-        let inode = self.record_inode_lock(inode);
+        let (inode, lock_holder) = self.record_inode_lock(inode);
         self.respond(Ordinary, request, reply, send_empty, |context| async move {
+            let _lock_holder = lock_holder;
             context.caller.remove_xattr(inode, &name).await
         });
     }

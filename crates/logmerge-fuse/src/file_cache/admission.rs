@@ -188,7 +188,12 @@ impl CachedFile {
 
     /// For a `condition` on the callers that hold the inode's kernel lock.
     pub(super) async fn wait_for_callers(&self, condition: impl Fn(&FileState) -> bool) -> bool {
-        self.wait_with_probes(condition, || self.kernel().lock_and_unlock_inode(self.inode)).await
+        let pass_inode_lock = || async {
+            let result = self.kernel().lock_and_unlock_inode(self.inode).await;
+            // Nothing else shows the end of an idle writer's last call.
+            result.inspect_err(|_| self.update_state(|state| state.may_continue_write = false))
+        };
+        self.wait_with_probes(condition, pass_inode_lock).await
     }
 
     /// For a `condition` on the size alone. The caller that has set it may be waiting for a page of the current request.

@@ -3,13 +3,13 @@
 use std::ops::Range;
 use std::time::Instant;
 
-use logmerge_fs::{LockMode, Result};
+use logmerge_fs::{LockMode, MAX_ATOMIC_BYTES, Result};
 use tokio::time::timeout;
 
 use super::abort::delay_abort;
 use super::admission::RequestGuard;
 use super::grace_period::wait_for_own_threads;
-use super::pages::{WHOLE_FILE, round_to_pages};
+use super::pages::{WHOLE_FILE, get_page_bytes, round_to_pages};
 use super::size::{KernelSize, ReplyEffect, UnappliedReply, is_unbounded_offset};
 use super::state::{Access, FileState};
 use super::table::CachedFile;
@@ -56,9 +56,9 @@ impl Drop for FileChange {
 }
 
 /// Counts a request in [`FileState::waiting_change_count`].
-struct WaitingChange<'a>(&'a CachedFile);
+pub struct WaitingChange(CachedFile);
 
-impl Drop for WaitingChange<'_> {
+impl Drop for WaitingChange {
     fn drop(&mut self) {
         self.0.lock_state().waiting_change_count -= 1;
     }
@@ -73,16 +73,53 @@ impl Drop for WrittenPages {
     }
 }
 
+/// Whether a direct WRITE of `length` bytes may be an incomplete part of an atomic write. A request has at most 256 segments, and
+/// each buffer of a `writev` takes at least one.
+pub fn may_be_split_write(length: u64) -> bool {
+    let max_bytes = MAX_ATOMIC_BYTES as u64;
+    (max_bytes / get_page_bytes()..max_bytes).contains(&length)
+}
+
 impl CachedFile {
+    /// Called for a request other than a WRITE, whose sender holds the inode's kernel lock. Keep the result while it waits.
+    pub(super) fn record_lock_holder(self) -> WaitingChange {
+        self.update_state(|state| {
+            state.confirm_earlier_requests();
+            state.waiting_change_count += 1;
+        });
+        WaitingChange(self)
+    }
+
+    /// Called before a WRITE that [may be split](may_be_split_write). Makes the client announce the release of an unprotected file.
+    pub async fn prepare_split_write(&self) -> Result<()> {
+        let needs_lock = |state: &FileState| !state.is_protected() && !state.may_continue_write;
+        if needs_lock(&self.lock_state()) {
+            let _waiting = self.clone().record_lock_holder();
+            let record_write = |_: &_| self.lock_state().may_continue_write = true;
+            Box::pin(self.kernel().file_system.lock_for_kernel(
+                self.inode,
+                LockMode::Exclusive,
+                record_write,
+            ))
+            .await?;
+        }
+        Ok(())
+    }
+
     pub async fn start_change(&self, kind: ChangeKind, thread_id: u32) -> Result<FileChange> {
         let is_buffered = matches!(kind, ChangeKind::Buffered(_));
         self.update_state(|state| {
+            // A release must not wait for a write that it would not admit.
+            let may_be_continuation = state.may_continue_write
+                && kind == ChangeKind::Direct
+                && (!state.is_protected() || state.has_lock(LockMode::Exclusive));
             state.confirm_earlier_requests();
+            state.may_continue_write = may_be_continuation;
             state.has_buffered_write = is_buffered;
             state.is_resizing = matches!(kind, ChangeKind::Truncation | ChangeKind::Allocation);
             state.waiting_change_count += 1;
         });
-        let _waiting = WaitingChange(self);
+        let _waiting = WaitingChange(self.clone());
         let access = match kind {
             ChangeKind::Direct | ChangeKind::Allocation => Access::Lock(LockMode::Exclusive),
             ChangeKind::Buffered(_) | ChangeKind::Truncation => Access::BlockingChange,
@@ -121,6 +158,14 @@ impl FileChange {
 
     pub fn is_protected(&self) -> bool {
         self.request.is_locked
+    }
+
+    /// If set, a release waits for the sender's next WRITE or for the end of its call.
+    pub fn set_may_continue(&self, may_continue: bool) {
+        // `prepare_split_write` sets it for an unprotected file, under the lock.
+        if self.request.is_locked || !may_continue {
+            self.file().update_state(|state| state.may_continue_write = may_continue);
+        }
     }
 
     /// Whether the sender may have taken `offset` from the kernel's size.

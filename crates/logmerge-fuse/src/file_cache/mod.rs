@@ -43,14 +43,13 @@ use tokio::time::timeout;
 
 pub use self::abort::{delay_abort, run_until_aborted};
 pub use self::admission::RequestGuard;
-pub use self::change::{ChangeKind, FileChange};
+pub use self::change::{ChangeKind, FileChange, WaitingChange, may_be_split_write};
 pub use self::handle::CacheHandle;
 use self::kernel::KernelAccess;
 pub use self::kernel::LOCK_XATTR_NAME;
 use self::pending_reads::PendingReads;
 use self::size::KernelSize;
 pub use self::size::is_unbounded_offset;
-use self::state::FileState;
 pub use self::state::HandleKind;
 pub use self::table::CachedFile;
 use self::table::FileTable;
@@ -167,9 +166,9 @@ impl FileCaches {
         guard
     }
 
-    /// Called for a request other than a WRITE, whose sender holds the kernel's lock of `inode`.
-    pub fn confirm_earlier_requests(&self, inode: InodeNumber) {
-        self.table.find_file(inode).inspect(|file| file.update_state(FileState::confirm_earlier_requests));
+    /// Called for a request other than a WRITE, whose sender holds the kernel's lock of `inode`. Keep the result while it waits.
+    pub fn confirm_earlier_requests(&self, inode: InodeNumber) -> Option<WaitingChange> {
+        self.table.find_file(inode).map(CachedFile::record_lock_holder)
     }
 
     /// Called for a REMOVEXATTR of [`LOCK_XATTR_NAME`].

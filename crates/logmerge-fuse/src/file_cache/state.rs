@@ -17,7 +17,8 @@ use crate::linux::notifications::UNBOUNDED_BYTES;
 pub struct HandleKind {
     pub is_readable: bool,
     pub is_writable: bool,
-    /// It is writable and has `O_DIRECT`, so `io_uring` can write through it during an unrelated system call.
+    /// It is writable, and `/proc` may not show whether a write through it is an append, so only an unbounded size can. Either it
+    /// has `O_DIRECT`, which lets `io_uring` write during an unrelated system call, or this process may not trace every caller.
     pub is_direct_writer: bool,
     /// Its writes go through the page cache.
     pub is_buffered_writer: bool,
@@ -81,8 +82,8 @@ pub enum Admission {
 #[derive(Clone, Copy)]
 struct HeldLock {
     mode: LockMode,
-    /// The file's when the lock was taken.
-    ctime: Timestamp,
+    /// The file's, until this node changes it. A fence can undo that change, and so bring the ctime back without the contents.
+    ctime: Option<Timestamp>,
 }
 
 /// Threads of this process are giving the kernel the true size.
@@ -114,12 +115,14 @@ pub struct FileState {
     pub is_change_suspended: bool,
     /// Whether the last change is a truncation or an allocation.
     pub is_resizing: bool,
-    /// Such requests that have not been admitted yet.
+    /// Such requests that have not been admitted yet, and other requests whose senders hold the inode's kernel lock.
     pub waiting_change_count: u32,
     pub restoration: Option<Restoration>,
     pub zeroing: ZeroingThreads,
     /// A thread may be within a write through the page cache.
     pub has_buffered_write: bool,
+    /// The call that sent the last WRITE may send more, which must be applied under the same lock.
+    pub may_continue_write: bool,
     /// Whether an OPEN for reading has been answered, so that requests can lock pages.
     pub has_reachable_pages: bool,
     pub has_had_page_read: bool,
@@ -149,6 +152,7 @@ impl FileState {
             restoration: None,
             zeroing: ZeroingThreads::default(),
             has_buffered_write: false,
+            may_continue_write: false,
             has_reachable_pages: false,
             has_had_page_read: false,
             has_been_mappable: false,
@@ -210,9 +214,10 @@ impl FileState {
     pub fn remove_handle(&mut self, kind: HandleKind) {
         self.handles.add_handles(kind, -1);
         self.has_buffered_write &= self.handles.buffered_writers > 0;
+        self.may_continue_write &= self.handles.writable > 0;
         if self.handles.readable == 0 {
             let is_current = !std::mem::take(&mut self.has_been_mappable) && self.change_count == 0;
-            self.pages.stop_tracking(self.lock.filter(|_| is_current).map(|lock| lock.ctime));
+            self.pages.stop_tracking(self.lock.filter(|_| is_current).and_then(|lock| lock.ctime));
             self.has_reachable_pages = false;
         }
         if !self.is_protected() {
@@ -222,18 +227,19 @@ impl FileState {
 
     /// Called before the reply to an OPEN for reading, which has the lock.
     pub fn adopt_untracked_pages(&mut self, fence_count: u64) {
-        if let Some((lock, size_bytes)) = self.lock.zip(self.size.get_known_bytes())
+        if let Some((ctime, size_bytes)) =
+            self.lock.and_then(|lock| lock.ctime).zip(self.size.get_known_bytes())
             && self.handles.mappable == 0
             && !self.pages.is_invalidating_file()
         {
-            self.pages.adopt_untracked_pages(lock.ctime, size_bytes, fence_count);
+            self.pages.adopt_untracked_pages(ctime, size_bytes, fence_count);
         }
     }
 
     /// Called for a request whose sender holds the inode's kernel lock, and is not writing through the page cache.
     pub fn confirm_earlier_requests(&mut self) {
         self.size.confirm_reply_if(|reply| reply.effect != ReplyEffect::Creation);
-        self.has_buffered_write = false;
+        (self.has_buffered_write, self.may_continue_write) = (false, false);
         self.zeroing.remove_caller();
     }
 
@@ -246,7 +252,7 @@ impl FileState {
     /// Whether no thread is in kernel code that the running release would break.
     pub fn is_quiescent(&self) -> bool {
         let is_downgrade = matches!(self.release, Some(Some(_)));
-        !self.has_buffered_write
+        !(self.has_buffered_write || self.may_continue_write)
             && self.size.unapplied_reply().is_none_or(|reply| match reply.effect {
                 ReplyEffect::Assignment | ReplyEffect::Creation => false,
                 // Another node must not see a size before this one's kernel has it. An unbounded size includes it, unless
@@ -303,7 +309,7 @@ impl FileState {
         {
             self.size.set_value(KernelSize::AtMost(kernel_bytes));
         }
-        let lock = self.lock.get_or_insert(HeldLock { mode, ctime: attributes.ctime });
+        let lock = self.lock.get_or_insert(HeldLock { mode, ctime: Some(attributes.ctime) });
         lock.mode = lock.mode.union(mode);
         self.request_counts[1] += 1;
         true
@@ -362,6 +368,7 @@ impl FileState {
         self.started_change_count += 1;
         self.size.confirm_reply();
         self.pages.take_untracked_ctime();
+        self.lock.iter_mut().for_each(|lock| lock.ctime = None);
         self.finished_release_count
     }
 
@@ -515,7 +522,7 @@ impl FileState {
 
     pub fn finish_release(&mut self) {
         let retained = self.release.take().expect("a release is running");
-        self.is_release_final = false;
+        (self.is_release_final, self.may_continue_write) = (false, false);
         self.lock = self.lock.zip(retained).map(|(lock, mode)| HeldLock { mode, ..lock });
         self.finished_release_count += 1;
     }

@@ -52,6 +52,7 @@ pub struct OpenFiles {
     processes_with_losses: Mutex<HashSet<u32>>,
     /// Whether the kernel can map a file that is open for direct I/O.
     has_direct_io_mmap: AtomicBool,
+    may_trace_every_caller: bool,
     reply_device: OnceLock<OwnedFd>,
     watchdog: Arc<Watchdog>,
 }
@@ -65,6 +66,8 @@ impl OpenFiles {
             last_opened_handles: Default::default(),
             processes_with_losses: Mutex::default(),
             has_direct_io_mmap: AtomicBool::new(false),
+            may_trace_every_caller: rustix::thread::capabilities(None)
+                .is_ok_and(|sets| sets.effective.contains(CapabilitySet::SYS_PTRACE)),
             reply_device: OnceLock::new(),
             watchdog,
         }

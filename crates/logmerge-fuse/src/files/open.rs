@@ -46,6 +46,13 @@ fn is_protected_file(level: u8, directory: &Attributes, owner_uid: u32, caller_u
 }
 
 impl OpenFiles {
+    /// See [`HandleKind::is_direct_writer`]. An untraceable write through an `O_APPEND` descriptor counts as an append.
+    fn may_hide_append_flags(&self, flags: OpenFlags) -> bool {
+        flags.acc_mode() != OpenAccMode::O_RDONLY
+            && (has_flag(flags, libc::O_DIRECT)
+                || !self.may_trace_every_caller && !has_flag(flags, libc::O_APPEND))
+    }
+
     fn lock_opened_handles(&self, thread_id: u32) -> MutexGuard<'_, HashMap<u32, FileHandle>> {
         self.last_opened_handles[thread_id as usize % OPENER_SHARD_COUNT].lock()
     }
@@ -63,7 +70,7 @@ impl OpenFiles {
         let kind = HandleKind {
             is_readable: flags.acc_mode() != OpenAccMode::O_WRONLY,
             is_writable,
-            is_direct_writer: is_writable && has_flag(flags, libc::O_DIRECT),
+            is_direct_writer: self.may_hide_append_flags(flags),
             // An older kernel allows no shared mapping otherwise. The page cache would divide an append at page boundaries.
             is_buffered_writer: flags.acc_mode() == OpenAccMode::O_RDWR
                 && !is_appending
@@ -130,7 +137,7 @@ impl OpenFiles {
     ) -> Result<CreateReply> {
         let cached_file = self.caches.get_new_file(created.1.inode);
         // The kernel's size of an unprotected file may be outdated.
-        let is_protected = flags.acc_mode() != OpenAccMode::O_WRONLY || has_flag(flags, libc::O_DIRECT);
+        let is_protected = flags.acc_mode() != OpenAccMode::O_WRONLY || self.may_hide_append_flags(flags);
         self.finish_create(file_system, created, cached_file, flags, is_protected).await
     }
 

@@ -95,10 +95,9 @@ impl OpenFiles {
     /// reply's. Keep the result until the reply has been written.
     pub async fn prepare_size_read(&self, handle: FileHandle, thread_id: u32) -> Result<RequestGuard> {
         let open_file = self.handles.inspect(handle, Arc::clone)?;
-        if !open_file.uses_page_cache {
-            // `lseek` holds the inode's kernel lock.
-            self.caches.confirm_earlier_requests(open_file.file.inode());
-        }
+        // `lseek` holds the inode's kernel lock.
+        let _lock_holder = (!open_file.uses_page_cache)
+            .then(|| self.caches.confirm_earlier_requests(open_file.file.inode()));
         open_file.file.check_usable()?;
         open_file.cache.prepare_size_read(thread_id).await
     }

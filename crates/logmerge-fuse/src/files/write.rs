@@ -14,7 +14,7 @@ use logmerge_fs::{
 use super::OpenFiles;
 use super::senders::{Sender, WriteOrigin};
 use super::writebacks::Writeback;
-use crate::file_cache::{ChangeKind, FileChange, is_unbounded_offset};
+use crate::file_cache::{ChangeKind, FileChange, is_unbounded_offset, may_be_split_write};
 
 pub struct WriteRequest {
     pub handle: FileHandle,
@@ -57,7 +57,14 @@ impl OpenFiles {
         let kind =
             if request.is_buffered() { ChangeKind::Buffered(bytes.clone()) } else { ChangeKind::Direct };
         open_file.cache.file.prepare_write().await?;
+        let may_continue = kind == ChangeKind::Direct && may_be_split_write(length);
+        if may_continue {
+            open_file.cache.file.prepare_split_write().await?;
+        }
         let mut change = open_file.cache.file.start_change(kind, file_system.caller().id).await?;
+        if may_continue {
+            change.set_may_continue(true);
+        }
         let clear_setid = request.write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID)
             || request.is_buffered() && Box::pin(self.must_clear_setid(file_system, inode)).await?;
 
@@ -108,6 +115,9 @@ impl OpenFiles {
             }
         };
 
+        if !may_continue {
+            change.set_may_continue(false);
+        }
         // The kernel sends no FSYNC for a direct write.
         if is_synchronous {
             self.report_process_loss(file_system, Box::pin(file.sync()).await)?;

@@ -339,7 +339,7 @@ fn write_after_a_remote_resize_matches_a_local_file_system() {
 fn write_after_a_remote_resize_matches_a_local_file_system_without_root() {
     run_without_root(|mounts| {
         check_writes_after_a_remote_resize(mounts);
-        run_untraceably(|| assert_eq!(compare_with_local_writes(mounts, write_with_pwritev2, 0, false), 1));
+        run_untraceably(|| assert_eq!(compare_with_local_writes(mounts, write_with_pwritev2, 0, false), 0));
     });
 }
 
