@@ -218,3 +218,28 @@ async fn write_that_reaches_the_backlog_limit_after_its_first_part_waits_for_adm
         assert_eq!(file.get_size().await.unwrap(), data.len() as u64);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn writeback_to_a_full_file_system_fails_the_next_sync_of_each_page_writer() {
+    let options =
+        logmerge_testkit::ClusterOptions { store_capacity: "64MiB".parse().unwrap(), ..Default::default() };
+    let cluster = TestCluster::start_with_options(options).await;
+    let client = FileSystem::connect(cluster.create_client_transport(), Options::default()).await.unwrap();
+    client.create_path("file").await.unwrap().set_size(1 << 30).await.unwrap();
+    let writers = join_all([0, 1].map(|_| async { client.open_path("file").await.unwrap() })).await;
+    writers.iter().for_each(File::allow_page_writes);
+    let (data, mut offset) = (Bytes::from(vec![1; MAX_ATOMIC_BYTES]), 0);
+    while writers[0]
+        .write_bytes(data.clone(), WriteMode::Writeback { offset, fence_count: 0 }, false)
+        .await
+        .is_ok()
+    {
+        offset += MAX_ATOMIC_BYTES as u64;
+    }
+
+    assert!(client.list_inodes_with_losses().contains(&writers[0].inode()));
+    for writer in writers.iter().rev() {
+        assert_eq!(get_errno(writer.sync().await), libc::ENOSPC);
+        writer.sync().await.unwrap();
+    }
+}
