@@ -152,12 +152,16 @@ impl FileSystem {
 
     /// Opens a file as `O_CREAT | O_TRUNC` does, except that a dangling symlink fails with `ENOENT`.
     pub async fn create_path(&self, path: impl AsRef<Path>) -> Result<File> {
-        let path = path.as_ref();
+        Ok(self.create_or_truncate(path.as_ref()).await?.0)
+    }
+
+    /// Also returns whether an existing file was truncated.
+    async fn create_or_truncate(&self, path: &Path) -> Result<(File, bool)> {
         ensure(!requires_directory(path), libc::EISDIR)?;
         let open_or_create = |parent, name| self.open_or_create(parent, name, FILE_PERMISSIONS);
         let file = loop {
             match self.call_with_parent(path, open_or_create).await {
-                Ok((file, _, true)) => return Ok(file),
+                Ok((file, _, true)) => return Ok((file, false)),
                 Err(error) if error.errno() == libc::EEXIST => {}
                 result => break result?.0,
             }
@@ -166,7 +170,7 @@ impl FileSystem {
             }
         };
         file.set_size(0).await?;
-        Ok(file)
+        Ok((file, true))
     }
 
     /// Like [`Self::open_path`], but distinguishes an absent name, `None`, from a dangling symlink.
@@ -188,9 +192,11 @@ impl FileSystem {
         Ok(self.open_path(path).await?.read_at(0, usize::MAX).await?.into())
     }
 
-    /// Creates or truncates a file, and writes `contents`.
+    /// Creates or truncates a file, and writes `contents`. A retryable error leaves an existing file unchanged, but can leave a
+    /// new, empty one.
     pub async fn write(&self, path: impl AsRef<Path>, contents: impl AsRef<[u8]>) -> Result<()> {
-        self.create_path(path).await?.write_parts(0, contents.as_ref(), true).await
+        let (file, is_truncated) = self.create_or_truncate(path.as_ref()).await?;
+        file.write_parts(0, contents.as_ref(), is_truncated).await
     }
 
     /// Creates a directory with the permissions 0o755. Its parent must exist.
