@@ -17,7 +17,7 @@ use crate::feed::RecentEntries;
 use crate::recovery::record_gap;
 use crate::state_lock::StateLock;
 use crate::storage::decode_value;
-use crate::types::{CommandBatch, Entry, EntryData, LogId, SnapshotMeta, Types};
+use crate::types::{CommandBatch, Entry, EntryData, LogId, SnapshotMeta, Types, check_successor};
 use crate::{LogGaps, StateMachine};
 
 /// The contents of a snapshot.
@@ -74,6 +74,7 @@ impl<S: StateMachine> ReplicaState<S> {
 
     /// Calls `end_term` under the lock if `entry` is blank.
     pub fn apply_entry(&self, entry: Entry, end_term: impl FnOnce()) -> io::Result<Option<BatchOutputs<S>>> {
+        check_successor(self.read().meta.last_log_id, entry.log_id)?;
         // A snapshot may have been taken before these.
         self.apply_deferred_changes();
         if let EntryPayload::Normal(EntryData::Commands(batch)) = &entry.payload {

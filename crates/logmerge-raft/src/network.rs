@@ -28,7 +28,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::incarnation::StopReason;
 use crate::restart_rule::Activation;
-use crate::storage::{Snapshot, SnapshotFile};
+use crate::storage::{ChunkPosition, Snapshot, SnapshotFile};
 use crate::timeouts::Timeouts;
 use crate::types::{RaftId, Report, SnapshotMeta, Types, Vote};
 
@@ -222,19 +222,19 @@ impl RaftClient {
         // The receiver appends to the chunks that the connection has already carried, so this needs a new one.
         let mut connection = Connection::new(&self.peers, self.target.server_index);
         let create_request = |request| Request::Raft { target: self.target, request };
-        let mut offset = 0;
+        let mut position = ChunkPosition::FIRST;
         loop {
             let file = snapshot.snapshot.clone();
-            let read_chunk = move || file.read_chunk(&mut offset).map(|chunk| (chunk, offset));
-            let (chunk, next_offset) = run_blocking(&*self.peers.disk, read_chunk).await?;
+            let read_chunk = move || file.read_chunk(&mut position).map(|chunk| (chunk, position));
+            let (chunk, next_position) = run_blocking(&*self.peers.disk, read_chunk).await?;
             if chunk.is_empty() {
                 break;
             }
             connection.execute(&create_request(RaftRequest::SnapshotChunk(chunk.into()))).await?;
-            offset = next_offset;
+            position = next_position;
         }
         let request = create_request(RaftRequest::InstallSnapshot { vote, meta: snapshot.meta });
-        let load_time = Duration::from_secs(offset / MIN_INSTALL_BYTES_PER_SECOND);
+        let load_time = Duration::from_secs(position.offset / MIN_INSTALL_BYTES_PER_SECOND);
         match connection.call(&request, self.peers.timeouts.election * 2 + load_time).await? {
             Response::InstallSnapshot(response) => Ok(response),
             response => Err(response.into_error()),

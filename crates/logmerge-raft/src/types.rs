@@ -1,11 +1,11 @@
 //! The types that openraft is instantiated with.
 
 use std::collections::BTreeSet;
-use std::fmt;
+use std::{fmt, io};
 
 use bytes::Bytes;
 use logmerge_rpc::messages::RaftPosition;
-use openraft::alias;
+use openraft::{LogIdOptionExt, alias};
 use serde::{Deserialize, Serialize};
 
 use crate::applier::Applier;
@@ -99,6 +99,16 @@ impl crate::restart_rule::LogPosition for RaftPosition {
 /// An empty log has the position of a formatted one.
 pub(crate) fn to_position(log_id: Option<LogId>) -> RaftPosition {
     log_id.map_or_else(RaftPosition::default, |id| RaftPosition { term: id.leader_id.term, index: id.index })
+}
+
+/// Returns a corruption error unless the entry `log_id` can directly follow the entry `previous`.
+pub(crate) fn check_successor(previous: Option<LogId>, log_id: LogId) -> io::Result<()> {
+    if log_id.index == previous.next_index() && Some(log_id) > previous {
+        return Ok(());
+    }
+    let [previous, next] = [previous, Some(log_id)].map(to_position);
+    let message = format!("the Raft entries are not consecutive (previous={previous:?}, next={next:?})");
+    Err(io::Error::new(io::ErrorKind::InvalidData, message))
 }
 
 pub(crate) fn create_formation_log_id(generation: u32, coordinator: RaftId, index: u64) -> LogId {

@@ -1,4 +1,6 @@
 //! Checksummed frames. Every file of a server is a sequence of them.
+//!
+//! A frame's checksum is combined with a `salt` that is not stored, so that the frame is invalid in any other file.
 
 use std::io;
 
@@ -11,8 +13,9 @@ use serde::de::DeserializeOwned;
 const MAGIC: &[u8; 3] = b"LMR";
 /// Magic (3 bytes), format version (1), payload length (4), the frame's offset in its file (8), checksum (8).
 pub(super) const HEADER_BYTES: usize = 24;
+const FIRST_SALTED_VERSION: u8 = 3;
 
-fn encode_header(version: u8, offset: u64, payload: &[u8]) -> [u8; HEADER_BYTES] {
+fn encode_header(version: u8, salt: u64, offset: u64, payload: &[u8]) -> [u8; HEADER_BYTES] {
     let length = u32::try_from(payload.len()).expect("the queues that fill a frame hold less than 4 GiB");
     let mut header = [0; HEADER_BYTES];
     header[..3].copy_from_slice(MAGIC);
@@ -22,16 +25,13 @@ fn encode_header(version: u8, offset: u64, payload: &[u8]) -> [u8; HEADER_BYTES]
     let mut digest = Digest::new(CrcAlgorithm::Crc64Nvme);
     digest.update(&header[..16]);
     digest.update(payload);
-    header[16..].copy_from_slice(&digest.finalize().to_le_bytes());
+    let salt = if version >= FIRST_SALTED_VERSION { salt } else { 0 };
+    header[16..].copy_from_slice(&(digest.finalize() ^ salt).to_le_bytes());
     header
 }
 
-pub(super) fn encode_frame(offset: u64, payload: &[u8]) -> Vec<u8> {
-    encode_versioned_frame(FORMAT_VERSION, offset, payload)
-}
-
-pub(super) fn encode_versioned_frame(version: u8, offset: u64, payload: &[u8]) -> Vec<u8> {
-    [&encode_header(version, offset, payload), payload].concat()
+pub(super) fn encode_frame(salt: u64, offset: u64, payload: &[u8]) -> Vec<u8> {
+    [&encode_header(FORMAT_VERSION, salt, offset, payload), payload].concat()
 }
 
 fn is_header_at(header: &[u8; HEADER_BYTES], offset: u64) -> bool {
@@ -44,13 +44,13 @@ fn get_frame_length(header: &[u8; HEADER_BYTES]) -> usize {
 }
 
 /// `bytes` are a file's from `offset` on. If they start with a valid frame, returns its payload and advances `offset`.
-pub(super) fn decode_frame<'a>(bytes: &'a [u8], offset: &mut u64) -> io::Result<Option<&'a [u8]>> {
+pub(super) fn decode_frame<'a>(bytes: &'a [u8], salt: u64, offset: &mut u64) -> io::Result<Option<&'a [u8]>> {
     let Some(header) = bytes.first_chunk().filter(|header| is_header_at(header, *offset)) else {
         return Ok(None);
     };
     let Some(payload) = bytes.get(HEADER_BYTES..get_frame_length(header)) else { return Ok(None) };
     let version = header[3];
-    if *header != encode_header(version, *offset, payload) {
+    if *header != encode_header(version, salt, *offset, payload) {
         return Ok(None);
     }
     check_format_version(version).map_err(io::Error::other)?;
@@ -58,22 +58,33 @@ pub(super) fn decode_frame<'a>(bytes: &'a [u8], offset: &mut u64) -> io::Result<
     Ok(Some(payload))
 }
 
+/// Reports a range that stays unreadable as corruption, unless the disk as a whole is failing.
+fn read_bytes(file: &dyn DiskFile, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+    match file.read_exact_at(buffer, offset).or_else(|_| file.read_exact_at(buffer, offset)) {
+        Err(error) if error.raw_os_error() == Some(libc::EIO) && file.get_length().is_ok() => {
+            let message = format!("read failed: {error} (offset={offset}, length={})", buffer.len());
+            Err(io::Error::new(io::ErrorKind::InvalidData, message))
+        }
+        result => result,
+    }
+}
+
 /// Returns the payload of the frame at `offset` and advances `offset`, or `None` if no valid frame is there.
-pub(super) fn read_frame(file: &dyn DiskFile, offset: &mut u64) -> io::Result<Option<Vec<u8>>> {
+pub(super) fn read_frame(file: &dyn DiskFile, salt: u64, offset: &mut u64) -> io::Result<Option<Vec<u8>>> {
     let remaining_bytes = file.get_length()?.saturating_sub(*offset) as usize;
     let mut header = [0; HEADER_BYTES];
     if remaining_bytes < HEADER_BYTES {
         return Ok(None);
     }
-    file.read_exact_at(&mut header, *offset)?;
+    read_bytes(file, &mut header, *offset)?;
     let mut frame = vec![0; get_frame_length(&header).min(remaining_bytes)];
-    file.read_exact_at(&mut frame, *offset)?;
-    Ok(decode_frame(&frame, offset)?.map(Vec::from))
+    read_bytes(file, &mut frame, *offset)?;
+    Ok(decode_frame(&frame, salt, offset)?.map(Vec::from))
 }
 
 pub(super) fn read_contents(file: &dyn DiskFile) -> io::Result<Vec<u8>> {
     let mut contents = vec![0; file.get_length()? as usize];
-    file.read_exact_at(&mut contents, 0).map(|()| contents)
+    read_bytes(file, &mut contents, 0).map(|()| contents)
 }
 
 /// Returns the unverified format version of the first frame, or `None` if the file is too short.
@@ -82,13 +93,13 @@ pub(super) fn read_format_version(file: &dyn DiskFile) -> io::Result<Option<u8>>
     if file.get_length()? < HEADER_BYTES as u64 {
         return Ok(None);
     }
-    file.read_exact_at(&mut header, 0).map(|()| Some(header[3]))
+    read_bytes(file, &mut header, 0).map(|()| Some(header[3]))
 }
 
 /// Whether a valid frame starts at `start_offset` or anywhere after it.
-pub(super) fn contains_frame(contents: &[u8], start_offset: u64) -> io::Result<bool> {
+pub(super) fn contains_frame(contents: &[u8], salt: u64, start_offset: u64) -> io::Result<bool> {
     for mut offset in start_offset..contents.len() as u64 {
-        if decode_frame(&contents[offset as usize..], &mut offset)?.is_some() {
+        if decode_frame(&contents[offset as usize..], salt, &mut offset)?.is_some() {
             return Ok(true);
         }
     }

@@ -52,9 +52,14 @@ fn mutated_data_directory_loads_or_is_refused() {
                 mutate_bytes(random, &mut payloads[index]);
             }
             let mut contents = Vec::new();
-            payloads
-                .iter()
-                .for_each(|payload| contents.extend(frame::encode_frame(contents.len() as u64, payload)));
+            let salt = name.strip_prefix("raft-log-").map_or(0, |number| number.parse().unwrap());
+            let mut position = ChunkPosition::FIRST;
+            for payload in &payloads {
+                contents.extend(match name {
+                    SNAPSHOT_NAME => position.encode_chunk(payload),
+                    _ => frame::encode_frame(salt, contents.len() as u64, payload),
+                });
+            }
             if name == mutated_name && !has_valid_checksum {
                 mutate_bytes(random, &mut contents);
             }

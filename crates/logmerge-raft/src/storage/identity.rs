@@ -39,7 +39,7 @@ impl Identity {
                     format!("the data directory is empty or not formatted (missing file={IDENTITY_NAME})");
                 return Err(io::Error::new(io::ErrorKind::InvalidData, message));
             }
-            file => read_frame(&*file?, &mut 0)?.ok_or_else(|| create_corruption_error(IDENTITY_NAME, 0))?,
+            file => read_frame(&*file?, 0, &mut 0)?.ok_or_else(|| create_corruption_error(IDENTITY_NAME, 0))?,
         };
         let (stored, generation): (Self, u32) = decode_value(&mut payload.as_slice())?;
         check_field("another cluster", "cluster_id", self.cluster_id, stored.cluster_id)?;
@@ -51,6 +51,6 @@ impl Identity {
     pub(super) fn write_generation(&self, disk: &dyn Disk, generation: u32) -> io::Result<()> {
         let mut payload = Vec::new();
         encode_value(&(self, generation), &mut payload);
-        replace_file(disk, IDENTITY_NAME, &encode_frame(0, &payload))
+        replace_file(disk, IDENTITY_NAME, &encode_frame(0, 0, &payload))
     }
 }

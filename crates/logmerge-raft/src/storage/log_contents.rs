@@ -1,12 +1,13 @@
 //! The Raft log in memory, and the records that change it. Loading a log replays its stored records.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::ops::{Bound, RangeBounds};
 
 use openraft::LogIdOptionExt;
 use serde::{Deserialize, Serialize};
 
-use crate::types::{Entry, LogId, estimate_memory_bytes};
+use crate::types::{Entry, LogId, check_successor, estimate_memory_bytes};
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Record {
@@ -45,6 +46,14 @@ pub(super) struct LogContents {
 }
 
 impl LogContents {
+    /// Refuses a stored record that does not continue the entries. The first entry may follow removed segments.
+    pub fn check_record(&self, record: &Record) -> io::Result<()> {
+        match record {
+            Record::Append(entry) if !self.entries.is_empty() => check_successor(self.get_last_log_id(), entry.log_id),
+            _ => Ok(()),
+        }
+    }
+
     /// Returns the removed entries.
     pub fn apply_record(&mut self, record: Record) -> BTreeMap<u64, SizedEntry> {
         match record {

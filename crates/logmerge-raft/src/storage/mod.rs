@@ -1,8 +1,9 @@
 //! A server's data directory: identity, Raft log and snapshot. `docs/internals/format.md` gives the byte layouts.
 //!
 //! Corruption is reduced to the cases that the restart rule covers. A log is cut at its first corrupt frame,
-//! which makes an old disk. A corrupt identity or snapshot discards all files, which makes an empty disk. The
-//! only server of a cluster has no peer to catch up from, so it refuses to start instead and changes nothing.
+//! which makes an old disk. A corrupt identity or snapshot, an unreadable sector, or entries that are not consecutive
+//! discard all files, which makes an empty disk. The only server of a cluster has no peer to catch up from, so it
+//! refuses to start instead and changes nothing.
 //!
 //! Opening a directory of format version 1 rewrites its identity, which older builds then refuse, and its snapshot,
 //! so that no server sends an old one. Log records and commands decode alike in both versions.
@@ -30,7 +31,7 @@ use logmerge_runtime::{Disk, TEMPORARY_SUFFIX};
 use openraft::LogIdOptionExt;
 use segments::{LogEnd, SegmentWriter, read_segments};
 use snapshot::SNAPSHOT_NAME;
-pub(crate) use snapshot::{Snapshot, SnapshotFile, SnapshotStore, SnapshotWriter};
+pub(crate) use snapshot::{ChunkPosition, Snapshot, SnapshotFile, SnapshotStore, SnapshotWriter};
 
 use crate::StateMachine;
 use crate::applied_state::AppliedState;
@@ -147,6 +148,7 @@ impl<S: StateMachine> DiskContents<S> {
             while !payload.is_empty() {
                 let record: Record = decode_value(&mut payload)?;
                 check_index(record.get_log_id())?;
+                contents.log.check_record(&record)?;
                 contents.log.apply_record(record);
             }
             Ok(contents.log.get_last_log_id().next_index())

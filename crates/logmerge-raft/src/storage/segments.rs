@@ -1,4 +1,4 @@
-//! The Raft log on disk: frames appended to numbered segment files.
+//! The Raft log on disk: frames appended to numbered segment files. The salt of a frame is its segment's number.
 //!
 //! A frame is synced before the next one is written. So an invalid frame is a torn write if it is the last, and
 //! corruption if a valid frame follows it. An empty frame ends a segment; the next segment exists by then.
@@ -49,7 +49,7 @@ impl LogEnd {
         let mut is_corrupt = !numbers.contains(&self.segment_number);
         for number in numbers.into_iter().filter(|number| *number >= self.segment_number) {
             let offset = if number == self.segment_number { self.offset } else { 0 };
-            is_corrupt = is_corrupt || contains_frame(&read_segment(disk, number)?, offset)?;
+            is_corrupt = is_corrupt || contains_frame(&read_segment(disk, number)?, number, offset)?;
         }
         if is_corrupt {
             return Err(create_corruption_error(&get_segment_name(self.segment_number), self.offset));
@@ -76,7 +76,7 @@ pub(super) fn read_segments(
     while numbers.contains(&end.segment_number) {
         let contents = read_segment(disk, end.segment_number)?;
         loop {
-            match decode_frame(&contents[end.offset as usize..], &mut end.offset)? {
+            match decode_frame(&contents[end.offset as usize..], end.segment_number, &mut end.offset)? {
                 None => return Ok(end),
                 Some([]) => break,
                 Some(payload) => end.index_bound = end.index_bound.max(visit(payload)?),
@@ -127,7 +127,7 @@ impl SegmentWriter {
 
     fn write_frame(&mut self, payload: &[u8]) -> io::Result<()> {
         let offset = self.end.offset;
-        let mut frame = encode_frame(offset, payload);
+        let mut frame = encode_frame(self.end.segment_number, offset, payload);
         self.end.offset += frame.len() as u64;
         if self.end.offset > self.file_length {
             let padding_bytes = self.segment_bytes.saturating_sub(self.end.offset).min(PREALLOCATION_BYTES);

@@ -1,6 +1,7 @@
 //! Snapshot files: the encoded metadata and state, cut into frames, and then an empty frame.
 //!
-//! A snapshot is written under a temporary name and renamed once it is durable.
+//! A snapshot is written under a temporary name and renamed once it is durable. The salt of a frame is a checksum of the
+//! chunks before it, so a file that mixes the frames of two snapshots is corrupt.
 
 use std::io;
 use std::sync::Arc;
@@ -21,6 +22,30 @@ pub(super) const SNAPSHOT_NAME: &str = "raft-snapshot";
 const CHUNK_BYTES: usize = 1 << 20;
 /// Limits the dirty pages that a sync of the log can have to wait for.
 const SYNC_INTERVAL_BYTES: u64 = 4 << 20;
+
+/// The start of a frame in a snapshot file.
+#[derive(Clone, Copy)]
+pub(crate) struct ChunkPosition {
+    pub offset: u64,
+    salt: u64,
+}
+
+impl ChunkPosition {
+    /// No log segment has this salt.
+    pub const FIRST: Self = Self { offset: 0, salt: u64::MAX };
+
+    fn update_salt(&mut self, chunk: &[u8]) {
+        self.salt = self.salt.rotate_left(1) ^ crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, chunk);
+    }
+
+    /// Returns the frame of `chunk`, and advances past it.
+    pub(super) fn encode_chunk(&mut self, chunk: &[u8]) -> Vec<u8> {
+        let frame = encode_frame(self.salt, self.offset, chunk);
+        self.offset += frame.len() as u64;
+        self.update_salt(chunk);
+        frame
+    }
+}
 
 /// A complete snapshot. It stays readable after a newer one has replaced it.
 pub(crate) struct SnapshotFile {
@@ -70,19 +95,20 @@ impl SnapshotFile {
         self.is_unreadable.load(Ordering::Relaxed)
     }
 
-    /// Returns the chunk at `offset` and advances `offset`. The last chunk is empty. Blocks.
-    pub fn read_chunk(&self, offset: &mut u64) -> io::Result<Vec<u8>> {
-        read_frame(self.file(), offset)
-            .and_then(|chunk| chunk.ok_or_else(|| create_corruption_error(SNAPSHOT_NAME, *offset)))
+    /// Returns the chunk at `position` and advances `position`. The last chunk is empty. Blocks.
+    pub fn read_chunk(&self, position: &mut ChunkPosition) -> io::Result<Vec<u8>> {
+        read_frame(self.file(), position.salt, &mut position.offset)
+            .and_then(|chunk| chunk.ok_or_else(|| create_corruption_error(SNAPSHOT_NAME, position.offset)))
+.inspect(|chunk| position.update_salt(chunk))
             .inspect_err(|_| self.is_unreadable.store(true, Ordering::Relaxed))
     }
 
     /// Blocks.
     pub fn decode<T: DeserializeOwned>(&self) -> io::Result<T> {
         let mut contents = Vec::with_capacity(self.length_bytes as usize);
-        let mut offset = 0;
+        let mut position = ChunkPosition::FIRST;
         loop {
-            let chunk = self.read_chunk(&mut offset)?;
+            let chunk = self.read_chunk(&mut position)?;
             if chunk.is_empty() {
                 return decode_value(&mut contents.as_slice());
             }
@@ -109,14 +135,15 @@ impl Drop for SnapshotFile {
 /// A snapshot that is being written. Its methods block.
 pub(crate) struct SnapshotWriter {
     snapshot: SnapshotFile,
+    position: ChunkPosition,
     synced_bytes: u64,
 }
 
 impl SnapshotWriter {
     pub fn write_chunk(&mut self, chunk: &[u8]) -> io::Result<()> {
         let offset = self.snapshot.length_bytes;
-        let frame = encode_frame(offset, chunk);
-        self.snapshot.length_bytes += frame.len() as u64;
+        let frame = self.position.encode_chunk(chunk);
+        self.snapshot.length_bytes = self.position.offset;
         self.snapshot.directory.modify(|_| {
             self.snapshot.file().write_all_at(&frame, offset)?;
             if chunk.is_empty() || self.snapshot.length_bytes >= self.synced_bytes + SYNC_INTERVAL_BYTES {
@@ -189,7 +216,7 @@ impl SnapshotStore {
         let file = self.directory.modify(|disk| disk.create_file(&name))?;
         Ok(SnapshotWriter {
             snapshot: SnapshotFile::new(&self.directory, file, Some(name))?,
-            synced_bytes: 0,
+            position: ChunkPosition::FIRST, synced_bytes: 0,
         })
     }
 

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use logmerge_format::FORMAT_VERSION;
 use logmerge_raft::Replica;
 use logmerge_runtime::simulated::SimulatedDisk;
 use logmerge_runtime::{ClusterId, Disk};
@@ -81,13 +82,14 @@ async fn newer_format_version_is_refused_unchanged() {
     let formatted_disk = cluster.disks[0].take_snapshot();
     for (name, mut frame) in read_files(&cluster.disks[0]) {
         cluster.disks[0].restore_snapshot(&formatted_disk);
-        frame[3] = 3;
+        frame[3] = FORMAT_VERSION + 1;
         let checksum =
             crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, &[&frame[..16], &frame[24..]].concat());
         frame[16..24].copy_from_slice(&checksum.to_le_bytes());
         let file = cluster.disks[0].open_file(&name).unwrap();
         file.write_all_at(&frame, 0).and_then(|()| file.sync_data()).unwrap();
-        assert_refused_unchanged(&mut cluster, "unsupported format version (maximum=2, actual=3)").await;
+        let expected_message = format!("unsupported format version (maximum={FORMAT_VERSION}, actual={})", frame[3]);
+assert_refused_unchanged(&mut cluster, &expected_message).await;
     }
 }
 
@@ -123,6 +125,76 @@ async fn corrupt_or_missing_file_is_replaced_from_the_other_servers() {
                 cluster.crash_all_servers().await;
             }
         }
+    }
+}
+
+fn read_file(disk: &SimulatedDisk, name: &str) -> Vec<u8> {
+    read_files(disk).into_iter().find(|file| file.0 == name).unwrap().1
+}
+
+fn overwrite_file(disk: &SimulatedDisk, name: &str, contents: &[u8]) {
+    let file = disk.open_file(name).unwrap();
+    file.write_all_at(contents, 0).and_then(|()| file.sync_data()).unwrap();
+}
+
+fn get_frame_length(frame: &[u8]) -> usize {
+    24 + u32::from_le_bytes(frame[4..8].try_into().unwrap()) as usize
+}
+
+/// The checksums of that version do not cover the segment number.
+fn convert_to_version_2(mut contents: &mut [u8]) {
+    while contents.starts_with(b"LMR") {
+        let frame;
+        (frame, contents) = contents.split_at_mut(get_frame_length(contents));
+        frame[3] = 2;
+        let checksum =
+            crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, &[&frame[..16], &frame[24..]].concat());
+        frame[16..24].copy_from_slice(&checksum.to_le_bytes());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn segment_with_the_frames_of_another_is_corrupt() {
+    for (server_count, is_version_2) in [(1, true), (1, false), (3, true), (3, false)] {
+        let mut cluster = create_stopped_cluster(server_count).await;
+        let [.., source, destination, _] = &cluster.list_files(0, "raft-log-")[..] else { unreachable!() };
+        let mut contents = read_file(&cluster.disks[0], source);
+        if is_version_2 {
+            convert_to_version_2(&mut contents);
+        }
+        overwrite_file(&cluster.disks[0], destination, &contents);
+        if server_count == 1 {
+            assert_refused_unchanged(&mut cluster, if is_version_2 { "not consecutive" } else { destination }).await;
+        } else {
+            cluster.start_stopped_servers().await;
+            cluster.verify().await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn snapshot_with_a_frame_of_an_earlier_one_is_corrupt() {
+    let mut cluster = Cluster::start(1).await;
+    let (_, leadership) = cluster.wait_for_leader().await;
+    let mut snapshots = Vec::new();
+    for value in 0..2 {
+        cluster.history.propose(&leadership, Command::new(value, 3 << 20)).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+        snapshots.push(read_file(&cluster.disks[0], "raft-snapshot"));
+    }
+    cluster.crash_all_servers().await;
+    assert_eq!(get_frame_length(&snapshots[0]), get_frame_length(&snapshots[1]));
+    overwrite_file(&cluster.disks[0], "raft-snapshot", &snapshots[0][..get_frame_length(&snapshots[0])]);
+    assert_refused_unchanged(&mut cluster, "file=raft-snapshot").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn file_with_an_unreadable_sector_is_replaced_from_the_other_servers() {
+    for prefix in ["raft-identity", "raft-log-", "raft-snapshot"] {
+        let mut cluster = create_stopped_cluster(3).await;
+        cluster.disks[2].add_bad_sector(&cluster.list_files(2, prefix)[0], 0).unwrap();
+        cluster.start_stopped_servers().await;
+        cluster.verify().await;
     }
 }
 
