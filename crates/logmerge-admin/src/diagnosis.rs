@@ -24,7 +24,12 @@ pub fn list_problems(status: &ClusterStatus, settings: &Settings) -> Vec<String>
             "Some blocks have no intact replica. Keep any replaced disks, and run `logmerge fsck --read-data`.".into(),
         );
     }
-    if status.unwritable_groups > 0 {
+    if status.waiting_for_stores {
+        problems.push(
+            "Commits are blocked, and so are reads: the servers have restarted, and too few stores have confirmed that \
+             their log is current. Start the stores below.".into(),
+        );
+    } else if status.unwritable_groups > 0 {
         problems.push(format!(
             "Commits are blocked: {} placement groups have no majority of writable stores. Start or repair the stores below.",
             status.unwritable_groups
@@ -97,7 +102,9 @@ pub fn list_problems(status: &ClusterStatus, settings: &Settings) -> Vec<String>
             status.file_time_lead_seconds
         ));
     }
-    if status.space.available_bytes < status.space.capacity_bytes / 100 * LOW_SPACE_PERCENT {
+    if !status.waiting_for_stores
+        && status.space.available_bytes < status.space.capacity_bytes / 100 * LOW_SPACE_PERCENT
+    {
         problems.push(format!(
             "Only {} is available, after which writes fail with ENOSPC. Delete files or add a store.",
             ByteSize(status.space.available_bytes)

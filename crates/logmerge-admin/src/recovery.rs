@@ -100,12 +100,19 @@ impl Recovery {
     pub(crate) fn describe_loss(&self, assessment: &RecoveryAssessment) -> String {
         let RecoveryAssessment { server_index, last_position, disk_count, .. } = assessment;
         let evidence = match assessment.missing_entry {
+            Some(record) if record.position.index <= last_position.index => format!(
+                "It is BEHIND: the stores saw another entry {} committed, or a rollback started there, by {}.",
+                record.position.index,
+                humantime::format_rfc3339_seconds(record.time)
+            ),
             Some(record) => format!(
                 "It is BEHIND: it lacks entry {}, which the stores saw committed by {}.",
                 record.position.index,
                 humantime::format_rfc3339_seconds(record.time)
             ),
-            None => "The stores that answer know of no later entry, but they do not hear of the very last commits.".into(),
+            None => {
+                "The stores that answer know of no later entry, but a store that does not answer may.".into()
+            }
         };
         format!(
             "{disk_count} of {} servers have a log. The most recent, on server {server_index}, ends at entry {}. {evidence}",

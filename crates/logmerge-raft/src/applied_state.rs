@@ -4,7 +4,6 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use logmerge_rpc::messages::RaftPosition;
 use logmerge_runtime::{Counter, Environment};
 use openraft::EntryPayload;
 use openraft::alias::StoredMembershipOf;
@@ -13,12 +12,12 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+use crate::StateMachine;
 use crate::feed::RecentEntries;
-use crate::recovery::record_gap;
+use crate::generations::Generations;
 use crate::state_lock::StateLock;
 use crate::storage::decode_value;
 use crate::types::{CommandBatch, Entry, EntryData, LogId, SnapshotMeta, Types, check_successor};
-use crate::{LogGaps, StateMachine};
 
 /// The contents of a snapshot.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -28,7 +27,7 @@ pub(crate) struct AppliedState<S> {
     pub term: u64,
     pub command_count: u64,
     pub state: S,
-    pub gaps: LogGaps<RaftPosition>,
+    pub generations: Generations,
 }
 
 /// The outputs of the commands of one entry.
@@ -72,6 +71,13 @@ impl<S: StateMachine> ReplicaState<S> {
         self.applied.read()
     }
 
+    pub async fn read_async<T: Send + 'static>(
+        &self,
+        reader: impl FnOnce(&AppliedState<S>) -> T + Send + 'static,
+    ) -> T {
+        self.applied.read_async(reader).await
+    }
+
     /// Calls `end_term` under the lock if `entry` is blank.
     pub fn apply_entry(&self, entry: Entry, end_term: impl FnOnce()) -> io::Result<Option<BatchOutputs<S>>> {
         check_successor(self.read().meta.last_log_id, entry.log_id)?;
@@ -81,15 +87,23 @@ impl<S: StateMachine> ReplicaState<S> {
             return self.apply_batch(entry.log_id, batch);
         }
         self.applied.write(|applied| {
-            record_gap(&mut applied.gaps, applied.meta.last_log_id.replace(entry.log_id), &entry);
-            if let EntryPayload::Membership(membership) = entry.payload {
-                applied.meta.last_membership =
-                    StoredMembershipOf::<Types>::new(Some(entry.log_id), membership);
-            } else if let EntryPayload::Normal(EntryData::Recovery { wall_time_nanos }) = entry.payload {
-                applied.state.apply_recovery(wall_time_nanos);
-            } else {
-                applied.term = entry.log_id.index;
-                end_term();
+            applied.generations.record_entry(applied.meta.last_log_id.replace(entry.log_id), &entry);
+            match entry.payload {
+                EntryPayload::Membership(membership) => {
+                    applied.meta.last_membership =
+                        StoredMembershipOf::<Types>::new(Some(entry.log_id), membership);
+                }
+                EntryPayload::Normal(EntryData::RollbackVersion2 { wall_time_nanos }) => {
+                    applied.state.apply_rollback(wall_time_nanos / 1000);
+                }
+                EntryPayload::Normal(EntryData::Rollback { id_floor, .. }) => {
+                    applied.state.apply_rollback(id_floor)
+                }
+                EntryPayload::Normal(EntryData::Commands(_) | EntryData::Verification) => {}
+                EntryPayload::Blank => {
+                    applied.term = entry.log_id.index;
+                    end_term();
+                }
             }
         });
         Ok(None)

@@ -12,14 +12,16 @@ use crate::incarnation::ProbeRound;
 use crate::network::{Connection, Request};
 use crate::recovery::LogSummary;
 use crate::replica::Shared;
-use crate::restart_rule::{Formation, LogPosition};
+use crate::restart_rule::Formation;
 use crate::storage::LogStore;
 use crate::types::{Entry, EntryData, RaftId, create_formation_log_id, create_generation_entry};
 
-/// A rollback takes its generation from the time, so that it also exceeds that of an earlier rollback from the same disk.
+/// A rollback's generation is at least the time in this unit, which matters only if the stores have lost their records.
 const NANOS_PER_GENERATION: u64 = 4_000_000_000;
-/// A rollback skips at least this many generations, whatever the clock shows.
-const MIN_SKIPPED_GENERATIONS: u32 = 1 << 16;
+/// A rollback skips at least this many generations after the last one that a server or a store knows.
+const MIN_SKIPPED_GENERATIONS: u32 = 1 << 20;
+/// Keeps the id floors above those of earlier format versions, which were times in microseconds.
+const IDS_PER_GENERATION: u64 = NANOS_PER_GENERATION / 1000;
 
 /// Decides when a waiting incarnation starts a formation.
 pub(crate) struct FormationPlanner<'a, S: StateMachine> {
@@ -41,7 +43,7 @@ impl<'a, S: StateMachine> FormationPlanner<'a, S> {
     pub async fn approve_formation(&mut self, round: &ProbeRound) -> Option<ApprovedFormation> {
         let (shared, rollback_time) = (self.shared, self.rollback_time.take());
         for report in &round.reports {
-            if shared.exclude_if_rolled_back(report, &self.log.gaps).await {
+            if shared.exclude_if_rolled_back(report, &self.log.generations.gaps).await {
                 return None;
             }
         }
@@ -49,7 +51,8 @@ impl<'a, S: StateMachine> FormationPlanner<'a, S> {
             self.log_missing_servers(round);
             return None;
         };
-        let assessment = shared.assess_formation(round, self.log).await;
+        let witnesses = shared.query_witnesses().await;
+        let assessment = shared.assess_formation(round, self.log, &witnesses);
         let confirmed_code = shared.recovery.get_request().and_then(|request| request.confirmation_code);
         if assessment.refusal.is_some()
             || assessment.confirmation_code.is_some_and(|code| Some(code) != confirmed_code)
@@ -79,15 +82,29 @@ impl<'a, S: StateMachine> FormationPlanner<'a, S> {
             );
             Instant::now() + delay
         }));
+        if Instant::now() < rollback_time {
+            return None;
+        }
         let wall_time_nanos = environment.clock.get_wall_time_nanos();
         let time_generation = (wall_time_nanos / NANOS_PER_GENERATION).min(u64::from(u32::MAX / 2)) as u32;
-        let lost_generation = assessment.missing_entry.map_or(0, |record| record.position.generation());
+        let lost_generation = witnesses.get_last_generation();
         let generation = &mut formation.activation.generation;
         *generation =
             time_generation.max(lost_generation.max(*generation).saturating_add(MIN_SKIPPED_GENERATIONS));
+        let log_id = create_formation_log_id(*generation, self.id, assessment.last_position.index + 1);
         let approved =
             ApprovedFormation { formation, coordinator: self.id, rollback_time_nanos: Some(wall_time_nanos) };
-        (Instant::now() >= rollback_time).then_some(approved)
+        while !shared.announce_rollback(log_id, &witnesses).await {
+            // The stores that have accepted it would change the next assessment, and so its confirmation code.
+            shared.recovery.get_request().filter(|request| request.confirmation_code == confirmed_code)?;
+            tracing::warn!("too few stores have recorded the rollback; retrying");
+            sleep(shared.peers.timeouts.poll_interval).await;
+            if shared.query_witnesses().await.find_leader(environment.settings.lease).is_some() {
+                self.rollback_time = None;
+                return None;
+            }
+        }
+        Some(approved)
     }
 
     fn is_warning_due(&mut self) -> bool {
@@ -143,7 +160,8 @@ impl ApprovedFormation {
         if let Some(wall_time_nanos) = self.rollback_time_nanos {
             let index = log.get_last_log_id().next_index();
             let log_id = create_formation_log_id(activation.generation, self.coordinator, index);
-            let payload = EntryPayload::Normal(EntryData::Recovery { wall_time_nanos });
+            let id_floor = u64::from(activation.generation) * IDS_PER_GENERATION;
+            let payload = EntryPayload::Normal(EntryData::Rollback { wall_time_nanos, id_floor });
             log.append_entry(Entry { log_id, payload }).await?;
         }
         let server_count = shared.identity.server_count;

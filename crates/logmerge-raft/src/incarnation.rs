@@ -131,6 +131,7 @@ impl<S: StateMachine> Incarnation<S> {
             biased;
             error = wait_for_fatal_error(&node.raft) => Err(error),
             never = leader::run_terms(&self.shared, &node.raft) => match never {},
+            never = leader::monitor_commit_progress(&self.shared, &node) => match never {},
             never = self.compact_log(&node) => match never {},
             () = self.monitor_servers(&node) => Ok(()),
         }

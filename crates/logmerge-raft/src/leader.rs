@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
 use openraft::{ChangeMembers, LogIdOptionExt};
@@ -9,10 +11,14 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::incarnation::{ProbeRound, RaftNode};
 use crate::network::{Connection, Request};
+use crate::recovery::LogSummary;
 use crate::replica::Shared;
 use crate::restart_rule::{Activation, LogPosition, Phase};
 use crate::types::{LogId, Raft, RaftId, RaftMetrics};
 use crate::{Leadership, StateMachine};
+
+/// The slowest rate at which a leader is expected to commit and apply entries.
+const MIN_COMMIT_BYTES_PER_SECOND: u64 = 1 << 20;
 
 /// Returns the index of the last entry that `id` is known to have stored.
 pub(crate) fn get_matched_index(metrics: &RaftMetrics, id: RaftId) -> Option<u64> {
@@ -20,7 +26,7 @@ pub(crate) fn get_matched_index(metrics: &RaftMetrics, id: RaftId) -> Option<u64
 }
 
 /// Publishes a [`Leadership`] whenever this server is the Raft leader and reaches a quorum.
-pub(crate) async fn run_terms<S: StateMachine>(shared: &Shared<S>, raft: &Raft<S>) -> Infallible {
+pub(crate) async fn run_terms<S: StateMachine>(shared: &Arc<Shared<S>>, raft: &Raft<S>) -> Infallible {
     let timeouts = shared.peers.timeouts;
     let mut votes = raft.watch_vote_progress();
     loop {
@@ -42,6 +48,60 @@ pub(crate) async fn run_terms<S: StateMachine>(shared: &Shared<S>, raft: &Raft<S
             Err(_) => {}
         }
     }
+}
+
+/// Lets the other servers elect a leader if this one has entries and applies none, although its heartbeats may arrive. A
+/// transfer of the leadership would wait for those entries, so the heartbeats are suspended instead.
+pub(crate) async fn monitor_commit_progress<S: StateMachine>(
+    shared: &Shared<S>,
+    node: &RaftNode<S>,
+) -> Infallible {
+    let timeouts = shared.peers.timeouts;
+    let (mut last_progress, mut stall_duration) = (None, Duration::ZERO);
+    loop {
+        sleep(timeouts.poll_interval).await;
+        let metrics = node.raft.metrics().borrow_watched().clone();
+        let live_ids = shared.peers.live_ids.lock().clone();
+        let can_be_replaced = metrics.membership_config.get_joint_config().iter().all(|voters| {
+            let other_ids = live_ids.iter().flatten().filter(|id| **id != metrics.id && voters.contains(id));
+            other_ids.count() > voters.len() / 2
+        });
+        let pending_bytes = node.log.count_bytes_from(metrics.last_applied.next_index());
+        let mut matched_ids = metrics.replication.unwrap_or_default();
+        matched_ids.remove(&metrics.id);
+        let progress = Some((metrics.vote, metrics.last_applied, matched_ids));
+        let is_stalled =
+            node.raft.is_leader() && can_be_replaced && pending_bytes > 0 && progress == last_progress;
+        last_progress = progress;
+        stall_duration = if is_stalled { stall_duration + timeouts.poll_interval } else { Duration::ZERO };
+        if stall_duration
+            > timeouts.election * 2 + Duration::from_secs(pending_bytes / MIN_COMMIT_BYTES_PER_SECOND)
+        {
+            if is_waiting_for_follower_disks(shared, node).await {
+                stall_duration = Duration::ZERO;
+                continue;
+            }
+            *shared.peers.replication_resume_time.lock() = Instant::now() + timeouts.election * 2;
+            shared.end_leadership();
+            tracing::warn!(
+                ?stall_duration,
+                pending_bytes,
+                "stepping down: no entry was committed and applied"
+            );
+            stall_duration = Duration::ZERO;
+        }
+    }
+}
+
+/// Whether a follower has received an uncommitted entry and not stored it. Another leader would wait for that too.
+async fn is_waiting_for_follower_disks<S: StateMachine>(shared: &Shared<S>, node: &RaftNode<S>) -> bool {
+    let Some(incarnation) = shared.get_incarnation() else { return false };
+    let metrics = node.raft.metrics().borrow_watched().clone();
+    let round = incarnation.probe_servers(&mut shared.create_connections()).await;
+    let mut followers = round.reports.iter().filter(|report| report.id != metrics.id);
+    followers.any(|report| {
+        report.last_entry.index() > get_matched_index(&metrics, report.id).max(metrics.last_applied.index())
+    })
 }
 
 fn has_recent_quorum<S: StateMachine>(shared: &Shared<S>, raft: &Raft<S>) -> bool {
@@ -67,7 +127,7 @@ async fn write_term_entry<S: StateMachine>(shared: &Shared<S>, raft: &Raft<S>) -
     }
 }
 
-async fn run_term<S: StateMachine>(shared: &Shared<S>, raft: &Raft<S>, term_entry: LogId) {
+async fn run_term<S: StateMachine>(shared: &Arc<Shared<S>>, raft: &Raft<S>, term_entry: LogId) {
     let Some(leadership) = Leadership::publish(shared, raft, term_entry) else { return };
     tracing::info!(term = leadership.term(), id = %raft.node_id(), "became the leader");
     shared.metrics.leader_terms.inc();
@@ -94,8 +154,12 @@ pub(crate) async fn admit_servers<S: StateMachine>(
     for report in &round.reports {
         let is_active = match report.phase {
             Phase::Waiting => {
-                let gaps = shared.applied.read().gaps.clone();
-                if shared.exclude_if_rolled_back(report, &gaps).await {
+                let generations = shared.applied.read().generations.clone();
+                if shared.exclude_if_rolled_back(report, &generations.gaps).await
+                    || generations.needs_verification
+                        && !shared.peers.transport.config().stores.is_empty()
+                        && LogSummary::new(&shared.applied.read(), &node.log).may_overwrite_commits(report)
+                {
                     continue;
                 }
                 let activation = Activation { generation, log_generation: generation };

@@ -5,11 +5,12 @@
 //! a prefix of those proposed, and outputs arrive in the order of their senders in the queue.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::StreamExt;
+use logmerge_rpc::messages::RaftPosition;
 use openraft::alias::WatchReceiverOf;
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::WriteOption;
@@ -23,7 +24,7 @@ use crate::leader::get_matched_index;
 use crate::network::Peers;
 use crate::replica::Shared;
 use crate::storage::encode_value;
-use crate::types::{CommandBatch, EntryData, LogId, Raft, RaftId, RaftMetrics, Types};
+use crate::types::{CommandBatch, EntryData, LogId, Raft, RaftId, RaftMetrics, Types, to_position};
 use crate::{NotLeader, StateMachine, StateReader};
 
 /// The size at which a batch takes no more commands.
@@ -60,6 +61,7 @@ struct Queues<Output> {
 
 struct Term<S: StateMachine> {
     entry: LogId,
+    shared: Weak<Shared<S>>,
     first_command_index: u64,
     state: StateReader<S>,
     peers: Arc<Peers>,
@@ -100,6 +102,25 @@ impl<S: StateMachine> Leadership<S> {
 
     pub fn state(&self) -> &StateReader<S> {
         &self.0.state
+    }
+
+    /// Whether the log may continue old disks. See [`Self::record_verification`].
+    pub fn needs_verification(&self) -> bool {
+        self.0.state.0.read().generations.needs_verification
+    }
+
+    /// In seconds since 1970. A snapshot of an earlier format does not have it.
+    pub fn get_last_rollback_time(&self) -> Option<u64> {
+        Some(Duration::from_nanos(self.0.state.0.read().generations.last_rollback_time_nanos?).as_secs())
+    }
+
+    /// Returns the position of the last applied entry, and the nonce of its generation.
+    pub async fn get_applied_position(&self) -> Result<(RaftPosition, u64), NotLeader> {
+        let read_position = self.0.state.0.read_async(|applied| {
+            let position = to_position(applied.meta.last_log_id);
+            (position, applied.generations.get_nonce(position))
+        });
+        Some(read_position.await).filter(|_| !self.has_ended()).ok_or(NotLeader)
     }
 
     /// Queues `command` at once, and returns its output when it has been committed and applied. Dropping the future
@@ -228,7 +249,7 @@ impl<S: StateMachine> Leadership<S> {
     }
 
     /// Makes the term that starts at the applied `entry` the replica's leadership, unless it is already over.
-    pub(crate) fn publish(shared: &Shared<S>, raft: &Raft<S>, entry: LogId) -> Option<Self> {
+    pub(crate) fn publish(shared: &Arc<Shared<S>>, raft: &Raft<S>, entry: LogId) -> Option<Self> {
         // The lock is held throughout, so that the next blank entry finds this leadership and ends it.
         let applied = shared.applied.read();
         if applied.term != entry.index {
@@ -236,6 +257,7 @@ impl<S: StateMachine> Leadership<S> {
         }
         let leadership = Self(Arc::new(Term {
             entry,
+            shared: Arc::downgrade(shared),
             first_command_index: applied.command_count + 1,
             state: StateReader(shared.applied.clone()),
             peers: shared.peers.clone(),
@@ -262,6 +284,10 @@ impl<S: StateMachine> Leadership<S> {
     /// Whether a command is proposed and not applied.
     pub fn has_pending_commands(&self) -> bool {
         self.0.queues.lock().as_ref().is_some_and(|queues| !queues.output_senders.is_empty())
+    }
+
+    pub(crate) fn get_shared(&self) -> Result<Arc<Shared<S>>, NotLeader> {
+        self.0.shared.upgrade().ok_or(NotLeader)
     }
 
     pub(crate) fn end(&self) {

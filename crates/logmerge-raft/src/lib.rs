@@ -8,6 +8,7 @@ mod applied_state;
 mod applier;
 mod feed;
 mod formation;
+mod generations;
 mod incarnation;
 mod leader;
 mod leadership;
@@ -53,8 +54,8 @@ pub trait StateMachine: Clone + Default + Serialize + DeserializeOwned + Send + 
     }
 
     /// Applied like a command, in place of any committed ones that a rollback lost. Other nodes
-    /// may have seen their outputs. `wall_time_nanos` is a time after the last of them.
-    fn apply_recovery(&mut self, _wall_time_nanos: u64) {}
+    /// may have seen their outputs. `id_floor` exceeds that of every earlier rollback, lost ones included, by at least 2^40.
+    fn apply_rollback(&mut self, _id_floor: u64) {}
 }
 
 /// The term of a [`Leadership`] has ended.

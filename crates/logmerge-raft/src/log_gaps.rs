@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::restart_rule::LogPosition;
 
 /// Each formation adds a gap. A node that was down for more formations than this is not checked.
-const MAX_GAP_COUNT: usize = 256;
+pub(crate) const MAX_GAP_COUNT: usize = 256;
 
 /// The positions after `last_kept` and before `next_generation`.
 #[derive(Clone, Debug, Serialize, Deserialize)]

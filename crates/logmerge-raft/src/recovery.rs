@@ -1,16 +1,20 @@
 //! Decides whether a formation may lose committed entries, and takes the administrator's part in one.
 //!
 //! The stores are witnesses: each remembers a recent committed position, and when it last reached a leader. A coordinator
-//! asks those that are up. A store that was down shows its position to the leader before it registers, and if the log
-//! lacks that entry, the leader makes every server wait for a formation again.
+//! asks those that are up. The leader of the new generation compares its log with more of them before it serves, and if
+//! the log lacks an entry, makes every server wait for a formation again.
+//!
+//! Over half of the stores record a rollback before it starts. So every later rollback gets a greater generation, and any
+//! other log lacks its first entry.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::sync::{Arc, Weak};
+use std::time::{Duration, SystemTime};
 
 use futures::future::join_all;
 use logmerge_rpc::messages::{
-    RaftPosition, RecoveryAssessment, RecoveryRefusal, WitnessRecord, WitnessReport,
+    RaftPosition, RecoveryAssessment, RecoveryRefusal, WitnessRecord, WitnessReport, WitnessRequest,
 };
 use logmerge_rpc::{RpcClient, Service};
 use openraft::{EntryPayload, LogIdOptionExt};
@@ -18,13 +22,14 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::applied_state::AppliedState;
+use crate::generations::Generations;
 use crate::incarnation::{ProbeRound, StopReason};
 use crate::network::{Connection, Request};
 use crate::replica::Shared;
-use crate::restart_rule::Phase;
+use crate::restart_rule::{LogPosition, Phase};
 use crate::storage::{LogStore, encode_value};
-use crate::types::{Entry, EntryData, LogId, RaftId, Report, to_position};
-use crate::{LogGaps, NotLeader, Replica, ReplicaError, StateMachine};
+use crate::types::{EntryData, LeaderId, LogId, RaftId, Report, to_position};
+use crate::{Leadership, LogGaps, NotLeader, Replica, ReplicaError, StateMachine};
 
 /// An administrator's request to form a generation without some servers.
 pub(crate) struct RecoveryRequest {
@@ -46,29 +51,52 @@ impl RecoveryState {
     }
 }
 
-pub(crate) fn record_gap(gaps: &mut LogGaps<RaftPosition>, previous: Option<LogId>, entry: &Entry) {
-    let is_rollback = matches!(entry.payload, EntryPayload::Normal(EntryData::Recovery { .. }));
-    gaps.record_entry(to_position(previous), to_position(Some(entry.log_id)), is_rollback);
-}
-
 /// Describes a whole log, unapplied entries included.
 #[derive(Clone)]
 pub(crate) struct LogSummary {
-    pub gaps: LogGaps<RaftPosition>,
+    pub generations: Generations,
     voter_sets: Vec<BTreeSet<RaftId>>,
+    /// The index of each leader's last entry, unless it has been purged.
+    last_indexes: BTreeMap<LeaderId, u64>,
 }
 
 impl LogSummary {
     pub fn new<S>(applied: &AppliedState<S>, log: &LogStore) -> Self {
-        let (mut gaps, mut previous) = (applied.gaps.clone(), applied.meta.last_log_id);
+        let (mut generations, mut previous) = (applied.generations.clone(), applied.meta.last_log_id);
         let mut voter_sets = applied.meta.last_membership.get_joint_config().clone();
         for entry in log.list_entries_from(previous.next_index()) {
-            record_gap(&mut gaps, previous.replace(entry.log_id), &entry);
+            generations.record_entry(previous.replace(entry.log_id), &entry);
             if let EntryPayload::Membership(membership) = entry.payload {
                 voter_sets.clone_from(membership.get_joint_config());
             }
         }
-        Self { gaps, voter_sets }
+        Self { generations, voter_sets, last_indexes: log.list_last_indexes() }
+    }
+
+    /// Whether this log may continue old disks, and may lack entries of the log in `report`, which it would overwrite.
+    pub fn may_overwrite_commits(&self, report: &Report) -> bool {
+        let is_absent = |log_id: LogId| self.last_indexes.get(&log_id.leader_id) < Some(&log_id.index);
+        self.generations.needs_verification && report.last_entry.is_some_and(is_absent)
+    }
+}
+
+/// The answers of the stores that are up.
+pub(crate) struct WitnessRound {
+    reports: Vec<WitnessReport>,
+    /// Those of `reports`, and the one that has stopped a leader.
+    records: Vec<WitnessRecord>,
+    store_count: usize,
+    majority_count: usize,
+}
+
+impl WitnessRound {
+    /// Returns the report of a store that reaches a leader.
+    pub fn find_leader(&self, lease: Duration) -> Option<&WitnessReport> {
+        self.reports.iter().find(|report| report.has_leader(lease))
+    }
+
+    pub fn get_last_generation(&self) -> u32 {
+        self.records.iter().max().map_or(0, |record| record.position.generation())
     }
 }
 
@@ -77,46 +105,82 @@ fn create_error(cause: impl Display) -> ReplicaError {
 }
 
 impl<S: StateMachine> Shared<S> {
-    async fn query_witnesses(&self) -> Vec<WitnessReport> {
+    async fn call_witnesses(&self, request: WitnessRequest, timeout: Duration) -> Vec<WitnessReport> {
         let transport = &self.peers.transport;
         let queries = transport.config().stores.iter().map(|store| async move {
             let client =
-                RpcClient::<(), WitnessReport>::new(transport.clone(), &store.address, Service::Witness);
-            let report = client.call(&(), self.peers.timeouts.leader_lease).await.ok()?;
+                RpcClient::<_, WitnessReport>::new(transport.clone(), &store.address, Service::Witness);
+            let report = client.call(&request, timeout).await.ok()?;
             Some((report.store_id, report))
         });
         // Two addresses may lead to one store.
         BTreeMap::from_iter(join_all(queries).await.into_iter().flatten()).into_values().collect()
     }
 
+    pub async fn query_witnesses(&self) -> WitnessRound {
+        let reports = self.call_witnesses(WitnessRequest::GetReport, self.peers.timeouts.leader_lease).await;
+        let records = Vec::from_iter(
+            reports.iter().filter_map(|report| report.record).chain(*self.recovery.missing_entry.lock()),
+        );
+        let configured_count = self.peers.transport.config().stores.len();
+        let store_count = records.iter().max().map_or(configured_count, |record| record.store_count as usize);
+        WitnessRound {
+            reports,
+            records,
+            store_count,
+            majority_count: configured_count.min(store_count / 2 + 1),
+        }
+    }
+
+    /// Returns whether over half of the stores have recorded the rollback that starts with the entry `log_id`.
+    pub async fn announce_rollback(&self, log_id: LogId, witnesses: &WitnessRound) -> bool {
+        let nonce = log_id.leader_id.node_id.nonce;
+        let record = self.create_record(to_position(Some(log_id)), nonce, witnesses.store_count);
+        let reports =
+            self.call_witnesses(WitnessRequest::AcceptRollback(record), self.peers.timeouts.election).await;
+        reports.iter().filter(|report| report.record == Some(record)).count() >= witnesses.majority_count
+    }
+
+    fn create_record(
+        &self,
+        position: RaftPosition,
+        generation_nonce: u64,
+        store_count: usize,
+    ) -> WitnessRecord {
+        let time_nanos = self.peers.transport.environment().clock.get_wall_time_nanos();
+        let time = SystemTime::UNIX_EPOCH + Duration::from_nanos(time_nanos);
+        WitnessRecord { position, generation_nonce, time, store_count: store_count as u32 }
+    }
+
     /// This server has the most recent log of `round`.
-    pub async fn assess_formation(
+    pub fn assess_formation(
         &self,
         round: &ProbeRound,
-        LogSummary { gaps, voter_sets }: &LogSummary,
+        log: &LogSummary,
+        witnesses: &WitnessRound,
     ) -> RecoveryAssessment {
-        let transport = &self.peers.transport;
-        let last_position = to_position(round.find_most_recent().and_then(|report| report.last_entry));
+        let own_report = round.find_most_recent().expect("this server has a log");
+        let last_position = to_position(own_report.last_entry);
         let lost_indexes = self.list_unreachable_servers(round);
-        let witnesses = self.query_witnesses().await;
-        let records =
-            witnesses.iter().filter_map(|report| report.record).chain(*self.recovery.missing_entry.lock());
-        let missing_entry =
-            records.clone().filter(|record| gaps.lacks_entry(last_position, record.position)).max();
+        let missing_entry = witnesses
+            .records
+            .iter()
+            .copied()
+            .filter(|record| log.generations.lacks_entry(last_position, record))
+            .max();
         let is_rollback =
-            missing_entry.is_some() || !round.has_disk_majority(voter_sets, |id| id.server_index);
+            missing_entry.is_some() || !round.has_disk_majority(&log.voter_sets, |id| id.server_index);
 
-        let store_count =
-            records.max().map_or(transport.config().stores.len(), |record| record.store_count as usize);
         // Servers that have lost most stores can no longer serve, so a rollback overrides no working cluster.
         let required_count =
-            if is_rollback { store_count / 2 + 1 } else { usize::from(!lost_indexes.is_empty()) };
-        let (answer_count, required_count) =
-            (witnesses.len(), required_count.min(transport.config().stores.len()));
-        let min_silence = transport.environment().settings.lease / 2;
-        let has_leader =
-            |report: &&WitnessReport| report.leader_silence.is_some_and(|silence| silence < min_silence);
-        let refusal = match witnesses.iter().find(has_leader) {
+            if is_rollback || round.reports.iter().any(|report| log.may_overwrite_commits(report)) {
+                witnesses.majority_count
+            } else {
+                witnesses.majority_count.min(usize::from(!lost_indexes.is_empty()))
+            };
+        let (answer_count, lease) =
+            (witnesses.reports.len(), self.peers.transport.environment().settings.lease);
+        let refusal = match witnesses.find_leader(lease) {
             Some(report) if is_rollback => Some(RecoveryRefusal::ServingLeader { store_id: report.store_id }),
             _ if answer_count < required_count => {
                 Some(RecoveryRefusal::TooFewStores { answer_count, required_count })
@@ -153,22 +217,40 @@ impl<S: StateMachine> Shared<S> {
     }
 }
 
-impl<S: StateMachine> Replica<S> {
-    /// Returns the last committed position, if this server leads and its log accounts for `record`.
-    pub async fn exchange_position(&self, record: Option<WitnessRecord>) -> Result<RaftPosition, NotLeader> {
-        let shared = self.get_shared();
-        let (leadership, incarnation) =
-            shared.get_leadership().zip(shared.get_incarnation()).ok_or(NotLeader)?;
-        leadership.confirm_leadership().await?;
-        let (position, missing_entry) = {
-            let applied = shared.applied.read();
-            let position = to_position(applied.meta.last_log_id);
-            (position, record.filter(|record| applied.gaps.lacks_entry(position, record.position)))
+impl<S: StateMachine> Leadership<S> {
+    /// Returns the record of the last applied entry. No store may get it while the log needs verification.
+    pub async fn create_witness_record(&self, store_count: usize) -> Result<WitnessRecord, NotLeader> {
+        let (position, generation_nonce) = self.get_applied_position().await?;
+        Ok(self.get_shared()?.create_record(position, generation_nonce, store_count))
+    }
+
+    /// Commits that enough stores have passed [`Self::check_witness_record`].
+    pub async fn record_verification(&self) -> Result<(), NotLeader> {
+        while self.needs_verification() {
+            let node = self.get_shared()?.get_incarnation().and_then(|incarnation| incarnation.get_node());
+            self.confirm_leadership().await?;
+            if node.ok_or(NotLeader)?.raft.client_write(EntryData::Verification).await.is_err() {
+                sleep(self.get_shared()?.peers.timeouts.retry_interval).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Succeeds if the log accounts for `record`. Otherwise every server waits for a formation again.
+    pub async fn check_witness_record(&self, record: Option<WitnessRecord>) -> Result<(), NotLeader> {
+        let shared = self.get_shared()?;
+        let incarnation = shared.get_incarnation().ok_or(NotLeader)?;
+        self.confirm_leadership().await?;
+        let find_missing_entry = move |applied: &AppliedState<S>| {
+            record.filter(|record| {
+                applied.generations.lacks_entry(to_position(applied.meta.last_log_id), record)
+            })
         };
-        if leadership.has_ended() {
+        let missing_entry = shared.applied.read_async(find_missing_entry).await;
+        if self.has_ended() {
             return Err(NotLeader);
         }
-        let Some(record) = missing_entry else { return Ok(position) };
+        let Some(record) = missing_entry else { return Ok(()) };
         let reason = StopReason::MissingEntry(record);
         let live_ids = shared.peers.live_ids.lock().clone();
         let stop_server = async |target: RaftId| {
@@ -180,7 +262,9 @@ impl<S: StateMachine> Replica<S> {
         incarnation.request_stop(reason);
         Err(NotLeader)
     }
+}
 
+impl<S: StateMachine> Replica<S> {
     /// Returns what [`Self::recover`] would lose, or `None` if another server has a more recent log. Fails unless
     /// `lost_server_indexes` are exactly the servers that do not answer. Changes nothing.
     pub async fn assess_recovery(
@@ -205,7 +289,10 @@ impl<S: StateMachine> Replica<S> {
         match round.find_most_recent() {
             None => Err(create_error("every server that answers has an empty data directory")),
             Some(report) if report.id != incarnation.id => Ok(None),
-            Some(_) => Ok(Some(shared.assess_formation(&round, &incarnation.summarize_log()).await)),
+            Some(_) => {
+                let witnesses = shared.query_witnesses().await;
+                Ok(Some(shared.assess_formation(&round, &incarnation.summarize_log(), &witnesses)))
+            }
         }
     }
 

@@ -38,10 +38,17 @@ pub(crate) struct CommandBatch {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum EntryData {
     Commands(CommandBatch),
-    /// See [`crate::StateMachine::apply_recovery`].
-    Recovery {
+    /// A `Rollback` whose id floor is its time in microseconds.
+    RollbackVersion2 {
         wall_time_nanos: u64,
     },
+    /// See [`crate::StateMachine::apply_rollback`].
+    Rollback {
+        wall_time_nanos: u64,
+        id_floor: u64,
+    },
+    /// See [`crate::Leadership::record_verification`].
+    Verification,
 }
 
 pub(crate) fn count_command_bytes(entry: &Entry) -> usize {
@@ -63,7 +70,8 @@ impl fmt::Display for EntryData {
             Self::Commands(batch) => {
                 write!(formatter, "{} commands from index {}", batch.command_count, batch.first_command_index)
             }
-            Self::Recovery { .. } => write!(formatter, "recovery"),
+            Self::RollbackVersion2 { .. } | Self::Rollback { .. } => write!(formatter, "rollback"),
+            Self::Verification => write!(formatter, "verification"),
         }
     }
 }

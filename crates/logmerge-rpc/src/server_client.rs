@@ -1,5 +1,6 @@
 //! Requests to whichever server is the leader.
 
+use std::borrow::Borrow;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -36,7 +37,15 @@ impl ServerClient {
     /// Repeats `request` until the leader answers, waiting up to one lease for each answer. Fails only with
     /// `Rejected`, with `InvalidMessage`, or with `Refused` if every server refuses this node.
     pub async fn call(&self, request: ServerRequest) -> Result<ServerResponse, RpcError> {
-        self.call_leader(&request, &mut Vec::new()).await
+        self.call_leader(|| &request, &mut Vec::new()).await
+    }
+
+    /// Like [`call`](Self::call), but creates the request anew for each attempt.
+    pub async fn call_with_current_request(
+        &self,
+        create_request: impl FnMut() -> ServerRequest,
+    ) -> Result<ServerResponse, RpcError> {
+        self.call_leader(create_request, &mut Vec::new()).await
     }
 
     /// Like [`call`](Self::call), but fails with `TimedOut`, and the last error of each server, after `timeout`.
@@ -46,7 +55,7 @@ impl ServerClient {
         timeout: Duration,
     ) -> Result<ServerResponse, RpcError> {
         let mut errors = Vec::new();
-        let result = tokio::time::timeout(timeout, self.call_leader(&request, &mut errors)).await;
+        let result = tokio::time::timeout(timeout, self.call_leader(|| &request, &mut errors)).await;
         result.unwrap_or_else(|_| {
             let details: String = (errors.iter().enumerate())
                 .filter_map(|(index, error)| Some(format!("; server {index}: {}", error.as_ref()?)))
@@ -56,9 +65,9 @@ impl ServerClient {
     }
 
     /// Records the last error of each server in `errors`.
-    async fn call_leader(
+    async fn call_leader<R: Borrow<ServerRequest>>(
         &self,
-        request: &ServerRequest,
+        mut get_request: impl FnMut() -> R,
         errors: &mut Vec<Option<RpcError>>,
     ) -> Result<ServerResponse, RpcError> {
         let ServerSet { transport, servers } = &*self.0;
@@ -69,18 +78,20 @@ impl ServerClient {
         // The servers tried since the last backoff. Each round reaches every server, whatever the hints say.
         let mut tried_indexes = Vec::new();
         loop {
-            let (error, leader_hint) = match servers[index].call(request, environment.settings.lease).await {
-                Ok(Ok(response)) => {
-                    leader_index.store(index, Ordering::Relaxed);
-                    return Ok(response);
-                }
-                Ok(Err(ServerError::Rejected(reason))) => return Err(RpcError::Rejected(reason)),
-                Ok(Err(error @ ServerError::NotLeader { leader })) => {
-                    (RpcError::Rejected(error.to_string()), leader)
-                }
-                Err(error @ RpcError::InvalidMessage(_)) => return Err(error),
-                Err(error) => (error, None),
-            };
+            let request = get_request();
+            let (error, leader_hint) =
+                match servers[index].call(request.borrow(), environment.settings.lease).await {
+                    Ok(Ok(response)) => {
+                        leader_index.store(index, Ordering::Relaxed);
+                        return Ok(response);
+                    }
+                    Ok(Err(ServerError::Rejected(reason))) => return Err(RpcError::Rejected(reason)),
+                    Ok(Err(error @ ServerError::NotLeader { leader })) => {
+                        (RpcError::Rejected(error.to_string()), leader)
+                    }
+                    Err(error @ RpcError::InvalidMessage(_)) => return Err(error),
+                    Err(error) => (error, None),
+                };
             errors.resize(servers.len(), None);
             errors[index] = Some(error.clone());
             if errors.iter().all(|error| matches!(error, Some(RpcError::Refused(_)))) {

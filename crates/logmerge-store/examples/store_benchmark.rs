@@ -52,7 +52,14 @@ async fn run_mock_leader(mut listener: Listener, map: ClusterMap) {
         std::future::ready(Ok::<_, ServerError>(match request {
             ServerRequest::ReadLedger { .. } => ServerResponse::LedgerPage(page.clone()),
             ServerRequest::ReadLedgerChanges { .. } => ServerResponse::LedgerChanges(None),
-            ServerRequest::ExchangePosition(_) => ServerResponse::CommittedPosition(Default::default()),
+            ServerRequest::ExchangePosition { .. } => {
+                ServerResponse::CommittedPosition(logmerge_rpc::messages::WitnessRecord {
+                    position: Default::default(),
+                    generation_nonce: 1,
+                    time: std::time::UNIX_EPOCH,
+                    store_count: 3,
+                })
+            }
             _ => ServerResponse::ClusterMap(map.clone()),
         }))
     };

@@ -15,6 +15,7 @@ use tokio::time::{sleep, timeout};
 
 const LEASE: Duration = Duration::from_secs(10);
 const SURVIVOR: NodeId = NodeId::Server(0);
+const SERVERS: [NodeId; 3] = [NodeId::Server(0), NodeId::Server(1), NodeId::Server(2)];
 const STORES: [NodeId; 3] = [NodeId::Store(0), NodeId::Store(1), NodeId::Store(2)];
 const FILE_BYTES: usize = 64 << 10;
 
@@ -132,6 +133,15 @@ async fn running_clients_and_stores_discard_the_commits_that_a_recovery_lost() {
 
 #[tokio::test(start_paused = true)]
 async fn repeated_recoveries_from_one_disk_copy_reuse_no_id() {
+    assert_repeated_recoveries_reuse_no_id(0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_recoveries_reuse_no_id_while_the_clock_goes_back() {
+    assert_repeated_recoveries_reuse_no_id(-3_600_000_000_000).await;
+}
+
+async fn assert_repeated_recoveries_reuse_no_id(clock_step_nanos: i64) {
     let (cluster, client) = start_with_stopped_survivor(ClusterOptions::default()).await;
     client.close().await.unwrap();
     let disk_copy = cluster.get_disk(SURVIVOR).take_snapshot();
@@ -154,6 +164,7 @@ async fn repeated_recoveries_from_one_disk_copy_reuse_no_id() {
             cluster.stop_node(SURVIVOR).await;
         }
         cluster.get_disk(SURVIVOR).restore_snapshot(&disk_copy);
+        cluster.network().get_clock(&SURVIVOR.to_host()).jump_wall_time(clock_step_nanos);
         erase_other_servers(&cluster).await;
         start_servers(&cluster, &[0, 1, 2]).await;
         roll_back(&cluster, &[]).await;
@@ -203,17 +214,13 @@ async fn recovery_finds_the_blocks_that_lost_maps_moved_to_other_stores() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn recovery_behind_a_merge_reports_the_freed_blocks_until_a_store_restart_finds_them() {
+async fn running_stores_find_the_blocks_that_a_rolled_back_merge_freed() {
     let (cluster, _client) = start_with_stopped_survivor(ClusterOptions::default()).await;
     cluster.set_merge_paused(false).await;
     cluster.merge_and_wait().await;
     sleep(LEASE).await;
     recover_from_survivor(&cluster).await;
-    cluster
-        .wait_for_status(|status| !status.healthy && status.stores.iter().all(|store| store.lost_blocks > 0))
-        .await;
-    cluster.restart_node(NodeId::Store(0)).await;
-    cluster.wait_until_healthy().await;
+    assert_files(&connect_client(&cluster).await, &["kept"]).await;
     assert_consistent(&cluster, &["kept"]).await;
 }
 
@@ -221,8 +228,7 @@ async fn recovery_behind_a_merge_reports_the_freed_blocks_until_a_store_restart_
 /// disks from before and after that.
 async fn stop_with_outdated_survivor() -> (TestCluster, [[DiskSnapshot; 3]; 2]) {
     let (cluster, client) = start_with_stopped_survivor(ClusterOptions::default()).await;
-    let copy_disks = || [0, 1, 2].map(|index| cluster.get_disk(NodeId::Server(index)).take_snapshot());
-    let old_disks = copy_disks();
+    let old_disks = copy_server_disks(&cluster);
     commit_file(&client, "later").await;
     client.close().await.unwrap();
     cluster.set_merge_paused(false).await;
@@ -231,7 +237,7 @@ async fn stop_with_outdated_survivor() -> (TestCluster, [[DiskSnapshot; 3]; 2]) 
     for node in STORES.into_iter().chain([1, 2].map(NodeId::Server)) {
         cluster.stop_node(node).await;
     }
-    let disks = [old_disks, copy_disks()];
+    let disks = [old_disks, copy_server_disks(&cluster)];
     (cluster, disks)
 }
 
@@ -292,10 +298,7 @@ async fn servers_on_empty_or_old_disks_roll_nothing_back() {
 #[tokio::test(start_paused = true)]
 async fn store_that_starts_late_stops_servers_that_run_on_old_disks() {
     let (cluster, [old_disks, disks]) = stop_with_outdated_survivor().await;
-    (0..)
-        .zip(old_disks)
-        .for_each(|(index, disk)| cluster.get_disk(NodeId::Server(index)).restore_snapshot(&disk));
-    start_servers(&cluster, &[0, 1, 2]).await;
+    start_on_disks(&cluster, &old_disks).await;
     cluster.wait_for_leader().await;
     start_stores(&cluster).await;
     sleep(LEASE).await;
@@ -303,6 +306,97 @@ async fn store_that_starts_late_stops_servers_that_run_on_old_disks() {
     let message = admin.get_status().await.unwrap_err().to_string();
     assert!(message.contains("It is BEHIND"), "{message}");
     assert_restored_disks_lose_nothing(&cluster, &disks, &[0, 1, 2]).await;
+}
+
+async fn start_on_disks(cluster: &TestCluster, disks: &[DiskSnapshot; 3]) {
+    (0..).zip(disks).for_each(|(index, disk)| cluster.get_disk(NodeId::Server(index)).restore_snapshot(disk));
+    start_servers(cluster, &[0, 1, 2]).await;
+}
+
+fn copy_server_disks(cluster: &TestCluster) -> [DiskSnapshot; 3] {
+    SERVERS.map(|node| cluster.get_disk(node).take_snapshot())
+}
+
+async fn stop_nodes(cluster: &TestCluster, nodes: &[NodeId]) {
+    futures::future::join_all(nodes.iter().map(|node| cluster.stop_node(*node))).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn servers_on_old_disks_serve_no_client_and_overwrite_no_current_disk_while_the_stores_are_down() {
+    let (cluster, [old_disks, disks]) = stop_with_outdated_survivor().await;
+    start_on_disks(&cluster, &old_disks).await;
+    assert!(
+        timeout(
+            10 * LEASE,
+            FileSystem::connect(cluster.create_client_transport(), Options::for_mount("early"))
+        )
+        .await
+        .ok()
+        .is_none_or(|result| result.is_err())
+    );
+    assert!(cluster.get_leader_state().await.get_clients().all(|(_, name)| name != "early"));
+    assert!(cluster.get_status().await.waiting_for_stores);
+    for (node, disk) in SERVERS.into_iter().zip(&disks).rev() {
+        cluster.stop_node(node).await;
+        cluster.get_disk(node).restore_snapshot(disk);
+        cluster.start_node(node).await;
+        sleep(LEASE).await;
+    }
+    start_stores(&cluster).await;
+    assert_consistent(&cluster, &["kept", "later"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_disks_are_detected_after_their_log_has_passed_the_position_of_the_stores() {
+    let (cluster, [_, old_disks]) = stop_with_outdated_survivor().await;
+    start_stores(&cluster).await;
+    start_servers(&cluster, &[0, 1, 2]).await;
+    let client = connect_client(&cluster).await;
+    commit_file(&client, "lost").await;
+    client.close().await.unwrap();
+    stop_nodes(&cluster, &[SERVERS, STORES].concat()).await;
+    start_on_disks(&cluster, &old_disks).await;
+    sleep(LEASE).await;
+    cluster.restart_node(cluster.wait_for_leader().await).await;
+    sleep(LEASE).await;
+    start_stores(&cluster).await;
+    assert_no_leader(&cluster).await;
+    roll_back(&cluster, &[]).await;
+    assert_consistent(&cluster, &["kept", "later"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn disks_that_lack_only_the_last_commit_are_detected() {
+    for store_count in [1, 3, 7] {
+        let cluster =
+            TestCluster::start_with_options(ClusterOptions { store_count, ..ClusterOptions::default() })
+                .await;
+        let client = connect_client(&cluster).await;
+        commit_file(&client, "kept").await;
+        let old_disks = copy_server_disks(&cluster);
+        commit_file(&client, "lost").await;
+        drop(client);
+        let stores = Vec::from_iter((0..store_count).map(NodeId::Store));
+        stop_nodes(&cluster, &[&SERVERS[..], &stores].concat()).await;
+        futures::future::join_all(stores.into_iter().map(|node| cluster.start_node(node))).await;
+        start_on_disks(&cluster, &old_disks).await;
+        assert_no_leader(&cluster).await;
+        assert_refused(&cluster, &[], "It is BEHIND").await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn recovery_is_refused_after_a_rollback_whose_leader_no_store_has_reached() {
+    let (cluster, _) = stop_with_outdated_survivor().await;
+    start_stores(&cluster).await;
+    let mut config = cluster.config().clone();
+    config.servers[0] = "unreachable:1".to_owned();
+    STORES.iter().for_each(|node| _ = cluster.get_transport(*node).update_server_addresses(&config).unwrap());
+    cluster.start_node(SURVIVOR).await;
+    roll_back(&cluster, &[1, 2]).await;
+    cluster.stop_node(SURVIVOR).await;
+    start_servers(&cluster, &[1, 2]).await;
+    assert_refused(&cluster, &[0], "commits may be lost").await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -3,6 +3,7 @@
 mod commands;
 mod faults;
 mod local_cluster;
+mod log_writer;
 mod metrics_endpoint;
 mod mount_table;
 mod options;
@@ -128,7 +129,8 @@ impl Command {
 }
 
 fn run_command(CommandLine { command, options }: CommandLine) -> anyhow::Result<()> {
-    process::initialize_process(command.get_log_filter())?;
+    // A leader that is blocked in a log write could still send heartbeats, and so would not be replaced.
+    process::initialize_process(command.get_log_filter(), matches!(command, Command::Server(_)))?;
     if matches!(command, Command::Mount(_)) {
         // Huge pages would round the heap of each of an idle mount's threads up to several MiB.
         rustix::thread::disable_transparent_huge_pages(true)?;

@@ -5,6 +5,9 @@ use std::io::{self, Write};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::fmt::writer::BoxMakeWriter;
+
+use crate::log_writer::LogWriter;
 
 /// Starts the message of a command that fails.
 pub const ERROR_PREFIX: &str = "error: ";
@@ -12,14 +15,18 @@ pub const NODE_LOG_FILTER: &str = "info,fuser=error,openraft=off";
 /// The voters log the events of the replicated state.
 pub const SHARD_SERVER_LOG_FILTER: &str = "info,logmerge::event=off";
 
-/// `default_log_filter` applies unless `RUST_LOG` is set.
-pub fn initialize_process(default_log_filter: &str) -> io::Result<()> {
+/// `default_log_filter` applies unless `RUST_LOG` is set. With `has_log_thread`, logging never blocks for long.
+pub fn initialize_process(default_log_filter: &str, has_log_thread: bool) -> io::Result<()> {
+    let log_writer = match has_log_thread {
+        true => BoxMakeWriter::new(LogWriter::start(io::stderr())?),
+        false => BoxMakeWriter::new(io::stderr),
+    };
     let log_filter = std::env::var("RUST_LOG").unwrap_or_else(|_| default_log_filter.into());
     tracing_subscriber::fmt()
         .json()
         .flatten_event(true)
         .with_env_filter(log_filter)
-        .with_writer(io::stderr)
+        .with_writer(log_writer)
         .log_internal_errors(false)
         .init();
 

@@ -6,6 +6,7 @@
 
 mod rejoin;
 pub(crate) mod stream;
+mod unreachable_leader;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -18,6 +19,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
+use self::unreachable_leader::report_during_search;
 use crate::client::Shared;
 use crate::commit::run_commits;
 use crate::shards::maintain_connections;
@@ -134,7 +136,8 @@ async fn choose_route(shared: &Shared, direct: LeaderConnection) -> LeaderConnec
 /// Fails if every server refuses the handshake.
 pub(crate) async fn find_first_leader(shared: &Shared) -> Result<LeaderConnection, RpcError> {
     let indexes = 0..shared.transport.server_addresses().len();
-    Ok(future::select_ok(indexes.map(|index| probe_server(shared, index).boxed())).await?.0)
+    let search = future::select_ok(indexes.map(|index| probe_server(shared, index).boxed()));
+    Ok(report_during_search(&shared.transport, search).await?.0)
 }
 
 /// Probes every server, each after the delay that `get_delay` returns for its index.
@@ -152,7 +155,7 @@ async fn find_leader(shared: &Shared, get_delay: impl Fn(usize) -> Option<Durati
             }
         })
     });
-    future::select_all(probes).await.0
+    report_during_search(&shared.transport, future::select_all(probes)).await.0
 }
 
 /// Runs one registration after another until the client is closed.

@@ -86,7 +86,7 @@ async fn churn_stays_within_its_costs() {
     };
     let costs = harness.measure_units("churn", 12, churn.file_interval * 20, FILE_COUNT, run_directory).await;
     costs.assert_at_most(&[
-        ("leader_packets", 3.0),
+        ("leader_packets", 4.0),
         ("client_lock_requests", 0.57),
         ("first_lookup", 17.0),
         ("client_commits", 0.2),

@@ -53,7 +53,7 @@ async fn shared_directory_stays_within_its_costs() {
         never = list_periodically => never,
     };
     costs.assert_at_most(&[
-        ("leader_packets", 9.0),
+        ("leader_packets", 13.0),
         ("session_messages", 4.8),
         ("lock_release_steps", 7.0),
         ("create", 200.0),
@@ -99,7 +99,7 @@ async fn fsync_stays_within_its_costs() {
         mount.remove_entry(&path, false).await;
     };
     let costs = harness.measure_units("fsync", 60, Duration::from_millis(60), 1, run_file).await;
-    costs.assert_at_most(&[("leader_packets", 2.6), ("store_written_blocks", 15.0)]);
+    costs.assert_at_most(&[("leader_packets", 6.6), ("store_written_blocks", 15.0)]);
 }
 
 #[tokio::test(start_paused = true)]

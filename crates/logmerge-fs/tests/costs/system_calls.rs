@@ -19,26 +19,26 @@ enum LockState {
     Unlocked,
     /// The floor is two round trips.
     Committed,
-    /// The floor is four round trips and two syncs.
+    /// The floor is four round trips and two syncs. A call that waits for the outcome of the commit also waits for the witnesses.
     Uncommitted,
 }
 
 /// Each call, and its most steps in each [`LockState`].
 const STEP_LIMITS: [(&str, [u32; 3]); 14] = [
-    ("stat", [4, 2, 6]),
-    ("read", [4, 2, 6]),
-    ("readdir", [3, 2, 6]),
-    ("ls -l", [5, 2, 6]),
-    ("readlink", [4, 2, 6]),
+    ("stat", [4, 2, 7]),
+    ("read", [4, 2, 7]),
+    ("readdir", [3, 2, 7]),
+    ("ls -l", [5, 2, 7]),
+    ("readlink", [4, 2, 7]),
     ("absent", [1, 2, 2]),
-    ("unlink", [4, 2, 6]),
-    ("rename", [4, 2, 6]),
-    ("link", [4, 2, 6]),
+    ("unlink", [4, 2, 7]),
+    ("rename", [4, 2, 7]),
+    ("link", [4, 2, 7]),
     ("create", [1, 2, 2]),
     ("mkdir", [1, 2, 2]),
-    ("rmdir", [4, 2, 6]),
-    ("chmod", [4, 2, 6]),
-    ("rm -r", [8, 4, 8]),
+    ("rmdir", [4, 2, 7]),
+    ("chmod", [4, 2, 7]),
+    ("rm -r", [8, 4, 10]),
 ];
 
 async fn make_call(mount: &Mount, call: &str, directory: &str) {

@@ -264,5 +264,5 @@ async fn monitored_directories_stay_within_their_costs() {
             task.run_stage(read_cycle).await;
         }
     };
-    run_workflow("monitored directories", &["runs"], [63.0, 11.5], run_task).await;
+    run_workflow("monitored directories", &["runs"], [67.0, 11.5], run_task).await;
 }

@@ -39,7 +39,9 @@ impl Identity {
                     format!("the data directory is empty or not formatted (missing file={IDENTITY_NAME})");
                 return Err(io::Error::new(io::ErrorKind::InvalidData, message));
             }
-            file => read_frame(&*file?, 0, &mut 0)?.ok_or_else(|| create_corruption_error(IDENTITY_NAME, 0))?,
+            file => {
+                read_frame(&*file?, 0, &mut 0)?.ok_or_else(|| create_corruption_error(IDENTITY_NAME, 0))?
+            }
         };
         let (stored, generation): (Self, u32) = decode_value(&mut payload.as_slice())?;
         check_field("another cluster", "cluster_id", self.cluster_id, stored.cluster_id)?;

@@ -7,7 +7,7 @@ use std::ops::{Bound, RangeBounds};
 use openraft::LogIdOptionExt;
 use serde::{Deserialize, Serialize};
 
-use crate::types::{Entry, LogId, check_successor, estimate_memory_bytes};
+use crate::types::{Entry, LeaderId, LogId, check_successor, estimate_memory_bytes};
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Record {
@@ -49,7 +49,9 @@ impl LogContents {
     /// Refuses a stored record that does not continue the entries. The first entry may follow removed segments.
     pub fn check_record(&self, record: &Record) -> io::Result<()> {
         match record {
-            Record::Append(entry) if !self.entries.is_empty() => check_successor(self.get_last_log_id(), entry.log_id),
+            Record::Append(entry) if !self.entries.is_empty() => {
+                check_successor(self.get_last_log_id(), entry.log_id)
+            }
             _ => Ok(()),
         }
     }
@@ -98,6 +100,15 @@ impl LogContents {
 
     pub fn get_last_log_id(&self) -> Option<LogId> {
         self.entries.values().next_back().map(|sized| sized.entry.log_id).or(self.last_purged)
+    }
+
+    /// Returns the index of each leader's last entry.
+    pub fn list_last_indexes(&self) -> BTreeMap<LeaderId, u64> {
+        let log_ids =
+            self.last_purged.into_iter().chain(self.entries.values().map(|sized| sized.entry.log_id));
+        let mut last_indexes = BTreeMap::new();
+        last_indexes.extend(log_ids.map(|log_id| (log_id.leader_id, log_id.index)));
+        last_indexes
     }
 
     fn get_end_bytes(&self) -> u64 {

@@ -2,7 +2,7 @@
 //!
 //! The vote is not stored: it belongs to a Raft id, and no Raft id survives a restart.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::fmt::Debug;
 use std::io;
 use std::ops::RangeBounds;
@@ -17,7 +17,7 @@ use super::DataDirectory;
 use super::frame::encode_value;
 use super::log_contents::{LogContents, Record};
 use super::segments::SegmentWriter;
-use crate::types::{Entry, LogId, Types, Vote};
+use crate::types::{Entry, LeaderId, LogId, Types, Vote};
 
 /// The size at which an append request takes no more entries.
 const APPEND_REQUEST_BYTES: u64 = 512 << 10;
@@ -75,6 +75,10 @@ impl LogStore {
 
     pub fn list_entries_from(&self, index: u64) -> Vec<Entry> {
         self.0.state.lock().contents.get_entries(index.., u64::MAX)
+    }
+
+    pub fn list_last_indexes(&self) -> BTreeMap<LeaderId, u64> {
+        self.0.state.lock().contents.list_last_indexes()
     }
 
     pub fn count_bytes_from(&self, index: u64) -> u64 {

@@ -5,8 +5,8 @@
 //! discard all files, which makes an empty disk. The only server of a cluster has no peer to catch up from, so it
 //! refuses to start instead and changes nothing.
 //!
-//! Opening a directory of format version 1 rewrites its identity, which older builds then refuse, and its snapshot,
-//! so that no server sends an old one. Log records and commands decode alike in both versions.
+//! Opening a directory of an earlier format rewrites its identity, which older builds then refuse, and its snapshot,
+//! so that no server sends an old one. Log records and commands decode alike in all versions.
 
 mod directory;
 mod frame;
@@ -27,16 +27,17 @@ use identity::IDENTITY_NAME;
 pub(crate) use identity::Identity;
 use log_contents::{LogContents, Record};
 pub(crate) use log_store::LogStore;
+use logmerge_format::FORMAT_VERSION;
 use logmerge_runtime::{Disk, TEMPORARY_SUFFIX};
 use openraft::LogIdOptionExt;
 use segments::{LogEnd, SegmentWriter, read_segments};
 use snapshot::SNAPSHOT_NAME;
 pub(crate) use snapshot::{ChunkPosition, Snapshot, SnapshotFile, SnapshotStore, SnapshotWriter};
 
-use crate::StateMachine;
 use crate::applied_state::AppliedState;
 use crate::restart_rule::Activation;
 use crate::types::{LogId, RaftId, create_generation_entry};
+use crate::{LogGaps, StateMachine};
 
 const FILE_PREFIX: &str = "raft-";
 const DISCARDED_SUFFIX: &str = ".discarded";
@@ -120,7 +121,7 @@ fn check_index(log_id: Option<LogId>) -> io::Result<()> {
 struct DiskContents<S> {
     applied: AppliedState<S>,
     snapshot: Option<Snapshot>,
-    has_version_1_snapshot: bool,
+    has_old_snapshot_format: bool,
     log: LogContents,
     log_end: LogEnd,
 }
@@ -130,12 +131,19 @@ impl<S: StateMachine> DiskContents<S> {
         let mut contents = Self::default();
         match SnapshotFile::open(directory) {
             Ok(file) => {
-                contents.has_version_1_snapshot = file.is_version_1()?;
-                contents.applied = if contents.has_version_1_snapshot {
-                    let (meta, term, command_count, state): (_, _, _, S::Version1) = file.decode()?;
-                    AppliedState { meta, term, command_count, state: state.into(), gaps: Default::default() }
-                } else {
-                    file.decode()?
+                let version = file.read_format_version()?;
+                contents.has_old_snapshot_format = version != Some(FORMAT_VERSION);
+                contents.applied = match version {
+                    Some(1) => {
+                        let (meta, term, command_count, state): (_, _, _, S::Version1) = file.decode()?;
+                        AppliedState { meta, term, command_count, state: state.into(), ..Default::default() }
+                    }
+                    Some(2) => {
+                        let (meta, term, command_count, state, gaps): (_, _, _, _, LogGaps<_>) =
+                            file.decode()?;
+                        AppliedState { meta, term, command_count, state, generations: gaps.into() }
+                    }
+                    _ => file.decode()?,
                 };
                 check_index(contents.applied.meta.last_log_id)?;
                 contents.snapshot =
@@ -201,7 +209,7 @@ impl<S: StateMachine> Storage<S> {
         contents: Option<DiskContents<S>>,
     ) -> io::Result<Self> {
         let is_discarded = contents.is_none();
-        let DiskContents { applied, snapshot, has_version_1_snapshot, mut log, log_end } =
+        let DiskContents { applied, snapshot, has_old_snapshot_format, mut log, log_end } =
             contents.unwrap_or_default();
         let writer = directory.modify(|disk| {
             remove_files(disk, TEMPORARY_SUFFIX)?;
@@ -220,7 +228,7 @@ impl<S: StateMachine> Storage<S> {
         })?;
         let log = LogStore::new(directory.clone(), log, writer);
         let snapshots = Arc::new(SnapshotStore::new(directory, snapshot));
-        if has_version_1_snapshot {
+        if has_old_snapshot_format {
             snapshots.publish(applied.meta.clone(), snapshots.write_snapshot(&applied)?)?;
         }
         Ok(Self { identity, log_size_bytes, generation, log, snapshots, applied })

@@ -86,8 +86,8 @@ impl SnapshotFile {
     }
 
     /// Blocks.
-    pub(super) fn is_version_1(&self) -> io::Result<bool> {
-        Ok(read_format_version(self.file())? == Some(1))
+    pub(super) fn read_format_version(&self) -> io::Result<Option<u8>> {
+        read_format_version(self.file())
     }
 
     /// Whether a read has failed, so that the snapshot has to be written again.
@@ -99,7 +99,7 @@ impl SnapshotFile {
     pub fn read_chunk(&self, position: &mut ChunkPosition) -> io::Result<Vec<u8>> {
         read_frame(self.file(), position.salt, &mut position.offset)
             .and_then(|chunk| chunk.ok_or_else(|| create_corruption_error(SNAPSHOT_NAME, position.offset)))
-.inspect(|chunk| position.update_salt(chunk))
+            .inspect(|chunk| position.update_salt(chunk))
             .inspect_err(|_| self.is_unreadable.store(true, Ordering::Relaxed))
     }
 
@@ -216,7 +216,8 @@ impl SnapshotStore {
         let file = self.directory.modify(|disk| disk.create_file(&name))?;
         Ok(SnapshotWriter {
             snapshot: SnapshotFile::new(&self.directory, file, Some(name))?,
-            position: ChunkPosition::FIRST, synced_bytes: 0,
+            position: ChunkPosition::FIRST,
+            synced_bytes: 0,
         })
     }
 

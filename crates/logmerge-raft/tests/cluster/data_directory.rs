@@ -88,8 +88,9 @@ async fn newer_format_version_is_refused_unchanged() {
         frame[16..24].copy_from_slice(&checksum.to_le_bytes());
         let file = cluster.disks[0].open_file(&name).unwrap();
         file.write_all_at(&frame, 0).and_then(|()| file.sync_data()).unwrap();
-        let expected_message = format!("unsupported format version (maximum={FORMAT_VERSION}, actual={})", frame[3]);
-assert_refused_unchanged(&mut cluster, &expected_message).await;
+        let expected_message =
+            format!("unsupported format version (maximum={FORMAT_VERSION}, actual={})", frame[3]);
+        assert_refused_unchanged(&mut cluster, &expected_message).await;
     }
 }
 
@@ -164,7 +165,11 @@ async fn segment_with_the_frames_of_another_is_corrupt() {
         }
         overwrite_file(&cluster.disks[0], destination, &contents);
         if server_count == 1 {
-            assert_refused_unchanged(&mut cluster, if is_version_2 { "not consecutive" } else { destination }).await;
+            assert_refused_unchanged(
+                &mut cluster,
+                if is_version_2 { "not consecutive" } else { destination },
+            )
+            .await;
         } else {
             cluster.start_stopped_servers().await;
             cluster.verify().await;

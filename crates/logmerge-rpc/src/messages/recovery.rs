@@ -5,6 +5,9 @@ use std::time::{Duration, SystemTime};
 use logmerge_format::StoreId;
 use serde::{Deserialize, Serialize};
 
+/// A rollback raises the epoch of the cluster map by at least this much, and nothing else does.
+pub const MIN_ROLLBACK_EPOCH_INCREMENT: u64 = 1 << 38;
+
 /// Identifies a Raft entry. A later entry of one log has a greater position.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RaftPosition {
@@ -12,23 +15,44 @@ pub struct RaftPosition {
     pub index: u64,
 }
 
-/// The latest committed entry that a store has heard of.
+/// The latest committed entry that a store has heard of, or the first entry of a rollback that it has accepted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct WitnessRecord {
     pub position: RaftPosition,
-    /// When the store heard of it, by its own clock.
+    /// Distinguishes generations with one number, which two copies of the servers' disks can form. Zero if unknown.
+    pub generation_nonce: u64,
+    /// When the record was made, by the clock of the server that made it.
     pub time: SystemTime,
     /// The number of stores in the cluster map at that time.
     pub store_count: u32,
 }
 
-/// A store's answer to a request of [`Service::Witness`](crate::Service::Witness).
+/// A request of [`Service::Witness`](crate::Service::Witness).
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum WitnessRequest {
+    GetReport,
+    /// From a leader whose log accounts for `expected`. Replaces that record, or an earlier one of the same generation.
+    ReplaceRecord {
+        expected: Option<WitnessRecord>,
+        record: WitnessRecord,
+    },
+    /// From the coordinator of a confirmed rollback. Replaces a record of an earlier term, unless the store has a leader.
+    AcceptRollback(WitnessRecord),
+}
+
+/// A store's durable record after a [`WitnessRequest`].
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct WitnessReport {
     pub store_id: StoreId,
     pub record: Option<WitnessRecord>,
     /// The time since a leader with a quorum last answered this process.
     pub leader_silence: Option<Duration>,
+}
+
+impl WitnessReport {
+    pub fn has_leader(&self, lease: Duration) -> bool {
+        self.leader_silence.is_some_and(|silence| silence < lease / 2)
+    }
 }
 
 /// The consequences of continuing from the most recent log of the servers that answer.

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     ClientStatus, ClusterMap, ClusterStatus, ContendedDirectory, LedgerChanges, LedgerPage, LostNode,
-    RaftPosition, RecoveryAssessment, ServerId, ServerProbe, ServerProbeAnswer, SnapshotRequest,
-    SnapshotResponse, StoreMembership, WitnessRecord, WorkerRequest, WorkerResponse,
+    RecoveryAssessment, ServerId, ServerProbe, ServerProbeAnswer, SnapshotRequest, SnapshotResponse,
+    StoreMembership, WitnessRecord, WorkerRequest, WorkerResponse,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -30,7 +30,11 @@ pub enum ServerRequest {
     /// Answered by `MapEpoch`.
     ReportStore(StoreReport),
     /// Answered by `CommittedPosition`. If the leader's log lacks the record's entry, every server stops serving.
-    ExchangePosition(Option<WitnessRecord>),
+    ExchangePosition { store_id: StoreId, record: Option<WitnessRecord> },
+    /// From a client that finds no leader, to a server that it reaches. Answered by `Done`.
+    ReportUnreachableServers { server_indexes: Vec<u32> },
+    /// From the follower `server_index`, for a client that cannot reach the leader. Answered by `Done`.
+    RequestLeadership { server_index: u32 },
     /// Answered by `LedgerPage`.
     ReadLedger { store_id: StoreId, first_segment_id: u64 },
     /// Answered by `LedgerChanges`.
@@ -84,7 +88,7 @@ pub enum ServerResponse {
     Done,
     ClusterMap(ClusterMap),
     MapEpoch(u64),
-    CommittedPosition(RaftPosition),
+    CommittedPosition(WitnessRecord),
     /// `None` if another server has a more recent log.
     RecoveryAssessment(Option<RecoveryAssessment>),
     LedgerPage(LedgerPage),

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use logmerge_format::{HybridTime, StoreId};
 use logmerge_raft::{Leadership, NotLeader};
-use logmerge_rpc::messages::{ClusterMap, ServerError, ServerRequest, ServerResponse, StoreReport};
+use logmerge_rpc::messages::{
+    ClusterMap, ServerError, ServerRequest, ServerResponse, ServerStatus, StoreReport,
+};
 use logmerge_rpc::{RpcClient, Service, Transport};
 use logmerge_runtime::Disk;
 use parking_lot::Mutex;
@@ -16,7 +18,7 @@ use tokio::time::Instant;
 use super::health::{LagDetector, StoreHealth};
 use super::snapshots::HeldSnapshots;
 use super::store_probe::count_writable_groups;
-use super::{Node, Roster};
+use super::{Node, Roster, Witnesses};
 use crate::merge::MergeScheduler;
 use crate::session::SessionService;
 use crate::shards::ShardCoordinator;
@@ -38,35 +40,61 @@ pub(super) struct Leader {
     /// By server index.
     server_lags: Mutex<BTreeMap<u32, LagDetector>>,
     pub held_snapshots: Mutex<HeldSnapshots>,
-    start_time: Instant,
+    pub start_time: Instant,
+}
+
+/// Creates the cluster map if this is the cluster's first term, so no service sees an empty one.
+pub(super) async fn initialize_map(
+    transport: &Transport,
+    leadership: &Leadership<ClusterState>,
+) -> Result<(), NotLeader> {
+    if leadership.read(|state| state.cluster_map().groups.is_empty()) {
+        let stores = (0..).zip(&transport.config().stores).map(|(store_index, store)| StoreSpec {
+            store_id: StoreId(store_index),
+            address: store.address.clone(),
+            capacity_bytes: store.capacity.as_u64(),
+            has_blocks: false,
+            failure_domain: store.failure_domain.clone(),
+        });
+        leadership.propose(Command::InitializeMap { stores: stores.collect() }).await?;
+    }
+    Ok(())
+}
+
+/// Sends `request` to the other voters that have caught up. Returns the server index and response of each that answers.
+pub(super) async fn call_voters(
+    transport: &Transport,
+    own_index: u32,
+    mut servers: Vec<ServerStatus>,
+    request: &ServerRequest,
+) -> Vec<(u32, ServerResponse)> {
+    servers.retain(|server| server.index != own_index && server.caught_up);
+    let calls = servers.into_iter().map(|server| async move {
+        let client = RpcClient::<_, Result<ServerResponse, ServerError>>::new(
+            transport.clone(),
+            server.address,
+            Service::Server,
+        );
+        Some((
+            server.index,
+            client.call(request, transport.environment().settings.lease / 4).await.ok()?.ok()?,
+        ))
+    });
+    futures::future::join_all(calls).await.into_iter().flatten().collect()
 }
 
 impl Leader {
-    /// Creates the cluster map first if this is the cluster's first term, so no service sees an empty one.
-    pub async fn start(
-        node: &Node,
-        leadership: Leadership<ClusterState>,
-        disk: Arc<dyn Disk>,
-    ) -> Result<Self, NotLeader> {
-        let transport = node.transport.clone();
-        if leadership.read(|state| state.cluster_map().groups.is_empty()) {
-            let stores = (0..).zip(&transport.config().stores).map(|(store_index, store)| StoreSpec {
-                store_id: StoreId(store_index),
-                address: store.address.clone(),
-                capacity_bytes: store.capacity.as_u64(),
-                has_blocks: false,
-                failure_domain: store.failure_domain.clone(),
-            });
-            leadership.propose(Command::InitializeMap { stores: stores.collect() }).await?;
-        }
+    pub fn start(node: &Node, witnesses: Arc<Witnesses>, disk: Arc<dyn Disk>) -> Self {
+        let (transport, leadership) = (node.transport.clone(), witnesses.leadership.clone());
         let merge_request = Arc::new(Notify::new());
         let roster = Arc::new(Roster::new(node.context.clone(), leadership.clone()));
         let shards = ShardCoordinator::new(node.shard_host.clone(), leadership.clone(), roster.clone());
-        Ok(Self {
+        Self {
             sessions: SessionService::start(
                 &node.context,
                 leadership.clone(),
                 shards.clone(),
+                witnesses,
                 merge_request.clone(),
             ),
             merge_scheduler: MergeScheduler::start(
@@ -86,7 +114,7 @@ impl Leader {
             server_lags: Mutex::default(),
             held_snapshots: Mutex::default(),
             start_time: Instant::now(),
-        })
+        }
     }
 
     pub fn lease(&self) -> Duration {
@@ -134,21 +162,6 @@ impl Leader {
                 self.sessions.restart_revocation_deadlines();
             }
         }
-    }
-
-    /// Sends `request` to the other voters that have caught up. Returns the server index and response of each that answers.
-    pub async fn call_voters(&self, request: &ServerRequest) -> Vec<(u32, ServerResponse)> {
-        let mut servers = self.list_servers();
-        servers.retain(|server| server.index != self.server_index && server.caught_up);
-        let calls = servers.into_iter().map(|server| async move {
-            let client = RpcClient::<_, Result<ServerResponse, ServerError>>::new(
-                self.transport.clone(),
-                server.address,
-                Service::Server,
-            );
-            Some((server.index, client.call(request, self.lease() / 4).await.ok()?.ok()?))
-        });
-        futures::future::join_all(calls).await.into_iter().flatten().collect()
     }
 
     pub fn is_server_lagging(&self, server_index: u32) -> bool {

@@ -13,12 +13,14 @@ mod snapshots;
 mod status;
 mod store_probe;
 mod threads;
+mod unreachable_leader;
+mod witnesses;
 
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use futures::future::BoxFuture;
-use logmerge_raft::{Replica, ReplicaError};
+use logmerge_raft::{Leadership, NotLeader, Replica, ReplicaError};
 use logmerge_rpc::messages::{ClientMessage, ServerId, ServerMessage};
 use logmerge_rpc::{Incoming, Listener, Service, StreamReceiver, StreamSender, Transport, resume_panic};
 use logmerge_runtime::{ClusterConfig, Disk, TaskThread};
@@ -32,6 +34,8 @@ use self::relay::RelayThread;
 pub(crate) use self::roster::{Member, Roster};
 pub use self::shard_server::ShardServer;
 use self::threads::ThreadPool;
+use self::unreachable_leader::TransferLimiter;
+pub(crate) use self::witnesses::Witnesses;
 use crate::ClusterState;
 use crate::shards::ShardHost;
 
@@ -72,7 +76,10 @@ struct Node {
     context: ServerContext,
     shard_host: Arc<ShardHost>,
     leader: RwLock<Option<Arc<Leader>>>,
+    /// Set before `leader`, which waits for the verification of the generation.
+    witnesses: RwLock<Weak<Witnesses>>,
     leader_started: Notify,
+    transfer_limiter: TransferLimiter,
     /// Run the leader's side of relayed sessions.
     session_threads: ThreadPool<TaskThread>,
     /// Run the follower's side of relayed sessions, each with its own connection to the leader.
@@ -153,10 +160,12 @@ impl Server {
                 relay_threads: ThreadPool::start(executor, "relay", relay_thread_count)
                     .map_err(ServerFailure::StartThread)?,
                 leader_started: Notify::new(),
+                transfer_limiter: TransferLimiter::default(),
                 transport,
                 server_index,
                 replica,
                 leader: RwLock::default(),
+                witnesses: RwLock::default(),
             });
             let mut tasks = JoinSet::new();
             tasks.spawn(node.clone().serve_connections(listener));
@@ -198,34 +207,56 @@ impl Node {
         self.leader.read().clone().filter(|leader| !leader.leadership.has_ended())
     }
 
+    fn get_witnesses(&self) -> Option<Arc<Witnesses>> {
+        self.witnesses.read().upgrade().filter(|witnesses| !witnesses.leadership.has_ended())
+    }
+
+    /// Waits for up to a quarter of a lease.
+    async fn wait_for_leader(&self) -> Option<Arc<Leader>> {
+        let leader_started = self.leader_started.notified();
+        if self.get_leader().is_none() {
+            let _ =
+                tokio::time::timeout(self.transport.environment().settings.lease / 4, leader_started).await;
+        }
+        self.get_leader()
+    }
+
+    async fn lead_term(
+        &self,
+        leadership: &Leadership<ClusterState>,
+        disk: Arc<dyn Disk>,
+    ) -> Result<(), NotLeader> {
+        leader::initialize_map(&self.transport, leadership).await?;
+        let witnesses = Arc::new(Witnesses::new(self.transport.clone(), leadership.clone()));
+        *self.witnesses.write() = Arc::downgrade(&witnesses);
+        let serve = async {
+            witnesses.verify_generation().await?;
+            let leader = Arc::new(Leader::start(self, witnesses.clone(), disk));
+            tracing::info!(server_index = self.server_index, term = leadership.term(), "serving as leader");
+            *self.leader.write() = Some(leader.clone());
+            self.leader_started.notify_waiters();
+            futures::try_join!(
+                leader.sweep_log_index(),
+                leader.roster.monitor_members(),
+                leader.shards.maintain_map(),
+                leader.repair_placement(),
+                leader.monitor_server_lag(),
+                leader.monitor_quorum_round_trip(),
+                leader.probe_reporting_stores(),
+                leader.extend_revocations_during_store_outages(),
+            )
+        };
+        futures::try_join!(witnesses.maintain_records(), self.monitor_store_reachability(&witnesses), serve)
+            .map(drop)
+    }
+
     async fn lead_terms(self: Arc<Self>, disk: Arc<dyn Disk>) {
         loop {
             let leadership = self.replica.wait_for_leadership().await;
-            let lead_term = async {
-                let leader = Arc::new(Leader::start(&self, leadership.clone(), disk.clone()).await?);
-                tracing::info!(
-                    server_index = self.server_index,
-                    term = leadership.term(),
-                    "serving as leader"
-                );
-                *self.leader.write() = Some(leader.clone());
-                self.leader_started.notify_waiters();
-                futures::try_join!(
-                    leader.sweep_log_index(),
-                    leader.roster.monitor_members(),
-                    leader.shards.maintain_map(),
-                    leader.repair_placement(),
-                    leader.monitor_server_lag(),
-                    leader.monitor_quorum_round_trip(),
-                    leader.probe_reporting_stores(),
-                    leader.extend_revocations_during_store_outages(),
-                    leader.monitor_store_reachability()
-                )
-            };
             tokio::select! {
                 biased;
                 () = leadership.wait_for_end() => {}
-                _ = lead_term => leadership.wait_for_end().await,
+                _ = self.lead_term(&leadership, disk.clone()) => leadership.wait_for_end().await,
             }
             self.leader.write().take();
             tracing::info!(server_index = self.server_index, term = leadership.term(), "leadership ended");
@@ -243,12 +274,7 @@ impl Node {
     ) {
         // Clients probe all servers at once. Waiting here answers them as soon as an election ends, and saves the
         // handshakes of their retries.
-        let leader_started = self.leader_started.notified();
-        if self.get_leader().is_none() {
-            let _ =
-                tokio::time::timeout(self.transport.environment().settings.lease / 4, leader_started).await;
-        }
-        match self.get_leader() {
+        match self.wait_for_leader().await {
             Some(leader) => leader.sessions.serve_session(sender, receiver).await,
             None => _ = sender.send(&ServerMessage::NotLeader { leader: self.replica.get_leader_hint() }),
         }

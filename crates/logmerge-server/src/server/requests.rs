@@ -6,7 +6,7 @@
 use logmerge_format::StoreId;
 use logmerge_raft::{NotLeader, ReplicaError};
 use logmerge_rpc::Role;
-use logmerge_rpc::messages::{ServerError, ServerRequest, ServerResponse};
+use logmerge_rpc::messages::{ServerError, ServerRequest, ServerResponse, WitnessRecord};
 
 use super::slow_leader::measure_quorum_round_trip;
 use super::store_probe::probe_stores;
@@ -21,12 +21,16 @@ pub(super) fn authorize_request(role: Role, request: &ServerRequest) -> Result<(
     use ServerRequest::*;
     let allowed_roles: &[Role] = match request {
         GetClusterMap | GetStatus => return Ok(()),
-        RegisterStore { .. } | ReportStore(_) | ExchangePosition(_) => &[Role::Store],
+        RegisterStore { .. } | ReportStore(_) | ExchangePosition { .. } => &[Role::Store],
         ReadLedger { .. } | ReadLedgerChanges { .. } => &[Role::Store, Role::Admin],
         Worker(_) => &[Role::Worker, Role::Client, Role::Admin, Role::Server],
-        ProbeStores | Ping | MeasureQuorumRoundTrip | ProbeServer(_) | RegisterShardServer { .. } => {
-            &[Role::Server]
-        }
+        ReportUnreachableServers { .. } => &[Role::Client, Role::Admin],
+        RequestLeadership { .. }
+        | ProbeStores
+        | Ping
+        | MeasureQuorumRoundTrip
+        | ProbeServer(_)
+        | RegisterShardServer { .. } => &[Role::Server],
         SetMergePaused(_)
         | Finalize
         | EvictClient(_)
@@ -60,6 +64,17 @@ fn check_store(state: &ClusterState, store_id: StoreId) -> Result<(), ServerErro
 }
 
 impl Node {
+    async fn exchange_position(
+        &self,
+        store_id: StoreId,
+        record: Option<WitnessRecord>,
+    ) -> Result<WitnessRecord, NotLeader> {
+        let witnesses = self.get_witnesses().ok_or(NotLeader)?;
+        witnesses.check_record(store_id, record).await?;
+        self.wait_for_leader().await.ok_or(NotLeader)?;
+        witnesses.create_record().await
+    }
+
     pub(super) async fn handle_request(
         &self,
         role: Role,
@@ -72,6 +87,14 @@ impl Node {
                 let timeout = self.transport.environment().settings.lease / 10;
                 Ok(ServerResponse::ReachableStores(probe_stores(&self.transport, &addresses, timeout).await))
             }
+            (ServerRequest::ReportUnreachableServers { server_indexes }, _) => {
+                self.forward_unreachable_leader(&server_indexes).await;
+                Ok(ServerResponse::Done)
+            }
+            (ServerRequest::RequestLeadership { server_index }, Some(leader)) => {
+                self.handle_leadership_request(&leader, server_index);
+                Ok(ServerResponse::Done)
+            }
             (ServerRequest::Ping, _) => Ok(ServerResponse::Done),
             (ServerRequest::MeasureQuorumRoundTrip, _) => Ok(ServerResponse::QuorumRoundTrip(
                 measure_quorum_round_trip(&self.transport, self.server_index).await,
@@ -80,8 +103,15 @@ impl Node {
                 self.context.check_probe(&probe)?;
                 Ok(ServerResponse::ProbeAnswer(self.context.answer_probe(&probe).await))
             }
-            (ServerRequest::ExchangePosition(record), _) => {
-                let result = self.replica.exchange_position(record).await;
+            (ServerRequest::GetStatus, None)
+                if let Some(witnesses) = self.get_witnesses()
+                    && witnesses.leadership.needs_verification() =>
+            {
+                let result = witnesses.leadership.confirm_leadership().await.map_err(convert_not_leader);
+                result.map(|()| ServerResponse::Status(Box::new(self.build_unverified_status(&witnesses))))
+            }
+            (ServerRequest::ExchangePosition { store_id, record }, _) => {
+                let result = self.exchange_position(store_id, record).await;
                 result.map(ServerResponse::CommittedPosition).map_err(convert_not_leader)
             }
             (ServerRequest::AssessRecovery { lost_server_indexes }, _) => {
@@ -226,9 +256,11 @@ impl Leader {
             }
             ServerRequest::ProbeStores
             | ServerRequest::ProbeServer(_)
-            | ServerRequest::ExchangePosition(_)
+            | ServerRequest::ExchangePosition { .. }
             | ServerRequest::AssessRecovery { .. }
             | ServerRequest::Ping
+            | ServerRequest::ReportUnreachableServers { .. }
+            | ServerRequest::RequestLeadership { .. }
             | ServerRequest::MeasureQuorumRoundTrip
             | ServerRequest::Recover { .. } => {
                 unreachable!("Node::handle_request answers this request")

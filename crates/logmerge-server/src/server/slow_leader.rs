@@ -13,6 +13,7 @@ use logmerge_rpc::{RpcClient, Service, Transport};
 use tokio::time::{Instant, sleep};
 
 use super::Leader;
+use super::leader::call_voters;
 
 /// It does not scale with the lease, since a busy machine causes shorter delays.
 const SLOW_ROUND_TRIP: Duration = Duration::from_millis(40);
@@ -60,7 +61,12 @@ impl Leader {
             self.wait_until_quorum_is_late().await;
             let (own_round_trip, responses) = tokio::join!(
                 measure_quorum_round_trip(&self.transport, self.server_index),
-                self.call_voters(&ServerRequest::MeasureQuorumRoundTrip)
+                call_voters(
+                    &self.transport,
+                    self.server_index,
+                    self.list_servers(),
+                    &ServerRequest::MeasureQuorumRoundTrip
+                )
             );
             let round_trips = responses.into_iter().filter_map(|(server_index, response)| match response {
                 ServerResponse::QuorumRoundTrip(round_trip) => Some((round_trip?, server_index)),

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use logmerge_format::StoreId;
 use logmerge_rpc::messages::{
     ClientStatus, ClusterStatus, MainTreeStatus, MergeStatus, ServerCondition, ServerStatus,
     ShardServerStatus, SpaceStatus, StoreStatus,
@@ -11,7 +12,7 @@ use logmerge_runtime::{Environment, Gauge};
 use tokio::time::Instant;
 
 use super::health::StoreHealth;
-use super::{Leader, Member, Node};
+use super::{Leader, Member, Node, Witnesses};
 use crate::ClusterState;
 
 /// Returns the figures that the replicated state holds.
@@ -58,10 +59,24 @@ fn build_replicated_status(state: &ClusterState, environment: &Environment) -> C
     }
 }
 
+fn build_replicated_store_status(state: &ClusterState, store_id: StoreId, address: &str) -> StoreStatus {
+    let groups = &state.cluster_map().groups;
+    StoreStatus {
+        index: store_id,
+        address: address.to_owned(),
+        membership: state.get_store_membership(store_id).unwrap_or_default(),
+        groups: groups.iter().filter(|group| group.stores.contains(&store_id)).count() as u64,
+        leaving_groups: groups.iter().filter(|group| group.leaving_stores.contains(&store_id)).count() as u64,
+        capacity_bytes: state.get_store_capacity_bytes(store_id).unwrap_or_default(),
+        ..StoreStatus::default()
+    }
+}
+
 impl Leader {
     pub(super) fn build_status(&self, state: &ClusterState) -> ClusterStatus {
         let mut status = build_replicated_status(state, self.transport.environment());
         status.leader = Some(self.server_index);
+        status.last_rollback_time = self.leadership.get_last_rollback_time().or(status.last_rollback_time);
         let age_seconds = &mut status.backlog.oldest_commit_seconds;
         *age_seconds = age_seconds.max(self.measure_merge_stall(state).as_secs_f64());
         status.lease_seconds = self.lease().as_secs_f64();
@@ -151,15 +166,6 @@ impl Leader {
             let up = health.is_some();
             let mut groups = map.groups.iter().filter(|group| group.stores.contains(&store_id));
             StoreStatus {
-                index: store_id,
-                address: address.clone(),
-                membership: state.get_store_membership(store_id).unwrap_or_default(),
-                groups: groups.clone().count() as u64,
-                leaving_groups: map
-                    .groups
-                    .iter()
-                    .filter(|group| group.leaving_stores.contains(&store_id))
-                    .count() as u64,
                 missing_blocks: report.missing_block_count,
                 up,
                 caught_up: health.is_some_and(|health| {
@@ -167,7 +173,6 @@ impl Leader {
                 }) && report.write_error.is_none()
                     && groups.all(|group| group.epoch <= report.reconciled_epoch),
                 used_bytes: report.used_bytes,
-                capacity_bytes: state.get_store_capacity_bytes(store_id).unwrap_or_default(),
                 reconciled_version: report.reconciled_version,
                 lost_blocks: report.lost_blocks,
                 refusal: None,
@@ -175,6 +180,7 @@ impl Leader {
                 unreachable: health.is_some_and(StoreHealth::is_unreachable),
                 has_corrupt_blocks: report.has_corrupt_blocks,
                 misses_writes: health.is_some_and(StoreHealth::misses_writes),
+                ..build_replicated_store_status(state, store_id, address)
             }
         });
         statuses.collect()
@@ -182,6 +188,33 @@ impl Leader {
 }
 
 impl Node {
+    /// The status of a leader that serves nothing else until more stores have answered.
+    pub(super) fn build_unverified_status(&self, witnesses: &Witnesses) -> ClusterStatus {
+        let (leadership, environment) = (&witnesses.leadership, self.transport.environment());
+        let state = leadership.read(ClusterState::clone);
+        let mut status = build_replicated_status(&state, environment);
+        status.leader = Some(self.server_index);
+        status.last_rollback_time = leadership.get_last_rollback_time().or(status.last_rollback_time);
+        status.lease_seconds = environment.settings.lease.as_secs_f64();
+        status.waiting_for_stores = true;
+        status.unwritable_groups = state.cluster_map().groups.len() as u64;
+        let servers = (0..).zip(self.transport.server_addresses()).zip(leadership.get_server_health());
+        status.servers.extend(servers.map(|((index, address), health)| ServerStatus {
+            index,
+            address: self.transport.resolve_server_address(address),
+            up: health.up,
+            caught_up: health.up && health.caught_up,
+            ..ServerStatus::default()
+        }));
+        status.stores.extend(state.cluster_map().store_addresses.iter().map(|(&store_id, address)| {
+            StoreStatus {
+                up: witnesses.has_store_answered(store_id),
+                ..build_replicated_store_status(&state, store_id, address)
+            }
+        }));
+        status
+    }
+
     /// A follower exports zero for the figures that only the leader has.
     pub(super) async fn update_gauges(self: Arc<Self>) {
         let environment = self.transport.environment();

@@ -1,5 +1,5 @@
 //! Finds stores that accept no connection, and moves the leadership away from a server that cannot reach the stores,
-//! since the leader writes the splices.
+//! since the leader writes the splices and the log positions.
 //!
 //! Missing reports do not tell a partition from stores that are down. So the leader asks every server which
 //! stores it can connect to, and steps down only if another one can write to more placement groups. Stores
@@ -15,8 +15,9 @@ use logmerge_rpc::messages::{ClusterMap, ServerRequest, ServerResponse};
 use logmerge_rpc::{Service, Transport};
 use tokio::time::{sleep, timeout};
 
-use super::Leader;
 use super::health::StoreHealth;
+use super::leader::call_voters;
+use super::{Leader, Node, Witnesses};
 
 /// Returns the stores that complete a handshake.
 pub(super) async fn probe_stores(
@@ -56,23 +57,34 @@ impl Leader {
             }
         }
     }
+}
 
-    /// Returns after stepping down.
-    pub(super) async fn monitor_store_reachability(&self) -> Result<(), NotLeader> {
+impl Node {
+    /// Runs from the start of a term, since the verification of a generation needs the stores. Returns after stepping down.
+    pub(super) async fn monitor_store_reachability(&self, witnesses: &Witnesses) -> Result<(), NotLeader> {
+        let (leadership, lease) = (&witnesses.leadership, self.transport.environment().settings.lease);
         loop {
-            sleep(self.lease() / 4).await;
-            let state = self.leadership.read(Clone::clone);
+            sleep(lease / 4).await;
+            let state = leadership.read(Clone::clone);
             let map = state.cluster_map();
-            let up_stores: Vec<StoreId> =
-                map.store_addresses.keys().copied().filter(|store_id| self.is_store_up(*store_id)).collect();
-            if count_writable_groups(map, &up_stores) == map.groups.len() {
-                continue;
-            }
+            let servers = match self.get_leader() {
+                Some(leader) if leader.count_unwritable_groups(map) == 0 => continue,
+                Some(leader) => leader.list_servers(),
+                None => self.build_unverified_status(witnesses).servers,
+            };
             // The leader probes last, so that stores which start between the probes count in its favor.
-            let peer_group_count = self.find_best_peer_group_count(map).await;
+            let responses =
+                call_voters(&self.transport, self.server_index, servers, &ServerRequest::ProbeStores).await;
+            let group_counts = responses.into_iter().map(|(server_index, response)| match response {
+                ServerResponse::ReachableStores(store_ids) => {
+                    (count_writable_groups(map, &store_ids), server_index)
+                }
+                _ => (0, server_index),
+            });
+            let (peer_group_count, successor_index) = group_counts.max().unwrap_or_default();
             let own_group_count = count_writable_groups(
                 map,
-                &probe_stores(&self.transport, &map.store_addresses, self.lease() / 10).await,
+                &probe_stores(&self.transport, &map.store_addresses, lease / 10).await,
             );
             if peer_group_count > own_group_count {
                 tracing::warn!(
@@ -80,19 +92,9 @@ impl Leader {
                     peer_group_count,
                     "stepping down: another server can write to more placement groups"
                 );
-                self.leadership.step_down();
+                leadership.transfer_leadership(successor_index);
                 return Err(NotLeader);
             }
         }
-    }
-
-    /// Returns the highest number of groups that another voting server can write to.
-    async fn find_best_peer_group_count(&self, map: &ClusterMap) -> usize {
-        let responses = self.call_voters(&ServerRequest::ProbeStores).await;
-        let group_counts = responses.into_iter().map(|(_, response)| match response {
-            ServerResponse::ReachableStores(store_ids) => count_writable_groups(map, &store_ids),
-            _ => 0,
-        });
-        group_counts.max().unwrap_or(0)
     }
 }

@@ -32,7 +32,7 @@ pub(crate) use self::admission::{compute_cut_limit, compute_merge_reserve};
 use self::lease::{Lease, SharedLease};
 use self::relay_policy::RelayPolicy;
 use self::soft_state::SoftState;
-use crate::server::ServerContext;
+use crate::server::{ServerContext, Witnesses};
 use crate::shards::ShardCoordinator;
 use crate::state::{ClusterState, Command, Output};
 
@@ -44,6 +44,7 @@ struct Context {
     state: Mutex<SoftState>,
     cluster_state: StateReader<ClusterState>,
     shards: Arc<ShardCoordinator>,
+    witnesses: Arc<Witnesses>,
     /// Of the registered clients. Streams renew them without waiting for `state`.
     leases: Mutex<HashMap<ClientId, SharedLease>>,
     /// Held for writing while no client may register.
@@ -203,6 +204,7 @@ impl SessionService {
         server: &ServerContext,
         leadership: Leadership<ClusterState>,
         shards: Arc<ShardCoordinator>,
+        witnesses: Arc<Witnesses>,
         merge_request: Arc<Notify>,
     ) -> Self {
         let environment = server.transport.environment().clone();
@@ -213,6 +215,7 @@ impl SessionService {
             state: Mutex::new(state),
             cluster_state: server.state.clone(),
             shards,
+            witnesses,
             leases: Mutex::default(),
             registration_lock: tokio::sync::RwLock::default(),
             stream_counter: Arc::default(),

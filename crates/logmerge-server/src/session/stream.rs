@@ -214,17 +214,19 @@ impl<'a> Stream<'a> {
                     return Ok(());
                 }
                 let (transaction_number, start_time) = (record.transaction_number, Instant::now());
-                self.propose_command(Command::Commit { client_id, record }, move |output| match output {
-                    Output::Committed(outcome) => {
-                        context.commit_seconds.record_duration(start_time.elapsed());
-                        Ok(ServerMessage::Committed {
-                            transaction_number,
-                            outcome,
-                            raft_index: context.cluster_state.applied_index(),
-                        })
+                let output = context.leadership.propose(Command::Commit { client_id, record });
+                self.replies.push(Box::pin(async move {
+                    let outcome = match output.await? {
+                        Output::Committed(outcome) => outcome,
+                        output => return Err(convert_refusal(output)),
+                    };
+                    let raft_index = context.cluster_state.applied_index();
+                    if matches!(outcome, CommitOutcome::Applied { .. }) {
+                        context.witnesses.wait_until_recorded().await?;
                     }
-                    output => Err(output),
-                });
+                    context.commit_seconds.record_duration(start_time.elapsed());
+                    Ok(ServerMessage::Committed { transaction_number, outcome, raft_index })
+                }));
             }
             ClientMessage::AllocateSegments { request_id } => {
                 self.propose_command(Command::AllocateSegments { client_id }, move |output| match output {

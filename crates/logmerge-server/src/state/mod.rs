@@ -170,8 +170,8 @@ impl StateMachine for ClusterState {
         Some(Box::new(|state| state.log_index.apply_compaction(compaction)))
     }
 
-    fn apply_recovery(&mut self, wall_time_nanos: u64) {
-        self.invalidate_lost_states(wall_time_nanos);
+    fn apply_rollback(&mut self, id_floor: u64) {
+        self.invalidate_lost_states(id_floor);
     }
 }
 

@@ -1,4 +1,7 @@
 //! The store node: its shared state and its background tasks.
+//!
+//! A rollback makes blocks live again that the store has dropped from its index, and compaction would overwrite them. So
+//! the store then starts anew within its process, which finds them, before it accepts a write.
 
 mod fetch;
 mod maintenance;
@@ -14,15 +17,16 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use logmerge_format::StoreId;
-use logmerge_rpc::messages::{ServerRequest, ServerResponse};
-use logmerge_rpc::{ServerClient, Transport};
+use logmerge_rpc::messages::{MIN_ROLLBACK_EPOCH_INCREMENT, ServerRequest, ServerResponse};
+use logmerge_rpc::{Listener, ServerClient, Transport};
 use logmerge_runtime::{Counter, Disk, Environment, run_blocking};
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 
 use self::missing::MissingBlocks;
 use self::witness::Witness;
+use crate::protocol::RequestError;
 use crate::storage::{BlockStorage, StorageOptions};
 use crate::{BlockClient, StoreError};
 
@@ -39,13 +43,16 @@ struct NodeState {
     failure_domain: Option<String>,
     environment: Environment,
     storage: Arc<BlockStorage>,
-    witness: Witness,
+    witness: Arc<Witness>,
     server_client: ServerClient,
     /// Holds the newest known map, which is at least as new as the registration, and the connections to peers.
     block_client: BlockClient,
     is_registered: AtomicBool,
     /// The highest epoch of any map or write. It is raised before the write reaches `storage`.
     highest_epoch: AtomicU64,
+    /// A rollback has been announced or seen since the index was loaded.
+    is_index_outdated: AtomicBool,
+    reload_requested: Notify,
     missing_blocks: Mutex<MissingBlocks>,
     fetched_blocks: Counter,
     /// One batch of writes has run for over a lease.
@@ -60,6 +67,26 @@ impl NodeState {
     /// 200 ms by default.
     fn get_poll_interval(&self) -> Duration {
         self.get_lease() / 50
+    }
+
+    fn check_index(&self) -> Result<(), RequestError> {
+        if self.is_index_outdated.load(Ordering::SeqCst) {
+            return Err(RequestError::Unavailable(
+                "store has to reload its index after a rollback".to_owned(),
+            ));
+        }
+        Ok(())
+    }
+
+    /// Raises `highest_epoch`. Fails if `epoch` follows a rollback.
+    fn observe_epoch(&self, epoch: u64) -> Result<(), RequestError> {
+        let highest_epoch = self.highest_epoch.load(Ordering::SeqCst);
+        if highest_epoch > 0 && epoch.saturating_sub(highest_epoch) >= MIN_ROLLBACK_EPOCH_INCREMENT {
+            self.is_index_outdated.store(true, Ordering::SeqCst);
+            self.reload_requested.notify_one();
+        }
+        self.highest_epoch.fetch_max(epoch, Ordering::SeqCst);
+        self.check_index()
     }
 
     async fn register_store(&self, address: String) {
@@ -83,15 +110,78 @@ impl NodeState {
             tokio::time::sleep(self.get_lease()).await;
         };
         tracing::info!(store_id = self.store_id.0, epoch = map.epoch, capacity_bytes, "store registered");
-        self.highest_epoch.fetch_max(map.epoch, Ordering::SeqCst);
+        let is_index_current = self.observe_epoch(map.epoch).is_ok();
         self.block_client.install_map(map);
-        self.is_registered.store(true, Ordering::SeqCst);
+        self.is_registered.store(is_index_current, Ordering::SeqCst);
     }
+}
+
+/// Loads the index from `disk`.
+async fn load_state(
+    transport: &Transport,
+    disk: &Arc<dyn Disk>,
+    options: &StoreOptions,
+    witness: Option<Arc<Witness>>,
+) -> Result<Arc<NodeState>, StoreError> {
+    let (environment, store_id) = (transport.environment().clone(), options.store_id);
+    let storage_options = StorageOptions {
+        cluster_id: transport.config().cluster_id,
+        store_id,
+        max_file_bytes: options.capacity_bytes,
+    };
+    let (metrics, disk) = (environment.metrics.clone(), disk.clone());
+    let (storage, witness) = run_blocking(&*disk.clone(), move || {
+        let storage = BlockStorage::open(disk.clone(), storage_options, &metrics)?;
+        Ok::<_, StoreError>((storage, witness.map_or_else(|| Witness::open(&*disk).map(Arc::new), Ok)?))
+    })
+    .await?;
+
+    let server_client = ServerClient::new(transport.clone());
+    Ok(Arc::new(NodeState {
+        store_id,
+        failure_domain: transport
+            .config()
+            .stores
+            .get(store_id.0 as usize)
+            .and_then(|store| store.failure_domain.clone()),
+        fetched_blocks: environment
+            .metrics
+            .register_metric("store_fetched_blocks", "Blocks copied from peers"),
+        environment,
+        storage,
+        witness,
+        block_client: BlockClient::new(transport.clone(), server_client.clone()),
+        server_client,
+        is_registered: AtomicBool::new(false),
+        highest_epoch: AtomicU64::new(0),
+        is_index_outdated: AtomicBool::new(false),
+        reload_requested: Notify::new(),
+        is_disk_hung: watch::Sender::new(false),
+        missing_blocks: Mutex::default(),
+    }))
+}
+
+/// Returns when the index has to be loaded again, after closing the storage.
+async fn run_tasks(state: Arc<NodeState>, listener: &mut Listener, address: String) {
+    let mut tasks = JoinSet::new();
+    tasks.spawn(reconcile::run_reconciliation(state.clone(), address));
+    tasks.spawn(witness::record_positions(state.clone()));
+    tasks.spawn(fetch::run_fetcher(state.clone()));
+    tasks.spawn(maintenance::run_compaction(state.clone()));
+    tasks.spawn(maintenance::run_scrubber(state.clone()));
+    tokio::select! {
+        biased;
+        () = state.reload_requested.notified() => {}
+        () = service::serve_connections(state.clone(), listener) => {}
+    }
+    tracing::warn!(store_id = state.store_id.0, "reloading the index after a rollback");
+    tasks.shutdown().await;
+    state.storage.run_blocking(BlockStorage::close).await;
 }
 
 /// A running store. It stops when dropped.
 pub struct StoreNode {
-    state: Arc<NodeState>,
+    state: watch::Receiver<Arc<NodeState>>,
     _tasks: JoinSet<()>,
 }
 
@@ -105,62 +195,36 @@ impl StoreNode {
         options: StoreOptions,
     ) -> BoxFuture<'static, Result<Self, StoreError>> {
         Box::pin(async move {
-            let StoreOptions { store_id, address, capacity_bytes } = options;
-            let listener =
-                transport.listen(&address).await.map_err(StoreError::Listen)?.with_store_id(store_id);
-            let environment = transport.environment().clone();
-            let storage_options = StorageOptions {
-                cluster_id: transport.config().cluster_id,
-                store_id,
-                max_file_bytes: capacity_bytes,
-            };
-            let metrics = environment.metrics.clone();
-            let (storage, witness) = run_blocking(&*disk.clone(), move || {
-                let storage = BlockStorage::open(disk.clone(), storage_options, &metrics)?;
-                Ok::<_, StoreError>((storage, Witness::open(&*disk)?))
-            })
-            .await?;
-
-            let server_client = ServerClient::new(transport.clone());
-            let state = Arc::new(NodeState {
-                store_id,
-                failure_domain: transport
-                    .config()
-                    .stores
-                    .get(store_id.0 as usize)
-                    .and_then(|store| store.failure_domain.clone()),
-                fetched_blocks: environment
-                    .metrics
-                    .register_metric("store_fetched_blocks", "Blocks copied from peers"),
-                environment,
-                storage,
-                witness,
-                block_client: BlockClient::new(transport, server_client.clone()),
-                server_client,
-                is_registered: AtomicBool::new(false),
-                highest_epoch: AtomicU64::new(0),
-                is_disk_hung: watch::Sender::new(false),
-                missing_blocks: Mutex::default(),
-            });
+            let listener = transport.listen(&options.address).await.map_err(StoreError::Listen)?;
+            let mut listener = listener.with_store_id(options.store_id);
+            let (current_state, state) = watch::channel(load_state(&transport, &disk, &options, None).await?);
             let mut tasks = JoinSet::new();
-            tasks.spawn(service::serve_connections(state.clone(), listener));
-            tasks.spawn(reconcile::run_reconciliation(state.clone(), address));
-            tasks.spawn(witness::record_positions(state.clone()));
-            tasks.spawn(fetch::run_fetcher(state.clone()));
-            tasks.spawn(maintenance::run_compaction(state.clone()));
-            tasks.spawn(maintenance::run_scrubber(state.clone()));
+            tasks.spawn(async move {
+                loop {
+                    let state = current_state.borrow().clone();
+                    let witness = state.witness.clone();
+                    run_tasks(state, &mut listener, options.address.clone()).await;
+                    current_state.send_replace(loop {
+                        match load_state(&transport, &disk, &options, Some(witness.clone())).await {
+                            Ok(state) => break state,
+                            Err(error) => tracing::error!(%error, "reload index failed; retrying"),
+                        }
+                        tokio::time::sleep(transport.environment().settings.lease).await;
+                    });
+                }
+            });
             Ok(Self { state, _tasks: tasks })
         })
     }
 
     /// The space that the store's blocks occupy, per-block overhead included.
     pub fn get_used_bytes(&self) -> u64 {
-        self.state.storage.get_used_bytes()
+        self.state.borrow().storage.get_used_bytes()
     }
 }
 
 impl Drop for StoreNode {
     fn drop(&mut self) {
-        self.state.storage.close();
+        self.state.borrow().storage.close();
     }
 }

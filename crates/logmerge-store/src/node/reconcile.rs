@@ -24,6 +24,7 @@ use tokio::time::Instant;
 use super::NodeState;
 use super::missing::Progress;
 use super::write_monitor::WriteMonitor;
+use crate::protocol::RequestError;
 
 /// The time between periodic full passes as a multiple of their duration, which bounds the load on the leader.
 const FULL_PASS_INTERVAL_FACTOR: u32 = 200;
@@ -35,6 +36,8 @@ enum ReconcileError {
     Rpc(#[from] RpcError),
     #[error(transparent)]
     Map(#[from] BlockError),
+    #[error(transparent)]
+    Store(#[from] RequestError),
     #[error("unexpected response from the leader")]
     UnexpectedResponse,
     #[error("another process has registered with this store index (other_address={0})")]
@@ -125,7 +128,7 @@ impl Reconciler {
     async fn run_full_pass(&mut self) -> Result<Option<FullPass>, ReconcileError> {
         let state = self.state.clone();
         let map = state.block_client.refresh_map().await?;
-        state.highest_epoch.fetch_max(map.epoch, Ordering::SeqCst);
+        state.observe_epoch(map.epoch)?;
         let start_time = Instant::now();
         let (mut first_segment_id, mut version) = (0, u64::MAX);
         loop {

@@ -15,7 +15,7 @@ use crate::protocol::{
 
 const MAX_CONCURRENT_REQUESTS: usize = 128;
 
-pub(super) async fn serve_connections(state: Arc<NodeState>, mut listener: Listener) {
+pub(super) async fn serve_connections(state: Arc<NodeState>, listener: &mut Listener) {
     let mut connections = JoinSet::new();
     loop {
         let incoming = listener.accept().await;
@@ -23,7 +23,7 @@ pub(super) async fn serve_connections(state: Arc<NodeState>, mut listener: Liste
         let state = state.clone();
         connections.spawn(async move {
             if incoming.service == Service::Witness {
-                return incoming.serve_requests(1, |()| async { state.create_witness_report() }).await;
+                return incoming.serve_requests(1, |request| state.handle_witness_request(request)).await;
             }
             incoming.serve_requests(MAX_CONCURRENT_REQUESTS, |request| handle_request(&state, request)).await;
         });
@@ -40,11 +40,12 @@ fn check_id_count(id_count: usize, max_count: usize) -> Result<(), RequestError>
 }
 
 async fn handle_request(state: &NodeState, request: StoreRequest) -> StoreResult {
+    state.check_index()?;
     match request {
         StoreRequest::Write { epoch, blocks } => {
             check_registration(state)?;
             let is_epoch_stale = check_write(state, epoch, &blocks)?;
-            state.highest_epoch.fetch_max(epoch, Ordering::SeqCst);
+            state.observe_epoch(epoch)?;
             // A writer cannot tell a long queue from a hung disk, so the store ends its wait.
             let mut is_disk_hung = state.is_disk_hung.subscribe();
             tokio::select! {
@@ -57,7 +58,7 @@ async fn handle_request(state: &NodeState, request: StoreRequest) -> StoreResult
         }
         StoreRequest::Confirm { epoch, segment_id } => {
             check_registration(state)?;
-            state.highest_epoch.fetch_max(epoch, Ordering::SeqCst);
+            state.observe_epoch(epoch)?;
             Ok(StoreResponse::BlockIndexes(vec![state.storage.list_intact_blocks(segment_id)]))
         }
         StoreRequest::Read(ids) => read_blocks(state, ids, Duration::MAX).await,

@@ -6,9 +6,12 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, SystemTime};
 
-use logmerge_rpc::messages::{RaftPosition, ServerRequest, ServerResponse, WitnessRecord, WitnessReport};
+use logmerge_rpc::messages::{
+    RaftPosition, ServerRequest, ServerResponse, WitnessRecord, WitnessReport, WitnessRequest,
+};
 use logmerge_runtime::{Disk, DiskFile};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -17,13 +20,43 @@ use super::NodeState;
 use crate::storage::{decode_with_checksum, encode_with_checksum};
 
 const FILE_NAME: &str = "log-position";
-/// Term, index, seconds since 1970, and store count. With their checksum they fit in one sector.
-type StoredRecord = [u64; 4];
+/// Term, index, seconds since 1970, store count and generation nonce. With their checksum they fit in one sector.
+type StoredRecord = [u64; 5];
+/// Without the generation nonce.
+type StoredRecordVersion2 = [u64; 4];
 
 pub(super) struct Witness {
     file: Arc<dyn DiskFile>,
+    /// Held from the comparison with `record` until its replacement.
+    write_permit: Arc<tokio::sync::Mutex<()>>,
     record: Mutex<Option<WitnessRecord>>,
     leader_answer_time: Mutex<Option<Instant>>,
+}
+
+fn read_record(file: &dyn DiskFile) -> Option<WitnessRecord> {
+    let mut bytes = vec![0; size_of::<(StoredRecord, u64)>().min(file.get_length().ok()? as usize)];
+    file.read_exact_at(&mut bytes, 0).ok()?;
+    let [term, index, time_seconds, store_count, generation_nonce]: StoredRecord =
+        decode_with_checksum(&bytes).or_else(|| {
+            let [term, index, time_seconds, store_count]: StoredRecordVersion2 =
+                decode_with_checksum(bytes.get(..size_of::<(StoredRecordVersion2, u64)>())?)?;
+            Some([term, index, time_seconds, store_count, 0])
+        })?;
+    Some(WitnessRecord {
+        position: RaftPosition { term, index },
+        generation_nonce,
+        time: SystemTime::UNIX_EPOCH + Duration::from_secs(time_seconds),
+        store_count: store_count as u32,
+    })
+}
+
+fn write_record(file: &dyn DiskFile, record: WitnessRecord) -> io::Result<()> {
+    let WitnessRecord { position, generation_nonce, time, store_count } = record;
+    let time_seconds = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
+    let stored: StoredRecord =
+        [position.term, position.index, time_seconds, store_count.into(), generation_nonce];
+    file.write_all_at(&encode_with_checksum(&stored), 0)?;
+    file.sync_data()
 }
 
 impl Witness {
@@ -33,70 +66,93 @@ impl Witness {
             Err(error) if error.kind() == io::ErrorKind::NotFound => disk.create_file(FILE_NAME),
             result => result,
         }?;
-        let mut bytes = [0; size_of::<(StoredRecord, u64)>()];
-        let stored = file.read_exact_at(&mut bytes, 0).ok().and_then(|()| decode_with_checksum(&bytes));
-        let record = stored.map(|[term, index, time_seconds, store_count]: StoredRecord| WitnessRecord {
-            position: RaftPosition { term, index },
-            time: SystemTime::UNIX_EPOCH + Duration::from_secs(time_seconds),
-            store_count: store_count as u32,
-        });
-        Ok(Self { file, record: Mutex::new(record), leader_answer_time: Mutex::default() })
+        Ok(Self {
+            record: Mutex::new(read_record(&*file)),
+            file,
+            write_permit: Arc::default(),
+            leader_answer_time: Mutex::default(),
+        })
+    }
+
+    /// Stores `record` in place of an earlier one of its generation, or of `expected`. Blocks.
+    fn replace_record(&self, expected: Option<WitnessRecord>, record: WitnessRecord) -> io::Result<()> {
+        let current = *self.record.lock();
+        let same_generation = current.filter(|current| current.generation_nonce == record.generation_nonce);
+        if same_generation.map_or(current == expected, |current| current.position < record.position) {
+            write_record(&*self.file, record)?;
+            *self.record.lock() = Some(record);
+        }
+        Ok(())
     }
 }
 
-fn write_record(
-    file: &dyn DiskFile,
-    WitnessRecord { position, time, store_count }: WitnessRecord,
-) -> io::Result<()> {
-    let time_seconds = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
-    let stored: StoredRecord = [position.term, position.index, time_seconds, store_count.into()];
-    file.write_all_at(&encode_with_checksum(&stored), 0)?;
-    file.sync_data()
-}
-
 impl NodeState {
-    pub(super) fn create_witness_report(&self) -> WitnessReport {
+    fn create_witness_report(&self) -> WitnessReport {
         let leader_silence = self.witness.leader_answer_time.lock().map(|time| time.elapsed());
         WitnessReport { store_id: self.store_id, record: *self.witness.record.lock(), leader_silence }
     }
 
-    /// Waits for a leader that accepts this store's position, and returns the leader's.
-    pub(super) async fn exchange_position(&self) -> RaftPosition {
-        loop {
-            let request = ServerRequest::ExchangePosition(*self.witness.record.lock());
-            match self.server_client.call(request).await {
-                Ok(ServerResponse::CommittedPosition(position)) => {
-                    *self.witness.leader_answer_time.lock() = Some(Instant::now());
-                    return position;
-                }
-                result => {
-                    tracing::error!(store_id = self.store_id.0, ?result, "exchange log position failed")
+    async fn replace_record(&self, expected: Option<WitnessRecord>, record: WitnessRecord) {
+        let (witness, permit) = (self.witness.clone(), self.witness.write_permit.clone().lock_owned().await);
+        let replace_record = move |_: &_| {
+            let _permit = permit;
+            witness.replace_record(expected, record)
+        };
+        if let Err(error) = self.storage.run_blocking(replace_record).await {
+            tracing::warn!(store_id = self.store_id.0, %error, "write log position failed");
+        }
+    }
+
+    pub(super) async fn handle_witness_request(&self, request: WitnessRequest) -> WitnessReport {
+        match request {
+            WitnessRequest::GetReport => {}
+            WitnessRequest::ReplaceRecord { expected, record } => {
+                *self.witness.leader_answer_time.lock() = Some(Instant::now());
+                self.replace_record(expected, record).await;
+            }
+            WitnessRequest::AcceptRollback(record) => {
+                let report = self.create_witness_report();
+                if !report.has_leader(self.get_lease())
+                    && report.record.is_none_or(|current| current.position.term < record.position.term)
+                {
+                    self.is_index_outdated
+                        .fetch_or(self.highest_epoch.load(Ordering::SeqCst) > 0, Ordering::SeqCst);
+                    self.replace_record(report.record, record).await;
                 }
             }
+        }
+        self.create_witness_report()
+    }
+
+    /// Waits for a leader that accepts this store's record. Returns that record and the leader's.
+    pub(super) async fn exchange_position(&self) -> (Option<WitnessRecord>, WitnessRecord) {
+        loop {
+            // The call is repeated until a leader answers, which must not be shown an outdated record.
+            let mut record = None;
+            let create_request = || {
+                record = *self.witness.record.lock();
+                ServerRequest::ExchangePosition { store_id: self.store_id, record }
+            };
+            let result = self.server_client.call_with_current_request(create_request).await;
+            if let Ok(ServerResponse::CommittedPosition(leader_record)) = result {
+                *self.witness.leader_answer_time.lock() = Some(Instant::now());
+                if self.is_index_outdated.load(Ordering::SeqCst) {
+                    self.reload_requested.notify_one();
+                }
+                return (record, leader_record);
+            }
+            tracing::error!(store_id = self.store_id.0, ?result, "exchange log position failed");
             sleep(self.get_lease()).await;
         }
     }
 }
 
 pub(super) async fn record_positions(state: Arc<NodeState>) {
-    let witness = &state.witness;
-    let mut durable_position = None;
     loop {
         sleep(state.get_lease() / 20).await;
-        let Some(placement) = state.block_client.get_cached_placement() else { continue };
-        let position = state.exchange_position().await;
-        if Some(position) <= durable_position {
-            continue;
-        }
-        let time =
-            SystemTime::UNIX_EPOCH + Duration::from_nanos(state.environment.clock.get_wall_time_nanos());
-        let record =
-            WitnessRecord { position, time, store_count: placement.map.store_addresses.len() as u32 };
-        *witness.record.lock() = Some(record);
-        let file = witness.file.clone();
-        match state.storage.run_blocking(move |_| write_record(&*file, record)).await {
-            Ok(()) => durable_position = Some(position),
-            Err(error) => tracing::warn!(store_id = state.store_id.0, %error, "write log position failed"),
+        if state.block_client.get_cached_placement().is_some() {
+            let (expected, record) = state.exchange_position().await;
+            state.replace_record(expected, record).await;
         }
     }
 }

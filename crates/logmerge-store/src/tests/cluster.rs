@@ -75,7 +75,14 @@ impl LeaderState {
                 self.map.groups[0].epoch = self.map.epoch;
                 ServerResponse::ClusterMap(self.map.clone())
             }
-            ServerRequest::ExchangePosition(_) => ServerResponse::CommittedPosition(Default::default()),
+            ServerRequest::ExchangePosition { .. } => {
+                ServerResponse::CommittedPosition(logmerge_rpc::messages::WitnessRecord {
+                    position: Default::default(),
+                    generation_nonce: 1,
+                    time: std::time::UNIX_EPOCH,
+                    store_count: self.map.store_addresses.len() as u32,
+                })
+            }
             ServerRequest::ReportStore(report) => {
                 self.reports.insert(report.store_id, report);
                 ServerResponse::MapEpoch(map_epoch)

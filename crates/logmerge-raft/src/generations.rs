@@ -1,0 +1,66 @@
+//! What a log remembers of its generations, beside the gaps between them.
+
+use std::collections::BTreeMap;
+
+use logmerge_rpc::messages::{RaftPosition, WitnessRecord};
+use openraft::EntryPayload;
+use serde::{Deserialize, Serialize};
+
+use crate::log_gaps::{LogGaps, MAX_GAP_COUNT};
+use crate::restart_rule::LogPosition;
+use crate::types::{Entry, EntryData, LogId, to_position};
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Generations {
+    pub gaps: LogGaps<RaftPosition>,
+    /// The nonce of the coordinator's Raft id, for each generation from the last rollback on.
+    nonces: BTreeMap<u32, u64>,
+    /// Too few stores have been compared with the last generation to rule out that it continues old disks.
+    pub needs_verification: bool,
+    pub last_rollback_time_nanos: Option<u64>,
+}
+
+impl From<LogGaps<RaftPosition>> for Generations {
+    fn from(gaps: LogGaps<RaftPosition>) -> Self {
+        Self { gaps, ..Self::default() }
+    }
+}
+
+impl Generations {
+    /// Records that `entry` follows the entry `previous`.
+    pub fn record_entry(&mut self, previous: Option<LogId>, entry: &Entry) {
+        let [previous, position] = [previous, Some(entry.log_id)].map(to_position);
+        if position.generation() > previous.generation() {
+            self.nonces.insert(position.generation(), entry.log_id.leader_id.node_id.nonce);
+            if self.nonces.len() > MAX_GAP_COUNT {
+                self.nonces.pop_first();
+            }
+            self.needs_verification = true;
+        }
+        let mut is_rollback = false;
+        match entry.payload {
+            EntryPayload::Normal(
+                EntryData::RollbackVersion2 { wall_time_nanos } | EntryData::Rollback { wall_time_nanos, .. },
+            ) => {
+                self.nonces.retain(|generation, _| *generation == position.generation());
+                self.last_rollback_time_nanos = Some(wall_time_nanos);
+                (self.needs_verification, is_rollback) = (false, true);
+            }
+            EntryPayload::Normal(EntryData::Verification) => self.needs_verification = false,
+            _ => {}
+        }
+        self.gaps.record_entry(previous, position, is_rollback);
+    }
+
+    /// Returns zero if it is unknown.
+    pub fn get_nonce(&self, position: RaftPosition) -> u64 {
+        self.nonces.get(&position.generation()).copied().unwrap_or(0)
+    }
+
+    /// Whether the log that ends at `last_position` lacks the entry of `record`, and no rollback accounts for it.
+    pub fn lacks_entry(&self, last_position: RaftPosition, record: &WitnessRecord) -> bool {
+        let nonce = self.get_nonce(record.position);
+        self.gaps.lacks_entry(last_position, record.position)
+            || (nonce != 0 && record.generation_nonce != 0 && nonce != record.generation_nonce)
+    }
+}
