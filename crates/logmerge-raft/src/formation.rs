@@ -8,7 +8,7 @@ use openraft::{EntryPayload, LogIdOptionExt};
 use tokio::time::{Instant, sleep};
 
 use crate::StateMachine;
-use crate::incarnation::ProbeRound;
+use crate::incarnation::{ProbeRound, StopReason};
 use crate::network::{Connection, Request};
 use crate::recovery::LogSummary;
 use crate::replica::Shared;
@@ -53,6 +53,10 @@ impl<'a, S: StateMachine> FormationPlanner<'a, S> {
         };
         let witnesses = shared.query_witnesses().await;
         let assessment = shared.assess_formation(round, self.log, &witnesses);
+        if shared.is_log_abandoned(&assessment, &witnesses).await {
+            shared.get_incarnation()?.request_stop(StopReason::AbandonedLog);
+            return None;
+        }
         let confirmed_code = shared.recovery.get_request().and_then(|request| request.confirmation_code);
         if assessment.refusal.is_some()
             || assessment.confirmation_code.is_some_and(|code| Some(code) != confirmed_code)
@@ -139,12 +143,12 @@ pub(crate) struct ApprovedFormation {
 
 impl ApprovedFormation {
     /// Returns whether every other voter is active. The coordinator must have stored the generation.
-    pub async fn activate_voters<S: StateMachine>(&self, shared: &Shared<S>) -> bool {
+    pub async fn activate_voters<S: StateMachine>(&self, shared: &Shared<S>, log_nonce: u64) -> bool {
         let Formation { activation, ref voters } = self.formation;
         tracing::info!(activation.generation, voter_count = voters.len(), "forming a generation");
         let others = voters.iter().copied().filter(|id| *id != self.coordinator);
         let activations = others.map(|target| async move {
-            let request = Request::Activate { target, activation };
+            let request = Request::Activate { target, activation, log_nonce };
             Connection::new(&shared.peers, target.server_index).execute(&request).await
         });
         let result = try_join_all(activations).await;

@@ -53,14 +53,17 @@ impl Generations {
     }
 
     /// Returns zero if it is unknown.
-    pub fn get_nonce(&self, position: RaftPosition) -> u64 {
-        self.nonces.get(&position.generation()).copied().unwrap_or(0)
+    pub fn get_nonce(&self, generation: u32) -> u64 {
+        self.nonces.get(&generation).copied().unwrap_or(0)
     }
 
     /// Whether the log that ends at `last_position` lacks the entry of `record`, and no rollback accounts for it.
     pub fn lacks_entry(&self, last_position: RaftPosition, record: &WitnessRecord) -> bool {
-        let nonce = self.get_nonce(record.position);
         self.gaps.lacks_entry(last_position, record.position)
-            || (nonce != 0 && record.generation_nonce != 0 && nonce != record.generation_nonce)
+            || self.has_other_nonce(record.position.generation(), record.generation_nonce)
+    }
+
+    pub fn has_other_nonce(&self, generation: u32, nonce: u64) -> bool {
+        nonce != 0 && ![0, nonce].contains(&self.get_nonce(generation))
     }
 }

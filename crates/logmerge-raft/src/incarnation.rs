@@ -18,14 +18,14 @@ use crate::network::{Connection, RaftClientFactory};
 use crate::recovery::LogSummary;
 use crate::replica::Shared;
 use crate::restart_rule::{Activation, Phase};
-use crate::storage::{LogStore, SnapshotStore, Storage};
+use crate::storage::{LogStore, SnapshotStore, Storage, discard_files};
 use crate::task_scope::TaskScope;
-use crate::types::{LogId, Raft, RaftId, Report};
+use crate::types::{LogId, Raft, RaftId, Report, to_position};
 use crate::{StateMachine, leader};
 
 pub(crate) type ProbeRound = crate::restart_rule::ProbeRound<RaftId, LogId>;
-/// An activation, and the sender that confirms it.
-type ActivationRequest = (Activation, oneshot::Sender<()>);
+/// An activation, the nonce of its `log_generation`, and the sender that confirms it.
+type ActivationRequest = (Activation, u64, oneshot::Sender<()>);
 
 /// The Raft node of an active incarnation.
 pub(crate) struct RaftNode<S: StateMachine> {
@@ -35,13 +35,15 @@ pub(crate) struct RaftNode<S: StateMachine> {
     generation: u32,
 }
 
-/// Why another server ends an incarnation.
+/// Why an incarnation ends early.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) enum StopReason {
     /// The leader's log lacks this entry. The next incarnation waits for a rollback or a more recent disk.
     MissingEntry(WitnessRecord),
     /// The incarnation's log has entries that were rolled back. The server exits.
     RolledBack,
+    /// See [`Shared::is_log_abandoned`]. The next incarnation starts with an empty disk.
+    AbandonedLog,
 }
 
 enum Lifecycle<S: StateMachine> {
@@ -81,6 +83,7 @@ impl<S: StateMachine> Incarnation<S> {
             lifecycle: Mutex::new(Lifecycle::Waiting(activation_sender)),
             new_peer: Notify::new(),
         });
+        let directory = storage.snapshots.directory.clone();
         shared.set_incarnation(incarnation.clone());
         let reason = tokio::select! {
             biased;
@@ -95,6 +98,12 @@ impl<S: StateMachine> Incarnation<S> {
                 );
                 *shared.recovery.missing_entry.lock() = Some(record);
                 Ok(())
+            }
+            StopReason::AbandonedLog => {
+                tracing::warn!(
+                    "discarding a data directory whose history the other servers and the stores do not share"
+                );
+                directory.run_blocking(|directory| directory.modify(discard_files)).await
             }
             StopReason::RolledBack => Err(io::Error::other(format!(
                 "the data directory has commits that `logmerge recover` rolled back. To join the cluster, move its files \
@@ -111,14 +120,16 @@ impl<S: StateMachine> Incarnation<S> {
     ) -> io::Result<()> {
         let node = tokio::select! {
             biased;
-            Ok((activation, confirmation)) = activation_receiver => {
-                let node = self.start_raft(enter_generation(storage, activation).await?).await?;
+            Ok((activation, log_nonce, confirmation)) = activation_receiver => {
+                let has_diverged = self.initial_log.generations.has_other_nonce(activation.log_generation, log_nonce);
+                let node = self.start_raft(enter_generation(storage, activation, has_diverged).await?).await?;
                 let _ = confirmation.send(());
                 node
             }
             approved = self.wait_for_formation() => {
-                let storage = enter_generation(storage, approved.formation.activation).await?;
-                if !approved.activate_voters(&self.shared).await {
+                let storage = enter_generation(storage, approved.formation.activation, false).await?;
+                let log_nonce = self.initial_log.generations.get_nonce(approved.formation.activation.log_generation);
+                if !approved.activate_voters(&self.shared, log_nonce).await {
                     return Ok(());
                 }
                 approved.append_entries(&self.shared, &storage.log).await?;
@@ -146,6 +157,10 @@ impl<S: StateMachine> Incarnation<S> {
             Some(node) => LogSummary::new(&self.shared.applied.read(), &node.log),
             None => self.initial_log.clone(),
         }
+    }
+
+    pub fn lacks_entry(&self, record: &WitnessRecord) -> bool {
+        self.summarize_log().generations.lacks_entry(to_position(self.create_report().last_entry), record)
     }
 
     pub fn get_node(&self) -> Option<Arc<RaftNode<S>>> {
@@ -194,9 +209,9 @@ impl<S: StateMachine> Incarnation<S> {
     }
 
     /// Returns once the incarnation is active, or `None` if it was not waiting.
-    pub async fn request_activation(&self, activation: Activation) -> Option<()> {
+    pub async fn request_activation(&self, activation: Activation, log_nonce: u64) -> Option<()> {
         let (sender, receiver) = oneshot::channel();
-        self.stop_waiting()?.send((activation, sender)).ok()?;
+        self.stop_waiting()?.send((activation, log_nonce, sender)).ok()?;
         receiver.await.ok()
     }
 
@@ -306,9 +321,10 @@ impl<S: StateMachine> Incarnation<S> {
 async fn enter_generation<S: StateMachine>(
     storage: Storage<S>,
     activation: Activation,
+    has_diverged: bool,
 ) -> io::Result<Storage<S>> {
     let directory = storage.snapshots.directory.clone();
-    directory.run_blocking(move |_| storage.enter_generation(activation)).await
+    directory.run_blocking(move |_| storage.enter_generation(activation, has_diverged)).await
 }
 
 async fn wait_for_fatal_error<S: StateMachine>(raft: &Raft<S>) -> io::Error {

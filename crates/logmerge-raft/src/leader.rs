@@ -158,12 +158,13 @@ pub(crate) async fn admit_servers<S: StateMachine>(
                 if shared.exclude_if_rolled_back(report, &generations.gaps).await
                     || generations.needs_verification
                         && !shared.peers.transport.config().stores.is_empty()
-                        && LogSummary::new(&shared.applied.read(), &node.log).may_overwrite_commits(report)
+                        && LogSummary::new(&shared.applied.read(), &node.log).may_lack_entries(report)
                 {
                     continue;
                 }
                 let activation = Activation { generation, log_generation: generation };
-                let request = Request::Activate { target: report.id, activation };
+                let log_nonce = generations.get_nonce(generation);
+                let request = Request::Activate { target: report.id, activation, log_nonce };
                 Connection::new(&shared.peers, report.id.server_index).execute(&request).await.is_ok()
             }
             Phase::Activating => false,

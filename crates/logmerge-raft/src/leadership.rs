@@ -23,6 +23,7 @@ use tokio_util::sync::CancellationToken;
 use crate::leader::get_matched_index;
 use crate::network::Peers;
 use crate::replica::Shared;
+use crate::restart_rule::LogPosition;
 use crate::storage::encode_value;
 use crate::types::{CommandBatch, EntryData, LogId, Raft, RaftId, RaftMetrics, Types, to_position};
 use crate::{NotLeader, StateMachine, StateReader};
@@ -118,7 +119,7 @@ impl<S: StateMachine> Leadership<S> {
     pub async fn get_applied_position(&self) -> Result<(RaftPosition, u64), NotLeader> {
         let read_position = self.0.state.0.read_async(|applied| {
             let position = to_position(applied.meta.last_log_id);
-            (position, applied.generations.get_nonce(position))
+            (position, applied.generations.get_nonce(position.generation()))
         });
         Some(read_position.await).filter(|_| !self.has_ended()).ok_or(NotLeader)
     }

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt};
+use logmerge_rpc::messages::WitnessRecord;
 use logmerge_rpc::{Receiver, Sender, Service, Transport};
 use logmerge_runtime::{Disk, run_blocking};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
@@ -49,7 +50,11 @@ pub(crate) enum Request {
     Activate {
         target: RaftId,
         activation: Activation,
+        /// The nonce of `activation.log_generation` in the sender's log, or zero.
+        log_nonce: u64,
     },
+    /// Succeeds if the receiver's log has the entry.
+    CheckEntry(WitnessRecord),
     /// Only the incarnation `target` accepts it.
     Raft {
         target: RaftId,

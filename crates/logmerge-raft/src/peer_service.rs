@@ -50,6 +50,10 @@ impl<S: StateMachine> RequestHandler<'_, S> {
         let incarnation = self.shared.get_incarnation().ok_or("the server has not loaded its disk")?;
         match request {
             Request::Probe { sender } => Ok(Response::Report(incarnation.answer_probe(sender))),
+            Request::CheckEntry(record) if incarnation.lacks_entry(&record) => {
+                Err("the log lacks the entry".into())
+            }
+            Request::CheckEntry(_) => Ok(Response::Done),
             Request::Stop { target, .. }
             | Request::Activate { target, .. }
             | Request::Raft { target, .. }
@@ -61,8 +65,11 @@ impl<S: StateMachine> RequestHandler<'_, S> {
                 incarnation.request_stop(reason);
                 Ok(Response::Done)
             }
-            Request::Activate { activation, .. } => {
-                incarnation.request_activation(activation).await.ok_or("the server is not waiting")?;
+            Request::Activate { activation, log_nonce, .. } => {
+                incarnation
+                    .request_activation(activation, log_nonce)
+                    .await
+                    .ok_or("the server is not waiting")?;
                 Ok(Response::Done)
             }
             Request::Raft { request, .. } => {

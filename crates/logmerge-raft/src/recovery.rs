@@ -13,6 +13,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
 
 use futures::future::join_all;
+use logmerge_format::StoreId;
 use logmerge_rpc::messages::{
     RaftPosition, RecoveryAssessment, RecoveryRefusal, WitnessRecord, WitnessReport, WitnessRequest,
 };
@@ -41,6 +42,8 @@ pub(crate) struct RecoveryRequest {
 pub(crate) struct RecoveryState {
     /// Owned by the call of [`Replica::recover`], so that cancelling the call withdraws it.
     request: Mutex<Weak<RecoveryRequest>>,
+    /// Of the stores that have contacted this server, which its configuration need not list.
+    store_addresses: Mutex<BTreeMap<StoreId, String>>,
     /// The latest record whose entry a leader was found to lack.
     pub missing_entry: Mutex<Option<WitnessRecord>>,
 }
@@ -73,10 +76,9 @@ impl LogSummary {
         Self { generations, voter_sets, last_indexes: log.list_last_indexes() }
     }
 
-    /// Whether this log may continue old disks, and may lack entries of the log in `report`, which it would overwrite.
-    pub fn may_overwrite_commits(&self, report: &Report) -> bool {
-        let is_absent = |log_id: LogId| self.last_indexes.get(&log_id.leader_id) < Some(&log_id.index);
-        self.generations.needs_verification && report.last_entry.is_some_and(is_absent)
+    /// Whether this log may lack entries of the log in `report`, which it would overwrite.
+    pub fn may_lack_entries(&self, report: &Report) -> bool {
+        report.last_entry.is_some_and(|log_id| self.last_indexes.get(&log_id.leader_id) < Some(&log_id.index))
     }
 }
 
@@ -105,11 +107,31 @@ fn create_error(cause: impl Display) -> ReplicaError {
 }
 
 impl<S: StateMachine> Shared<S> {
+    fn list_store_addresses(&self) -> BTreeSet<String> {
+        let configured_addresses = self.peers.transport.config().stores.iter().map(|store| &store.address);
+        configured_addresses.chain(self.recovery.store_addresses.lock().values()).cloned().collect()
+    }
+
+    /// Whether this server's log, although the most recent, lacks the stores' latest entry, and a majority of
+    /// the servers has that entry. The log then belongs to a history that a restore of the other disks has abandoned.
+    pub async fn is_log_abandoned(&self, assessment: &RecoveryAssessment, witnesses: &WitnessRound) -> bool {
+        let Some(record) =
+            assessment.missing_entry.filter(|record| Some(record) == witnesses.records.iter().max())
+        else {
+            return false;
+        };
+        let checks = self
+            .create_connections()
+            .into_iter()
+            .map(|mut connection| async move { connection.execute(&Request::CheckEntry(record)).await });
+        witnesses.reports.len() >= witnesses.majority_count
+            && join_all(checks).await.into_iter().flatten().count() > self.identity.server_count as usize / 2
+    }
+
     async fn call_witnesses(&self, request: WitnessRequest, timeout: Duration) -> Vec<WitnessReport> {
         let transport = &self.peers.transport;
-        let queries = transport.config().stores.iter().map(|store| async move {
-            let client =
-                RpcClient::<_, WitnessReport>::new(transport.clone(), &store.address, Service::Witness);
+        let queries = self.list_store_addresses().into_iter().map(|address| async move {
+            let client = RpcClient::<_, WitnessReport>::new(transport.clone(), address, Service::Witness);
             let report = client.call(&request, timeout).await.ok()?;
             Some((report.store_id, report))
         });
@@ -122,7 +144,7 @@ impl<S: StateMachine> Shared<S> {
         let records = Vec::from_iter(
             reports.iter().filter_map(|report| report.record).chain(*self.recovery.missing_entry.lock()),
         );
-        let configured_count = self.peers.transport.config().stores.len();
+        let configured_count = self.list_store_addresses().len();
         let store_count = records.iter().max().map_or(configured_count, |record| record.store_count as usize);
         WitnessRound {
             reports,
@@ -171,13 +193,15 @@ impl<S: StateMachine> Shared<S> {
         let is_rollback =
             missing_entry.is_some() || !round.has_disk_majority(&log.voter_sets, |id| id.server_index);
 
+        let overwritten_count = round.reports.iter().filter(|report| log.may_lack_entries(report)).count();
+        let may_overwrite_commits =
+            overwritten_count > if log.generations.needs_verification { 0 } else { round.server_count / 2 };
         // Servers that have lost most stores can no longer serve, so a rollback overrides no working cluster.
-        let required_count =
-            if is_rollback || round.reports.iter().any(|report| log.may_overwrite_commits(report)) {
-                witnesses.majority_count
-            } else {
-                witnesses.majority_count.min(usize::from(!lost_indexes.is_empty()))
-            };
+        let required_count = if is_rollback || may_overwrite_commits {
+            witnesses.majority_count
+        } else {
+            witnesses.majority_count.min(usize::from(!lost_indexes.is_empty()))
+        };
         let (answer_count, lease) =
             (witnesses.reports.len(), self.peers.transport.environment().settings.lease);
         let refusal = match witnesses.find_leader(lease) {
@@ -236,21 +260,23 @@ impl<S: StateMachine> Leadership<S> {
         Ok(())
     }
 
+    /// Whether the log lacks the committed entry of `record`, and no rollback accounts for it.
+    pub async fn lacks_entry(&self, record: WitnessRecord) -> Result<bool, NotLeader> {
+        self.confirm_leadership().await?;
+        let is_missing = self.state().0.read_async(move |applied| {
+            applied.generations.lacks_entry(to_position(applied.meta.last_log_id), &record)
+        });
+        Some(is_missing.await).filter(|_| !self.has_ended()).ok_or(NotLeader)
+    }
+
     /// Succeeds if the log accounts for `record`. Otherwise every server waits for a formation again.
     pub async fn check_witness_record(&self, record: Option<WitnessRecord>) -> Result<(), NotLeader> {
         let shared = self.get_shared()?;
         let incarnation = shared.get_incarnation().ok_or(NotLeader)?;
-        self.confirm_leadership().await?;
-        let find_missing_entry = move |applied: &AppliedState<S>| {
-            record.filter(|record| {
-                applied.generations.lacks_entry(to_position(applied.meta.last_log_id), record)
-            })
-        };
-        let missing_entry = shared.applied.read_async(find_missing_entry).await;
-        if self.has_ended() {
-            return Err(NotLeader);
+        let Some(record) = record else { return self.confirm_leadership().await };
+        if !self.lacks_entry(record).await? {
+            return Ok(());
         }
-        let Some(record) = missing_entry else { return Ok(()) };
         let reason = StopReason::MissingEntry(record);
         let live_ids = shared.peers.live_ids.lock().clone();
         let stop_server = async |target: RaftId| {
@@ -265,6 +291,11 @@ impl<S: StateMachine> Leadership<S> {
 }
 
 impl<S: StateMachine> Replica<S> {
+    /// Includes a store in the assessment of formations.
+    pub fn set_store_address(&self, store_id: StoreId, address: String) {
+        self.get_shared().recovery.store_addresses.lock().insert(store_id, address);
+    }
+
     /// Returns what [`Self::recover`] would lose, or `None` if another server has a more recent log. Fails unless
     /// `lost_server_indexes` are exactly the servers that do not answer. Changes nothing.
     pub async fn assess_recovery(

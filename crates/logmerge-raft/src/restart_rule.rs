@@ -125,7 +125,11 @@ impl<Id: Ord + Copy, Position: LogPosition> ProbeRound<Id, Position> {
         let has_lost_quorum = |voters: &BTreeSet<Id>| {
             voters.iter().filter(|id| !disks.contains(&get_server_index(id))).count() > voters.len() / 2
         };
-        disks.len() > self.server_count / 2
+        // Half of the disks meet every majority. If some servers do not answer, each half could be recovered.
+        let has_all_answers = self.reports.len() == self.server_count;
+        let required_count =
+            if has_all_answers { self.server_count.div_ceil(2) } else { self.server_count / 2 + 1 };
+        disks.len() >= required_count
             && (self.get_log_generation() == Some(0) || !voter_sets.iter().any(has_lost_quorum))
     }
 

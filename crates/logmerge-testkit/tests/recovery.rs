@@ -400,6 +400,33 @@ async fn recovery_is_refused_after_a_rollback_whose_leader_no_store_has_reached(
 }
 
 #[tokio::test(start_paused = true)]
+async fn client_that_outlives_a_restore_of_every_disk_is_closed() {
+    let (cluster, _) = stop_with_outdated_survivor().await;
+    let nodes = [STORES, SERVERS].concat();
+    let backup = Vec::from_iter(nodes.iter().map(|node| cluster.get_disk(*node).take_snapshot()));
+    let restore_backup = async || {
+        for (node, disk) in nodes.iter().zip(&backup) {
+            cluster.get_disk(*node).restore_snapshot(disk);
+            cluster.start_node(*node).await;
+        }
+    };
+    restore_backup().await;
+    let transport = cluster.create_transport("old", Role::Client);
+    let old_client = FileSystem::connect(transport, Options::for_mount("old")).await.unwrap();
+    commit_file(&old_client, "lost").await;
+    cluster.network().isolate_host("old");
+    stop_nodes(&cluster, &nodes).await;
+    restore_backup().await;
+    let new_client = connect_client(&cluster).await;
+    commit_file(&new_client, "new-0").await;
+    cluster.network().heal_partitions();
+    sleep(LEASE).await;
+    assert!(timeout(LEASE, old_client.read("kept")).await.unwrap().is_err());
+    commit_file(&new_client, "new-1").await;
+    assert_consistent(&cluster, &["kept", "later", "new-0", "new-1"]).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn partitioned_minority_cannot_override_the_serving_majority() {
     let (cluster, client) = start_with_stopped_survivor(ClusterOptions::default()).await;
     let cut_off = |host, other_hosts: [&str; 2]| {

@@ -277,7 +277,8 @@ async fn run_stream(
                 let mut state = shared.state.lock();
                 match message {
                     Ok(ServerMessage::RelayHeartbeat) => {}
-                    Ok(ServerMessage::Opened { client_id, raft_index, leader_time }) => {
+                    Ok(ServerMessage::Opened { client_id, raft_index, leader_time, position }) => {
+                        state.process.last_position = Some(position);
                         tracing::debug!(%client_id, server_index, "session opened");
                         (is_open, unanswered_renewal_count, search) = (true, 0, None);
                         state.client_id = Some(client_id);
@@ -298,6 +299,12 @@ async fn run_stream(
                     Ok(ServerMessage::ReadyForRelay { relay_indexes }) => {
                         let needs_move = relay_index.is_none_or(|index| !relay_indexes.contains(&index));
                         relay_search = needs_move.then(|| find_relay(shared, server_index, relay_indexes).boxed());
+                    }
+                    Ok(ServerMessage::UnknownPosition) => {
+                        tracing::error!("the cluster was restored to an earlier state; restart this client");
+                        state.process.lease.end_after_fence();
+                        state.advance_lifecycle(Lifecycle::Unregistering);
+                        return StreamEnd::Fenced { last_applied_transaction: 0 };
                     }
                     Ok(ServerMessage::Fenced { last_applied_transaction }) => {
                         state.process.lease.end_after_fence();

@@ -66,7 +66,14 @@ impl State {
             SessionReport { advisory_locks: self.advisory_locks.clone(), credit: self.compute_held_credit() };
         let stream_number = self.advance_tick();
         let lease = self.environment.settings.lease;
-        self.send(ClientMessage::Open { client_id: self.client_id, stream_number, name, lease, report });
+        self.send(ClientMessage::Open {
+            client_id: self.client_id,
+            stream_number,
+            name,
+            lease,
+            report,
+            last_position: self.process.last_position,
+        });
 
         for pending in &self.pending_records {
             self.queue_message(&pending.message, false);

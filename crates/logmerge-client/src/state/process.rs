@@ -3,6 +3,7 @@
 use std::sync::Weak;
 
 use logmerge_format::Sequence;
+use logmerge_rpc::messages::WitnessRecord;
 
 use super::hybrid_clock::HybridClock;
 use super::lease::Lease;
@@ -24,6 +25,8 @@ pub(crate) struct ProcessState {
     pub listener: Option<Weak<dyn ClientListener>>,
     pub hybrid_clock: HybridClock,
     pub lease: Lease,
+    /// From the last `Opened`.
+    pub last_position: Option<WitnessRecord>,
     pub open_inodes: OpenInodes,
     pub invalidations: RunningInvalidations,
     lifecycle: Lifecycle,

@@ -58,7 +58,7 @@ fn remove_files(disk: &dyn Disk, suffix: &str) -> io::Result<()> {
 }
 
 /// Makes the disk empty. The files are renamed, and kept for the operator until the next call.
-fn discard_files(disk: &dyn Disk) -> io::Result<()> {
+pub(crate) fn discard_files(disk: &dyn Disk) -> io::Result<()> {
     let mut names = list_files(disk)?;
     names.retain(|name| name.starts_with(FILE_PREFIX) && !name.contains('.'));
     // The identity sorts first. Once it is renamed, the next start completes an interrupted call.
@@ -234,10 +234,11 @@ impl<S: StateMachine> Storage<S> {
         Ok(Self { identity, log_size_bytes, generation, log, snapshots, applied })
     }
 
-    /// Stores the generation of `activation`, after discarding a disk that missed a generation. Blocks.
-    pub fn enter_generation(mut self, activation: Activation) -> io::Result<Self> {
+    /// Stores the generation of `activation`, after discarding a disk that missed a generation or `has_diverged`. Blocks.
+    pub fn enter_generation(mut self, activation: Activation, has_diverged: bool) -> io::Result<Self> {
         let directory = self.snapshots.directory.clone();
-        if activation.discards_disk(self.generation) && self.log.get_last_log_id().is_some() {
+        if (has_diverged || activation.discards_disk(self.generation)) && self.log.get_last_log_id().is_some()
+        {
             tracing::warn!(
                 self.generation,
                 activation.log_generation,

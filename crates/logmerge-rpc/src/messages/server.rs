@@ -30,7 +30,7 @@ pub enum ServerRequest {
     /// Answered by `MapEpoch`.
     ReportStore(StoreReport),
     /// Answered by `CommittedPosition`. If the leader's log lacks the record's entry, every server stops serving.
-    ExchangePosition { store_id: StoreId, record: Option<WitnessRecord> },
+    ExchangePosition { store_id: StoreId, address: String, record: Option<WitnessRecord> },
     /// From a client that finds no leader, to a server that it reaches. Answered by `Done`.
     ReportUnreachableServers { server_indexes: Vec<u32> },
     /// From the follower `server_index`, for a client that cannot reach the leader. Answered by `Done`.

@@ -61,6 +61,8 @@ pub enum ClientMessage {
         /// The client's setting. It is stored at registration, and every leader uses it for this client.
         lease: Duration,
         report: SessionReport,
+        /// From the last `Opened` that the process has received, under any client id.
+        last_position: Option<WitnessRecord>,
     },
     /// Unregisters the client after its last commit. Answered by `Fenced`.
     Close,
@@ -112,7 +114,11 @@ pub enum ServerMessage {
         /// Includes the registration.
         raft_index: u64,
         leader_time: HybridTime,
+        position: WitnessRecord,
     },
+    /// The log lacks `last_position` and no rollback accounts for it, so the cluster was restored from a backup. The ids that
+    /// the client knows may have been issued again, and it must not rejoin.
+    UnknownPosition,
     /// Ends the stream. `leader` is a server index.
     NotLeader {
         leader: Option<u32>,

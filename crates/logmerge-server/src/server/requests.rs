@@ -110,7 +110,8 @@ impl Node {
                 let result = witnesses.leadership.confirm_leadership().await.map_err(convert_not_leader);
                 result.map(|()| ServerResponse::Status(Box::new(self.build_unverified_status(&witnesses))))
             }
-            (ServerRequest::ExchangePosition { store_id, record }, _) => {
+            (ServerRequest::ExchangePosition { store_id, address, record }, _) => {
+                self.replica.set_store_address(store_id, address);
                 let result = self.exchange_position(store_id, record).await;
                 result.map(ServerResponse::CommittedPosition).map_err(convert_not_leader)
             }

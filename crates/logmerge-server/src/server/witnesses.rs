@@ -103,7 +103,7 @@ impl Witnesses {
     }
 
     /// The generation must have been verified.
-    pub(super) async fn create_record(&self) -> Result<WitnessRecord, NotLeader> {
+    pub async fn create_record(&self) -> Result<WitnessRecord, NotLeader> {
         let store_count = self.set.lock().store_count;
         self.leadership.create_witness_record(store_count).await
     }

@@ -90,10 +90,18 @@ impl<'a> Stream<'a> {
         self.sender.send(&context.choose_route())?;
         let message = receiver.receive().await?;
         validate_message(&message).map_err(StreamError::Protocol)?;
-        let ClientMessage::Open { client_id, stream_number, name, lease, report } = message else {
+        let ClientMessage::Open { client_id, stream_number, name, lease, report, last_position } = message
+        else {
             return Err(StreamError::Protocol("the first message is not Open".into()));
         };
         context.reference_clock.wait_for_reports(context.cluster_state.read(|state| state.max_time())).await;
+        if let Some(record) = last_position
+            && context.leadership.lacks_entry(record).await?
+        {
+            tracing::error!(name, "refusing a client that has run since before the cluster was restored");
+            self.sender.send(&ServerMessage::UnknownPosition)?;
+            return Err(StreamError::NotRenewable);
+        }
         let client_id =
             match client_id {
                 Some(client_id) => context.leadership.confirm_leadership().await.map(|()| client_id)?,
@@ -106,6 +114,7 @@ impl<'a> Stream<'a> {
                     output => return Err(convert_refusal(output)),
                 },
             };
+        let position = context.witnesses.create_record().await?;
         self.id = StreamId { client_id, stream_number };
         let lease = context.get_lease(client_id).ok_or(StreamError::Fenced)?;
         let is_renewed = {
@@ -126,6 +135,7 @@ impl<'a> Stream<'a> {
             client_id,
             raft_index: context.cluster_state.applied_index(),
             leader_time,
+            position,
         })?;
         self.sender.send(&ServerMessage::ShardMap(context.shards.get_map()))?;
         Ok((lease, outgoing))

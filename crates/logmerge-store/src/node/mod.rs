@@ -40,6 +40,7 @@ pub struct StoreOptions {
 
 struct NodeState {
     store_id: StoreId,
+    address: String,
     failure_domain: Option<String>,
     environment: Environment,
     storage: Arc<BlockStorage>,
@@ -89,13 +90,13 @@ impl NodeState {
         self.check_index()
     }
 
-    async fn register_store(&self, address: String) {
+    async fn register_store(&self) {
         let capacity_bytes = self.storage.get_capacity_bytes();
         let has_blocks = self.storage.get_used_bytes() > 0;
         let failure_domain = self.failure_domain.clone();
         let request = ServerRequest::RegisterStore {
             store_id: self.store_id,
-            address,
+            address: self.address.clone(),
             capacity_bytes,
             has_blocks,
             failure_domain,
@@ -144,6 +145,7 @@ async fn load_state(
             .stores
             .get(store_id.0 as usize)
             .and_then(|store| store.failure_domain.clone()),
+        address: options.address.clone(),
         fetched_blocks: environment
             .metrics
             .register_metric("store_fetched_blocks", "Blocks copied from peers"),
@@ -162,9 +164,9 @@ async fn load_state(
 }
 
 /// Returns when the index has to be loaded again, after closing the storage.
-async fn run_tasks(state: Arc<NodeState>, listener: &mut Listener, address: String) {
+async fn run_tasks(state: Arc<NodeState>, listener: &mut Listener) {
     let mut tasks = JoinSet::new();
-    tasks.spawn(reconcile::run_reconciliation(state.clone(), address));
+    tasks.spawn(reconcile::run_reconciliation(state.clone()));
     tasks.spawn(witness::record_positions(state.clone()));
     tasks.spawn(fetch::run_fetcher(state.clone()));
     tasks.spawn(maintenance::run_compaction(state.clone()));
@@ -203,7 +205,7 @@ impl StoreNode {
                 loop {
                     let state = current_state.borrow().clone();
                     let witness = state.witness.clone();
-                    run_tasks(state, &mut listener, options.address.clone()).await;
+                    run_tasks(state, &mut listener).await;
                     current_state.send_replace(loop {
                         match load_state(&transport, &disk, &options, Some(witness.clone())).await {
                             Ok(state) => break state,

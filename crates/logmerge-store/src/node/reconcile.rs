@@ -52,7 +52,6 @@ struct FullPass {
 
 struct Reconciler {
     state: Arc<NodeState>,
-    address: String,
     /// `None` if a full pass is required.
     full_pass: Option<FullPass>,
     /// A block was found corrupt, and no full pass has listed it yet.
@@ -63,13 +62,12 @@ struct Reconciler {
     missing_block_count: Gauge,
 }
 
-pub(super) async fn run_reconciliation(state: Arc<NodeState>, address: String) {
-    state.register_store(address.clone()).await;
+pub(super) async fn run_reconciliation(state: Arc<NodeState>) {
+    state.register_store().await;
     let register = |name, help| state.environment.metrics.register_metric::<Gauge>(name, help);
     register("store_capacity_bytes", "Space for blocks").set(state.storage.get_capacity_bytes() as i64);
     let mut reconciler = Reconciler {
         state: state.clone(),
-        address,
         full_pass: None,
         has_unlisted_corruption: false,
         write_monitor: WriteMonitor::default(),
@@ -94,7 +92,7 @@ pub(super) async fn run_reconciliation(state: Arc<NodeState>, address: String) {
         }
         was_failing = result.is_err();
         if needs_registration {
-            state.register_store(reconciler.address.clone()).await;
+            state.register_store().await;
         }
         tokio::time::sleep(state.get_poll_interval()).await;
     }
@@ -212,7 +210,7 @@ impl Reconciler {
         // The leader would take this process's progress for that of its replacement.
         if let Some(placement) = state.block_client.get_cached_placement()
             && let Some(address) = placement.map.store_addresses.get(&state.store_id)
-            && *address != self.address
+            && *address != state.address
         {
             return Err(ReconcileError::Superseded(address.clone()));
         }

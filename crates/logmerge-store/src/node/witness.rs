@@ -131,7 +131,11 @@ impl NodeState {
             let mut record = None;
             let create_request = || {
                 record = *self.witness.record.lock();
-                ServerRequest::ExchangePosition { store_id: self.store_id, record }
+                ServerRequest::ExchangePosition {
+                    store_id: self.store_id,
+                    address: self.address.clone(),
+                    record,
+                }
             };
             let result = self.server_client.call_with_current_request(create_request).await;
             if let Ok(ServerResponse::CommittedPosition(leader_record)) = result {

@@ -140,7 +140,8 @@ impl<'a> PlacementPlanner<'a> {
         let other_stores = exclude_store(&group.stores, old_store);
         let mut kept_stores = other_stores.iter().copied().filter(|&store_id| !is_lost(store_id)).peekable();
         if (old_store.is_none() && group.stores.len() == REPLICA_COUNT)
-            || kept_stores.peek().is_none()
+            || (kept_stores.peek().is_none()
+                && !group.leaving_stores.iter().any(|store_id| targets.contains(store_id)))
             || !kept_stores.all(|store_id| self.has_reconciled(epochs, store_id, group_index))
         {
             return None;
