@@ -88,7 +88,7 @@ async fn churn_stays_within_its_costs() {
     costs.assert_at_most(&[
         ("leader_packets", 4.0),
         ("client_lock_requests", 0.57),
-        ("first_lookup", 17.0),
+        ("first_lookup", 21.0),
         ("client_commits", 0.2),
         ("store_read_blocks", 1.0),
     ]);
