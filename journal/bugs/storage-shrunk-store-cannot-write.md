@@ -6,12 +6,12 @@ Script: `storage/shrunk-store-cannot-write`. Found by a tester (a model).
 
 **Cause.** No zone was free and the file could not grow, so compaction had no target.
 
-**Fix.** A store refuses a lowered capacity without the three reserved zones and one for new blocks, and prints the minimum. A store that has simply filled up has the same file and must start, so the
+**Fix.** A store refuses a lowered capacity without an empty zone, or without room for 1 MiB of new blocks, and prints the minimum. A store that has simply filled up has the same file and must start, so the
 previous capacity is now stored. The first start after an upgrade has none to compare with.
 
 The manual's minimum was wrong and has changed. It cannot work: a log-structured store needs free space to commit a delete, and may not exceed its capacity.
 
-**Wrong guess.** Two spare zones. Three simulation tests shrink stores further than that and still merge, so the refusal was too strict.
+**Wrong guess.** Two spare zones, and then one. Three simulation tests shrink stores further than that and still merge, so the refusal was too strict.
 
 **Test.** The script, which now takes the printed minimum after a refusal and must then write.
 

@@ -8,8 +8,8 @@ use super::layout::{RESERVED_ZONE_COUNT, ZoneFile, decode_with_checksum, encode_
 use crate::StoreError;
 
 const CAPACITY_FILE_NAME: &str = "capacity";
-/// For new blocks.
-const SPARE_ZONE_COUNT: u64 = 1;
+/// For the blocks of a commit.
+const SPARE_BYTES: u64 = 1 << 20;
 
 /// `used_bytes` is the footprint of the indexed blocks.
 pub fn check_and_record_capacity(
@@ -23,9 +23,11 @@ pub fn check_and_record_capacity(
     let read_result = disk.open_file(CAPACITY_FILE_NAME).and_then(|file| file.read_exact_at(&mut bytes, 0));
     let previous_bytes = read_result.ok().and_then(|()| decode_with_checksum::<u64>(&bytes));
 
-    let zone_count = (file.file.get_length()?.div_ceil(geometry.zone_bytes.into()))
-        .max(used_bytes.div_ceil(geometry.get_usable_zone_bytes().into()) + u64::from(RESERVED_ZONE_COUNT));
-    let required_bytes = (zone_count + SPARE_ZONE_COUNT) * u64::from(geometry.zone_bytes);
+    // Every existing zone may be partly used, and compaction needs an empty one.
+    let compaction_count = file.file.get_length()?.div_ceil(geometry.zone_bytes.into()) + 1;
+    let filled_count = (used_bytes + SPARE_BYTES).div_ceil(geometry.get_usable_zone_bytes().into());
+    let zone_count = compaction_count.max(filled_count + u64::from(RESERVED_ZONE_COUNT));
+    let required_bytes = zone_count * u64::from(geometry.zone_bytes);
     let minimum_bytes = required_bytes.min(previous_bytes.unwrap_or(0));
     if capacity_bytes < minimum_bytes {
         return Err(StoreError::Refused(format!(
