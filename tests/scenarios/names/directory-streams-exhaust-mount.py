@@ -84,9 +84,13 @@ def main(binary, directory, is_control):
             os.lseek(descriptor, 0 if IS_CONTROL else 2, os.SEEK_SET)
             read_entries(descriptor)
 
+    initial_mib = get_temporary_mib(pid)
+    print(f"initial temporary files: {initial_mib} MiB")
     memory_mib = measure_growth(keep_streams_open, lambda: get_resident_mib(pid))
     # The streams are released asynchronously, and their space would hide the next growth.
-    while get_temporary_mib(pid) > 0:
+    deadline = time.monotonic() + 60
+    while get_temporary_mib(pid) > initial_mib:
+        assert time.monotonic() < deadline, "closed streams kept their temporary file"
         time.sleep(0.1)
     disk_mib = measure_growth(seek_in_one_stream, lambda: get_temporary_mib(pid))
     print(f"expected: the mount's memory and temporary files each grow by less than {MAX_GROWTH_MIB} MiB")
