@@ -434,7 +434,9 @@ impl Filesystem for Adapter {
         reply: ReplyEmpty,
     ) {
         let (_, lock_holder) = self.record_inode_lock(inode);
-        self.respond(Ordinary, request, reply, send_empty, |context| async move {
+        // The kernel thread of an AIO `fsync` may be outside this process's PID namespace.
+        let kind = if self.state.is_closing.load(Ordering::SeqCst) { Ordinary } else { Unrestricted };
+        self.respond(kind, request, reply, send_empty, |context| async move {
             let _lock_holder = lock_holder;
             context.files.sync_file(&context.caller, handle).await
         });

@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use fuser::FileHandle;
-use logmerge_fs::{Bytes, Error, File, FileSystem, InodeNumber, LockMode, Result};
+use logmerge_fs::{Bytes, Caller, Error, File, FileSystem, InodeNumber, LockMode, Result};
 use logmerge_runtime::{HashMap, HashSet};
 use parking_lot::Mutex;
 use rustix::thread::CapabilitySet;
@@ -26,7 +26,7 @@ use self::writebacks::Writebacks;
 use crate::file_cache::{CacheHandle, FileCaches};
 use crate::handles::HandleTable;
 use crate::linux::encoded_reply::EncodedReply;
-use crate::linux::process::{ThreadStatus, has_own_user_ids};
+use crate::linux::process::{ThreadStatistics, ThreadStatus, has_own_user_ids};
 use crate::own_mount::OwnMount;
 use crate::watchdog::Watchdog;
 
@@ -132,6 +132,12 @@ impl OpenFiles {
     }
 
     pub async fn sync_file(&self, file_system: &FileSystem, handle: FileHandle) -> Result<()> {
+        let mut caller @ Caller { id: thread_id, .. } = file_system.caller();
+        // A kernel thread runs an AIO `fsync`. The opener is its probable submitter, whose lost changes it must report.
+        if thread_id == 0 || ThreadStatistics::read(thread_id).has_flag(libc::PF_KTHREAD) {
+            caller.id = self.handles.inspect(handle, |open_file| open_file.opener_id)?;
+        }
+        let file_system = &file_system.with_caller(caller);
         self.report_process_loss(
             file_system,
             self.get_current_file(file_system, handle).await?.1.sync().await,
