@@ -45,7 +45,7 @@ pub(super) async fn recover_shard(host: &ShardHost, shard: &Shard) {
             "a new shard grants only reported locks until these clients report or are fenced"
         );
         host.metrics.partial_recovery_count.inc();
-        shard.locks.start_reservation();
+        shard.start_reservation();
         apply_reports(shard).await;
         shard.advance_phase(Phase::Partial);
         wait_for_reports(shard).await;

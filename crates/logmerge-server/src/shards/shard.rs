@@ -66,6 +66,20 @@ struct ShardState {
     lock_status: LockStatus,
 }
 
+impl ShardState {
+    fn new(client_ids: BTreeSet<ClientId>) -> Self {
+        Self {
+            phase: Phase::Collecting,
+            streams: BTreeMap::new(),
+            unreported_ids: client_ids.clone(),
+            client_ids,
+            evicted_ids: BTreeSet::new(),
+            inode_users: InodeUserTable::default(),
+            lock_status: LockStatus::default(),
+        }
+    }
+}
+
 pub(super) struct Shard {
     pub id: ShardId,
     /// A map that has this shard.
@@ -99,16 +113,7 @@ impl Shard {
             min_view_index: cluster_state.applied_index().into(),
             is_collecting: true.into(),
             start_time,
-            state: Mutex::new(ShardState {
-                phase: Phase::Collecting,
-                streams: BTreeMap::new(),
-                unreported_ids: client_ids.clone(),
-                client_ids,
-                evicted_ids: BTreeSet::new(),
-                inode_users: InodeUserTable::default(),
-
-                lock_status: LockStatus::default(),
-            }),
+            state: Mutex::new(ShardState::new(client_ids)),
         }
     }
 
@@ -305,6 +310,11 @@ impl Shard {
         });
     }
 
+    /// Does nothing on a stopped shard, whose handover may have applied the reports.
+    pub fn start_reservation(&self) {
+        self.update_state(|_| self.locks.start_reservation());
+    }
+
     /// Enters `phase`, and applies the messages that it does not defer.
     pub fn advance_phase(&self, phase: Phase) {
         self.update_state(|state| {
@@ -395,6 +405,39 @@ impl Shard {
             awaited_clients: ages.into_iter().collect(),
             evicted_ids: state.evicted_ids.iter().copied().collect(),
             contended_directories,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use logmerge_format::{InodeNumber, KeyRange};
+    use logmerge_rpc::messages::LockMode;
+    use logmerge_runtime::{Metrics, Settings};
+
+    use super::*;
+
+    #[test]
+    fn reservation_after_a_handover_leaves_the_locks_unchanged() {
+        let (client_id, keys, start_time) = (ClientId(1), ShardKeys::default(), Duration::ZERO);
+        let shard = Shard {
+            id: ShardId(1),
+            map: Arc::default(),
+            keys: keys.clone(),
+            locks: Arc::new(LockTable::new(keys, &Settings::default(), &Metrics::default(), start_time)),
+            load: LoadSampler::default(),
+            reports_complete: Notify::new(),
+            min_view_index: 0.into(),
+            is_collecting: true.into(),
+            start_time,
+            state: Mutex::new(ShardState::new([client_id].into())),
+        };
+        let locks = vec![(KeyRange::for_attributes(InodeNumber::ROOT), LockMode::Exclusive)];
+        shard.assume_report(client_id, ClientReport { locks: locks.clone(), ..ClientReport::default() });
+        shard.stop();
+        for _ in 0..2 {
+            assert_eq!(shard.build_handover(vec![client_id]).unwrap().reports[0].1.locks, locks);
+            shard.start_reservation();
         }
     }
 }
