@@ -67,12 +67,9 @@ pub fn list_problems(status: &ClusterStatus, settings: &Settings) -> Vec<String>
     }
     for server in &status.shard_servers {
         let advice = match server.condition {
-            ServerCondition::Ready => continue,
+            ServerCondition::Ready | ServerCondition::Unreachable => continue,
             ServerCondition::Slow => "is slow or catching up. If this lasts, check its network and its load.",
             ServerCondition::Draining => "is passing its lock shards on before it stops.",
-            ServerCondition::Unreachable => {
-                "was unreachable for clients. Check its address and the firewalls, and restart it."
-            }
             ServerCondition::Down => {
                 "does not answer the leader. Start it, or check its address and the firewalls. Otherwise it is \
                  removed after six leases."
@@ -80,6 +77,15 @@ pub fn list_problems(status: &ClusterStatus, settings: &Settings) -> Vec<String>
         };
         problems.push(format!("Shard server {} ({}) {advice}", server.id, server.address));
     }
+    problems.extend(status.unreachable_hosts.iter().map(|host| {
+        format!(
+            "The server at {} gets no lock shards, because client {} ({}) could not reach it. Check its address and the \
+             firewalls, and restart it.",
+            host.address,
+            host.client_id,
+            host.client_name.escape_debug()
+        )
+    }));
     let active_count =
         status.stores.iter().filter(|store| store.membership == StoreMembership::Active).count();
     problems.extend(
@@ -290,6 +296,10 @@ mod tests {
         assert_problem(|status| add_store(status).misses_writes = true, "every client and worker reaches it");
         assert_problem(|status| add_store(status).missing_blocks = 7, "7 blocks to copy");
         assert_problem(|status| status.blocking_clients.push(Default::default()), "Client 0 () has kept");
+        assert_problem(
+            |status| status.unreachable_hosts.push(Default::default()),
+            "client 0 () could not reach",
+        );
         assert_problem(|status| status.space.capacity_bytes = 1000, "add a store");
         assert_problem(|status| status.backlog.trees = 7000, "throttled");
         assert_problem(|status| status.backlog.index_bytes = 1 << 40, "has reached log_index_limit");

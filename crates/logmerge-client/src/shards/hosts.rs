@@ -1,7 +1,7 @@
 //! Keeps a connection to each host of the shard map.
 //!
 //! There are no heartbeats. The leader notices a failed host and sends a new map. The client pings a host only when one of them
-//! waits for the other, and tells the leader of a host that it cannot reach while it can reach the leader.
+//! waits for the other or another host is silent, and tells the leader of a host that it cannot reach while it can reach the leader.
 
 use std::convert::Infallible;
 
@@ -53,6 +53,10 @@ impl Host {
         self.sender.clone()
     }
 
+    fn is_silent(&self) -> bool {
+        self.sender.is_none() || self.ping_age.is_some()
+    }
+
     fn send_ping(&mut self) {
         if let Some(sender) = self.sender.as_ref().filter(|_| self.ping_age.is_none()) {
             self.ping_age = Some(0);
@@ -70,8 +74,10 @@ impl State {
     pub fn finish_shard_period(&mut self, has_leader_answered: bool) {
         self.report_grant_counts();
         let (host_count, mut unreachable_ids) = (self.shards.hosts.len(), Vec::new());
+        // One fault often affects several hosts. Detecting them in turn would move the shards from each to the next.
+        let has_silent_host = self.shards.hosts.values().any(Host::is_silent);
         for (&host_id, host) in &mut self.shards.hosts {
-            let is_unreachable = has_leader_answered && (host.sender.is_none() || host.ping_age.is_some());
+            let is_unreachable = has_leader_answered && host.is_silent();
             host.unreachable_period_count =
                 if is_unreachable { host.unreachable_period_count + 1 } else { 0 };
             unreachable_ids.extend((host.unreachable_period_count > PING_TIMEOUT_PERIODS).then_some(host_id));
@@ -84,7 +90,7 @@ impl State {
             host.ping_age = host.ping_age.map(|age| age + 1);
             let mut streams = self.shards.streams.values().filter(|stream| stream.host_id == host_id);
             let received_count = std::mem::take(&mut host.received_count);
-            if received_count == 0 && streams.any(|stream| !stream.requests.is_empty()) {
+            if received_count == 0 && (has_silent_host || streams.any(|stream| !stream.requests.is_empty())) {
                 host.send_ping();
             }
             match &host.sender {

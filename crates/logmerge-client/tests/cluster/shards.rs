@@ -269,6 +269,30 @@ async fn host_that_several_clients_cannot_reach_gets_none_of_them_fenced() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn shards_leave_every_host_that_one_client_cannot_reach() {
+    for (host_count, max_duration) in [(1, SECOND * 6), (3, SECOND * 7), (5, SECOND * 7)] {
+        let (cluster, [writer, reader, _idle_clients @ ..]) = start_sharded_cluster::<5>().await;
+        let leader = cluster.wait_for_leader().await;
+        let [held_key, free_key] = find_keys(&cluster, HOST).await;
+        put_item(&writer, &held_key, "value").await;
+        let hosts = (0..3).map(NodeId::ShardServer).chain((0..3).map(NodeId::Server));
+        for host in hosts.filter(|host| *host != leader).take(host_count) {
+            cluster.network().partition_hosts("client-0", &host.to_host());
+        }
+        let start_time = Instant::now();
+        let (value, ()) = tokio::join!(get_item(&reader, &held_key), put_item(&writer, &free_key, "value"));
+        let duration = start_time.elapsed();
+        assert!(duration < max_duration, "host_count={host_count}, duration={duration:?}");
+        assert_eq!(value.unwrap(), "value");
+        // The client pings the other hosts one period after the first.
+        sleep(SECOND * 2).await;
+        let client_ids =
+            cluster.get_status().await.unreachable_hosts.into_iter().map(|host| Some(host.client_id));
+        assert_eq!(Vec::from_iter(client_ids), vec![writer.get_client_id(); host_count]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn shard_servers_that_no_client_can_reach_lose_their_shards() {
     let (cluster, [client]) = start_sharded_cluster().await;
     let mut keys = Vec::new();

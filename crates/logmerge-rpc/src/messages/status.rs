@@ -42,6 +42,7 @@ pub struct ClusterStatus {
     pub last_rollback_time: Option<u64>,
     pub servers: Vec<ServerStatus>,
     pub shard_servers: Vec<ShardServerStatus>,
+    pub unreachable_hosts: Vec<UnreachableHost>,
     pub stores: Vec<StoreStatus>,
     pub refused_peers: Vec<RefusedPeer>,
 }
@@ -183,6 +184,16 @@ pub struct BlockingClient {
     pub waited_seconds: f64,
     /// It has missed the deadline, so it gets no lease renewal until it answers.
     pub overdue: bool,
+}
+
+/// A follower or shard server that gets no lock shards, because a client could not reach it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct UnreachableHost {
+    pub server_id: ServerId,
+    pub address: String,
+    pub client_id: ClientId,
+    /// Empty if the client is no longer registered.
+    pub client_name: String,
 }
 
 /// A directory that several clients are writing.

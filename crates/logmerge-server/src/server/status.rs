@@ -6,7 +6,7 @@ use std::time::Duration;
 use logmerge_format::StoreId;
 use logmerge_rpc::messages::{
     ClientStatus, ClusterStatus, MainTreeStatus, MergeStatus, ServerCondition, ServerStatus,
-    ShardServerStatus, SpaceStatus, StoreStatus,
+    ShardServerStatus, SpaceStatus, StoreStatus, UnreachableHost,
 };
 use logmerge_runtime::{Environment, Gauge};
 use tokio::time::Instant;
@@ -84,14 +84,20 @@ impl Leader {
         status.throttled_count = self.sessions.get_throttled_count();
         status.merge.last_error = self.merge_scheduler.get_last_error();
         status.servers = self.list_servers();
-        status.shard_servers = self.list_shard_servers(state);
+        status.unreachable_hosts = self.shards.list_unreachable_hosts();
+        status.shard_servers = self.list_shard_servers(state, &status.unreachable_hosts);
         status.stores = self.list_stores(state);
         status.refused_peers = self.transport.list_refused_peers();
         status.colocated_groups = state.count_colocated_groups();
         status.unwritable_groups = self.count_unwritable_groups(state.cluster_map()) as u64;
         status.blocking_clients = self.sessions.list_blocking_clients();
+        let find_name =
+            |client_id| state.get_clients().find(|(id, _)| *id == client_id).map(|(_, name)| name);
         for client in &mut status.blocking_clients {
-            client.name.extend(state.get_clients().find(|(id, _)| *id == client.id).map(|(_, name)| name));
+            client.name.extend(find_name(client.id));
+        }
+        for host in &mut status.unreachable_hosts {
+            host.client_name.extend(find_name(host.client_id));
         }
         status.healthy = status.blocking_clients.iter().all(|client| !client.overdue)
             && status.servers.iter().all(|server| server.caught_up)
@@ -127,7 +133,11 @@ impl Leader {
         statuses.collect()
     }
 
-    fn list_shard_servers(&self, state: &ClusterState) -> Vec<ShardServerStatus> {
+    fn list_shard_servers(
+        &self,
+        state: &ClusterState,
+        unreachable_hosts: &[UnreachableHost],
+    ) -> Vec<ShardServerStatus> {
         let members = self
             .roster
             .list_members()
@@ -138,7 +148,9 @@ impl Leader {
                 id,
                 address,
                 condition: match condition {
-                    ServerCondition::Ready if self.shards.is_excluded(id) => ServerCondition::Unreachable,
+                    ServerCondition::Ready if unreachable_hosts.iter().any(|host| host.server_id == id) => {
+                        ServerCondition::Unreachable
+                    }
                     condition => condition,
                 },
                 source: feed_source,

@@ -254,7 +254,10 @@ impl<'a> Stream<'a> {
                 });
             }
             ClientMessage::HostUnreachable(host_id) => {
-                context.shards.record_unreachable_host(client_id, host_id)
+                // Other clients may not have detected the fault yet, and the next host may be unreachable too.
+                if context.shards.record_unreachable_host(client_id, host_id) {
+                    context.update_state(|state| state.restart_deadlines(context.get_time(), |_| true));
+                }
             }
             ClientMessage::RequestCredit { kind, required_bytes, desired_bytes } => {
                 let request = CreditRequest {

@@ -1,7 +1,7 @@
 //! The leader's side of the shards: it chooses their hosts, writes the map, and learns which clients they wait for.
 //!
-//! Only the leader stops a client's renewals. It first moves the shards off a host that several clients cannot reach, and a
-//! new shard's waits start anew, so a half-connected host gets no healthy client fenced.
+//! Only the leader stops a client's renewals. It moves the shards off a host that any client cannot reach, and restarts the
+//! deadlines, so a half-connected host gets no healthy client fenced. The leader itself is the host of last resort.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use logmerge_format::ClientId;
 use logmerge_raft::{Leadership, NotLeader};
 use logmerge_rpc::messages::{
     ContendedDirectory, HostId, HostSpec, MAX_CONTENDED_DIRECTORIES, ServerCondition, ServerId, ShardId,
-    ShardMap,
+    ShardMap, UnreachableHost,
 };
 use logmerge_runtime::{HashMap, Settings};
 use parking_lot::Mutex;
@@ -22,13 +22,12 @@ use super::control::{ControlResponse, LeaderRequest, REPORTS_PER_LEASE, ShardRep
 use super::host::ShardHost;
 use super::load::LoadWindow;
 use super::planner::plan_shards;
-use crate::server::Roster;
+use crate::server::{Member, Roster};
 use crate::state::{ClusterState, Command, ShardLayout};
 
 const FAILURE_MEMORY_LEASES: u32 = 30;
 /// A host with this multiple of the mean load is relieved however recently the map has changed.
 const LARGE_IMBALANCE_RATIO: f64 = 1.7;
-const MIN_COMPLAINING_CLIENTS: usize = 2;
 
 /// A client that a shard waits for.
 #[derive(Clone, Copy)]
@@ -51,6 +50,8 @@ struct HostState {
     /// Until this time the host has no shard because of such complaints.
     exclusion_end_time: Duration,
     exclusion_count: u32,
+    /// A client whose complaint caused the last exclusion.
+    excluding_client_id: ClientId,
     /// How often the host has lost its shards since it last kept them for `FAILURE_MEMORY_LEASES`, and when it last did.
     failure_count: u32,
     failure_time: Duration,
@@ -148,9 +149,14 @@ impl ShardCoordinator {
             complaint_times: BTreeMap::new(),
             exclusion_end_time: Duration::ZERO,
             exclusion_count: 0,
+            excluding_client_id: ClientId::default(),
             failure_count: 0,
             failure_time: now,
         });
+        if host.id != host_id {
+            host.complaint_times.clear();
+            host.exclusion_end_time = Duration::ZERO;
+        }
         (host.id, host.report_time) = (host_id, now);
         if applied_index >= host.lag_marker.0 {
             host.lag_marker = (self.host.context.state.applied_index(), now);
@@ -178,13 +184,20 @@ impl ShardCoordinator {
             .collect()
     }
 
-    /// Whether the server has no shard because clients could not reach it.
-    pub fn is_excluded(&self, server_id: ServerId) -> bool {
-        self.reports
-            .lock()
-            .hosts
-            .get(&server_id)
-            .is_some_and(|host| self.get_time() < host.exclusion_end_time)
+    /// The servers that have no shard because a client could not reach them, without the clients' names.
+    pub fn list_unreachable_hosts(&self) -> Vec<UnreachableHost> {
+        let (now, members) = (self.get_time(), self.roster.list_members());
+        let hosts = &self.reports.lock().hosts;
+        let to_status = |member: Member| {
+            let host = hosts.get(&member.id).filter(|host| now < host.exclusion_end_time)?;
+            Some(UnreachableHost {
+                server_id: member.id,
+                address: member.address,
+                client_id: host.excluding_client_id,
+                client_name: String::new(),
+            })
+        };
+        members.into_iter().filter_map(to_status).collect()
     }
 
     /// Call it when a fence has applied.
@@ -192,12 +205,12 @@ impl ShardCoordinator {
         self.host.state_change_awaited.notify_one();
     }
 
-    pub fn record_unreachable_host(&self, client_id: ClientId, host_id: HostId) {
-        if let Some(host) =
-            self.reports.lock().hosts.get_mut(&host_id.server_id).filter(|host| host.id == host_id)
-        {
-            host.complaint_times.insert(client_id, self.get_time());
-        }
+    /// Returns whether the shards of `host_id` can move to another host.
+    pub fn record_unreachable_host(&self, client_id: ClientId, host_id: HostId) -> bool {
+        let hosts = &mut self.reports.lock().hosts;
+        let host =
+            hosts.get_mut(&host_id.server_id).filter(|host| host.id == host_id && host_id != self.host.id);
+        host.map(|host| host.complaint_times.insert(client_id, self.get_time())).is_some()
     }
 
     /// The oldest wait for each client, in the shards that are still reporting.
@@ -256,7 +269,13 @@ impl ShardCoordinator {
             );
             let chosen_ids = BTreeSet::from_iter(hosts.iter().map(|host| host.id));
             // If most hosts seem to fail at once, this leader may be at fault, and the move would overload the others.
-            if assigned_ids.difference(&chosen_ids).count() <= (assigned_ids.len() / 2).max(2) {
+            // An exclusion is not this leader's observation, and its client has already waited for half a lease.
+            let is_excluded = |id: &HostId| {
+                self.reports.lock().hosts.get(&id.server_id).is_some_and(|host| now < host.exclusion_end_time)
+            };
+            if assigned_ids.difference(&chosen_ids).count() <= (assigned_ids.len() / 2).max(2)
+                || assigned_ids.iter().any(is_excluded)
+            {
                 majority_time = now;
             }
             let is_postponed = now > majority_time && now < majority_time + lease / 5;
@@ -293,7 +312,7 @@ impl ShardCoordinator {
             (self.roster.list_members(), self.leadership.read(|state| state.get_clients().len()));
         let Reports { hosts, slow_eviction, shards } = &mut *self.reports.lock();
         hosts.retain(|server_id, _| members.iter().any(|member| member.id == *server_id));
-        exclude_unreachable_host(hosts, client_count, now, *lease);
+        exclude_unreachable_hosts(hosts, &members, client_count, now, *lease);
 
         let (mut current, mut candidates) = (Vec::new(), Vec::new());
         for member in members.iter().filter(|member| member.id != self.host.id.server_id) {
@@ -407,30 +426,33 @@ impl ShardCoordinator {
     }
 }
 
-/// Unless most clients complain, at most a third of the hosts are excluded at once, since the clients may be at fault.
-fn exclude_unreachable_host(
+/// One complaint excludes a host. A host that is not `Ready` may only be overloaded, and each move adds to the load of the others.
+/// So once a third of the hosts are excluded, such a host needs the complaints of most clients.
+fn exclude_unreachable_hosts(
     hosts: &mut BTreeMap<ServerId, HostState>,
+    members: &[Member],
     client_count: usize,
     now: Duration,
     lease: Duration,
 ) {
-    for host in hosts.values_mut() {
+    let limit = hosts.len().div_ceil(3);
+    let mut excluded_count = hosts.values().filter(|host| now < host.exclusion_end_time).count();
+    for member in members {
+        let Some(host) = hosts.get_mut(&member.id) else { continue };
         host.complaint_times.retain(|_, time| now < *time + lease / 2 && now >= host.exclusion_end_time);
-    }
-    let is_below_limit =
-        hosts.values().filter(|host| now < host.exclusion_end_time).count() < hosts.len().div_ceil(3);
-    if let Some(host) = hosts.values_mut().max_by_key(|host| host.complaint_times.len())
-        && (host.complaint_times.len() > client_count / 2
-            || is_below_limit && host.complaint_times.len() >= MIN_COMPLAINING_CLIENTS)
-    {
-        let client_ids = Vec::from_iter(std::mem::take(&mut host.complaint_times).into_keys());
-        tracing::warn!(
-            server_id = host.id.server_id.0,
-            ?client_ids,
-            "moving the shards off a server that clients cannot reach"
-        );
-        // Each return of a host that is still unreachable stalls its keys for half a lease.
-        host.exclusion_end_time = now + lease * (30 << host.exclusion_count.min(6));
-        host.exclusion_count += 1;
+        let is_limited = excluded_count >= limit && member.condition != ServerCondition::Ready;
+        if host.complaint_times.len() > if is_limited { client_count / 2 } else { 0 } {
+            let client_ids = Vec::from_iter(std::mem::take(&mut host.complaint_times).into_keys());
+            tracing::warn!(
+                server_id = host.id.server_id.0,
+                ?client_ids,
+                "moving the shards off a server that clients cannot reach"
+            );
+            // Each return of a host that is still unreachable stalls its keys for half a lease.
+            host.exclusion_end_time = now + lease * (30 << host.exclusion_count.min(6));
+            host.exclusion_count += 1;
+            host.excluding_client_id = client_ids[0];
+            excluded_count += 1;
+        }
     }
 }
