@@ -10,6 +10,9 @@ use crate::session::stream::PendingRequest;
 use crate::state::State;
 use crate::{Client, ClientError};
 
+/// Bounds the size of the client's report, and the time for which the leader applies it. Concurrent requests can exceed it slightly.
+pub(crate) const MAX_ADVISORY_LOCKS: usize = 1 << 18;
+
 /// A `Lock` request whose caller has not taken the answer. Those of one owner do not overlap, so each can be undone.
 pub(crate) struct LockAttempt {
     request_id: RequestId,
@@ -64,7 +67,14 @@ fn intersect_locks(first: &AdvisoryLock, second: &AdvisoryLock) -> Option<Adviso
 
 impl State {
     fn list_owner_locks(&self, lock: &AdvisoryLock) -> Vec<AdvisoryLock> {
-        self.advisory_locks.iter().copied().filter(|held| held.overlaps_with_same_owner(lock)).collect()
+        self.advisory_locks.iter_owner_locks(*lock).collect()
+    }
+
+    fn check_lock_limit(&self, action: AdvisoryAction, lock: AdvisoryLock) -> Result<(), ClientError> {
+        if self.advisory_locks.len() >= MAX_ADVISORY_LOCKS && self.advisory_locks.adds_locks(action, lock) {
+            return Err(ClientError::TooManyLocks);
+        }
+        Ok(())
     }
 
     /// Leaves the owner what it holds whether or not the leader has granted the request. It needs no answer, which may depend on a
@@ -76,7 +86,7 @@ impl State {
             if let PendingRequest::Advisory(action @ AdvisoryAction::Unlock, unlocked, _) = request
                 && unlocked.overlaps_with_same_owner(&lock)
             {
-                action.apply_to(&mut self.advisory_locks, *unlocked);
+                self.advisory_locks.apply_action(*action, *unlocked);
             }
         }
         let mut retained = Vec::from_iter(
@@ -86,7 +96,7 @@ impl State {
             let list_parts = |old| retained.iter().filter_map(move |held| intersect_locks(old, held));
             retained = replaced.iter().flat_map(list_parts).collect();
         }
-        lock.replace_range(&mut self.advisory_locks, &retained);
+        self.advisory_locks.replace_range(lock, &retained);
         self.send(ClientAdvisoryMessage::CancelLock { request_id, lock, retained });
     }
 
@@ -100,7 +110,7 @@ impl State {
                         {
                             self.lock_attempts[index].replaced = Some(self.list_owner_locks(&lock));
                         }
-                        action.apply_to(&mut self.advisory_locks, lock);
+                        self.advisory_locks.apply_action(action, lock);
                     }
                     reply.send(conflict).ok();
                 }
@@ -174,6 +184,7 @@ impl Client {
         lock: AdvisoryLock,
         confirms_conflict: bool,
     ) -> Result<AttemptGuard<'_>, ClientError> {
+        self.shared.state.lock().check_lock_limit(AdvisoryAction::Lock, lock)?;
         let try_send = |state: &mut State| {
             if let Some(other) =
                 state.lock_attempts.iter_mut().find(|other| other.lock.overlaps_with_same_owner(&lock))
@@ -187,9 +198,9 @@ impl Client {
                     ClientAdvisoryMessage::Advisory { request_id, action, lock, confirms_conflict }
                 })?;
             state.lock_attempts.push(LockAttempt { request_id, lock, replaced: None, is_awaited: false });
-            let is_downgraded =
-                |held: &AdvisoryLock| held.is_exclusive && held.overlaps_with_same_owner(&lock);
-            Some((request_id, reply, !lock.is_exclusive && state.advisory_locks.iter().any(is_downgraded)))
+            let is_downgrade = !lock.is_exclusive
+                && state.advisory_locks.iter_owner_locks(lock).any(|held| held.is_exclusive);
+            Some((request_id, reply, is_downgrade))
         };
         let (request_id, reply, is_downgrade) = self.shared.wait_until(try_send).await?;
         Ok(AttemptGuard { shared: &self.shared, request_id, reply, is_downgrade, is_answered: false })
@@ -216,18 +227,17 @@ impl Client {
 
     /// As on Linux, an upgrade of a `flock` first drops the shared lock, so that two upgrades cannot deadlock.
     async fn release_before_upgrade(&self, lock: AdvisoryLock) -> Result<(), ClientError> {
-        let is_replaced = |held: &AdvisoryLock| held.overlaps_with_same_owner(&lock) && !held.is_exclusive;
         let is_upgrade = lock.is_flock
             && lock.is_exclusive
-            && self.shared.state.lock().advisory_locks.iter().any(is_replaced);
+            && self.shared.state.lock().advisory_locks.iter_owner_locks(lock).any(|held| !held.is_exclusive);
         if is_upgrade { self.release_advisory_lock(lock).await } else { Ok(()) }
     }
 
     /// Sends nothing if the owner holds no lock in the range. Waits for no other request, since confirmations wait for releases.
     pub async fn release_advisory_lock(&self, lock: AdvisoryLock) -> Result<(), ClientError> {
-        let is_held =
-            self.shared.state.lock().advisory_locks.iter().any(|held| held.overlaps_with_same_owner(&lock));
+        let is_held = self.shared.state.lock().advisory_locks.iter_owner_locks(lock).next().is_some();
         if is_held {
+            self.shared.state.lock().check_lock_limit(AdvisoryAction::Unlock, lock)?;
             self.apply_advisory_action(AdvisoryAction::Unlock, lock).await?;
         }
         Ok(())

@@ -16,6 +16,8 @@ pub enum ClientError {
     BacklogFull,
     #[error("no space left in the file system")]
     NoSpace,
+    #[error("the client holds too many file locks (limit={})", crate::advisory::MAX_ADVISORY_LOCKS)]
+    TooManyLocks,
     /// The client was fenced before the changes were committed. It rejoins by itself.
     #[error("the client was fenced and its uncommitted changes are lost")]
     Fenced,

@@ -114,6 +114,7 @@ impl From<ClientError> for Error {
             ClientError::BacklogFull => ErrorKind::BacklogFull,
             ClientError::NoSpace => ErrorKind::Posix(libc::ENOSPC),
             ClientError::IncompleteDowngrade => ErrorKind::Posix(libc::EIO),
+            ClientError::TooManyLocks => ErrorKind::Posix(libc::ENOLCK),
             ClientError::Fenced => ErrorKind::Fenced,
             ClientError::Closed => ErrorKind::Closed,
             ClientError::Refused(_) => ErrorKind::Refused,

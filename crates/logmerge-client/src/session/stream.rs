@@ -62,8 +62,10 @@ impl State {
     pub fn open_stream(&mut self, sender: Sender<ClientMessage>, name: String) {
         self.metrics.streams.inc();
         self.stream = Some(Stream { sender, requests: HashMap::default(), confirmations: Vec::new() });
-        let report =
-            SessionReport { advisory_locks: self.advisory_locks.clone(), credit: self.compute_held_credit() };
+        let report = SessionReport {
+            advisory_locks: self.advisory_locks.to_vec(),
+            credit: self.compute_held_credit(),
+        };
         let stream_number = self.advance_tick();
         let lease = self.environment.settings.lease;
         self.send(ClientMessage::Open {

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 pub(crate) use lock::StateLock;
 use logmerge_format::{ClientId, HybridTime, InodeNumber, SegmentId, TreeId};
-use logmerge_rpc::messages::AdvisoryLock;
+use logmerge_rpc::messages::{AdvisoryLock, AdvisoryLockSet};
 use logmerge_runtime::{Environment, HashMap};
 pub(crate) use process::Lifecycle;
 use process::ProcessState;
@@ -59,7 +59,7 @@ pub(crate) struct State {
     pub free_segments: VecDeque<SegmentId>,
     /// Exclusively locked inodes that another client had open at the time of the grant.
     pub open_elsewhere: BTreeSet<InodeNumber>,
-    pub advisory_locks: Vec<AdvisoryLock>,
+    pub advisory_locks: AdvisoryLockSet,
     /// Survives a fence.
     pub lock_attempts: Vec<crate::advisory::LockAttempt>,
     /// The operations that have been blocked and have not finished.
@@ -97,7 +97,7 @@ impl State {
             free_inodes: FreeInodes::default(),
             free_segments: VecDeque::new(),
             open_elsewhere: BTreeSet::new(),
-            advisory_locks: Vec::new(),
+            advisory_locks: AdvisoryLockSet::default(),
             lock_attempts: Vec::new(),
             operations: HashMap::default(),
             pending_records: Vec::new(),
@@ -127,7 +127,7 @@ impl State {
         }
         open.handle
             .set_outcome(open.first_write_time.is_none().then_some(self.process.last_commit_sequence()));
-        advisory_locks
+        advisory_locks.to_vec()
     }
 
     pub fn advance_lifecycle(&mut self, lifecycle: Lifecycle) {

@@ -1,6 +1,6 @@
 //! Leases, failover and fencing.
 
-use logmerge_client::{TransactionHandle, TransactionStatus};
+use logmerge_client::{AdvisoryLock, TransactionHandle, TransactionStatus};
 use logmerge_rpc::{ClusterCredentials, Role, Transport};
 use logmerge_testkit::NodeId;
 use tokio::time::{sleep, timeout};
@@ -67,6 +67,30 @@ async fn client_that_reaches_no_store_is_fenced() {
     (0..3).for_each(|index| cluster.network().partition_hosts(&NodeId::Store(index).to_host(), "client-0"));
     let key = Key::for_inode(create_inode(&fenced).await);
     assert_eq!(tokio::join!(fenced.commit(), get_item(&other, &key)), (Err(ClientError::Fenced), None));
+}
+
+#[tokio::test(start_paused = true)]
+async fn advisory_locks_are_limited_and_survive_a_failover_at_the_limit() {
+    const LOCK_COUNT: u64 = 1 << 18;
+    let (cluster, [holder, other]) = start_cluster(Settings::default()).await;
+    let lock = AdvisoryLock { is_flock: false, ..create_advisory_lock(create_inode(&holder).await) };
+    let create_range = |first_byte, last_byte| AdvisoryLock { first_byte, last_byte, ..lock };
+    let create_record = |index| create_range(index * 4, index * 4 + 2);
+    for indexes in Vec::from_iter(0..LOCK_COUNT).chunks(256) {
+        let requests = indexes.iter().map(|index| holder.try_acquire_advisory_lock(create_record(*index)));
+        futures::future::try_join_all(requests).await.unwrap();
+    }
+    let excess = create_record(LOCK_COUNT);
+    assert_eq!(holder.try_acquire_advisory_lock(excess).await, Err(ClientError::TooManyLocks));
+    assert_eq!(holder.release_advisory_lock(create_range(1, 1)).await, Err(ClientError::TooManyLocks));
+
+    cluster.restart_node(cluster.wait_for_leader().await).await;
+    let last = create_record(LOCK_COUNT - 1);
+    assert_eq!(other.test_advisory_lock(last).await, Ok(Some(last)));
+    // The first request joins two locks.
+    for lock in [create_range(3, 3), excess] {
+        assert_eq!(holder.try_acquire_advisory_lock(lock).await, Ok(None));
+    }
 }
 
 /// The time is simulated.

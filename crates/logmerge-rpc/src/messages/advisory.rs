@@ -1,5 +1,8 @@
 //! `flock` and `fcntl` locks.
 
+use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Included};
+
 use logmerge_format::InodeNumber;
 use serde::{Deserialize, Serialize};
 
@@ -29,17 +32,17 @@ impl AdvisoryLock {
         self.owner == other.owner && self.overlaps(other)
     }
 
-    /// Replaces the locks of `held` that have this owner and range by `retained`.
-    pub fn replace_range(self, held: &mut Vec<Self>, retained: &[Self]) {
-        AdvisoryAction::Unlock.apply_to(held, self);
-        retained.iter().for_each(|lock| AdvisoryAction::Lock.apply_to(held, *lock));
+    fn get_key(&self) -> LockKey {
+        (self.inode, self.is_flock, self.owner, self.first_byte)
     }
 
-    /// POSIX merges the adjacent locks of one owner and type.
-    fn can_merge_with(&self, other: &Self) -> bool {
-        let (first_byte, last_byte) = (self.first_byte.saturating_sub(1), self.last_byte.saturating_add(1));
-        self.is_exclusive == other.is_exclusive
-            && Self { first_byte, last_byte, ..*self }.overlaps_with_same_owner(other)
+    /// Extends the range by one byte at each end, so that it overlaps the adjacent locks.
+    fn widen_range(self) -> Self {
+        Self {
+            first_byte: self.first_byte.saturating_sub(1),
+            last_byte: self.last_byte.saturating_add(1),
+            ..self
+        }
     }
 }
 
@@ -51,29 +54,92 @@ pub enum AdvisoryAction {
     Unlock,
 }
 
-impl AdvisoryAction {
-    /// Applies this successful action to `held`, the locks of one client.
-    pub fn apply_to(self, held: &mut Vec<AdvisoryLock>, lock: AdvisoryLock) {
-        if self == Self::Test {
+/// `inode`, `is_flock`, `owner` and `first_byte`.
+type LockKey = (InodeNumber, bool, u64, u64);
+
+/// The locks of one client. Those of one owner are disjoint.
+#[derive(Debug, Default)]
+pub struct AdvisoryLockSet(BTreeMap<LockKey, AdvisoryLock>);
+
+impl AdvisoryLockSet {
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn to_vec(&self) -> Vec<AdvisoryLock> {
+        self.0.values().copied().collect()
+    }
+
+    /// The locks of the owner of `lock` that overlap it, in byte order.
+    pub fn iter_owner_locks(&self, lock: AdvisoryLock) -> impl Iterator<Item = AdvisoryLock> {
+        let (first_key, last_key) =
+            (lock.get_key(), AdvisoryLock { first_byte: lock.last_byte, ..lock }.get_key());
+        let following = self.0.range(first_key..).take_while(move |(key, _)| **key <= last_key);
+        let candidates = self.0.range(..first_key).next_back().into_iter().chain(following);
+        candidates.map(|(_, held)| *held).filter(move |held| held.overlaps_with_same_owner(&lock))
+    }
+
+    /// The owners that have a lock with the inode and family of `lock`.
+    pub fn iter_owners(
+        &self,
+        AdvisoryLock { inode, is_flock, .. }: AdvisoryLock,
+    ) -> impl Iterator<Item = u64> {
+        let find_owner = move |start| {
+            let end = Included((inode, is_flock, u64::MAX, u64::MAX));
+            self.0.range((start, end)).next().map(|(_, held)| held.owner)
+        };
+        std::iter::successors(find_owner(Included((inode, is_flock, 0, 0))), move |owner| {
+            find_owner(Excluded((inode, is_flock, *owner, u64::MAX)))
+        })
+    }
+
+    /// Applies an action that has succeeded.
+    pub fn apply_action(&mut self, action: AdvisoryAction, lock: AdvisoryLock) {
+        if action == AdvisoryAction::Test {
             return;
         }
-        let replaced: Vec<_> = held.extract_if(.., |old| old.overlaps_with_same_owner(&lock)).collect();
-        for old in replaced {
+        let mut merged = lock;
+        for old in Vec::from_iter(self.iter_owner_locks(lock.widen_range())) {
+            self.0.remove(&old.get_key());
+            // POSIX merges the adjacent locks of one owner and type.
+            if action == AdvisoryAction::Lock && old.is_exclusive == lock.is_exclusive {
+                merged.first_byte = merged.first_byte.min(old.first_byte);
+                merged.last_byte = merged.last_byte.max(old.last_byte);
+                continue;
+            }
             if old.first_byte < lock.first_byte {
-                held.push(AdvisoryLock { last_byte: lock.first_byte - 1, ..old });
+                self.insert_lock(AdvisoryLock { last_byte: lock.first_byte - 1, ..old });
             }
             if old.last_byte > lock.last_byte {
-                held.push(AdvisoryLock { first_byte: lock.last_byte + 1, ..old });
+                self.insert_lock(AdvisoryLock { first_byte: lock.last_byte + 1, ..old });
             }
         }
-        if self == Self::Lock {
-            let mut merged = lock;
-            for adjacent in held.extract_if(.., |old| old.can_merge_with(&lock)) {
-                merged.first_byte = merged.first_byte.min(adjacent.first_byte);
-                merged.last_byte = merged.last_byte.max(adjacent.last_byte);
-            }
-            held.push(merged);
+        if action == AdvisoryAction::Lock {
+            self.insert_lock(merged);
         }
+    }
+
+    /// Whether [`Self::apply_action`] would raise the number of locks.
+    pub fn adds_locks(&self, action: AdvisoryAction, lock: AdvisoryLock) -> bool {
+        let mut affected =
+            Self(self.iter_owner_locks(lock.widen_range()).map(|old| (old.get_key(), old)).collect());
+        let previous_count = affected.len();
+        affected.apply_action(action, lock);
+        affected.len() > previous_count
+    }
+
+    /// Replaces the locks that have the owner and range of `lock` by `retained`.
+    pub fn replace_range(&mut self, lock: AdvisoryLock, retained: &[AdvisoryLock]) {
+        self.apply_action(AdvisoryAction::Unlock, lock);
+        retained.iter().for_each(|lock| self.apply_action(AdvisoryAction::Lock, *lock));
+    }
+
+    fn insert_lock(&mut self, lock: AdvisoryLock) {
+        self.0.insert(lock.get_key(), lock);
     }
 }
 

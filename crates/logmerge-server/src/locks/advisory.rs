@@ -8,11 +8,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use logmerge_format::{ClientId, InodeNumber};
-use logmerge_rpc::messages::{AdvisoryAction, AdvisoryLock, RequestId, ServerAdvisoryMessage};
+use logmerge_rpc::messages::{
+    AdvisoryAction, AdvisoryLock, AdvisoryLockSet, RequestId, ServerAdvisoryMessage,
+};
 
 #[derive(Default)]
 struct InodeLocks {
-    held: BTreeMap<ClientId, Vec<AdvisoryLock>>,
+    held: BTreeMap<ClientId, AdvisoryLockSet>,
     /// Clients that met a conflict since the last change.
     watchers: BTreeSet<ClientId>,
 }
@@ -43,6 +45,8 @@ impl PendingConfirmation {
 #[derive(Default)]
 pub(crate) struct AdvisoryTable {
     inodes: BTreeMap<InodeNumber, InodeLocks>,
+    /// The inodes on which each client holds a lock or is a watcher.
+    client_inodes: BTreeSet<(ClientId, InodeNumber)>,
     confirmations: BTreeMap<u64, PendingConfirmation>,
     last_confirmation_id: u64,
     messages: Vec<(ClientId, ServerAdvisoryMessage)>,
@@ -90,7 +94,7 @@ impl AdvisoryTable {
         self.confirmations.retain(|_, pending| {
             (pending.request.client_id, pending.request.request_id) != (client_id, request_id)
         });
-        self.update_locks(client_id, lock.inode, |held| lock.replace_range(held, retained));
+        self.update_locks(client_id, lock.inode, |held| held.replace_range(lock, retained));
     }
 
     /// Call it in each tick. Returns the holders that a request waits for, each with the start of its deadline.
@@ -121,37 +125,40 @@ impl AdvisoryTable {
         lock: AdvisoryLock,
     ) -> Option<(ClientId, AdvisoryLock)> {
         let locks = self.inodes.entry(lock.inode).or_default();
-        let mut all_held = locks.held.iter().flat_map(|(id, held)| held.iter().map(|held| (*id, *held)));
-        let conflict = all_held.find(|(id, held)| {
-            (*id, held.owner) != (client_id, lock.owner)
-                && held.overlaps(&lock)
-                && (held.is_exclusive || lock.is_exclusive)
-        });
+        let conflict =
+            locks.held.iter().filter(|_| action != AdvisoryAction::Unlock).find_map(|(&id, held)| {
+                let other_owners =
+                    held.iter_owners(lock).filter(|owner| (id, *owner) != (client_id, lock.owner));
+                let mut overlapping =
+                    other_owners.flat_map(|owner| held.iter_owner_locks(AdvisoryLock { owner, ..lock }));
+                Some((id, overlapping.find(|other| other.is_exclusive || lock.is_exclusive)?))
+            });
         match (action, conflict) {
             (AdvisoryAction::Test, Some(_)) => return conflict,
             (AdvisoryAction::Lock, Some(_)) => {
                 locks.watchers.insert(client_id);
+                self.client_inodes.insert((client_id, lock.inode));
                 return conflict;
             }
             _ => {}
         }
-        self.update_locks(client_id, lock.inode, |held| action.apply_to(held, lock));
+        self.update_locks(client_id, lock.inode, |held| held.apply_action(action, lock));
         None
     }
 
     /// Replaces all state of the client. A reported lock may conflict with another until its client repeats an
     /// unanswered unlock.
     pub fn replace_client(&mut self, client_id: ClientId, reported_locks: &[AdvisoryLock]) {
-        let mut locked_inodes = Vec::new();
-        for (inode, locks) in &mut self.inodes {
-            locks.watchers.remove(&client_id);
-            locked_inodes.extend(locks.held.contains_key(&client_id).then_some(*inode));
+        let entries =
+            self.client_inodes.range((client_id, InodeNumber(0))..=(client_id, InodeNumber(u64::MAX)));
+        for (_, inode) in Vec::from_iter(entries.copied()) {
+            self.inodes.entry(inode).and_modify(|locks| _ = locks.watchers.remove(&client_id));
+            self.update_locks(client_id, inode, |held| *held = AdvisoryLockSet::default());
         }
-        for inode in locked_inodes {
-            self.update_locks(client_id, inode, Vec::clear);
-        }
-        for lock in reported_locks {
-            self.update_locks(client_id, lock.inode, |held| AdvisoryAction::Lock.apply_to(held, *lock));
+        for locks in reported_locks.chunk_by(|left, right| left.inode == right.inode) {
+            self.update_locks(client_id, locks[0].inode, |held| {
+                locks.iter().for_each(|lock| held.apply_action(AdvisoryAction::Lock, *lock))
+            });
         }
         self.confirmations.retain(|_, pending| pending.request.client_id != client_id);
         let unanswered =
@@ -170,16 +177,23 @@ impl AdvisoryTable {
         &mut self,
         client_id: ClientId,
         inode: InodeNumber,
-        update: impl FnOnce(&mut Vec<AdvisoryLock>),
+        update: impl FnOnce(&mut AdvisoryLockSet),
     ) {
         let locks = self.inodes.entry(inode).or_default();
         let held = locks.held.entry(client_id).or_default();
         update(held);
         if held.is_empty() {
             locks.held.remove(&client_id);
+            self.client_inodes.remove(&(client_id, inode));
+        } else {
+            self.client_inodes.insert((client_id, inode));
         }
-        let watchers = std::mem::take(&mut locks.watchers).into_iter();
-        self.messages.extend(watchers.map(|id| (id, ServerAdvisoryMessage::AdvisoryLocksChanged(inode))));
+        for watcher_id in std::mem::take(&mut locks.watchers) {
+            self.messages.push((watcher_id, ServerAdvisoryMessage::AdvisoryLocksChanged(inode)));
+            if !locks.held.contains_key(&watcher_id) {
+                self.client_inodes.remove(&(watcher_id, inode));
+            }
+        }
         if locks.held.is_empty() {
             self.inodes.remove(&inode);
         }

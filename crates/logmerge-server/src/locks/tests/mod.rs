@@ -356,6 +356,48 @@ fn advisory_conflict_is_notified_when_the_holder_is_removed() {
 }
 
 #[test]
+fn advisory_lock_set_equals_a_model_of_single_bytes() {
+    use rand::prelude::*;
+    const BYTE_COUNT: usize = 12;
+    let (mut random, mut set) =
+        (StdRng::seed_from_u64(1), logmerge_rpc::messages::AdvisoryLockSet::default());
+    let mut model = [[None; BYTE_COUNT]; 3];
+    let create_lock = |owner: usize, first_byte: usize, last_byte: usize, is_exclusive| AdvisoryLock {
+        inode: FILE,
+        is_flock: false,
+        owner: owner as u64,
+        process_id: 1,
+        first_byte: first_byte as u64,
+        last_byte: last_byte as u64,
+        is_exclusive,
+    };
+    for _ in 0..5000 {
+        let (owner, first_byte) = (random.random_range(0..3), random.random_range(0..BYTE_COUNT));
+        let last_byte = random.random_range(first_byte..BYTE_COUNT);
+        let mode = random.random_bool(0.5).then(|| random.random_bool(0.5));
+        let action = if mode.is_some() { AdvisoryAction::Lock } else { AdvisoryAction::Unlock };
+        let lock = create_lock(owner, first_byte, last_byte, mode == Some(true));
+        let (previous_count, adds_locks) = (set.len(), set.adds_locks(action, lock));
+        set.apply_action(action, lock);
+        model[owner][first_byte..=last_byte].fill(mode);
+
+        let mut expected = Vec::new();
+        for (owner, modes) in model.iter().enumerate() {
+            let mut offset = 0;
+            for run in modes.chunk_by(PartialEq::eq) {
+                expected.extend(run[0].map(|mode| create_lock(owner, offset, offset + run.len() - 1, mode)));
+                offset += run.len();
+            }
+        }
+        assert_eq!(set.to_vec(), expected);
+        assert_eq!(adds_locks, expected.len() > previous_count);
+        let expected_owners =
+            expected.chunk_by(|left, right| left.owner == right.owner).map(|locks| locks[0].owner);
+        assert!(set.iter_owners(lock).eq(expected_owners));
+    }
+}
+
+#[test]
 fn queued_reports_take_effect_with_their_releases_and_without_their_conflicts() {
     let mut table = create_table();
     let get_range = |name| specify_name(name, Exclusive).required;
