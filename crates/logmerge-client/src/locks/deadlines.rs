@@ -1,5 +1,5 @@
 //! Extends the deadlines of revocations that wait for slow stores. A client that makes no progress gets no extension, so it
-//! is fenced unless the leader sees a store outage.
+//! is fenced unless the leader attributes that to a store outage.
 
 use std::time::Duration;
 
@@ -17,6 +17,7 @@ pub(crate) struct RevocationDelays {
     has_slow_load: bool,
     /// When a load last failed because no replica was available.
     load_failure_time: Option<Duration>,
+    slow_load_time: Option<Duration>,
 }
 
 impl RevocationDelays {
@@ -30,7 +31,11 @@ impl State {
         self.revocation_delays.load_failure_time = Some(self.get_monotonic_time());
     }
 
-    fn has_recent_load_failure(&self) -> bool {
+    pub fn has_slow_load_within(&self, window: Duration) -> bool {
+        self.revocation_delays.slow_load_time.is_some_and(|time| self.get_monotonic_time() < time + window)
+    }
+
+    pub fn has_recent_load_failure(&self) -> bool {
         let window = self.environment.settings.compute_lock_timeouts().load_failure_window;
         self.revocation_delays.load_failure_time.is_some_and(|time| self.get_monotonic_time() < time + window)
     }
@@ -38,6 +43,7 @@ impl State {
     /// Called periodically by an operation that waits for its loads, and so never by a suspended one.
     pub fn record_slow_load(&mut self, operation_id: Option<OperationId>) {
         let (now, timeouts) = (self.get_monotonic_time(), self.environment.settings.compute_lock_timeouts());
+        self.revocation_delays.slow_load_time = Some(now);
         if self.has_recent_load_failure() {
             // Otherwise each retry of a client that is cut off from the stores would delay others until its failure.
             self.unpin_operation(operation_id);

@@ -65,6 +65,7 @@ impl State {
         let report = SessionReport {
             advisory_locks: self.advisory_locks.to_vec(),
             credit: self.compute_held_credit(),
+            store_stall: self.store_stall.clone(),
         };
         let stream_number = self.advance_tick();
         let lease = self.environment.settings.lease;

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 pub(crate) use lock::StateLock;
 use logmerge_format::{ClientId, HybridTime, InodeNumber, SegmentId, TreeId};
-use logmerge_rpc::messages::{AdvisoryLock, AdvisoryLockSet};
+use logmerge_rpc::messages::{AdvisoryLock, AdvisoryLockSet, StoreStall};
 use logmerge_runtime::{Environment, HashMap};
 pub(crate) use process::Lifecycle;
 use process::ProcessState;
@@ -60,6 +60,8 @@ pub(crate) struct State {
     /// Exclusively locked inodes that another client had open at the time of the grant.
     pub open_elsewhere: BTreeSet<InodeNumber>,
     pub advisory_locks: AdvisoryLockSet,
+    /// As last reported to the leader.
+    pub store_stall: Option<StoreStall>,
     /// Survives a fence.
     pub lock_attempts: Vec<crate::advisory::LockAttempt>,
     /// The operations that have been blocked and have not finished.
@@ -98,6 +100,7 @@ impl State {
             free_segments: VecDeque::new(),
             open_elsewhere: BTreeSet::new(),
             advisory_locks: AdvisoryLockSet::default(),
+            store_stall: None,
             lock_attempts: Vec::new(),
             operations: HashMap::default(),
             pending_records: Vec::new(),

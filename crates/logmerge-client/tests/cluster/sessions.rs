@@ -70,6 +70,44 @@ async fn client_that_reaches_no_store_is_fenced() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn stalled_holder_of_an_awaited_advisory_lock_is_fenced_only_for_its_own_partition() {
+    let lease = Settings::default().lease;
+    // Without a host, the stores are unreachable for every node.
+    for (host, is_awaited) in [(Some("client-0"), true), (Some("client-0"), false), (None, true)] {
+        let (cluster, [holder, waiter]) = start_cluster(Settings::default()).await;
+        sleep(lease).await;
+        let lock = create_advisory_lock(create_inode(&holder).await);
+        holder.try_acquire_advisory_lock(lock).await.unwrap();
+        (0..3).for_each(|index| cluster.network().add_partition(host, Some(&NodeId::Store(index).to_host())));
+        let wait_for_lock = async {
+            let lock = AdvisoryLock { is_flock: lock.is_flock == is_awaited, ..lock };
+            let result = timeout(lease * 2, waiter.acquire_advisory_lock(lock, std::future::pending())).await;
+            assert_eq!(result.is_ok(), host.is_some());
+            let retry = timeout(lease * 4, waiter.acquire_advisory_lock(lock, std::future::pending()));
+            tokio::join!(retry, async {
+                sleep(lease * 2).await;
+                cluster.network().heal_partitions();
+            })
+        };
+        let (result, _) = tokio::join!(holder.commit(), wait_for_lock);
+        assert_eq!(result.is_err(), host.is_some() && is_awaited, "host={host:?}, is_awaited={is_awaited}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn client_that_reaches_no_store_is_fenced_during_a_partial_store_outage() {
+    let lease = Settings::default().lease;
+    let (cluster, [fenced, other]) =
+        start_with_options(ClusterOptions { store_count: 6, ..ClusterOptions::default() }).await;
+    (0..2).for_each(|index| cluster.kill_node(NodeId::Store(index)));
+    sleep(lease).await;
+    assert!(cluster.get_status().await.unwritable_groups > 0);
+    (2..6).for_each(|index| cluster.network().partition_hosts(&NodeId::Store(index).to_host(), "client-0"));
+    let key = Key::for_inode(create_inode(&fenced).await);
+    assert_eq!(timeout(lease * 2, get_item(&other, &key)).await, Ok(None));
+}
+
+#[tokio::test(start_paused = true)]
 async fn advisory_locks_are_limited_and_survive_a_failover_at_the_limit() {
     const LOCK_COUNT: u64 = 1 << 18;
     let (cluster, [holder, other]) = start_cluster(Settings::default()).await;

@@ -11,7 +11,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use logmerge_format::{ClientId, HybridTime, InodeGroup, SegmentId, TreeId};
+use logmerge_format::{ClientId, HybridTime, InodeGroup, SegmentId, StoreId, TreeId};
 use serde::{Deserialize, Serialize};
 
 use super::*;
@@ -42,12 +42,21 @@ pub enum CreditRefusal {
     NoSpace,
 }
 
+/// A commit or read of the client makes no progress, and its connections to some stores fail.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StoreStall {
+    pub unreachable_ids: Vec<StoreId>,
+    /// The time since the last progress.
+    pub duration: Duration,
+}
+
 /// What a client holds at the leader.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SessionReport {
     pub advisory_locks: Vec<AdvisoryLock>,
     /// Credit received and not yet returned, whether it is spent or not.
     pub credit: Credit,
+    pub store_stall: Option<StoreStall>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -94,6 +103,8 @@ pub enum ClientMessage {
     ExtendRevocations,
     /// The client has had no answer from this shard host during several lease renewals.
     HostUnreachable(HostId),
+    /// Replaces the `store_stall` of the report.
+    SetStoreStall(Option<StoreStall>),
     Advisory(ClientAdvisoryMessage),
 }
 

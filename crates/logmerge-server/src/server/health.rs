@@ -95,6 +95,11 @@ impl StoreHealth {
         self.is_up() && self.connection_time.is_some_and(|time| time.elapsed() < self.lease * 2)
     }
 
+    /// Becomes false within less than a lease of any fault that makes the store refuse or ignore connections.
+    pub fn has_recent_connection(&self) -> bool {
+        self.is_up() && self.connection_time.is_some_and(|time| time.elapsed() < self.lease * 3 / 4)
+    }
+
     /// Until its first probe ends, a store is neither reachable nor unreachable.
     pub fn is_unreachable(&self) -> bool {
         self.has_last_probe_failed && !self.is_reachable()

@@ -145,8 +145,10 @@ impl Leader {
     }
 
     /// While a group or the Raft log is unwritable, a healthy client may be unable to commit and release a lock. A fence
-    /// would only discard its changes. Silent and evicted clients are still fenced.
+    /// would only discard its changes. Silent and evicted clients are still fenced, and so are those that are cut off: they
+    /// cannot reach a majority of some group, counting only the stores that are available.
     pub async fn extend_revocations_during_store_outages(&self) -> Result<(), NotLeader> {
+        let mut availability_start_times = BTreeMap::<StoreId, Instant>::new();
         loop {
             let get_applied_index = || self.leadership.read(ClusterState::applied_index);
             let (applied_index, had_pending_commands) =
@@ -158,9 +160,21 @@ impl Leader {
                 .collect();
             let state = self.leadership.read(ClusterState::clone);
             let map = state.cluster_map();
-            if is_log_stalled || count_writable_groups(map, &store_ids) < map.groups.len() {
-                self.sessions.restart_revocation_deadlines();
-            }
+            let is_outage = is_log_stalled || count_writable_groups(map, &store_ids) < map.groups.len();
+
+            // A store that fails stops counting before a client's lease can expire. One that returns counts after a lease,
+            // by when the clients have reconnected.
+            availability_start_times = (store_ids.iter())
+                .filter(|id| self.store_health.lock().get(id).is_some_and(StoreHealth::has_recent_connection))
+                .map(|id| (*id, availability_start_times.get(id).copied().unwrap_or_else(Instant::now)))
+                .collect();
+            let is_available = |id: &StoreId| {
+                availability_start_times.get(id).is_some_and(|time| time.elapsed() >= self.lease())
+            };
+            self.sessions.update_store_availability(is_outage, |unreachable_ids| {
+                let available_ids = Vec::from_iter(unreachable_ids.iter().copied().filter(is_available));
+                !available_ids.is_empty() && count_writable_groups(map, &available_ids) > 0
+            });
         }
     }
 

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use logmerge_format::ClientId;
+use logmerge_format::{ClientId, StoreId};
 use logmerge_raft::{Leadership, NotLeader, StateReader};
 use logmerge_rpc::messages::{
     BlockingClient, ClientMessage, ContendedDirectory, CreditKind, MAX_BLOCKING_CLIENTS, ServerMessage,
@@ -274,8 +274,9 @@ impl SessionService {
         }
     }
 
-    pub fn restart_revocation_deadlines(&self) {
-        self.context.state.lock().restart_deadlines(self.context.get_time(), |_| true);
+    /// `is_cut_off` gets the stores that a stalled client cannot reach.
+    pub fn update_store_availability(&self, is_outage: bool, is_cut_off: impl Fn(&[StoreId]) -> bool) {
+        self.context.state.lock().update_store_availability(self.context.get_time(), is_outage, is_cut_off);
     }
 
     /// Returns when space was last short.

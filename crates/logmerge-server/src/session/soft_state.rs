@@ -3,12 +3,14 @@
 //! One mutex guards this state. Queueing the messages for a client fixes their order.
 
 use std::collections::{BTreeMap, BTreeSet};
-
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use logmerge_format::{ClientId, TreeId};
-use logmerge_rpc::messages::{ClientAdvisoryMessage, ClientMessage, ServerMessage, SessionReport, ShardMap};
+use logmerge_format::{ClientId, StoreId, TreeId};
+use logmerge_rpc::messages::{
+    ClientAdvisoryMessage, ClientMessage, ServerMessage, SessionReport, ShardMap, StoreStall,
+};
 use logmerge_runtime::{HashMap, Settings};
 use tokio::sync::mpsc;
 
@@ -73,9 +75,24 @@ struct ClientState {
     shard_wait: ShardWait,
     /// Of the last `CheckHost`.
     host_check_time: Duration,
+    /// The start of the client's [`StoreStall`], and the stores that it cannot reach.
+    store_stall: Option<(Duration, Vec<StoreId>)>,
+    /// Whether those stores would block the client even without a store outage.
+    is_cut_off: bool,
+    /// From the first request of another client that its advisory locks refused, until the last is no longer repeated.
+    advisory_wait: Range<Duration>,
 }
 
 impl ClientState {
+    fn set_store_stall(&mut self, stall: Option<StoreStall>, now: Duration) {
+        self.store_stall = stall.map(|stall| (now.saturating_sub(stall.duration), stall.unreachable_ids));
+    }
+
+    /// The start of the client's stall, if it is cut off from the stores.
+    fn get_cut_off_time(&self) -> Option<Duration> {
+        self.store_stall.as_ref().filter(|_| self.is_cut_off).map(|(start_time, _)| *start_time)
+    }
+
     fn is_connected(&self) -> bool {
         self.outgoing.as_ref().is_some_and(|outgoing| !outgoing.is_closed())
     }
@@ -99,6 +116,8 @@ pub(super) struct SoftState {
     pub admission: Admission,
     announced_tree_id: TreeId,
     advanced_at: Duration,
+    /// When a placement group was last unwritable.
+    store_outage_time: Duration,
     /// The client that was last asked to sweep orphans, and when.
     last_sweep: (ClientId, Duration),
 }
@@ -115,6 +134,7 @@ impl SoftState {
             admission: Admission::new(settings.clone()),
             announced_tree_id: TreeId::default(),
             advanced_at: now,
+            store_outage_time: Duration::ZERO,
             last_sweep: (ClientId::default(), now),
         }
     }
@@ -131,6 +151,9 @@ impl SoftState {
                 deadline_start_time: self.advanced_at,
                 shard_wait: ShardWait::default(),
                 host_check_time: Duration::ZERO,
+                store_stall: None,
+                is_cut_off: false,
+                advisory_wait: Range::default(),
             },
         );
     }
@@ -168,6 +191,7 @@ impl SoftState {
         client.stream_number = Some(stream_number);
         client.outgoing = Some(outgoing);
         client.deferred.clear();
+        client.set_store_stall(report.store_stall, self.advanced_at);
         self.admission.replace_client(client_id, report.credit);
         self.advisory.replace_client(client_id, &report.advisory_locks);
         self.mark_reported(client_id);
@@ -245,6 +269,10 @@ impl SoftState {
             ClientMessage::ExtendRevocations => {
                 self.restart_deadlines(self.advanced_at, |holder_id| holder_id == client_id)
             }
+            ClientMessage::SetStoreStall(stall) => {
+                let now = self.advanced_at;
+                self.get_client(stream)?.set_store_stall(stall, now)
+            }
             ClientMessage::ReturnCredit(credit) => self.admission.return_credit(client_id, credit),
             ClientMessage::Open { .. } => {
                 return Err(StreamError::Protocol("second Open on one stream".into()));
@@ -255,10 +283,35 @@ impl SoftState {
     }
 
     fn apply_advisory_request(&mut self, request: AdvisoryRequest) {
-        if let Some(holder) =
-            self.advisory.handle_request(request).and_then(|holder_id| self.clients.get(&holder_id))
-        {
-            holder.lease.lock().mark_awaited();
+        let Some(holder_id) = self.advisory.handle_request(request) else { return };
+        let requester = self.clients.get(&request.client_id).filter(|_| request.client_id != holder_id);
+        // A blocking request is repeated after half of its client's lease.
+        let repeat_timeout = requester.map(|client| client.lease.lock().duration * 3 / 4);
+        let (now, Some(holder)) = (self.advanced_at, self.clients.get_mut(&holder_id)) else { return };
+        holder.lease.lock().mark_awaited();
+        if let Some(repeat_timeout) = repeat_timeout {
+            let Range { start, end } = holder.advisory_wait;
+            holder.advisory_wait = if now < end { start } else { now }..end.max(now + repeat_timeout);
+        }
+    }
+
+    /// During a store outage a healthy client may be unable to commit, and a fence would only discard its changes. So deadlines then
+    /// run only for the clients whose unreachable stores `is_cut_off` accepts.
+    pub fn update_store_availability(
+        &mut self,
+        now: Duration,
+        is_outage: bool,
+        is_cut_off: impl Fn(&[StoreId]) -> bool,
+    ) {
+        for client in self.clients.values_mut() {
+            client.is_cut_off =
+                client.store_stall.as_ref().is_some_and(|(_, store_ids)| is_cut_off(store_ids));
+        }
+        if is_outage {
+            self.store_outage_time = now;
+            let is_delayed = |client_id| self.clients.get(&client_id).is_none_or(|client| !client.is_cut_off);
+            self.advisory.restart_deadlines(is_delayed);
+            self.admission.restart_request_timeouts(now, is_delayed);
         }
     }
 
@@ -314,8 +367,14 @@ impl SoftState {
                 client.send_message(ServerMessage::CheckHost(wait.host_id));
             }
             let shard_time = client.shard_wait.update_start_time(wait.map(|wait| wait.start_time));
-            let shard_time = shard_time.map(|time| time.max(client.deadline_start_time));
-            let revocation_time = shard_time.into_iter().chain(wait_times.get(&client_id).copied()).min();
+            // An advisory lock has no deadline, unless its holder cannot finish the I/O that precedes the unlock.
+            let cut_off_time = client.get_cut_off_time();
+            let advisory_time = (cut_off_time.filter(|_| now < client.advisory_wait.end))
+                .map(|time| time.max(client.advisory_wait.start));
+            let outage_time = self.store_outage_time.min(cut_off_time.unwrap_or(Duration::MAX));
+            let lock_time = (shard_time.into_iter().chain(advisory_time).min())
+                .map(|time| time.max(client.deadline_start_time).max(outage_time));
+            let revocation_time = lock_time.into_iter().chain(wait_times.get(&client_id).copied()).min();
             let mut lease = client.lease.lock();
             lease.check_revocation_deadline(now, revocation_time);
             let is_unreported = self.unreported_ids.contains(&client_id);

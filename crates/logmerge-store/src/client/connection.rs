@@ -28,6 +28,7 @@ pub struct StoreConnection {
     lease: Duration,
     /// While this task runs, readers try other replicas first.
     recovery_probe: Mutex<Option<AbortOnDropHandle<()>>>,
+    connection_probe: Mutex<Option<AbortOnDropHandle<()>>>,
     background_write_bytes: Arc<Semaphore>,
 }
 
@@ -38,6 +39,7 @@ impl StoreConnection {
             rpc_client: RpcClient::new(transport.clone(), address, Service::Store(store_id)),
             lease: transport.environment().settings.lease,
             recovery_probe: Mutex::new(None),
+            connection_probe: Mutex::new(None),
             background_write_bytes: Arc::new(Semaphore::new(MAX_BACKGROUND_WRITE_BYTES)),
         }
     }
@@ -79,6 +81,17 @@ impl StoreConnection {
     /// Whether the last attempt to reach the store failed.
     pub fn is_down(&self) -> bool {
         self.rpc_client.is_down()
+    }
+
+    /// Sends an empty read, unless one is pending, so that [`Self::is_down`] becomes current.
+    pub fn probe_connection(&self) {
+        let mut connection_probe = self.connection_probe.lock();
+        if connection_probe.as_ref().is_none_or(|probe| probe.is_finished()) {
+            let (rpc_client, lease) = (self.rpc_client.clone(), self.lease);
+            *connection_probe = Some(AbortOnDropHandle::new(tokio::spawn(async move {
+                _ = rpc_client.call(&StoreRequest::Read(Vec::new()), lease).await;
+            })));
+        }
     }
 
     pub fn reserve_background_write(&self, size_bytes: usize) -> Option<OwnedSemaphorePermit> {

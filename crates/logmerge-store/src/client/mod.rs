@@ -128,6 +128,19 @@ impl BlockClient {
         self.0.write_progress_count.load(Ordering::Relaxed)
     }
 
+    /// Returns the stores whose last connection attempt failed. If there are any, it probes every store for a later call.
+    pub fn find_unreachable_stores(&self) -> Vec<StoreId> {
+        let Some(placement) = self.get_cached_placement() else { return Vec::new() };
+        let stores =
+            placement.get_connections(&Vec::from_iter(placement.map.store_addresses.keys().copied()));
+        let store_ids =
+            Vec::from_iter(stores.iter().filter(|store| store.is_down()).map(|store| store.store_id));
+        if !store_ids.is_empty() {
+            stores.iter().for_each(|store| store.probe_connection());
+        }
+        store_ids
+    }
+
     fn get_lease(&self) -> Duration {
         self.0.transport.environment().settings.lease
     }

@@ -1,0 +1,31 @@
+//! Tells the leader which stores a stalled client cannot reach, so that it can distinguish a partition from a store outage.
+
+use std::convert::Infallible;
+
+use logmerge_rpc::messages::{ClientMessage, StoreStall};
+use tokio::time::sleep;
+
+use crate::client::Shared;
+
+pub(super) async fn report_store_stalls(shared: &Shared) -> Infallible {
+    let period = shared.settings().lease / 10;
+    // Periods are counted, so that a pause of this process does not add to the duration.
+    let (mut stalled_period_count, mut progress_count) = (0, shared.blocks.get_write_progress_count());
+    loop {
+        sleep(period).await;
+        let previous_count = std::mem::replace(&mut progress_count, shared.blocks.get_write_progress_count());
+        let mut state = shared.state.lock();
+        let is_commit_stalled = !state.items.frozen.is_empty() && progress_count == previous_count;
+        let is_stalled = is_commit_stalled || state.has_recent_load_failure();
+        // A load from silent stores is slow before it fails.
+        stalled_period_count =
+            if is_stalled || state.has_slow_load_within(period) { stalled_period_count + 1 } else { 0 };
+        let stall = (is_stalled.then(|| shared.blocks.find_unreachable_stores()))
+            .filter(|unreachable_ids| !unreachable_ids.is_empty())
+            .map(|unreachable_ids| StoreStall { unreachable_ids, duration: period * stalled_period_count });
+        if stall != state.store_stall {
+            state.send(ClientMessage::SetStoreStall(stall.clone()));
+            state.store_stall = stall;
+        }
+    }
+}
