@@ -8,7 +8,8 @@ use std::time::Duration;
 use anyhow::bail;
 use logmerge_format::{ClientId, StoreId};
 use logmerge_rpc::messages::{
-    ClientStatus, ClusterStatus, ContendedDirectory, LostNode, ServerRequest, ServerResponse, StoreMembership,
+    ClientStatus, ClusterStatus, ContendedDirectory, LeakedBlocks, LostNode, ServerRequest, ServerResponse,
+    StoreMembership,
 };
 use logmerge_rpc::{RpcError, ServerClient, Transport};
 
@@ -90,6 +91,15 @@ impl AdminClient {
     pub async fn discard_nodes(&self, lost_nodes: Vec<LostNode>) -> anyhow::Result<()> {
         self.call_leader(ServerRequest::DiscardNodes(lost_nodes)).await?;
         self.make_cut().await.map(drop)
+    }
+
+    /// `leaks` must be from a check that started after the last discard and fence.
+    pub async fn free_leaked_blocks(&self, leaks: &[LeakedBlocks]) -> anyhow::Result<()> {
+        const SEGMENTS_PER_REQUEST: usize = 256;
+        for batch in leaks.chunks(SEGMENTS_PER_REQUEST) {
+            self.call_leader(ServerRequest::FreeLeakedBlocks(batch.to_vec())).await?;
+        }
+        Ok(())
     }
 
     pub async fn fence_all_clients(&self) -> anyhow::Result<()> {

@@ -78,7 +78,12 @@ impl<'a> NamespaceChecker<'a> {
         self.result.totals.item_count += 1;
         let mut blocks = Vec::new();
         if let Err(Problem { kind, detail }) = self.dispatch_item(key, value, is_unmerged, &mut blocks) {
-            self.add_problem(kind, format!("{detail} (key={})", Key::from_bytes(key)));
+            let key = Key::from_bytes(key);
+            let may_be_chunk = matches!(key.kind(), None | Some(KeyKind::Data));
+            if kind == ProblemKind::InvalidItem && may_be_chunk && blocks.is_empty() {
+                self.scan.checker.problems.record_undecoded_chunk();
+            }
+            self.add_problem(kind, format!("{detail} (key={key})"));
         }
         blocks
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use logmerge_format::{BlockId, BlockRef, SegmentId, TreeId};
-use logmerge_rpc::messages::{SegmentKind, SegmentState};
+use logmerge_rpc::messages::{LeakedBlocks, SegmentKind, SegmentState};
 use logmerge_runtime::HashSet;
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
@@ -79,14 +79,23 @@ impl BlockOwnership {
             };
             let unreferenced = &state.live_blocks - &referenced.block_indexes;
             match unreferenced.min() {
-                Some(first_index) if !may_have_unreferenced_blocks => problems.add_problem(
-                    ProblemKind::LeakedBlocks,
-                    format_args!(
-                        "live blocks are not referenced (segment_id={segment_id}, owner={kind:?}, \
+                Some(first_index) if !may_have_unreferenced_blocks => {
+                    problems.add_problem(
+                        ProblemKind::LeakedBlocks,
+                        format_args!(
+                            "live blocks are not referenced (segment_id={segment_id}, owner={kind:?}, \
                          block_count={}, first_block_index={first_index})",
-                        unreferenced.len()
-                    ),
-                ),
+                            unreferenced.len()
+                        ),
+                    );
+                    if !matches!(kind, SegmentKind::Log(_)) {
+                        problems.add_leaked_blocks(LeakedBlocks {
+                            segment_id: *segment_id,
+                            block_indexes: unreferenced,
+                            length_bytes: state.live_bytes.saturating_sub(referenced.length_bytes),
+                        });
+                    }
+                }
                 None if referenced.length_bytes != state.live_bytes => problems.add_problem(
                     ProblemKind::SegmentBytes,
                     format_args!(

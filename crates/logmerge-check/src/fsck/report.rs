@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use logmerge_format::{BlockError, BlockId, InodeNumber, KeyRange, NodeRef};
-use logmerge_rpc::messages::SegmentKind;
+use logmerge_rpc::messages::{LeakedBlocks, SegmentKind};
 use parking_lot::Mutex;
 use serde::Serialize;
 
@@ -89,6 +89,11 @@ pub struct FsckReport {
     /// The regular files whose chunks contradict their inode.
     #[serde(skip)]
     pub inconsistent_files: BTreeSet<InodeNumber>,
+    /// The data blocks and main tree nodes that are safe to free. Empty if the check may have missed a reference.
+    #[serde(skip)]
+    pub leaked_blocks: Vec<LeakedBlocks>,
+    #[serde(skip)]
+    has_undecoded_chunk: bool,
     /// Each with its tree and the keys that its parent assigns to it.
     #[serde(skip)]
     pub(super) unreadable_nodes: BTreeMap<BlockId, (NodeRef, SegmentKind, KeyRange)>,
@@ -140,6 +145,20 @@ impl ProblemLog {
 
     pub fn add_inconsistent_file(&self, inode: InodeNumber) {
         self.0.lock().inconsistent_files.insert(inode);
+    }
+
+    pub fn record_undecoded_chunk(&self) {
+        self.0.lock().has_undecoded_chunk = true;
+    }
+
+    /// Call it after the first pass. Does nothing if that may have missed a reference.
+    pub fn add_leaked_blocks(&self, leak: LeakedBlocks) {
+        use ProblemKind::{KeyOrder, SequenceConflict, SharedBlock, UnreadableNode, WrongSegmentOwner};
+        let report = &mut *self.0.lock();
+        let kinds = [UnreadableNode, KeyOrder, SequenceConflict, SharedBlock, WrongSegmentOwner];
+        if !report.has_undecoded_chunk && !kinds.iter().any(|kind| report.problem_counts.contains_key(kind)) {
+            report.leaked_blocks.push(leak);
+        }
     }
 
     pub fn contains_kind(&self, kind: ProblemKind) -> bool {

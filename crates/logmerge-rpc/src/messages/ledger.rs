@@ -92,6 +92,15 @@ impl SegmentState {
     }
 }
 
+/// All blocks of one segment that were live in a snapshot, and that none of its trees referenced. No later tree references them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LeakedBlocks {
+    pub segment_id: SegmentId,
+    pub block_indexes: RoaringBitmap,
+    /// Sum of the blocks' lengths.
+    pub length_bytes: u64,
+}
+
 /// Part of the ledger, read from one snapshot and limited to the groups of one store.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LedgerPage {

@@ -7,9 +7,9 @@ use logmerge_format::{ClientId, KeyRange, StoreId, TreeId};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ClientStatus, ClusterMap, ClusterStatus, ContendedDirectory, LedgerChanges, LedgerPage, LostNode,
-    RecoveryAssessment, ServerId, ServerProbe, ServerProbeAnswer, SnapshotRequest, SnapshotResponse,
-    StoreMembership, WitnessRecord, WorkerRequest, WorkerResponse,
+    ClientStatus, ClusterMap, ClusterStatus, ContendedDirectory, LeakedBlocks, LedgerChanges, LedgerPage,
+    LostNode, RecoveryAssessment, ServerId, ServerProbe, ServerProbeAnswer, SnapshotRequest,
+    SnapshotResponse, StoreMembership, WitnessRecord, WorkerRequest, WorkerResponse,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -81,6 +81,8 @@ pub enum ServerRequest {
     DiscardNodes(Vec<LostNode>),
     /// Empties every cache of items. Answered by `Done` once no earlier client is registered.
     FenceAllClients,
+    /// Administrators. Answered by `Done`.
+    FreeLeakedBlocks(Vec<LeakedBlocks>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
 use logmerge_format::{AttemptId, BlockId, BlockRef, Key, KeyRange, NodeRef, SegmentId};
-use logmerge_rpc::messages::{LostNode, MergeProgress, RoundProgress, SegmentWrite};
+use logmerge_rpc::messages::{LeakedBlocks, LostNode, MergeProgress, RoundProgress, SegmentWrite};
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
@@ -76,6 +76,8 @@ pub enum MergeCommand {
         record: Box<SpliceRecord>,
         block_ids: Vec<BlockId>,
     },
+    /// Frees the blocks that only discarded nodes referenced.
+    FreeLeakedBlocks(Vec<LeakedBlocks>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -174,6 +176,9 @@ fn execute_command(state: &mut ClusterState, command: MergeCommand) -> Result<Me
         MergeCommand::CloseAllAttempts => close_attempts(state, state.round.open_attempts.clone()),
         MergeCommand::Splice(record) => return apply_splice(state, &record),
         MergeCommand::DiscardNodes(lost_nodes) => discard_nodes(state, lost_nodes),
+        MergeCommand::FreeLeakedBlocks(leaks) => {
+            leaks.iter().for_each(|leak| state.ledger.free_leaked_blocks(leak))
+        }
         MergeCommand::PruneMainTree { record, block_ids } => {
             return apply_pruning(state, &record, &block_ids);
         }

@@ -41,6 +41,7 @@ pub(super) fn authorize_request(role: Role, request: &ServerRequest) -> Result<(
         | ListClients
         | ListTreeKeyRanges(_)
         | DiscardNodes(_)
+        | FreeLeakedBlocks(_)
         | FenceAllClients
         | ListContendedDirectories => &[Role::Admin],
     };
@@ -224,6 +225,10 @@ impl Leader {
             }
             ServerRequest::DiscardNodes(lost_nodes) => {
                 self.propose_command(Command::Merge(MergeCommand::DiscardNodes(lost_nodes))).await?;
+                ServerResponse::Done
+            }
+            ServerRequest::FreeLeakedBlocks(leaks) => {
+                self.propose_command(Command::Merge(MergeCommand::FreeLeakedBlocks(leaks))).await?;
                 ServerResponse::Done
             }
             ServerRequest::FenceAllClients => {

@@ -15,7 +15,7 @@ use logmerge_format::{
 };
 pub use logmerge_rpc::messages::SegmentKind;
 use logmerge_rpc::messages::{
-    ClusterMap, LedgerChanges, LedgerPage, SegmentBatch, SegmentState, SegmentWrite,
+    ClusterMap, LeakedBlocks, LedgerChanges, LedgerPage, SegmentBatch, SegmentState, SegmentWrite,
 };
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
@@ -222,14 +222,37 @@ impl Ledger {
     /// Frees `blocks`, which passed [`Self::check_frees`].
     pub fn free_blocks(&mut self, blocks: &[BlockRef]) {
         visit_by_segment(blocks, |segment_id, blocks| {
-            let segment = self.segments.get_mut(&segment_id).expect("check_frees found the segment");
-            segment.live_blocks -= blocks.iter().map(|block| block.id.block_index).collect::<RoaringBitmap>();
-            segment.live_bytes -= sum_lengths(blocks);
-            self.live_bytes -= sum_lengths(blocks);
-            self.live_block_count -= blocks.len() as u64;
-            self.remove_segment_if_dead(segment_id);
-            self.record_change(locate_segment(segment_id));
+            let block_indexes = blocks.iter().map(|block| block.id.block_index).collect();
+            self.remove_live_blocks(segment_id, &block_indexes, sum_lengths(blocks))
         })
+    }
+
+    /// Has no effect unless all the blocks are live, so it can be repeated.
+    pub fn free_leaked_blocks(
+        &mut self,
+        LeakedBlocks { segment_id, block_indexes, length_bytes }: &LeakedBlocks,
+    ) {
+        if let Some(segment) = self.segments.get(segment_id)
+            && block_indexes.is_subset(&segment.live_blocks)
+            && *length_bytes <= segment.live_bytes
+        {
+            self.remove_live_blocks(*segment_id, block_indexes, *length_bytes);
+        }
+    }
+
+    fn remove_live_blocks(
+        &mut self,
+        segment_id: SegmentId,
+        block_indexes: &RoaringBitmap,
+        length_bytes: u64,
+    ) {
+        let segment = self.segments.get_mut(&segment_id).expect("the caller has found the segment");
+        segment.live_blocks -= block_indexes;
+        segment.live_bytes -= length_bytes;
+        self.live_bytes -= length_bytes;
+        self.live_block_count -= block_indexes.len();
+        self.remove_segment_if_dead(segment_id);
+        self.record_change(locate_segment(segment_id));
     }
 
     /// Seals the segment and frees all its blocks.

@@ -46,7 +46,7 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Resul
     finish_discard(&admin, options).await
 }
 
-/// Removes what contradicts the remaining items: cached copies of the discarded ones, and chunks past a file's size.
+/// Removes what contradicts the remaining items: cached copies of the discarded ones, their blocks, and chunks past a file's size.
 async fn finish_discard(admin: &AdminClient, options: &GlobalOptions) -> anyhow::Result<()> {
     wait_with_progress(admin, |status| {
         let node_count = status.merge.discarded_nodes;
@@ -55,6 +55,7 @@ async fn finish_discard(admin: &AdminClient, options: &GlobalOptions) -> anyhow:
     .await?;
     admin.fence_all_clients().await?;
     let report = check_cluster(options.create_admin_transport()?, &FsckOptions::default(), &|_| {}).await?;
+    admin.free_leaked_blocks(&report.leaked_blocks).await?;
     if !report.inconsistent_files.is_empty() {
         let file_system = FileSystem::connect(
             options.create_admin_transport()?,

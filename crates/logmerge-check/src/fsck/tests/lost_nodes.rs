@@ -13,7 +13,7 @@ use logmerge_store::BlockClient;
 use logmerge_testkit::{NodeId, TestCluster};
 use tokio::time::sleep;
 
-use crate::fsck::{LostMetadata, find_lost_metadata};
+use crate::fsck::{FsckOptions, LostMetadata, ProblemKind, check_cluster, find_lost_metadata};
 
 const FILE_COUNT: usize = 200;
 const FILE_BYTES: usize = 10_000;
@@ -83,7 +83,20 @@ impl Fixture {
         self.cluster.merge_and_wait().await;
         let merge = self.cluster.wait_until_healthy().await.merge;
         assert_eq!((merge.discarded_nodes, merge.last_error), (0, None));
+        self.free_leaked_blocks().await;
         loss
+    }
+
+    /// Asserts that it removes the leaks and adds no problem, also when the request is repeated.
+    async fn free_leaked_blocks(&self) {
+        let options = FsckOptions::default();
+        let mut expected = check_cluster(self.transport.clone(), &options, &|_| {}).await.unwrap();
+        expected.problem_counts.remove(&ProblemKind::LeakedBlocks);
+        for _ in 0..2 {
+            self.cluster.call_leader(ServerRequest::FreeLeakedBlocks(expected.leaked_blocks.clone())).await;
+        }
+        let actual = check_cluster(self.transport.clone(), &options, &|_| {}).await.unwrap();
+        assert_eq!(actual.problem_counts, expected.problem_counts);
     }
 }
 
