@@ -64,6 +64,9 @@ pub enum BlockError {
     NotFound(BlockId),
     #[error("corrupt block (segment_id={}, block_index={}): {detail}", id.segment_id, id.block_index)]
     Corrupt { id: BlockId, detail: String },
+    /// Every replica answered, and at least one has an unreadable sector in the block. A retry may succeed.
+    #[error("block has an unreadable sector and no intact replica (segment_id={}, block_index={})", .0.segment_id, .0.block_index)]
+    BadSector(BlockId),
     /// Too few stores answered, or too few had space. A retry may succeed.
     #[error("block store unavailable: {0}")]
     Unavailable(String),

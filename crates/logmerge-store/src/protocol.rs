@@ -70,6 +70,14 @@ pub enum ReadResult {
     Corrupt,
     /// The disk returned an error. The block may be intact, and a later read may succeed.
     Unreadable,
+    /// Like `Unreadable`, from a disk that returns other sectors.
+    BadSector,
+}
+
+impl ReadResult {
+    pub fn is_disk_error(&self) -> bool {
+        matches!(self, Self::Unreadable | Self::BadSector)
+    }
 }
 
 /// Returns the valid blocks among the `results` of reading `ids`.

@@ -289,6 +289,8 @@ impl Shared {
 pub(crate) struct ReadRetries {
     /// The blocks that were not found, each with the time of its first failure.
     missing_blocks: Vec<(BlockId, Instant)>,
+    /// The time and the `failure_count` of the first of the latest consecutive `BadSector` errors.
+    first_bad_sector: Option<(Instant, u32)>,
     failure_count: u32,
 }
 
@@ -302,9 +304,17 @@ impl ReadRetries {
         matches!(error, BlockError::NotFound(id) if self.find_first_failure(*id).is_none())
     }
 
-    /// Waits for unavailable stores without a limit, and for one lease for a live block that is missing.
+    /// Waits for unavailable stores without a limit, and for one lease for a live block that is missing or has a bad sector.
     pub async fn wait_for_retry(&mut self, shared: &Shared, error: BlockError) -> Result<(), ClientError> {
+        let first_bad_sector = self.first_bad_sector.take();
         let is_retryable = match error {
+            BlockError::BadSector(_) => {
+                let (time, failure_count) = *self
+                    .first_bad_sector
+                    .insert(first_bad_sector.unwrap_or((Instant::now(), self.failure_count)));
+                self.failure_count < failure_count + MIN_MISSING_BLOCK_RETRIES
+                    || time.elapsed() < shared.settings().lease
+            }
             BlockError::NotFound(id) => {
                 let Some(first_failure) = self.find_first_failure(id) else {
                     self.missing_blocks.truncate(MAX_MISSING_BLOCKS - 1);

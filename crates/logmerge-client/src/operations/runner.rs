@@ -274,7 +274,7 @@ impl<'a> Runner<'a> {
                         // Other clients may reach the stores that this one cannot.
                         let mut state = self.shared.state.lock();
                         state.unpin_operation(operation_id);
-                        if matches!(error, BlockError::Unavailable(_)) {
+                        if matches!(error, BlockError::Unavailable(_) | BlockError::BadSector(_)) {
                             state.record_load_failure();
                         }
                         state.answer_revocations();

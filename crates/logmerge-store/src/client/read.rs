@@ -28,6 +28,7 @@ const REPLICA_STRIPE_BLOCKS: u32 = 16;
 enum ReplicaFailure {
     Absent { map_epoch: u64 },
     Corrupt,
+    BadSector,
     Unavailable(String),
 }
 
@@ -36,6 +37,7 @@ enum ReplicaFailure {
 struct ReadFailures {
     absent_count: usize,
     corrupt_count: usize,
+    bad_sector_count: usize,
     highest_map_epoch: u64,
     errors: Vec<String>,
 }
@@ -48,21 +50,25 @@ impl ReadFailures {
                 self.highest_map_epoch = self.highest_map_epoch.max(map_epoch);
             }
             ReplicaFailure::Corrupt => self.corrupt_count += 1,
+            ReplicaFailure::BadSector => self.bad_sector_count += 1,
             ReplicaFailure::Unavailable(error) => self.errors.push(error),
         }
     }
 
     fn into_error(self, block: BlockRef) -> BlockError {
-        let Self { absent_count, corrupt_count, errors, .. } = self;
+        let Self { absent_count, corrupt_count, bad_sector_count, errors, .. } = self;
         // A replica that has not answered, or whose disk is failing, may hold the only copy.
-        if errors.is_empty() && absent_count > 0 {
+        if errors.is_empty() && bad_sector_count > 0 {
+            BlockError::BadSector(block.id)
+        } else if errors.is_empty() && absent_count > 0 {
             BlockError::NotFound(block.id)
         } else if errors.is_empty() && corrupt_count > 0 {
             let detail = format!("checksum mismatch on every replica (expected={:#x})", block.checksum);
             BlockError::Corrupt { id: block.id, detail }
         } else {
             BlockError::Unavailable(format!(
-                "read block failed (segment_id={}, block_index={}, corrupt_count={corrupt_count}): {}",
+                "read block failed (segment_id={}, block_index={}, corrupt_count={corrupt_count}, \
+                 bad_sector_count={bad_sector_count}): {}",
                 block.id.segment_id,
                 block.id.block_index,
                 errors.join("; ")
@@ -93,6 +99,7 @@ async fn read_from_replica(
                 return if contents.is_empty() { Err(ReplicaFailure::Corrupt) } else { Ok(contents) };
             }
             Some(ReadResult::Absent) => return Err(ReplicaFailure::Absent { map_epoch }),
+            Some(ReadResult::BadSector) => return Err(ReplicaFailure::BadSector),
             Some(ReadResult::Unreadable) => "disk error".to_owned(),
             None => "empty response".to_owned(),
         },

@@ -102,10 +102,10 @@ impl Fetcher {
                 has_unavailable_peer = true;
                 continue;
             };
-            has_unavailable_peer |= results.contains(&ReadResult::Unreadable);
+            has_unavailable_peer |= results.iter().any(ReadResult::is_disk_error);
             has_answer = true;
             is_releasable &=
-                !(leaving_stores.contains(&peer.store_id) && results.contains(&ReadResult::Unreadable));
+                !(leaving_stores.contains(&peer.store_id) && results.iter().any(ReadResult::is_disk_error));
             let blocks = select_valid_blocks(results, &ids);
             ids.retain(|&id| blocks.iter().all(|block| block.id != id));
             let block_count = blocks.len() as u64;

@@ -67,7 +67,9 @@ pub(super) async fn run_scrubber(state: Arc<NodeState>) {
 fn scrub_blocks(storage: &BlockStorage, ids: &[BlockId]) -> usize {
     let scrub_block = |&id| match storage.scrub_block(id) {
         ReadResult::Found(block) => block.contents.len().max(MIN_SCRUB_COST_BYTES),
-        ReadResult::Absent | ReadResult::Corrupt | ReadResult::Unreadable => MIN_SCRUB_COST_BYTES,
+        ReadResult::Absent | ReadResult::Corrupt | ReadResult::Unreadable | ReadResult::BadSector => {
+            MIN_SCRUB_COST_BYTES
+        }
     };
     ids.iter().map(scrub_block).sum()
 }

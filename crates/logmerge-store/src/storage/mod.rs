@@ -193,7 +193,14 @@ impl BlockStorage {
                 return ReadResult::Found(block);
             }
             if self.mark_corrupt(&mut self.index.lock(), id, entry.location, result.as_ref().err()) {
-                return if result.is_ok() { ReadResult::Corrupt } else { ReadResult::Unreadable };
+                let is_header_readable = |zone_index| self.uncached_file.read_header(zone_index).is_ok();
+                return match result {
+                    Ok(_) => ReadResult::Corrupt,
+                    Err(_) if [entry.location.zone_index, 0].into_iter().any(is_header_readable) => {
+                        ReadResult::BadSector
+                    }
+                    Err(_) => ReadResult::Unreadable,
+                };
             }
         }
     }
