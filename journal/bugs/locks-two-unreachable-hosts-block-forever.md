@@ -1,0 +1,3 @@
+# Shards stayed on an unreachable host once a third of the hosts were excluded
+
+A tester found it (`locks/two-unreachable-hosts-block-forever`). See [the full account](known-k22-one-client-cannot-reach-shard-host.md).
