@@ -14,6 +14,6 @@ it fails, and the kernel requests single pages (`CacheHandle::admit_without_size
 | `EOPNOTSUPP` while the size is unbounded | Rejected: it would fail a call that works today, after every remote change and without any reader |
 | Restore the size in the GETXATTR that precedes FALLOCATE | Not built: `S_NOSEC` suppresses that request until the kernel next applies attributes |
 
-**Test.** The script.
+**Test.** The script. `known/k26-zero-range-stalls-partial-page` shows the open case, in 3 of 3 runs.
 
 **Cost.** Both calls wait 100 ms for each page that the reader locks first.

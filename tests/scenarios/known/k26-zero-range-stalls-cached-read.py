@@ -17,7 +17,7 @@ from fixture.network_cluster import NetworkCluster
 
 FALLOC_FL_KEEP_SIZE, FALLOC_FL_ZERO_RANGE = 0x01, 0x10
 MAX_EXPECTED_SECONDS = 5
-FILE_BYTES = 8192
+FILE_BYTES = int(os.environ.get("SCENARIO_FILE_BYTES", "8192"))
 libc = ctypes.CDLL(None, use_errno=True)
 
 
