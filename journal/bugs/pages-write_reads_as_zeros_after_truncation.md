@@ -16,6 +16,11 @@ For any other extension of reachable pages, a release waits until it is applied,
 
 Rejected: making the READ wait for the writer, who on 7.3 waits for that READ.
 
-**Test.** The script and the test above.
+**A second cause.** The test then passed 48 of 48 runs at 12 at a time, but failed 2 of the next 29 at a load average of 300. An append that has read its offset before the truncation raises `i_size` to that offset
+plus its length, whenever its thread next runs. A restoration waited only 50 ms for it, since it may be waiting for a page. It now goes on waiting while the thread is runnable.
+
+Wrong guesses: a reader that sleeps while it holds the padded page, and a late invalidation in legacy mode. More load alone gave no failure in 100,000 rounds. A real-time thread on the writers' core gave one in each of two runs, and a trace of the file's state showed the timeout.
+
+**Test.** The script, the test above, and `pages/delayed_append_exposes_zeros` for the second cause.
 
 **Cost.** Three notifications and a thread switch for each extending write to a file that its node has open for reading. About 2 ms more if a READ has locked the last page.

@@ -4,6 +4,7 @@ Usage: write_reads_as_zeros_after_truncation.py LOGMERGE [--control] [--legacy-k
 Needs gcc and truncation_race.c. With --control the writer's own mount truncates.
 """
 
+import os
 import subprocess
 import tempfile
 from pathlib import Path
@@ -11,10 +12,18 @@ from pathlib import Path
 from fixture.isolation import IS_CONTROL, KERNEL_OPTIONS, run_scenario
 from fixture.network_cluster import NetworkCluster
 
+# A delayed writer must run within an eighth of the lease, also on a loaded host.
+SETTINGS, SECONDS = (["lease=200s"], "40") if "SCENARIO_DELAYS_WRITERS" in os.environ else ([], "120")
+
 
 def test_truncations(binary, directory, is_control):
     cluster = NetworkCluster(
-        binary, directory, mount_count=2, store_capacity="2GiB", mount_options=KERNEL_OPTIONS
+        binary,
+        directory,
+        mount_count=2,
+        store_capacity="2GiB",
+        mount_options=KERNEL_OPTIONS,
+        settings=SETTINGS,
     )
     mounts = cluster.mount_points
     with tempfile.TemporaryDirectory() as directory:
@@ -24,7 +33,7 @@ def test_truncations(binary, directory, is_control):
             check=True,
         )
         print("expected: sendfile returns no zero", flush=True)
-        exit_code = subprocess.run([program, mounts[0], mounts[not IS_CONTROL], "120"]).returncode
+        exit_code = subprocess.run([program, mounts[0], mounts[not IS_CONTROL], SECONDS]).returncode
     assert exit_code in (0, 1), f"truncation_race failed (exit_code={exit_code})"
     return exit_code == 1
 

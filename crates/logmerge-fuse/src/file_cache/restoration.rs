@@ -4,6 +4,7 @@
 //! process calls `statx` and checks the result. Changes and releases wait for that thread, since it then zeros the last page past
 //! the new size, whichever page it finds by then.
 
+use std::future::pending;
 use std::io;
 use std::os::fd::BorrowedFd;
 use std::time::{Duration, Instant};
@@ -20,6 +21,7 @@ use super::size::{KernelSize, ReplyEffect};
 use super::state::{Access, FileState};
 use super::table::CachedFile;
 use crate::linux::notifications::{POLL_INTERVAL, raise_size};
+use crate::linux::process::ProgressProbe;
 use crate::own_mount::InodeUse;
 
 /// The kernel accepts no reply during a truncation, which may be waiting for a dead node's lock.
@@ -144,14 +146,20 @@ impl CachedFile {
         if is_locked && self.lock_state().size.get_known_bytes().is_some() {
             return Ok(true);
         }
-        let caller_timeout = match reply.map(|reply| reply.effect) {
-            Some(ReplyEffect::DisplacedExtension { was_unbounded: false }) if is_locked => {
-                DISPLACED_APPEND_TIMEOUT
-            }
-            _ => self.kernel().lease,
+        let wait_for_blocked_caller = async {
+            let displaced = ReplyEffect::DisplacedExtension { was_unbounded: false };
+            let Some(reply) = reply.filter(|reply| is_locked && reply.effect == displaced) else {
+                return pending().await;
+            };
+            sleep(DISPLACED_APPEND_TIMEOUT).await;
+            // A caller that only lacks CPU time would raise the restored size to the end of its append.
+            ProgressProbe::new(reply.thread_id).wait_while(POLL_INTERVAL, || true).await
         };
-        let confirmation = self.wait_for_callers(|state| state.size.unapplied_reply().is_none());
-        let is_confirmed = timeout(caller_timeout, confirmation).await == Ok(true);
+        let is_confirmed = tokio::select! {
+            biased;
+            is_confirmed = self.wait_for_callers(|state| state.size.unapplied_reply().is_none()) => is_confirmed,
+            () = wait_for_blocked_caller => false,
+        };
         let result = self.run_restoring_threads(is_locked, caller_id).await;
         if !is_confirmed {
             // That caller may yet change the size.
