@@ -44,7 +44,8 @@ pub struct Mount {
 }
 
 /// Mounts `file_system` (connected with `Options::for_mount`) and serves it on background threads. A mount made by
-/// root is open to every user; the kernel checks permissions. The program must handle [`WATCHDOG_ARGUMENT`](crate::WATCHDOG_ARGUMENT), and no longer
+/// root is open to every user; the kernel checks permissions. The program must handle [`WATCHDOG_ARGUMENT`](crate::WATCHDOG_ARGUMENT)
+/// and [`TLB_BARRIER_ARGUMENT`](crate::TLB_BARRIER_ARGUMENT), and no longer
 /// dumps core.
 pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountOptions) -> io::Result<Mount> {
     let mount_point = std::path::absolute(mount_point)?;

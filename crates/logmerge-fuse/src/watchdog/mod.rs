@@ -41,7 +41,7 @@ use self::timer::{ExpiryTimer, read_clock};
 use crate::linux::notifications::POLL_INTERVAL;
 use crate::own_mount::identify_file;
 
-/// The only argument with which [`mount`](crate::mount) runs the current executable, which must then call [`run_watchdog`].
+/// An argument with which [`mount`](crate::mount) runs the current executable, which must then call [`run_watchdog`].
 pub const WATCHDOG_ARGUMENT: &str = "mount-watchdog";
 const MARGINS_PER_LEASE: u32 = 4;
 /// How often each process reads the other's state after the expiry.
