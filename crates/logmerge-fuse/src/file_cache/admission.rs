@@ -37,6 +37,15 @@ impl Drop for RequestGuard {
     }
 }
 
+/// Counts a request in [`FileState::waiting_request_count`].
+struct WaitingRequest<'a>(&'a CachedFile);
+
+impl Drop for WaitingRequest<'_> {
+    fn drop(&mut self) {
+        self.0.lock_state().waiting_request_count -= 1;
+    }
+}
+
 impl CachedFile {
     /// Takes the lock if the file is protected.
     pub(super) async fn admit_request(&self, access: &Access) -> Result<RequestGuard> {
@@ -44,6 +53,8 @@ impl CachedFile {
         if let Admission::Admitted { is_locked } = admission {
             return Ok(RequestGuard { file: self.clone(), is_locked });
         }
+        self.update_state(|state| state.waiting_request_count += 1);
+        let _waiting = WaitingRequest(self);
         let wait = async {
             loop {
                 admission = self.wait_for_admission(access, admission).await?;

@@ -118,9 +118,14 @@ impl CachedFile {
             if self.lock_state().has_ambiguous_direct_writes() {
                 let kernel = self.kernel();
                 let barrier = timeout(kernel.get_caller_timeout(), kernel.lock_and_unlock_inode(self.inode));
+                // The sender of a waiting request may hold the inode's kernel lock. The barrier then passes after the release.
+                let may_skip_barrier = |state: &mut FileState| {
+                    !state.has_ambiguous_direct_writes() || state.waiting_request_count > 0
+                };
                 tokio::select! {
+                    biased;
                     _ = barrier => {}
-                    () = self.wait_until(|state| !state.has_ambiguous_direct_writes()) => {}
+                    () = self.wait_until(may_skip_barrier) => {}
                 }
             }
         }

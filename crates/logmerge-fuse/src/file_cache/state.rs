@@ -117,6 +117,8 @@ pub struct FileState {
     pub is_resizing: bool,
     /// Such requests that have not been admitted yet, and other requests whose senders hold the inode's kernel lock.
     pub waiting_change_count: u32,
+    /// Requests of any kind that have not been admitted yet.
+    pub waiting_request_count: u32,
     pub restoration: Option<Restoration>,
     pub zeroing: ZeroingThreads,
     /// A thread may be within a write through the page cache.
@@ -149,6 +151,7 @@ impl FileState {
             is_change_suspended: false,
             is_resizing: false,
             waiting_change_count: 0,
+            waiting_request_count: 0,
             restoration: None,
             zeroing: ZeroingThreads::default(),
             has_buffered_write: false,
