@@ -8,7 +8,7 @@ No request shows which mapping has modified a page. So a writeback now counts as
 opened it, and by the threads that read pages through it (`logmerge-fs/src/pages.rs`). That applies whether the writeback is refused, or is applied and then lost.
 
 A failed writeback is now always acknowledged to the kernel, which would give the error to whoever next reads or closes the file. That was the cause of a stray `ENOSPC` for a reader.
-If it fails without a fence, each of those handles gets the error once, at `fsync` or `close`, and it counts as a lost change for `rename`, `unlink` and the unmount.
+If it fails without a fence, each of those handles gets the error once, at `fsync` or `close`, and [until then](pages-full-msync-reports-fence.md) so do `rename`, `unlink` and the unmount.
 
 Tests: both scripts, and `lost_writeback_is_reported_to_every_page_writer_and_its_opener`.
 

@@ -75,6 +75,8 @@ struct TransactionChanges {
     guard_start_time: Option<Instant>,
     session_guards: HashMap<CallerProcess, SessionGuard>,
     is_reported_by_syncfs: bool,
+    /// The file and the error of a writeback, if that has caused the loss instead of a fence.
+    failed_writeback: Option<(InodeNumber, Error)>,
 }
 
 impl TransactionChanges {
@@ -99,6 +101,36 @@ impl TransactionChanges {
             self.session_guards.retain(|_, guard| !guard.is_expired());
         }
     }
+}
+
+fn find_or_add_transaction(
+    history: &mut VecDeque<TransactionChanges>,
+    transaction: TransactionHandle,
+) -> &mut TransactionChanges {
+    let index = history.iter().rposition(|changes| changes.transaction == transaction).unwrap_or_else(|| {
+        history.iter_mut().for_each(TransactionChanges::expire_guard);
+        history.retain(|changes| !is_committed(&changes.transaction) && changes.count_subjects() > 0);
+        while history.iter().map(TransactionChanges::count_subjects).sum::<usize>() > MAX_SUBJECT_COUNT
+            && history[0].is_lost()
+        {
+            history.pop_front();
+        }
+        let (caller_ids, process_ids, inodes, guarded_caller_ids, guard_start_time) = Default::default();
+        history.push_back(TransactionChanges {
+            transaction,
+            caller_ids,
+            process_ids,
+            inodes,
+            guarded_caller_ids,
+            guard_start_time,
+            renamed_inodes: HashSet::default(),
+            session_guards: HashMap::default(),
+            is_reported_by_syncfs: false,
+            failed_writeback: None,
+        });
+        history.len() - 1
+    });
+    &mut history[index]
 }
 
 fn is_committed(transaction: &TransactionHandle) -> bool {
@@ -235,9 +267,33 @@ impl LossTracker {
     pub fn get_lost_transaction(&self, inode: InodeNumber) -> TransactionHandle {
         let history = self.lock_history();
         let unreported = history.back().filter(|changes| {
-            changes.is_lost() && changes.inodes.contains(&inode) && !changes.is_reported_by_syncfs
+            changes.is_lost()
+                && changes.inodes.contains(&inode)
+                && !changes.is_reported_by_syncfs
+                && changes.failed_writeback.is_none()
         });
         unreported.map_or_else(TransactionHandle::create_lost, |changes| changes.transaction.clone())
+    }
+
+    /// Records that a writeback of `inode` has failed without a fence. `processes` may have modified its pages.
+    pub fn record_failed_writeback(
+        &self,
+        inode: InodeNumber,
+        error: &Error,
+        processes: impl Iterator<Item = CallerProcess>,
+    ) {
+        let mut history = self.lock_history();
+        let is_of_inode = |changes: &&TransactionChanges| {
+            changes.failed_writeback.as_ref().is_some_and(|failure| failure.0 == inode)
+        };
+        let earlier = history.iter().rfind(is_of_inode);
+        let transaction =
+            earlier.map_or_else(TransactionHandle::create_lost, |changes| changes.transaction.clone());
+        let changes = find_or_add_transaction(&mut history, transaction);
+        (changes.failed_writeback, changes.is_reported_by_syncfs) = (Some((inode, error.clone())), false);
+        changes.inodes.insert(inode);
+        changes.session_guards.extend(processes.map(|process| (process, SessionGuard::default())));
+        self.may_have_losses.store(true, Ordering::Release);
     }
 
     fn add_to_history(
@@ -248,39 +304,15 @@ impl LossTracker {
         inodes: &[InodeNumber],
     ) {
         let mut history = self.lock_history();
-        let index =
-            history.iter().rposition(|changes| changes.transaction == transaction).unwrap_or_else(|| {
-                history.iter_mut().for_each(TransactionChanges::expire_guard);
-                history.retain(|changes| !is_committed(&changes.transaction) && changes.count_subjects() > 0);
-                while history.iter().map(TransactionChanges::count_subjects).sum::<usize>()
-                    > MAX_SUBJECT_COUNT
-                    && history[0].is_lost()
-                {
-                    history.pop_front();
-                }
-                let (caller_ids, process_ids, inodes, guarded_caller_ids, guard_start_time) =
-                    Default::default();
-                history.push_back(TransactionChanges {
-                    transaction,
-                    caller_ids,
-                    process_ids,
-                    inodes,
-                    guarded_caller_ids,
-                    guard_start_time,
-                    renamed_inodes: HashSet::default(),
-                    session_guards: HashMap::default(),
-                    is_reported_by_syncfs: false,
-                });
-                history.len() - 1
-            });
-        if history[index].caller_ids.insert(caller_id)
+        let changes = find_or_add_transaction(&mut history, transaction);
+        if changes.caller_ids.insert(caller_id)
             && let Some(process) = get_process()
         {
-            history[index].process_ids.insert(process.id);
-            history[index].session_guards.insert(process, SessionGuard::default());
+            changes.process_ids.insert(process.id);
+            changes.session_guards.insert(process, SessionGuard::default());
         }
-        history[index].guarded_caller_ids.insert(caller_id);
-        history[index].inodes.extend(inodes);
+        changes.guarded_caller_ids.insert(caller_id);
+        changes.inodes.extend(inodes);
     }
 
     fn identify_after_loss(&self, caller: &FileSystem) -> Option<CallerProcess> {
@@ -291,13 +323,32 @@ impl LossTracker {
     pub fn report_loss(&self, caller: &FileSystem, inode: Option<InodeNumber>) -> Result<()> {
         let (caller_id, process, mut has_loss) = (caller.caller.id, self.identify_after_loss(caller), false);
         for changes in self.lock_history().iter_mut().filter(|changes| changes.is_lost()) {
+            if changes.failed_writeback.is_some() {
+                continue;
+            }
             process.map(|process| changes.session_guards.remove(&process));
             changes.guarded_caller_ids.remove(&caller_id);
             has_loss |= changes.caller_ids.remove(&caller_id);
             has_loss |= inode
                 .is_some_and(|inode| changes.inodes.remove(&inode) | changes.renamed_inodes.remove(&inode));
         }
-        fail_if_lost(has_loss)
+        fail_if_lost(has_loss).and(inode.map_or(Ok(()), |inode| self.report_failed_writeback(caller, inode)))
+    }
+
+    /// Fails if a writeback of `inode` has failed without a fence, and nobody has been told. Ends that guard of the caller's session.
+    pub fn report_failed_writeback(&self, caller: &FileSystem, inode: InodeNumber) -> Result<()> {
+        let (process, mut result) = (self.identify_after_loss(caller), Ok(()));
+        for changes in self.history.lock().iter_mut() {
+            if let Some((failed_inode, error)) = &changes.failed_writeback
+                && *failed_inode == inode
+            {
+                process.map(|process| changes.session_guards.remove(&process));
+                if changes.inodes.remove(&inode) {
+                    result = Err(error.clone());
+                }
+            }
+        }
+        result
     }
 
     /// Fails once for each lost transaction, whoever made its changes. Also fails if it ends the guards of the caller's session.
@@ -317,6 +368,10 @@ impl LossTracker {
     pub fn check_losses_reported(&self) -> Result<()> {
         let history = self.lock_history();
         let mut lost_changes = history.iter().filter(|changes| changes.is_lost());
+        let mut unreported = lost_changes.clone().filter(|changes| !changes.inodes.is_empty());
+        if let Some((_, error)) = unreported.find_map(|changes| changes.failed_writeback.clone()) {
+            return Err(error);
+        }
         fail_if_lost(lost_changes.any(|changes| !changes.caller_ids.is_empty() && !changes.inodes.is_empty()))
     }
 
@@ -339,20 +394,23 @@ impl LossTracker {
     /// Returns the error of a guarded removal, and counts that as a report.
     pub fn report_guarded_removal(&self, caller: &FileSystem, source: Option<InodeNumber>) -> Error {
         let (caller_id, process) = (caller.caller.id, caller.get_caller_process());
+        let mut writeback_error = None;
         for changes in self.lock_history().iter_mut().filter(|changes| changes.is_lost()) {
             changes.guarded_caller_ids.remove(&caller_id);
-            source.map(|inode| changes.inodes.remove(&inode));
+            let mut is_cause = source.is_some_and(|inode| changes.inodes.remove(&inode));
             for (owner, guard) in &mut changes.session_guards {
                 if process.is_some_and(|process| guard.refuses_removal(*owner, process)) {
                     guard.has_refused_owner |= process == Some(*owner);
                     guard.first_refusal_time.get_or_insert_with(Instant::now);
+                    is_cause = true;
                 }
             }
+            writeback_error = writeback_error.or(changes.failed_writeback.clone().filter(|_| is_cause));
         }
         let message = format!(
             "a fence discarded changes that precede this rename or removal (caller_id={caller_id}, source={source:?})"
         );
-        Error::with_kind(ErrorKind::Fenced, message)
+        writeback_error.map_or_else(|| Error::with_kind(ErrorKind::Fenced, message), |(_, error)| error)
     }
 
     pub fn list_inodes(&self, status: TransactionStatus) -> BTreeSet<InodeNumber> {

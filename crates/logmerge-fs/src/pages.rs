@@ -205,22 +205,29 @@ impl File {
     /// Reports to the file's page writers that a writeback of pages that were read at `fence_count` has failed with `error`.
     pub(crate) fn record_failed_writeback(&self, fence_count: u64, error: &Error) {
         let (shared, inode) = (&self.description.shared, self.inode());
-        let is_fenced = fence_count != self.to_file_system().fence_count();
+        let mut table = shared.page_writers.table.lock();
+        let writers = Vec::from_iter(table.iter_writers(inode, fence_count));
+        if fence_count == self.to_file_system().fence_count() {
+            writers.iter().for_each(|writer| writer.status.record_writeback_error(error.clone()));
+            let processes = writers.iter().flat_map(|writer| &writer.users).filter_map(|user| user.1);
+            return shared.losses.record_failed_writeback(inode, error, processes);
+        }
         let transaction = shared.losses.get_lost_transaction(inode);
         shared.losses.record_change(transaction.clone(), 0, || None, &[inode]);
-        for writer in shared.page_writers.table.lock().iter_writers(inode, fence_count) {
+        for writer in writers {
             writer.record_users(&shared.losses, &transaction, inode);
-            if is_fenced {
-                writer.status.mark_failed();
-            } else {
-                writer.status.record_writeback_error(error.clone());
-            }
+            writer.status.mark_failed();
         }
     }
 
     /// Fails, once, if a writeback has failed without a fence while this page writer was open.
     pub fn report_writeback_error(&self) -> Result<()> {
-        self.description.status.report_writeback_error()
+        let result = self.description.status.report_writeback_error();
+        if result.is_err() {
+            let _ =
+                self.description.shared.losses.report_failed_writeback(&self.to_file_system(), self.inode());
+        }
+        result
     }
 
     /// Fails if `mode` is a writeback that a fence has invalidated.

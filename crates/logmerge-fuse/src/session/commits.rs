@@ -42,7 +42,7 @@ impl MountCommits {
     /// The value of [`LOSSES_XATTR_NAME`].
     pub fn describe_losses(&self) -> Option<String> {
         let inodes = describe_inodes(&self.file_system.list_inodes_with_losses())?;
-        Some(format!("a fence discarded changes of this mount ({inodes})"))
+        Some(format!("a failed writeback or a fence discarded changes of this mount ({inodes})"))
     }
 
     fn describe_uncommitted_inodes(&self) -> Option<String> {
