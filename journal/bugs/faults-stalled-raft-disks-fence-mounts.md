@@ -6,7 +6,7 @@ Script: `faults/stalled-raft-disks-fence-mounts`. Found by a tester (a model).
 
 **Cause.** Heartbeats need no disk, so the term went on, and with it the deadline of the mount's lock release. Only store outages restarted deadlines.
 
-**Fix.** The leader also restarts them while a proposed command has waited a 50th of a lease without any being applied.
+**Fix.** The leader also restarts them while a proposed command has waited a quarter of a lease without any being applied.
 
 **Test.** The script.
 

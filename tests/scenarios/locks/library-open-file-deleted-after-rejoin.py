@@ -45,7 +45,7 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
     time.sleep(3 if is_control else 14)
     wait_for_exit(process_id, 0 if is_control else 60)
     holder.send_signal(signal.SIGCONT)
-    wait_for_exit(process_id, 60)
+    require(wait_for_exit(process_id, 60) == 0, "the change did not succeed")
     time.sleep(2)
     answer = call_holder("work")
     print("the holder has committed again:", answer)

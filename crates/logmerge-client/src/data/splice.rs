@@ -29,7 +29,9 @@ fn append_extent(chunk: &mut Chunk, extent: Extent) {
     if extent.length_bytes() == 0 {
         return;
     }
-    if let Some(last) = chunk.extents.last_mut()
+    if let (Some(Extent::Zeros(last_length)), Extent::Zeros(length)) = (chunk.extents.last_mut(), &extent) {
+        *last_length += length;
+    } else if let Some(last) = chunk.extents.last_mut()
         && last.length_bytes() + extent.length_bytes() <= MAX_JOINED_BYTES
         && let Some((first, second)) = get_memory_contents(last).zip(get_memory_contents(&extent))
     {

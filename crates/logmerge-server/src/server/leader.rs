@@ -149,12 +149,17 @@ impl Leader {
     /// cannot reach a majority of some group, counting only the stores that are available.
     pub async fn extend_revocations_during_store_outages(&self) -> Result<(), NotLeader> {
         let mut availability_start_times = BTreeMap::<StoreId, Instant>::new();
+        let mut log_progress_time = Instant::now();
         loop {
             let get_applied_index = || self.leadership.read(ClusterState::applied_index);
             let (applied_index, had_pending_commands) =
                 (get_applied_index(), self.leadership.has_pending_commands());
             tokio::time::sleep(self.lease() / 50).await;
-            let is_log_stalled = had_pending_commands && get_applied_index() == applied_index;
+            if !had_pending_commands || get_applied_index() != applied_index {
+                log_progress_time = Instant::now();
+            }
+            // A stall of less than the shortest permitted lease causes no fence, and must not postpone one either.
+            let is_log_stalled = log_progress_time.elapsed() >= self.lease() / logmerge_rpc::MAX_LEASE_RATIO;
             let store_ids: Vec<_> = (self.store_health.lock().iter())
                 .filter_map(|(&store_id, health)| (!health.may_delay_writes()).then_some(store_id))
                 .collect();

@@ -12,7 +12,7 @@ use crate::progress::wait_with_progress;
 
 const HELP: &str = "Without --confirm it changes nothing, and prints the affected key ranges and a code.
 Discarding cannot be undone: files in those ranges may be missing, outdated or partly zeros. It ends with a fence of
-every client, so stop the writers first. If it is interrupted, repeat it with the same code.
+every client, so stop the writers first. If it is interrupted, unmount all clients and repeat it.
 
 Examples:
   logmerge discard-lost-metadata
@@ -32,7 +32,13 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Resul
     let losses = admin.run_with_leader(search, |error| eprintln!("waiting: {error}")).await??;
     if losses.is_empty() {
         print_line("no metadata is lost")?;
-        return if arguments.confirm.is_some() { finish_discard(&admin, options).await } else { Ok(()) };
+        return match arguments.confirm {
+            None => Ok(()),
+            Some(_) if admin.get_status().await?.merge.discarded_nodes > 0 => {
+                finish_discard(&admin, options).await
+            }
+            Some(_) => repair_files(&admin, options).await,
+        };
     }
     losses.iter().try_for_each(print_loss)?;
     let checksum = losses.iter().fold(0, |checksum, loss| checksum ^ loss.lost_node.node.block.checksum);
@@ -54,7 +60,15 @@ async fn finish_discard(admin: &AdminClient, options: &GlobalOptions) -> anyhow:
     })
     .await?;
     admin.fence_all_clients().await?;
-    let report = check_cluster(options.create_admin_transport()?, &FsckOptions::default(), &|_| {}).await?;
+    repair_files(admin, options).await?;
+    print_line("discarded. `logmerge fsck` lists the inconsistent inodes")
+}
+
+/// Changes nothing in a file system that is consistent.
+async fn repair_files(admin: &AdminClient, options: &GlobalOptions) -> anyhow::Result<()> {
+    let (transport, fsck_options) = (options.create_admin_transport()?, FsckOptions::default());
+    let check = check_cluster(transport, &fsck_options, &|_| {});
+    let report = admin.run_with_leader(check, |error| eprintln!("waiting: {error}")).await??;
     admin.free_leaked_blocks(&report.leaked_blocks).await?;
     if !report.inconsistent_files.is_empty() {
         let file_system = FileSystem::connect(
@@ -71,7 +85,7 @@ async fn finish_discard(admin: &AdminClient, options: &GlobalOptions) -> anyhow:
         file_system.close().await?;
         result?;
     }
-    print_line("discarded. `logmerge fsck` lists the inconsistent inodes")
+    Ok(())
 }
 
 fn print_loss(loss: &LostMetadata) -> anyhow::Result<()> {
