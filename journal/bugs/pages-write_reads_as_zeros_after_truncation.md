@@ -21,6 +21,6 @@ plus its length, whenever its thread next runs. A restoration waited only 50 ms 
 
 Wrong guesses: a reader that sleeps while it holds the padded page, and a late invalidation in legacy mode. More load alone gave no failure in 100,000 rounds. A real-time thread on the writers' core gave one in each of two runs, and a trace of the file's state showed the timeout.
 
-**Test.** The script, the test above, and `pages/delayed_append_exposes_zeros` for the second cause.
+**Test.** The script, the test above, and `pages/delayed_append_exposes_zeros` for the second cause. Without the fix that one failed 1 of 3 runs.
 
 **Cost.** Three notifications and a thread switch for each extending write to a file that its node has open for reading. About 2 ms more if a READ has locked the last page.

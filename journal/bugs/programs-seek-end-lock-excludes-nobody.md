@@ -7,7 +7,7 @@ Script: `programs/seek-end-lock-excludes-nobody`, by a tester (a model).
 **Fix.** Unless the kernel is known to have had the true size, the mount reads the caller's `struct flock` from `/proc` and computes the range again (`files/size_checks.rs`). If it may not trace the caller,
 it recognizes a range near the unbounded size.
 
-Two cases remain, both for a file that the node has open only for writing. An untraceable caller's range still follows the old size. And the kernel itself refuses an `l_start` that reaches back past the old size.
+Two cases remain, both for a file that the node has open only for writing. An untraceable caller's range still follows the old size. And the kernel itself refuses an `l_start` that reaches back past the old size (`programs/seek-end-lock-fails-on-write-only-file`).
 
 **Test.** The script, and `range_relative_to_the_end_resolves_as_in_fcntl`.
 

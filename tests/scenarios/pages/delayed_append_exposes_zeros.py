@@ -1,4 +1,4 @@
-"""Runs write_reads_as_zeros_after_truncation with writers that get no CPU time for 90 ms at a time.
+"""Runs write_reads_as_zeros_after_truncation with writers that get no CPU time for up to 90 ms at a time.
 
 Usage: delayed_append_exposes_zeros.py LOGMERGE [--control] [--legacy-kernel]
 """

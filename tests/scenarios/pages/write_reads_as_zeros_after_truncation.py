@@ -12,8 +12,9 @@ from pathlib import Path
 from fixture.isolation import IS_CONTROL, KERNEL_OPTIONS, run_scenario
 from fixture.network_cluster import NetworkCluster
 
+DELAYS_WRITERS = "SCENARIO_DELAYS_WRITERS" in os.environ
 # A delayed writer must run within an eighth of the lease, also on a loaded host.
-SETTINGS, SECONDS = (["lease=200s"], "40") if "SCENARIO_DELAYS_WRITERS" in os.environ else ([], "120")
+SETTINGS, SECONDS = (["lease=200s"], "60") if DELAYS_WRITERS else ([], "120")
 
 
 def test_truncations(binary, directory, is_control):
@@ -29,7 +30,15 @@ def test_truncations(binary, directory, is_control):
     with tempfile.TemporaryDirectory() as directory:
         program = Path(directory, "truncation_race")
         subprocess.run(
-            ["gcc", "-O2", "-pthread", "-o", program, Path(__file__).with_name("truncation_race.c")],
+            [
+                "gcc",
+                "-O2",
+                "-pthread",
+                f"-DDELAYS_WRITERS={DELAYS_WRITERS:d}",
+                "-o",
+                program,
+                Path(__file__).with_name("truncation_race.c"),
+            ],
             check=True,
         )
         print("expected: sendfile returns no zero", flush=True)
