@@ -1,0 +1,110 @@
+# What the correctness fixes cost
+
+This is every run behind [Current build](../docs/performance.md#current-build), which has the commands. None was discarded. b1c06c7 precedes the fixes in `bugs/`.
+The fixes after 868b5c9 were not measured.
+
+A new virtual machine ran nothing else: 32 AMD EPYC cores, 128 GiB, Linux 6.18.44, one ext4 disk. Builds are `cargo build --release -p logmerge`, with default settings and the same source of the load generator.
+Each of three rounds ran b1c06c7 and then 868b5c9, with no untimed round. Each workload had a new cluster, under `timeout` and `unshare -n -m -p -f --mount-proc --kill-child`.
+A build's round took 87 to 93 s. Steal time, summed over the cores, was 13.4, 6.5 and 1.9 s for b1c06c7, and 10.6, 2.9 and 2.8 s for 868b5c9.
+
+**Every run of both builds finished, with no wrong answer and no error.**
+
+## Runs
+
+| 24 mounts, runs 1; 2; 3 | 868b5c9 | b1c06c7 |
+|---|---|---|
+| `private`, files/s | 7,024; 7,784; 7,777 | 26,387; 25,207; 27,110 |
+| `churn`, files/s | 3,651; 3,754; 3,674 | 6,994; 7,244; 7,572 |
+| `shared-directory`, files/s | 2,533; 2,774; 2,519 | 3,741; 3,858; 4,037 |
+| `pipeline`, files/s | 3,105; 3,091; 3,043 | 5,202; 5,589; 5,511 |
+| `fsync`, files/s | 2,507; 2,521; 2,478 | 4,525; 4,981; 4,815 |
+| `append`, records/s | 318; 344; 378 | 12,412; 14,638; 13,214 |
+| Snakemake replay, calls/s | 53,152; 52,890; 51,791 | 116,943; 124,694; 122,701 |
+| First lookup p99 in `churn`, ms | 12.5; 10.6; 10.7 | 12.2; 11.1; 10.9 |
+| First lookup p99 in `shared-directory`, ms | 8.4; 7.4; 6.9 | 6.8; 6.4; 5.9 |
+| First lookup p99 in `pipeline`, ms | 27.5; 26.1; 26.5 | 26.1; 22.7; 24.9 |
+
+| One mount, runs 1; 2; 3 | 868b5c9 | b1c06c7 |
+|---|---|---|
+| Repeated `stat` of a path of five components, µs | 287.65; 246.28; 250.41 | 3.88; 3.69; 3.78 |
+| Cached sequential 4 KiB read, µs | 29.42; 23.77; 25.81 | 1.45; 1.42; 1.4 |
+| Cached random 4 KiB read, µs | 27.98; 23.38; 27.18 | 1.6; 1.55; 1.55 |
+| Cached sequential 128 KiB reads, MiB/s | 2,388; 3,093; 3,093 | 5,402; 5,967; 5,966 |
+| Sequential write of 256 MiB with `fsync`, MiB/s | 410; 460; 443 | 422; 482; 491 |
+
+| `churn --observers` on 100 mounts, runs 1; 2; 3 | 868b5c9 | b1c06c7 |
+|---|---|---|
+| Files/s | 9,632; 9,754; 9,631 | 16,844; 18,208; 18,836 |
+| First lookup p99, ms | 110.6; 125.8; 116.9 | 138.4; 127.9; 121.1 |
+| Longest operation, ms | 524; 497; 497 | 713; 531; 793 |
+
+The longest operation was a `walk` in each run of 868b5c9, and a `publish`, a `walk` and a `publish` at b1c06c7. That row omits `first_lookup_queued`, which includes the wait for a thread
+of the load generator. The next table includes it, and it is the maximum in every run of `shared-directory` and `pipeline`.
+
+| Largest `max_ms` in `latencies`, runs 1; 2; 3 | 868b5c9 | b1c06c7 |
+|---|---|---|
+| `private` | 31; 36; 32 | 79; 89; 89 |
+| `churn` | 109; 32; 26 | 44; 48; 40 |
+| `shared-directory` | 72; 73; 76 | 58; 54; 48 |
+| `pipeline` | 663; 621; 914 | 413; 321; 392 |
+| `fsync` | 17; 20; 20 | 11; 10; 11 |
+| `append` | 228; 219; 213 | 49; 46; 64 |
+| Snakemake replay | 32; 36; 91 | 42; 41; 36 |
+| `churn --observers` | 524; 497; 497 | 960; 847; 1,044 |
+
+## Conclusions
+
+- Rates on 24 mounts fell by 34 to 71%, and that of `append` by 97%. The ranges of the sequential write overlap.
+- No fix was measured alone, and nothing was profiled or tuned. The probable causes are the removal of [the kernel's name and attribute cache](bugs/names-k1-changing-mount-answers-from-cache.md)
+  and, for `append`, of [append forwarding](bugs/locks-delegate-reads-stale-log.md).
+- b1c06c7 also finished `churn --observers`. So these runs do not reproduce [the stall on 1,000 mounts](thousand-mounts.md), and do not show that it is fixed.
+- MooseFS, mdtest, the cwltool and Toil traces and separate machines were not run again. The figures that left the manual are in [one-host-0.2.0.md](one-host-0.2.0.md).
+
+## The program for one mount
+
+Its argument is the mount point of a cluster with one mount. It checks each size and each byte, the bytes outside the timed intervals. A figure for reads is the median of five passes after a first one.
+
+```python
+import os, random, statistics, sys, time
+
+MIB = 1 << 20
+size = 256 * MIB
+generator = random.Random(1)
+data = b"".join(generator.randbytes(MIB) for _ in range(size // MIB))
+os.makedirs(sys.argv[1] + "/a/b/c/d")
+path = sys.argv[1] + "/a/b/c/d/file"
+
+descriptor = os.open(path, os.O_WRONLY | os.O_CREAT)
+start = time.perf_counter()
+for offset in range(0, size, MIB):
+    assert os.write(descriptor, memoryview(data)[offset : offset + MIB]) == MIB
+os.fsync(descriptor)
+print(f"write={size / MIB / (time.perf_counter() - start):.0f}MiB/s", end=" ", flush=True)
+os.close(descriptor)
+
+start, stat_count = time.perf_counter(), 0
+while time.perf_counter() - start < 2:
+    assert os.stat(path).st_size == size
+    stat_count += 1
+print(f"stat={2e6 / stat_count:.2f}us", end=" ", flush=True)
+
+def measure_reads(offsets, length):
+    descriptor, seconds = os.open(path, os.O_RDONLY), 0
+    for offset in offsets:
+        start = time.perf_counter()
+        block = os.pread(descriptor, length, offset)
+        seconds += time.perf_counter() - start
+        assert block == data[offset : offset + length]
+    os.close(descriptor)
+    return seconds
+
+def measure_cached_reads(offsets, length):
+    return statistics.median([measure_reads(offsets, length) for _ in range(6)][1:])
+
+seconds = measure_cached_reads(range(0, size, 128 << 10), 128 << 10)
+print(f"sequential={size / MIB / seconds:.0f}MiB/s", end=" ", flush=True)
+seconds = measure_cached_reads(range(0, size, 4096)[:10_000], 4096)
+print(f"sequential4k={seconds * 100:.2f}us", end=" ", flush=True)
+seconds = measure_cached_reads([generator.randrange(0, size, 4096) for _ in range(10_000)], 4096)
+print(f"random4k={seconds * 100:.2f}us", end="")
+```
