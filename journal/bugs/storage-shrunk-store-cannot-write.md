@@ -11,7 +11,7 @@ previous capacity is now stored. The first start after an upgrade has none to co
 
 The manual's minimum was wrong and has changed. It cannot work: a log-structured store needs free space to commit a delete, and may not exceed its capacity.
 
-**Wrong guess.** Two spare zones, and then one. Three simulation tests shrink stores further than that and still merge, so the refusal was too strict.
+**Wrong guess.** Two spare zones, and then one. Three simulation tests shrink stores further than that and still merge, so the refusal was too strict. It still counts the dead blocks that reappear at a start, so those tests now delete the `capacity` file to reach their 95%.
 
 **Test.** The script, which now takes the printed minimum after a refusal and must then write.
 

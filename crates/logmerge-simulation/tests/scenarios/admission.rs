@@ -5,6 +5,7 @@ use std::path::Path;
 
 use futures::future::join_all;
 use logmerge_rpc::messages::{ServerRequest, ServerResponse, SnapshotRequest, SnapshotResponse};
+use logmerge_runtime::Disk;
 use logmerge_simulation::{LEASE, Simulation, connect_client, remove_contents};
 use logmerge_testkit::NodeId;
 use tokio::time::sleep;
@@ -198,6 +199,8 @@ async fn shrink_stores(cluster: &TestCluster, mut capacity: ByteSize) {
     while cluster.wait_until_healthy().await.space.capacity_bytes / 100 * 95 > used_bytes {
         capacity = ByteSize(capacity.as_u64() - (2 << 20));
         cluster.set_store_capacity(capacity);
+        // The minimum of a store that knows its previous capacity counts dead blocks too, and is less than 95% full.
+        (0..3).for_each(|index| cluster.get_disk(NodeId::Store(index)).remove_file("capacity").unwrap());
         join_all((0..3).map(|index| cluster.restart_node(NodeId::Store(index)))).await;
         sleep(LEASE / 20).await;
     }
