@@ -3,6 +3,8 @@
 Each entry records a design decision or a series of runs: the problem, the options, the measurements and the mistakes. An entry describes the code of its time, and
 the [manual](../README.md#documentation) describes today's. "Record" marks runs and reviews of an earlier build.
 
+[bugs/](bugs/README.md) has one entry for each bug.
+
 ## Locks and clients
 
 | Entry | Decision | Outcome | In use |

@@ -1,0 +1,167 @@
+# Bugs
+
+Each entry says how a bug showed, its cause, the fix, the failed attempts, the test and the cost. The testers are models.
+The [known issues](../../README.md#known-issues) say which are open.
+
+| Entry | Scenario |
+|---|---|
+| [An AIO `fsync` failed with `EACCES` on a mount in a container](clients-aio-fsync-refused-in-container.md) | `clients/aio-fsync-refused-in-container` |
+| [With `--local-posix-locks`, `close` did not report a lost write](clients-close-hides-loss-with-local-locks.md) | `clients/close-hides-loss-with-local-locks` |
+| [`F_SETLEASE` excludes no other node](clients-file-lease-ignores-other-nodes.md) | `clients/file-lease-ignores-other-nodes` |
+| [`flock` and `close` succeeded on a file whose creation was lost](clients-flock-succeeds-on-lost-file.md) | `clients/flock-succeeds-on-lost-file` |
+| [A thread that had lost an `io_uring` write could remove its input](clients-io-uring-unlink-after-lost-write.md) | `clients/io-uring-unlink-after-lost-write` |
+| [A waiting lock upgrade succeeded after a fence had ended its read lock](clients-lock-upgrade-succeeds-after-fence.md) | `clients/lock-upgrade-succeeds-after-fence` |
+| [A lost `fcntl` lock failed only one of its process's descriptors](clients-lost-lock-other-descriptor-writes.md) | `clients/lost-lock-other-descriptor-writes` |
+| [A remount makes a `--read-only` mount writable](clients-read-only-mount-remounts-writable.md) | `clients/read-only-mount-remounts-writable` |
+| [A permission refresh unhashed a renamed working directory](clients-remote-chmod-unhashes-moved-directory.md) | `clients/remote-chmod-unhashes-moved-directory` |
+| [A paused mount corrupted a SQLite database that two nodes shared](clients-sqlite-corrupt-after-lost-lock.md) | `clients/sqlite-corrupt-after-lost-lock` |
+| [`logmerge umount` failed if the mounted subdirectory had been deleted](clients-umount-fails-for-removed-subdirectory.md) | `clients/umount-fails-for-removed-subdirectory` |
+| [An append that failed with `ENOSPC` took effect later](consensus-enospc-append-applies-later.md) | `consensus/enospc-append-applies-later` |
+| [One hung disk on the leader stopped the cluster](consensus-hung-log-disk-stops-cluster.md) | `consensus/hung-log-disk-stops-cluster` |
+| [A late MKNOD reply discarded a synced store](consensus-late-mknod-reply-resets-size.md) | `consensus/late-mknod-reply-resets-size` |
+| [A leader that could not connect to the stores kept leading](consensus-leader-cannot-connect-to-stores.md) | `consensus/leader-cannot-connect-to-stores` |
+| [A leader that no client reached kept leading, and fenced every mount](consensus-leader-without-clients-keeps-leading.md) | `consensus/leader-without-clients-keeps-leading` |
+| [A leader that could not replicate entries kept leading](consensus-leader-without-commits-keeps-leading.md) | `consensus/leader-without-commits-keeps-leading` |
+| [One follower's overwritten Raft segment destroyed committed data on every store](consensus-raft-log-hole-loses-commits.md) | `consensus/raft-log-hole-loses-commits` |
+| [A handover during the start of a reservation aborted the shard's host](consensus-reservation-assertion-aborts-shard-server.md) | `consensus/reservation-assertion-aborts-shard-server` |
+| [After a lost reply, a write lock and a read lock covered the same bytes](faults-interrupted-downgrade-duplicates-lock.md) | `faults/interrupted-downgrade-duplicates-lock` |
+| [After a fence, a directory stream listed deleted files and omitted synced ones](faults-readdir-uses-old-view-after-fence.md) | `faults/readdir-uses-old-view-after-fence` |
+| [A mount with a short lease was fenced in a store outage](faults-short-lease-fenced-in-store-outage.md) | `faults/short-lease-fenced-in-store-outage` |
+| [Short Raft stalls kept a stuck client from being fenced](faults-short-raft-stalls-postpone-fence.md) | `faults/short-raft-stalls-postpone-fence` |
+| [Stalled Raft disks got healthy mounts fenced](faults-stalled-raft-disks-fence-mounts.md) | `faults/stalled-raft-disks-fence-mounts` |
+| [With two servers, replacing a disk needed a rollback](faults-two-servers-cannot-replace-disk.md) | `faults/two-servers-cannot-replace-disk` |
+| [Stores that reported but accepted no connection got healthy mounts fenced](faults-unreachable-stores-fence-mounts.md) | `faults/unreachable-stores-fence-mounts` |
+| [fgetxattr returned an old ACL after a remote change and its commit](history-fgetxattr-returns-old-acl.md) | `history/fgetxattr-returns-old-acl` |
+| [After `umount -f`, mappings and `sendfile` return old data](history-forced-umount-keeps-old-data.md) | `history/forced-umount-keeps-old-data` |
+| [`open` took three leases after a truncation and the last close](history-open-stalls-three-leases.md) | `history/open-stalls-three-leases` |
+| [Two racing renames of one file both succeeded](history-racing-renames-both-succeed.md) | `history/racing-renames-both-succeed` |
+| [`sendfile` missed a running change that `pread` had returned](history-sendfile-misses-running-change.md) | `history/sendfile-misses-running-change` |
+| [After a clock jump, all file times stayed in the future](known-k10-file-times-stay-in-future.md) | `known/k10-file-times-stay-in-future` |
+| [`sync -f` and `umount` succeeded without a commit](known-k12-syncfs-and-umount-commit-nothing.md) | `known/k12-syncfs-and-umount-commit-nothing` |
+| [After a fence, `cp a b && rm a` lost both files](known-k13-copy-then-remove-loses-both.md) | `known/k13-copy-then-remove-loses-both` |
+| [Servers on old disk copies served old data while the stores were down](known-k14-old-servers-serve-without-stores.md) | `known/k14-old-servers-serve-without-stores` |
+| [A second recovery asked for no confirmation and lost a synced file](known-k14-two-recoveries-lose-commits.md) | `known/k14-two-recoveries-lose-commits` |
+| [Servers on a recent disk copy lost acknowledged commits and reported health](known-k14-young-disk-copy-undetected.md) | `known/k14-young-disk-copy-undetected` |
+| [After a rollback on a slow clock, a running mount could never commit](known-k15-rollback-with-slow-clock.md) | `known/k15-rollback-with-slow-clock` |
+| [Writes after a rollback destroyed files that were still recoverable](known-k15-write-after-rollback-destroys-files.md) | `known/k15-write-after-rollback-destroys-files` |
+| [A replaced ACL granted access after a delayed GETATTR](known-k19-old-acl-after-delayed-getattr.md) | `known/k19-old-acl-after-delayed-getattr` |
+| [A cached read through a passed descriptor returned zeros past the old end](known-k2-passed-descriptor-reads-zeros.md) | `known/k2-passed-descriptor-reads-zeros` |
+| [A permission refresh that timed out was never repeated](known-k20-permission-refresh-gives-up.md) |  |
+| [A client that could not reach a shard host waited without limit](known-k22-one-client-cannot-reach-shard-host.md) | `known/k22-one-client-cannot-reach-shard-host` |
+| [A client that was cut off from the stores had no deadline](known-k23-stuck-client-blocks-during-partial-outage.md) | `known/k23-stuck-client-blocks-during-partial-outage` |
+| [Calls hung after a mount was killed together with its watchdog](known-k24-killed-mount-and-watchdog-hang.md) | `known/k24-killed-mount-and-watchdog-hang` |
+| [`FALLOC_FL_ZERO_RANGE` and a cached read waited three leases](known-k26-zero-range-stalls-cached-read.md) | `known/k26-zero-range-stalls-cached-read` |
+| [A block with a bad sector on every replica blocked its reader](known-k27-unreadable-block-blocks-reader.md) | `known/k27-unreadable-block-blocks-reader` |
+| [With only library clients, nothing merged](known-k29-library-clients-never-merge.md) | `known/k29-library-clients-never-merge` |
+| [A delayed `lseek(SEEK_END)` returned a size near 2^63](known-k3-delayed-lseek-returns-unbounded-size.md) | `known/k3-delayed-lseek-returns-unbounded-size` |
+| [A read of the last page fails once after the mount was paused](known-k33-last-page-read-fails-after-pause.md) | `known/k33-last-page-read-fails-after-pause` |
+| [`fflush` failed with `EINTR` and dropped a line](known-k37-stdio-write-fails-with-eintr.md) | `known/k37-stdio-write-fails-with-eintr` |
+| [An append under a finite `RLIMIT_FSIZE` gets `SIGXFSZ` in an outage](known-k38-append-gets-sigxfsz.md) | `known/k38-append-gets-sigxfsz` |
+| [The append of a killed process followed a rewrite of its file](known-k4-killed-append-follows-rewrite.md) | `known/k4-killed-append-follows-rewrite` |
+| [`getcwd` and `..` missed a rename on a covered mount, and after a fence](known-k5-getcwd-and-parent-are-old.md) | `known/k5-getcwd-and-parent-are-old` |
+| [With many open files, the watchdog finished after the fence](known-k9-late-watchdog-false-end-of-file.md) | `known/k9-late-watchdog-false-end-of-file` |
+| [The library's `commit` succeeded after `close`](library-commit-after-close.md) |  |
+| [The library's `remove_file("g/.")` deleted the file `g`](library-path-suffix-ignored.md) |  |
+| [An append never returned after a fence](locks-append-hangs-after-fence.md) | `locks/append-hangs-after-fence` |
+| [The mount that applied forwarded appends missed them, and overwrote them](locks-delegate-reads-stale-log.md) | `locks/delegate-reads-stale-log` |
+| [A holder of a file lock that reached no store was never fenced](locks-flock-holder-without-stores.md) | `locks/flock-holder-without-stores` |
+| [`F_GETLK` reported part of a lock](locks-getlk-reports-unmerged-range.md) | `locks/getlk-reports-unmerged-range` |
+| [A signal in `flock(LOCK_NB)` got a healthy mount fenced](locks-killed-trylock-fences-mount.md) | `locks/killed-trylock-fences-mount` |
+| [An unlink deleted a file that a rejoined library client had open](locks-library-open-file-deleted-after-rejoin.md) | `locks/library-open-file-deleted-after-rejoin` |
+| [A descriptor that had lost its lock read the new version without an error](locks-lost-lock-reads-from-cache.md) | `locks/lost-lock-reads-from-cache` |
+| [One process's byte-range locks stalled every client at a failover](locks-many-range-locks-stall-cluster.md) | `locks/many-range-locks-stall-cluster` |
+| [Open file description locks stalled a whole mount for 2.5 s](locks-ofd-locks-stall-mount.md) | `locks/ofd-locks-stall-mount` |
+| [An append that failed with `BacklogFull` took effect later](locks-refused-append-applies-later.md) | `locks/refused-append-applies-later` |
+| [Shards stayed on an unreachable host once a third of the hosts were excluded](locks-two-unreachable-hosts-block-forever.md) | `locks/two-unreachable-hosts-block-forever` |
+| [An unreachable host kept its shards for three leases while most clients were idle](locks-unreachable-host-with-idle-clients.md) | `locks/unreachable-host-with-idle-clients` |
+| [A remote `chmod` unhashed a directory if a local thread was blocked elsewhere](names-blocked-thread-unhashes-directory.md) | `names/blocked-thread-unhashes-directory` |
+| [An open with O_CREAT that lost a race ignored the ACL](names-create-race-ignores-acl.md) | `names/create-race-ignores-acl` |
+| [One user exhausted a mount's memory and `/var/tmp`](names-directory-streams-exhaust-mount.md) | `names/directory-streams-exhaust-mount` |
+| [An open that failed with ETXTBSY emptied the running program](names-failed-open-empties-running-program.md) | `names/failed-open-empties-running-program` |
+| [A rename that failed with `ENOENT` broke `getcwd` in its target](names-failed-rename-unhashes-directory.md) | `names/failed-rename-unhashes-directory` |
+| [fgetxattr returned a replaced ACL without a time limit](names-getxattr-returns-old-acl.md) | `names/getxattr-returns-old-acl` |
+| [A mount answered with a name after another mount had shown its removal](names-k1-changing-mount-answers-from-cache.md) | `names/k1-changing-mount-answers-from-cache` |
+| [Killing a waiting `rmdir` or `rename` broke `getcwd` and detached mounts](names-killed-rmdir-unhashes-directory.md) | `names/killed-rmdir-unhashes-directory` |
+| [A late `mkdir` reply undid another node's rename for `getcwd` and `..`](names-late-mkdir-reply-moves-directory-back.md) | `names/late-mkdir-reply-moves-directory-back` |
+| [`..` stayed old after a remote move to a path longer than `PATH_MAX`](names-long-path-keeps-old-parent.md) | `names/long-path-keeps-old-parent` |
+| [mkdir failed with ESTALE when another node moved a directory to its name](names-mkdir-race-estale.md) | `names/mkdir-race-estale` |
+| [A previous owner took a file back after a remote chown](names-old-owner-sets-acl.md) | `names/old-owner-sets-acl` |
+| [overlayfs ignored the mode that an ACL had set](names-overlay-ignores-acl-mode.md) | `names/overlay-ignores-acl-mode` |
+| [On overlayfs, a link is unusable while the file is open without its first name](names-overlay-link-unusable.md) | `names/overlay-link-unusable` |
+| [On overlayfs, a user could not recreate a name in a sticky directory](names-overlay-sticky-directory-eperm.md) | `names/overlay-sticky-directory-eperm` |
+| [Another node's rename of a directory detached the mounts below it](names-remote-rename-detaches-mounts.md) | `names/remote-rename-detaches-mounts` |
+| [A race let a user move a directory without write access to it](names-rename-race-moves-forbidden-directory.md) | `names/rename-race-moves-forbidden-directory` |
+| [rename(x, x) left a live directory empty on one mount](names-rename-to-same-name-hides-entries.md) | `names/rename-to-same-name-hides-entries` |
+| [Five calls kept a set-id bit that ext4 clears](names-setid-bits-kept.md) | `names/setid-bits-kept` |
+| [setxattr left the ctime, so an incremental backup omitted the file](names-setxattr-keeps-ctime.md) | `names/setxattr-keeps-ctime` |
+| [A user removed another user's file from a sticky directory](names-sticky-race-user-namespace.md) | `names/sticky-race-user-namespace` |
+| [An O_TMPFILE file lost its inherited ACL](names-tmpfile-loses-default-acl.md) | `names/tmpfile-loses-default-acl` |
+| [A capacity that is lowered during the upgrade is not checked](operator-capacity-unchecked-at-upgrade.md) | `operator/capacity-unchecked-at-upgrade` |
+| [A node whose clock showed 1970 refused every peer](operator-clock-before-1975-refuses-peers.md) | `operator/clock-before-1975-refuses-peers` |
+| [A store that `cluster up` added gave no capacity](operator-cluster-up-added-store-adds-no-capacity.md) | `operator/cluster-up-added-store-adds-no-capacity` |
+| [`cluster up` did not restart a node that was still stopping](operator-cluster-up-misses-stopping-node.md) | `operator/cluster-up-misses-stopping-node` |
+| [`discard-lost-metadata --confirm` fenced the clients of a healthy cluster](operator-discard-wrong-code-fences-clients.md) | `operator/discard-wrong-code-fences-clients` |
+| [After a rollback past the replacement of three stores, no drain ended](operator-drain-hangs-after-rollback.md) | `operator/drain-hangs-after-rollback` |
+| [`merge wait` hung when a tree node was lost](operator-merge-wait-hangs-on-lost-node.md) | `operator/merge-wait-hangs-on-lost-node` |
+| [A mount from `mount -t logmerge` kept its caller's directory and descriptors](operator-mount-helper-keeps-caller-state.md) | `operator/mount-helper-keeps-caller-state` |
+| [After a server had moved, every store was down](operator-moved-server-keeps-old-connections.md) | `operator/moved-server-keeps-old-connections` |
+| [The cluster never became healthy after `discard-lost-metadata`](operator-never-healthy-after-discard.md) | `operator/never-healthy-after-discard` |
+| [An election hid that the servers ran on old disk copies](operator-old-server-disks-undetected-after-election.md) | `operator/old-server-disks-undetected-after-election` |
+| [`recover` did not see stores that had been added](operator-recover-ignores-added-stores.md) | `operator/recover-ignores-added-stores` |
+| [A restored sparse file had old data in its holes](operator-restored-file-has-old-bytes-after-discard.md) | `operator/restored-file-has-old-bytes-after-discard` |
+| [Files that were restored after a discard vanished](operator-restored-files-vanish-after-discard.md) | `operator/restored-files-vanish-after-discard` |
+| [Nodes that missed a restore from a cold backup brought back the abandoned history](operator-server-missed-restore-replaces-log.md) | `operator/server-missed-restore-replaces-log` |
+| [A shard server exited during `credentials rotate`](operator-shard-server-exits-on-rotation.md) | `operator/shard-server-exits-on-rotation` |
+| [Stores at the documented minimum blocked deletes](operator-store-at-minimum-capacity-blocks-deletes.md) | `operator/store-at-minimum-capacity-blocks-deletes` |
+| [A store that missed a restore spread wrong blocks](operator-store-missed-restore-loses-new-files.md) | `operator/store-missed-restore-loses-new-files` |
+| [`umount` failed with `EBUSY` because the mount was using itself](operator-umount-fails-on-idle-mount.md) | `operator/umount-fails-on-idle-mount` |
+| [`logmerge umount` unmounted the file system that covered the mount](operator-umount-removes-covering-mount.md) | `operator/umount-removes-covering-mount` |
+| [A writeback replaced durable appends with zeros](pages-append_overwritten_with_zeros.md) | `pages/append_overwritten_with_zeros` |
+| [Page faults in 1,000 files hung a mount after an outage](pages-faults_after_outage_hang_mount.md) | `pages/faults_after_outage_hang_mount` |
+| [On a full file system, `msync` gave `EIO` and blamed a fence](pages-full-msync-reports-fence.md) | `pages/full-msync-reports-fence` |
+| [On a full file system, `stat` waited until space was freed](pages-full_file_system_stalls_release.md) | `pages/full_file_system_stalls_release` |
+| [In legacy mode, `pread` and `pwrite` of one page deadlocked](pages-legacy_read_write_deadlock.md) | `pages/legacy_read_write_deadlock` |
+| [In legacy mode, a stopped mount served a modified page past its lease](pages-legacy_sendfile_stale_after_stop.md) | `pages/legacy_sendfile_stale_after_stop` |
+| [A write that a fence had discarded stayed readable](pages-lost_write_stays_cached.md) | `pages/lost_write_stays_cached` |
+| [`msync` succeeded although a fence had discarded the caller's store](pages-msync_succeeds_after_lost_store.md) | `pages/msync_succeeds_after_lost_store` |
+| [Punched bytes came back](pages-punched_data_returns.md) | `pages/punched_data_returns` |
+| [A `read` into a shared mapping lost its data](pages-read_into_mapping_lost.md) | `pages/read_into_mapping_lost` |
+| [Readahead of 3,000 changed files hung a mount](pages-readahead_of_many_files_hangs_mount.md) | `pages/readahead_of_many_files_hangs_mount` |
+| [A durable rename lacked the stores that preceded it](pages-renamed_file_lacks_mapped_stores.md) | `pages/renamed_file_lacks_mapped_stores` |
+| [Readers of a mapping got `SIGBUS` after a server outage](pages-sigbus_after_server_outage.md) | `pages/sigbus_after_server_outage` |
+| [SIGTERM discarded modified pages, and the mount exited with 0](pages-sigterm_drops_mapped_stores.md) | `pages/sigterm_drops_mapped_stores` |
+| [A store past the end of a file became data in a hole](pages-store_past_end_becomes_data.md) | `pages/store_past_end_becomes_data` |
+| [The TLB barrier deadlocked the mount process](pages-tlb_barrier_deadlocks_mount.md) | `pages/tlb_barrier_deadlocks_mount` |
+| [The thread that lost a store through a mapping could remove its input](pages-unlink_succeeds_after_lost_store.md) | `pages/unlink_succeeds_after_lost_store` |
+| [A prefetch through a write-only descriptor made the mount spin](pages-write_hangs_after_fadvise.md) | `pages/write_hangs_after_fadvise` |
+| [`sendfile` returned zeros after an append raced a remote truncation](pages-write_reads_as_zeros_after_truncation.md) | `pages/write_reads_as_zeros_after_truncation` |
+| [`O_DIRECT` writers on two nodes stalled for 1.25 s at a time](programs-direct-writers-stall.md) | `programs/direct-writers-stall` |
+| [The last process of a mount namespace waited forever for its own DESTROY](programs-killed-mount-hangs-in-namespace-exit.md) | `programs/killed-mount-hangs-in-namespace-exit` |
+| [A process that was killed in `ftruncate` left its node with the old size](programs-killed-truncate-leaves-old-size.md) | `programs/killed-truncate-leaves-old-size` |
+| [The library returned its retryable error after a partial write](programs-library-retryable-partial-write.md) |  |
+| [A writeback overwrote a later mtime](programs-mapped-store-overwrites-mtime.md) | `programs/mapped-store-overwrites-mtime` |
+| [Another node's rename unmounted a job's tmpfs](programs-remote-rename-detaches-submount.md) | `programs/remote-rename-detaches-submount` |
+| [Two nodes got one `fcntl` write lock that was relative to `SEEK_END`](programs-seek-end-lock-excludes-nobody.md) | `programs/seek-end-lock-excludes-nobody` |
+| [`stat` and `open` took three leases if the last descriptor was closed meanwhile](programs-stat-stalls-after-last-close.md) | `programs/stat-stalls-after-last-close` |
+| [The unbounded size reached the kernel's checks of `ftruncate` and `copy_file_range`](programs-unbounded-size-breaks-range-checks.md) | `programs/unbounded-size-breaks-range-checks` |
+| [The orphan sweep killed a job that appended to its unlinked file](programs-unlinked-file-append-gets-sigxfsz.md) | `programs/unlinked-file-append-gets-sigxfsz` |
+| [Another node's append could land inside a `writev`](programs-vectored-append-tears-lines.md) | `programs/vectored-append-tears-lines` |
+| [With large nodes, a full file system never freed space](storage-large-parent-stops-merging.md) | `storage/large-parent-stops-merging` |
+| [A read of an often appended file searches the whole backlog](storage-lookup-reads-whole-backlog.md) | `storage/lookup-reads-whole-backlog` |
+| [Stores of the documented minimum size could not be mounted](storage-minimum-capacity-cannot-mount.md) | `storage/minimum-capacity-cannot-mount` |
+| [Mapped writes past the free space stopped the cluster](storage-mmap-writeback-fills-reserves.md) | `storage/mmap-writeback-fills-reserves` |
+| [Punching holes filled the file system](storage-punch-hole-fills-reserves.md) | `storage/punch-hole-fills-reserves` |
+| [A repaired sector made a store drop every later block of its zone](storage-repaired-sector-hides-later-blocks.md) | `storage/repaired-sector-hides-later-blocks` |
+| [One flipped bit in a zone header voided the zone](storage-scrub-skips-zone-headers.md) | `storage/scrub-skips-zone-headers` |
+| [A store that was shrunk to its file size could never write](storage-shrunk-store-cannot-write.md) | `storage/shrunk-store-cannot-write` |
+| [Adjacent small holes became data](storage-small-holes-fill-reserves.md) | `storage/small-holes-fill-reserves` |
+| [A store panicked when its disk returned old zones](storage-stale-zone-panics-store.md) | `storage/stale-zone-panics-store` |
+| [Prefetches kept the kernel from sending a writeback](stress-background-queue-deadlock.md) | `stress/background-queue-deadlock` |
+| [Over 512 size restorations deadlocked the mount](stress-blocking-pool-deadlock.md) | `stress/blocking-pool-deadlock` |
+| [A burst of closes got a healthy mount fenced](stress-close-burst-fences-mount.md) | `stress/close-burst-fences-mount` |
+| [Two directory renames cancelled each other for 45 s](stress-concurrent-directory-renames-livelock.md) | `stress/concurrent-directory-renames-livelock` |
+| [Idle connections without credentials ended the servers](stress-idle-connections-end-servers.md) | `stress/idle-connections-end-servers` |
+| [A report of many file locks delayed a failover](stress-lock-report-stalls-failover.md) | `stress/lock-report-stalls-failover` |
+| [An idle mount held 1.5 GiB for 28 MiB of data](stress-truncated-writes-pin-buffers.md) | `stress/truncated-writes-pin-buffers` |
+| [A directory's times changed after its last writer had returned](times-directory-time-changes-after-last-write.md) | `times/directory-time-changes-after-last-write` |
+| [Reading a mapped file changed its times](times-mapped-file-time-changes-without-store.md) | `times/mapped-file-time-changes-without-store` |
