@@ -19,7 +19,7 @@ use crate::types::{Entry, EntryData, RaftId, create_formation_log_id, create_gen
 /// A rollback's generation is at least the time in this unit, which matters only if the stores have lost their records.
 const NANOS_PER_GENERATION: u64 = 4_000_000_000;
 /// A rollback skips at least this many generations after the last one that a server or a store knows.
-const MIN_SKIPPED_GENERATIONS: u32 = 1 << 20;
+pub(crate) const MIN_SKIPPED_GENERATIONS: u32 = 1 << 20;
 /// Keeps the id floors above those of earlier format versions, which were times in microseconds.
 const IDS_PER_GENERATION: u64 = NANOS_PER_GENERATION / 1000;
 

@@ -23,6 +23,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::applied_state::AppliedState;
+use crate::formation::MIN_SKIPPED_GENERATIONS;
 use crate::generations::Generations;
 use crate::incarnation::{ProbeRound, StopReason};
 use crate::network::{Connection, Request};
@@ -95,6 +96,30 @@ impl WitnessRound {
     /// Returns the report of a store that reaches a leader.
     pub fn find_leader(&self, lease: Duration) -> Option<&WitnessReport> {
         self.reports.iter().find(|report| report.has_leader(lease))
+    }
+
+    /// Returns a record of a history from which the log has diverged, if the log has served since. Both histories have
+    /// then issued the same block ids, which a rollback does not undo.
+    fn find_diverged_record(&self, log: &Generations, last_position: RaftPosition) -> Option<WitnessRecord> {
+        let is_missing = |record: &WitnessRecord| log.lacks_entry(last_position, record);
+        let served_generations = Vec::from_iter(self.reports.iter().filter_map(|report| {
+            let record =
+                report.record.filter(|record| !is_missing(record) && record.generation_nonce != 0)?;
+            let generation = record.position.generation();
+            (log.get_nonce(generation) == record.generation_nonce).then_some(generation)
+        }));
+        let last_served_generation = *served_generations.iter().max()?;
+        self.records.iter().copied().filter(is_missing).find(|record| {
+            let generation = record.position.generation();
+            match generation.checked_sub(last_served_generation) {
+                None => true,
+                Some(0) => log.has_other_nonce(generation, record.generation_nonce),
+                // A generation that continued this log would have reached a majority with its first commit.
+                Some(1..MIN_SKIPPED_GENERATIONS) => served_generations.len() >= self.majority_count,
+                // The announcement of an interrupted rollback.
+                Some(_) => false,
+            }
+        })
     }
 
     pub fn get_last_generation(&self) -> u32 {
@@ -209,7 +234,10 @@ impl<S: StateMachine> Shared<S> {
             _ if answer_count < required_count => {
                 Some(RecoveryRefusal::TooFewStores { answer_count, required_count })
             }
-            _ => None,
+            _ => witnesses.find_diverged_record(&log.generations, last_position).map(|record| {
+                let report = witnesses.reports.iter().find(|report| report.record == Some(record));
+                RecoveryRefusal::DivergedStore { store_id: report.map(|report| report.store_id) }
+            }),
         };
 
         let mut encoded_loss = Vec::new();

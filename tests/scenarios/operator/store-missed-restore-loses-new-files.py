@@ -1,15 +1,37 @@
 """One outdated store must not destroy files that are synced later. Usage: SCRIPT LOGMERGE_BINARY [--control]
 
 The cluster is restored from a cold backup while the machine of store 2 is down. It returns later on its own disk.
-`status --wait` returns. Then the disks of the other stores are replaced, one at a time.
+The servers stop serving, and the operator does what `recover` says: confirms a rollback, or empties that store.
+Then the disks of the other stores are replaced, one at a time.
 With --control store 2 returns on its directory from the backup.
 """
+
+import re
+import time
 
 from fixture.files import generate_contents, write_file
 from fixture.isolation import IS_CONTROL, run_scenario
 from fixture.loopback_cluster import LoopbackCluster
 
 FILE_BYTES = 100_000
+ADVICE_TIMEOUT_SECONDS = 60
+
+
+def follow_recovery_advice(cluster):
+    """Does nothing if the servers accept store 2 for ADVICE_TIMEOUT_SECONDS."""
+    deadline = time.monotonic() + ADVICE_TIMEOUT_SECONDS
+    while time.monotonic() < deadline:
+        output = cluster.run_admin("recover")[1]
+        print("recover:", output)
+        if match := re.search(r"--confirm ([0-9a-f]{8})", output):
+            cluster.check_command("recover", "--confirm", match[1])
+            return
+        if "missed a restore" in output and "store_id=2" in output:
+            cluster.stop_nodes("store-2", *cluster.servers)
+            cluster.erase_directory("store-2")
+            cluster.start_and_mount(*cluster.servers, "store-2")
+            return
+        time.sleep(1)
 
 
 def main(binary, directory, is_control):
@@ -45,6 +67,8 @@ def main(binary, directory, is_control):
     cluster.start_and_mount(leader)
     cluster.check_command("status")
     cluster.start_and_mount("store-2")
+    if not is_control:
+        follow_recovery_advice(cluster)
     cluster.wait_for_health()
     print("fsck after `status --wait` with three stores:", cluster.run_admin("fsck", "--read-data"))
 

@@ -84,4 +84,13 @@ pub enum RecoveryRefusal {
          required_count={required_count})"
     )]
     TooFewStores { answer_count: usize, required_count: usize },
+    #[error(
+        "a store has missed a restore of the other disks, so its blocks have the ids of newer ones. Stop it, move its \
+         data directory aside, start it on an empty one, and restart every server (store_id={})",
+        store_id.map_or("unknown".to_owned(), |id| id.to_string())
+    )]
+    DivergedStore {
+        /// `None` if that store no longer answers, or has been emptied.
+        store_id: Option<StoreId>,
+    },
 }
