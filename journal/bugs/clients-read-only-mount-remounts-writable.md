@@ -1,7 +1,5 @@
-# A remount makes a `--read-only` mount writable
+# A remount made a `--read-only` mount writable
 
-A tester (a model) showed it with `clients/read-only-mount-remounts-writable`.
+A tester (a model) showed it with `clients/read-only-mount-remounts-writable`. The option set only the kernel's flag, which root can clear with `mount -o remount,rw`.
 
-The option sets only the kernel's flag, which root can clear with `mount -o remount,rw`, as on ext4. The changes are then committed like any others.
-
-Not changed: root has asked for a writable mount, and gets a correct one.
+**Fix.** The mount process also answers every change, and every open for writing, with `EROFS`. **Test.** The script. **Cost.** None.

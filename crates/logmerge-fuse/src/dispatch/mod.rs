@@ -55,7 +55,9 @@ implement_error_reply! {
 pub enum RequestKind {
     /// A system call waits for it. A fatal signal drops it; programs do not expect `EINTR` from a disk file system.
     Ordinary,
-    /// Like `Ordinary`, but removes a name. After `EINTR`, the kernel would unhash its dentries and detach the mounts below them.
+    /// Like `Ordinary`, but a read-only mount refuses it, even if a remount has cleared the kernel's flag.
+    Mutation,
+    /// Like `Mutation`, but removes a name. After `EINTR`, the kernel would unhash its dentries and detach the mounts below them.
     Removal,
     /// Like `Ordinary`, but no caller is refused.
     Unrestricted,
@@ -176,13 +178,17 @@ impl Adapter {
         send: fn(ReplyContext<'_>, R, T),
         operation: impl FnOnce(Context) -> F,
     ) {
-        if matches!(kind, RequestKind::Ordinary | RequestKind::Removal)
+        if matches!(kind, RequestKind::Ordinary | RequestKind::Mutation | RequestKind::Removal)
             && let Err(errno) = self.check_caller(request.pid())
         {
             return reply.send_error(errno);
         }
-        let is_synchronous =
-            matches!(kind, RequestKind::Ordinary | RequestKind::Removal | RequestKind::Unrestricted);
+        let is_mutation = matches!(kind, RequestKind::Mutation | RequestKind::Removal);
+        // The mount's own threads send SETATTR to correct the kernel's cached size.
+        if is_mutation && self.state.options.read_only && !self.state.own_mount.is_own_thread(request.pid()) {
+            return reply.send_error(Errno::EROFS);
+        }
+        let is_synchronous = is_mutation || matches!(kind, RequestKind::Ordinary | RequestKind::Unrestricted);
         let (state, request_id, thread_id) = (&self.state, request.request_id(), request.pid());
         let running_request = state.threads.begin_request(if is_synchronous { thread_id } else { 0 });
         populate_request_buffer(request);

@@ -10,7 +10,9 @@ use fuser::*;
 use logmerge_fs::{Bytes, Error, FileLock, InodeNumber, RenameMode, XattrMode};
 use tokio_util::sync::CancellationToken;
 
-use super::RequestKind::{Background, Interruptible, Ordinary, Removal, Uninterruptible, Unrestricted};
+use super::RequestKind::{
+    Background, Interruptible, Mutation, Ordinary, Removal, Uninterruptible, Unrestricted,
+};
 use super::replies::*;
 use super::{Adapter, Context};
 use crate::file_cache::WaitingChange;
@@ -163,7 +165,7 @@ impl Filesystem for Adapter {
     ) {
         let (inode, lock_holder) = self.record_inode_lock(inode);
         let changes = to_attribute_changes(changes, clear_setid);
-        self.respond(Ordinary, request, reply, send_assignment, |context| async move {
+        self.respond(Mutation, request, reply, send_assignment, |context| async move {
             let _lock_holder = lock_holder;
             // The kernel holds writebacks back during a truncation.
             if changes.mtime.is_some() && changes.size_bytes.is_none() {
@@ -198,7 +200,7 @@ impl Filesystem for Adapter {
     ) {
         let (parent, name) = (self.to_inode(parent), name.to_owned());
         let (file_type, options) = (from_fuse_file_type(file_type), to_create_options(mode, umask, owner));
-        self.respond(Ordinary, request, reply, send_entry, |context| async move {
+        self.respond(Mutation, request, reply, send_entry, |context| async move {
             context.names.create_node(&context.caller, (parent, &name), file_type, device, options).await
         });
     }
@@ -215,7 +217,7 @@ impl Filesystem for Adapter {
         reply: ReplyEntry,
     ) {
         let (parent, name) = (self.to_inode(parent), name.to_owned());
-        self.respond(Ordinary, request, reply, send_entry, |context| async move {
+        self.respond(Mutation, request, reply, send_entry, |context| async move {
             context
                 .names
                 .create_directory(&context.caller, (parent, &name), to_create_options(mode, umask, owner))
@@ -242,7 +244,7 @@ impl Filesystem for Adapter {
         reply: ReplyEntry,
     ) {
         let (parent, name, target) = (self.to_inode(parent), name.to_owned(), target.to_owned());
-        self.respond(Ordinary, request, reply, send_entry, |context| async move {
+        self.respond(Mutation, request, reply, send_entry, |context| async move {
             context.names.create_symlink(&context.caller, (parent, &name), &target, to_owner(owner)).await
         });
     }
@@ -277,7 +279,7 @@ impl Filesystem for Adapter {
     fn link(&self, request: &Request, inode: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let (inode, lock_holder) = self.record_inode_lock(inode);
         let (parent, name) = (self.to_inode(parent), name.to_owned());
-        self.respond(Ordinary, request, reply, send_link, |context| async move {
+        self.respond(Mutation, request, reply, send_link, |context| async move {
             let _lock_holder = lock_holder;
             context.write_back_files([inode]).await;
             context.names.link_inode(&context.caller, context.request_id, inode, (parent, &name)).await
@@ -293,7 +295,9 @@ impl Filesystem for Adapter {
         reply: ReplyOpen,
     ) {
         let inode = self.to_inode(inode);
-        self.respond(Ordinary, request, reply, send_opened, |context| async move {
+        let is_mutation = flags.acc_mode() != OpenAccMode::O_RDONLY || flags.0 & libc::O_TRUNC != 0;
+        let kind = if is_mutation { Mutation } else { Ordinary };
+        self.respond(kind, request, reply, send_opened, |context| async move {
             if flags.acc_mode() != OpenAccMode::O_RDONLY {
                 context.write_back_own_files(&context.caller).await;
             }
@@ -317,7 +321,7 @@ impl Filesystem for Adapter {
     ) {
         let (parent, name) = (self.to_inode(parent), name.to_owned());
         let options = to_create_options(mode, umask, owner);
-        self.respond(Ordinary, request, reply, send_created, |context| async move {
+        self.respond(Mutation, request, reply, send_created, |context| async move {
             context.write_back_own_files(&context.caller).await;
             context.names.create_file(&context.caller, (parent, &name), options, flags, clear_setid).await
         });
@@ -336,7 +340,7 @@ impl Filesystem for Adapter {
         reply: ReplyCreate,
     ) {
         let (parent, options) = (self.to_inode(parent), to_create_options(mode, umask, owner));
-        self.respond(Ordinary, request, reply, send_unnamed_file, |context| async move {
+        self.respond(Mutation, request, reply, send_unnamed_file, |context| async move {
             context.names.create_unnamed_file(&context.caller, parent, options, flags).await
         });
     }
@@ -392,7 +396,7 @@ impl Filesystem for Adapter {
             });
         }
         let inode = self.to_inode(inode);
-        self.respond(Ordinary, request, reply, send_written, |context| async move {
+        self.respond(Mutation, request, reply, send_written, |context| async move {
             context.attributes.wait_for_refresh(inode).await;
             Ok((length, context.files.write_file(&context.caller, write).await?))
         });
@@ -479,7 +483,7 @@ impl Filesystem for Adapter {
         reply: ReplyEmpty,
     ) {
         let (_, lock_holder) = self.record_inode_lock(inode);
-        self.respond(Ordinary, request, reply, send_empty, |context| async move {
+        self.respond(Mutation, request, reply, send_empty, |context| async move {
             let _lock_holder = lock_holder;
             context.files.allocate_range(&context.caller, handle, offset, length, mode).await
         });
@@ -554,7 +558,7 @@ impl Filesystem for Adapter {
         };
         let (name, value) = (name.to_owned(), value.to_owned());
         let (inode, lock_holder) = self.record_inode_lock(inode);
-        self.respond(Ordinary, request, reply, send_empty, |context| async move {
+        self.respond(Mutation, request, reply, send_empty, |context| async move {
             let _lock_holder = lock_holder;
             match logmerge_fs::AclKind::from_xattr_name(&name) {
                 Some(kind) => {
@@ -589,7 +593,7 @@ impl Filesystem for Adapter {
         }
         let name = name.to_owned();
         let (inode, lock_holder) = self.record_inode_lock(inode);
-        self.respond(Ordinary, request, reply, send_empty, |context| async move {
+        self.respond(Mutation, request, reply, send_empty, |context| async move {
             let _lock_holder = lock_holder;
             context.caller.remove_xattr(inode, &name).await
         });
