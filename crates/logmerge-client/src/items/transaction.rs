@@ -15,6 +15,11 @@ use crate::ClientError;
 
 /// Memory of a change beyond its key and value bytes, in a map whose nodes are half full.
 const CHANGE_OVERHEAD_BYTES: u64 = 2 * size_of::<(Key, Change)>() as u64;
+/// The limit on a transaction's changes plus released blocks, whatever `dirty_limit` is. Each adds under 64 bytes to the
+/// commit record, and a leader cannot commit a record over 128 MiB.
+const MAX_RECORD_ENTRIES: usize = 1 << 20;
+/// Exceeds one plus the block count of any chunk.
+const MAX_ENTRIES_PER_CHANGE: usize = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TransactionStatus {
@@ -81,7 +86,13 @@ impl OpenTransaction {
     }
 
     pub fn is_full(&self, settings: &Settings) -> bool {
-        self.compute_size_bytes() > settings.dirty_limit.as_u64()
+        self.compute_size_bytes() > settings.dirty_limit.as_u64() || !self.fits_commit_record(0)
+    }
+
+    /// Whether `MAX_RECORD_ENTRIES` holds after `added_change_count` more changes, which may each release a whole chunk.
+    pub fn fits_commit_record(&self, added_change_count: i64) -> bool {
+        let added_entry_count = added_change_count.max(0) as usize * MAX_ENTRIES_PER_CHANGE;
+        self.change_count + self.released_blocks.len() + added_entry_count <= MAX_RECORD_ENTRIES
     }
 
     /// Takes over `growth`, and moves the credit that it needs from `available_credit`.
@@ -102,7 +113,7 @@ impl OpenTransaction {
 #[derive(Default)]
 pub(crate) struct TransactionGrowth {
     pub credit: [i64; 3],
-    change_count: i64,
+    pub change_count: i64,
     pub released_blocks: Vec<BlockRef>,
 }
 
@@ -176,4 +187,24 @@ pub(crate) struct FrozenTransaction {
     pub changes: FrozenChanges,
     pub sequence: Sequence,
     pub time: HybridTime,
+}
+
+#[cfg(test)]
+mod tests {
+    use logmerge_format::{BlockId, SegmentId};
+    use logmerge_runtime::ByteSize;
+
+    use super::*;
+
+    #[test]
+    fn transaction_that_deletes_fragmented_chunks_fills_before_its_record_reaches_the_raft_limit() {
+        let settings = Settings { dirty_limit: ByteSize::gib(1), ..Settings::default() };
+        let block = BlockRef::new(BlockId { segment_id: SegmentId(1), block_index: 0 }, b"contents");
+        let mut transaction = OpenTransaction::default();
+        while !transaction.is_full(&settings) {
+            transaction.change_count += 1;
+            transaction.released_blocks.extend([block; 17]);
+            assert!(size_of_val(&transaction.released_blocks[..]) < logmerge_rpc::MAX_FRAME_BYTES / 2);
+        }
+    }
 }

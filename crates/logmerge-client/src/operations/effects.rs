@@ -30,6 +30,7 @@ impl Operation<'_> {
         let size_bytes = items.open.compute_size_bytes().saturating_add_signed(total.compute_size_bytes());
         let is_reserved = matches!(self.state, StateAccess::Exclusive(_))
             || size_bytes <= self.shared.settings().dirty_limit.as_u64()
+                && items.open.fits_commit_record(total.change_count)
                 && credit.is_ample(cost, total.credit);
         if !is_reserved {
             items.open_growth.add_growth(self.compute_reservation(-1, cost));
