@@ -17,7 +17,7 @@ the [manual](../README.md#documentation) describes today's. "Record" marks runs 
 | [lock-messages](lock-messages.md) | A directory's attributes move with its name | A tenth fewer messages; a quarter was expected | Yes |
 | [name-prefixes](name-prefixes.md) | Lock names with a common prefix as one range | 0.96 to 0.02 messages per create | Yes |
 | [hand-off](hand-off.md) | An item cache at the shard, and learned footprints | Simulated workflows 1.2 to 3.9x faster; far less on one real host | Yes. Idle commits were deleted |
-| [forwarded-appends](forwarded-appends.md) | One client commits the others' appends, with receipts | Over 20,000 appends/s on 600 simulated clients | Yes |
+| [forwarded-appends](forwarded-appends.md) | One client commits the others' appends, with receipts | Over 20,000 appends/s on 600 simulated clients | No: it [lost data](bugs/locks-delegate-reads-stale-log.md) |
 | [listing-snapshots](listing-snapshots.md) | Lock once for each stream, then read committed views | A listing no longer stops the writers | Yes |
 | [leader-capacity](leader-capacity.md) | Own threads for Raft, applying and locks | No more elections under load; little more capacity | Partly. Locks left that thread |
 | [lock-partitions](lock-partitions.md) | A mutex for each partition of the lock table | Perhaps twice the capacity; three times was not shown | Yes, within each shard |
@@ -35,7 +35,7 @@ the [manual](../README.md#documentation) describes today's. "Record" marks runs 
 | Entry | Decision | Outcome | In use |
 |---|---|---|---|
 | [fuse-adapter](fuse-adapter.md) | Start without TTLs, and keep FLUSH for POSIX locks | 51 requests per file | Partly. Caching came later |
-| [kernel-metadata-cache](kernel-metadata-cache.md) | Short TTLs under locks; no cached listings or absent names | 51 to about 12 requests per file | Yes |
+| [kernel-metadata-cache](kernel-metadata-cache.md) | Short TTLs under locks; no cached listings or absent names | 51 to about 12 requests per file | No: it [gave old answers](bugs/names-k1-changing-mount-answers-from-cache.md) |
 | [fuse-thread-placement](fuse-thread-placement.md) | Serve a busy caller on its own core | Its requests wake no other core | Yes |
 | [fuse-threads](fuse-threads.md) | One thread reads requests, and idle ones park | With parallel operations, 3x for 16 callers; no gain shown on 24 mounts | Yes |
 | [posix-across-mounts](posix-across-mounts.md) | No timeout for writeback; modifiable pages need the exclusive lock | A late writeback no longer overwrites a remote write | Yes |
@@ -109,6 +109,7 @@ the [manual](../README.md#documentation) describes today's. "Record" marks runs 
 | [merge-series-and-client-sweep](merge-series-and-client-sweep.md) | Repeat the merge series on a quiet machine | Raw figures for the merge performance page | Record |
 | [separate-machines](separate-machines.md) | First runs on separate machines, with power loss | No violation; 38,864 files/s on 600 mounts | Record |
 | [six-hundred-machines](six-hundred-machines.md) | Long runs on 600 mounts | 40,500 files/s, with the leader near its limit | Record |
-| [one-host-0.2.0](one-host-0.2.0.md) | Measure 0.2.0 on a single host | One mount is 3 times as fast; the lead over MooseFS misses its targets | Current |
-| [thousand-mounts](thousand-mounts.md) | Run 0.2.0 on separate machines, with up to 1,000 mounts | 121,521 files/s sustained; observers stall at that rate | Current |
+| [one-host-0.2.0](one-host-0.2.0.md) | Measure 0.2.0 on a single host | One mount is 3 times as fast; the lead over MooseFS misses its targets | Record |
+| [thousand-mounts](thousand-mounts.md) | Run 0.2.0 on separate machines, with up to 1,000 mounts | 121,521 files/s sustained; observers stall at that rate | Record |
+| [cost-of-fixes](cost-of-fixes.md) | Time the corrected build beside 0.2.0 | `churn` runs at half the rate, and shared appends at a 38th | Current |
 | [unfamiliar-workloads](unfamiliar-workloads.md) | Replay traces of real workflow engines | 1.1 to 2.4 times MooseFS, short of 3 | Current |
