@@ -12,12 +12,13 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [A thread that had lost an `io_uring` write could remove its input](clients-io-uring-unlink-after-lost-write.md) | `clients/io-uring-unlink-after-lost-write` |
 | [A waiting lock upgrade succeeded after a fence had ended its read lock](clients-lock-upgrade-succeeds-after-fence.md) | `clients/lock-upgrade-succeeds-after-fence` |
 | [A lost `fcntl` lock failed only one of its process's descriptors](clients-lost-lock-other-descriptor-writes.md) | `clients/lost-lock-other-descriptor-writes` |
-| [A remount makes a `--read-only` mount writable](clients-read-only-mount-remounts-writable.md) | `clients/read-only-mount-remounts-writable` |
+| [A remount made a `--read-only` mount writable](clients-read-only-mount-remounts-writable.md) | `clients/read-only-mount-remounts-writable` |
 | [A permission refresh unhashed a renamed working directory](clients-remote-chmod-unhashes-moved-directory.md) | `clients/remote-chmod-unhashes-moved-directory` |
 | [A paused mount corrupted a SQLite database that two nodes shared](clients-sqlite-corrupt-after-lost-lock.md) | `clients/sqlite-corrupt-after-lost-lock` |
 | [`logmerge umount` failed if the mounted subdirectory had been deleted](clients-umount-fails-for-removed-subdirectory.md) | `clients/umount-fails-for-removed-subdirectory` |
 | [An append that failed with `ENOSPC` took effect later](consensus-enospc-append-applies-later.md) | `consensus/enospc-append-applies-later` |
 | [One hung disk on the leader stopped the cluster](consensus-hung-log-disk-stops-cluster.md) | `consensus/hung-log-disk-stops-cluster` |
+| [A commit record over 128 MiB would end the term of every leader](consensus-large-commit-ends-term.md) |  |
 | [A late MKNOD reply discarded a synced store](consensus-late-mknod-reply-resets-size.md) | `consensus/late-mknod-reply-resets-size` |
 | [A leader that could not connect to the stores kept leading](consensus-leader-cannot-connect-to-stores.md) | `consensus/leader-cannot-connect-to-stores` |
 | [A leader that no client reached kept leading, and fenced every mount](consensus-leader-without-clients-keeps-leading.md) | `consensus/leader-without-clients-keeps-leading` |
@@ -38,12 +39,15 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [`sendfile` missed a running change that `pread` had returned](history-sendfile-misses-running-change.md) | `history/sendfile-misses-running-change` |
 | [After a clock jump, all file times stayed in the future](known-k10-file-times-stay-in-future.md) | `known/k10-file-times-stay-in-future` |
 | [`sync -f` and `umount` succeeded without a commit](known-k12-syncfs-and-umount-commit-nothing.md) | `known/k12-syncfs-and-umount-commit-nothing` |
+| [`syncfs(2)` and `umount2(2)` succeed without a commit on some mounts](known-k12-system-calls-commit-nothing.md) | `known/k12-system-calls-commit-nothing` |
 | [After a fence, `cp a b && rm a` lost both files](known-k13-copy-then-remove-loses-both.md) | `known/k13-copy-then-remove-loses-both` |
+| [After a fence, another login session removes the input of a lost copy](known-k13-other-session-removes-input.md) | `known/k13-other-session-removes-input` |
 | [Servers on old disk copies served old data while the stores were down](known-k14-old-servers-serve-without-stores.md) | `known/k14-old-servers-serve-without-stores` |
 | [A second recovery asked for no confirmation and lost a synced file](known-k14-two-recoveries-lose-commits.md) | `known/k14-two-recoveries-lose-commits` |
 | [Servers on a recent disk copy lost acknowledged commits and reported health](known-k14-young-disk-copy-undetected.md) | `known/k14-young-disk-copy-undetected` |
 | [After a rollback on a slow clock, a running mount could never commit](known-k15-rollback-with-slow-clock.md) | `known/k15-rollback-with-slow-clock` |
 | [Writes after a rollback destroyed files that were still recoverable](known-k15-write-after-rollback-destroys-files.md) | `known/k15-write-after-rollback-destroys-files` |
+| [The item count is not checked for a replanned round with intermediate trees](known-k17-replanned-round-is-not-counted.md) |  |
 | [A replaced ACL granted access after a delayed GETATTR](known-k19-old-acl-after-delayed-getattr.md) | `known/k19-old-acl-after-delayed-getattr` |
 | [A cached read through a passed descriptor returned zeros past the old end](known-k2-passed-descriptor-reads-zeros.md) | `known/k2-passed-descriptor-reads-zeros` |
 | [A permission refresh that timed out was never repeated](known-k20-permission-refresh-gives-up.md) |  |
@@ -125,6 +129,7 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [A write that a fence had discarded stayed readable](pages-lost_write_stays_cached.md) | `pages/lost_write_stays_cached` |
 | [`msync` succeeded although a fence had discarded the caller's store](pages-msync_succeeds_after_lost_store.md) | `pages/msync_succeeds_after_lost_store` |
 | [Punched bytes came back](pages-punched_data_returns.md) | `pages/punched_data_returns` |
+| [A direct read from another mount into a shared mapping is lost](pages-read_from_another_mount_into_mapping_lost.md) | `pages/read_from_another_mount_into_mapping_lost` |
 | [A `read` into a shared mapping lost its data](pages-read_into_mapping_lost.md) | `pages/read_into_mapping_lost` |
 | [Readahead of 3,000 changed files hung a mount](pages-readahead_of_many_files_hangs_mount.md) | `pages/readahead_of_many_files_hangs_mount` |
 | [A durable rename lacked the stores that preceded it](pages-renamed_file_lacks_mapped_stores.md) | `pages/renamed_file_lacks_mapped_stores` |

@@ -7,9 +7,11 @@ With --control all cases use a default mount without a bind mount.
 
 import os
 import signal
+import sys
 import threading
 from pathlib import Path
 
+from fixture.files import check_result, libc
 from fixture.isolation import run_scenario
 from fixture.network_cluster import NetworkCluster
 from fixture.processes import require, run_command, wait_until
@@ -39,7 +41,13 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
             (local / name / str(index)).write_text("data")
         timer = threading.Timer(3, cluster.signal_nodes, (cluster.stores, signal.SIGCONT))
         timer.start()
-        run_command(*(["sync", "-f"] if command == "sync" else ["umount"]), local)
+        if "--system-calls" not in sys.argv:
+            run_command(*(["sync", "-f"] if command == "sync" else ["umount"]), local)
+        elif command == "sync":
+            check_result(libc.syncfs(descriptor := os.open(local, os.O_RDONLY)))
+            os.close(descriptor)
+        else:
+            check_result(libc.umount2(bytes(local), 0))
         cluster.kill_nodes(["mount-0"])
         timer.join()
         run_command("umount", "-c", "-l", bind_point, check=False)

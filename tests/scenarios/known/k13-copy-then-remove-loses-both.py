@@ -6,6 +6,7 @@ Mount 0 is cut off until it is fenced. With --control the partition ends after 3
 
 import os
 import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -33,7 +34,10 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
     )
     cluster.block_traffic(["mount-0"], cluster.servers + cluster.stores)
     marker = directory / "copied"
-    shell = subprocess.Popen(f"cp input/a output/b && touch {marker} && rm input/a", shell=True, cwd=local)
+    launcher = "setsid --wait" if "--new-session" in sys.argv else ""
+    shell = subprocess.Popen(
+        f"cp input/a output/b && touch {marker} && {launcher} rm input/a", shell=True, cwd=local
+    )
     require(wait_until(marker.exists, 3), "cp did not finish from the cached locks")
     if is_control:
         time.sleep(3)

@@ -47,7 +47,7 @@ def test_copy(binary, directory, is_control):
         poller = multiprocessing.Process(target=poll_destination, args=(paths, stop_event))
         poller.start()
         flags = os.O_RDONLY | os.O_DIRECT if "--legacy-kernel" in sys.argv else os.O_RDWR
-        source = os.open(mounts[0] / f"source-{index}", flags)
+        source = os.open(mounts[int("--remote-source" in sys.argv)] / f"source-{index}", flags)
         with mmap.mmap(destination, FILE_BYTES) as mapping, memoryview(mapping) as view:
             for offset in range(0, FILE_BYTES, READ_BYTES):
                 assert os.readv(source, [view[offset : offset + READ_BYTES]]) == READ_BYTES
