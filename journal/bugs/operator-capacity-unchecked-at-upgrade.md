@@ -1,12 +1,9 @@
-# A capacity that is lowered during the upgrade is not checked
+# A capacity that was lowered at the upgrade was not checked, and blocked every commit
 
-Script: `operator/capacity-unchecked-at-upgrade`. Found by a tester (a model).
+A tester (a model) found it with `operator/capacity-unchecked-at-upgrade`. Earlier versions wrote no `capacity` file, and without it the check was off.
 
-**How it shows.** A store's capacity is lowered to its file size at its first start in format version 3. Every commit then waits until the capacity is raised.
+**Fix.** Without an intact file, a capacity that leaves no empty zone is refused with `minimum_bytes`. A store that filled up at its capacity always has one, so it still starts.
 
-**Cause.** The [check](storage-shrunk-store-cannot-write.md) compares with the previous capacity, which version 2 did not store.
+**Not covered.** A lowered capacity that leaves an empty zone but no room for writes. At the start, dead blocks count as used, so that looks like a full store. Raising the capacity cures it.
 
-**Open.** Without it, such a store looks like one that has filled up, whose dead blocks reappear at a start. Refusing both would keep data of version 2 from opening. The leader knows the previous capacity,
-so a check at registration is left to try.
-
-**Test.** The script, as an expected failure.
+**Tests.** The script, and `lowered_capacity_is_refused_without_a_capacity_file_and_an_unchanged_one_is_not`. **Cost.** None.

@@ -1,10 +1,9 @@
 """A store accepts a capacity at which it cannot write, if that is lowered at the upgrade from the previous release.
 
 Usage: SCRIPT LOGMERGE_BINARY [--control]
-LOGMERGE_PREVIOUS_BINARY names the previous release. With --control, LOGMERGE_BINARY also writes the data.
+That release wrote no `capacity` file, so this deletes it. With --control the file stays.
 """
 
-import os
 import struct
 
 from fixture.files import generate_contents, write_synced_file
@@ -17,11 +16,8 @@ DELETE_TIMEOUT_SECONDS = 60
 
 
 def main(binary, directory, is_control):
-    first_binary = (
-        binary if is_control else os.environ.get("LOGMERGE_PREVIOUS_BINARY", "/work/bin/base/logmerge")
-    )
     cluster = NetworkCluster(
-        first_binary, directory, store_capacity="256MiB", settings=["lease=4s"], is_started=False
+        binary, directory, store_capacity="256MiB", settings=["lease=4s"], is_started=False
     )
     mount_point = cluster.get_path("mount-0")
     cluster.start_and_mount(*cluster.servers, *cluster.stores, "mount-0")
@@ -30,8 +26,9 @@ def main(binary, directory, is_control):
     cluster.check_command("merge", "wait")
     cluster.stop_nodes("mount-0")
     cluster.stop_nodes(*cluster.servers, *cluster.stores)
-    cluster.binary = binary
     for store_index, node in enumerate(cluster.stores):
+        if not is_control:
+            (cluster.get_path(node) / "capacity").unlink()
         zone_bytes = struct.unpack_from("<I", (cluster.get_path(node) / "identity").read_bytes(), 21)[0]
         zone_count = -(-(cluster.get_path(node) / "blocks").stat().st_size // zone_bytes)
         cluster.lower_capacity(store_index, cluster.get_path(node), zone_count * zone_bytes)

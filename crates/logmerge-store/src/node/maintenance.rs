@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use logmerge_format::BlockId;
 use logmerge_runtime::Counter;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::NodeState;
 use crate::protocol::ReadResult;
@@ -16,6 +16,7 @@ const SCRUB_BATCH_BLOCKS: usize = 32;
 const MIN_SCRUB_COST_BYTES: usize = 16 << 10;
 /// The first pass starts after at most this many leases, so that frequent restarts do not prevent scrubbing.
 const FIRST_SCRUB_DELAY_LEASES: u32 = 60;
+const SCRUB_SAVE_INTERVAL_LEASES: u32 = 6;
 
 pub(super) async fn run_compaction(state: Arc<NodeState>) {
     loop {
@@ -42,6 +43,7 @@ pub(super) async fn run_scrubber(state: Arc<NodeState>) {
     let wait_for_rate_limit = |cost_bytes: usize| {
         sleep(Duration::from_secs_f64(cost_bytes as f64 / settings.scrub_rate.as_u64() as f64))
     };
+    let mut is_first_pass = true;
     loop {
         for zone_index in 0..state.storage.count_zones() {
             if let Err(error) =
@@ -51,13 +53,25 @@ pub(super) async fn run_scrubber(state: Arc<NodeState>) {
             }
             wait_for_rate_limit(MIN_SCRUB_COST_BYTES).await;
         }
-        let mut ids = state.storage.list_block_ids(FIRST_BLOCK_ID, SCRUB_BATCH_BLOCKS);
+        let mut saved_id = state.storage.run_blocking(BlockStorage::load_scrub_position).await;
+        let mut save_time = Instant::now();
+        let mut ids = state
+            .storage
+            .list_block_ids(if is_first_pass { saved_id } else { FIRST_BLOCK_ID }, SCRUB_BATCH_BLOCKS);
         while let Some(&last_id) = ids.last() {
             let cost_bytes = state.storage.run_blocking(move |storage| scrub_blocks(storage, &ids)).await;
             wait_for_rate_limit(cost_bytes).await;
             let next_id = BlockId { block_index: last_id.block_index + 1, ..last_id };
             ids = state.storage.list_block_ids(next_id, SCRUB_BATCH_BLOCKS);
+            if save_time.elapsed() >= state.get_lease() * SCRUB_SAVE_INTERVAL_LEASES {
+                state.storage.run_blocking(move |storage| storage.save_scrub_position(next_id)).await;
+                (saved_id, save_time) = (next_id, Instant::now());
+            }
         }
+        if saved_id != FIRST_BLOCK_ID {
+            state.storage.run_blocking(|storage| storage.save_scrub_position(FIRST_BLOCK_ID)).await;
+        }
+        is_first_pass = false;
         pass_count.inc();
         sleep(settings.scrub_interval.max(state.get_poll_interval())).await;
     }

@@ -5,17 +5,17 @@
 use logmerge_runtime::{Disk, replace_file};
 
 use super::layout::{RESERVED_ZONE_COUNT, ZoneFile, decode_with_checksum, encode_with_checksum};
+use super::zones::ZoneTable;
 use crate::StoreError;
 
 const CAPACITY_FILE_NAME: &str = "capacity";
 /// For the blocks of a commit.
 const SPARE_BYTES: u64 = 1 << 20;
 
-/// `used_bytes` is the footprint of the indexed blocks.
 pub fn check_and_record_capacity(
     disk: &dyn Disk,
     file: &ZoneFile,
-    used_bytes: u64,
+    zones: &ZoneTable,
 ) -> Result<(), StoreError> {
     let geometry = file.geometry;
     let capacity_bytes = geometry.get_file_offset(geometry.max_zone_count, 0);
@@ -25,10 +25,13 @@ pub fn check_and_record_capacity(
 
     // Every existing zone may be partly used, and compaction needs an empty one.
     let compaction_count = file.file.get_length()?.div_ceil(geometry.zone_bytes.into()) + 1;
-    let filled_count = (used_bytes + SPARE_BYTES).div_ceil(geometry.get_usable_zone_bytes().into());
+    let filled_count =
+        (zones.get_used_bytes() + SPARE_BYTES).div_ceil(geometry.get_usable_zone_bytes().into());
     let zone_count = compaction_count.max(filled_count + u64::from(RESERVED_ZONE_COUNT));
     let required_bytes = zone_count * u64::from(geometry.zone_bytes);
-    let minimum_bytes = required_bytes.min(previous_bytes.unwrap_or(0));
+    // Earlier format versions stored no capacity. A store always keeps an empty zone, so only a lower capacity leaves none.
+    let fallback_bytes = if zones.has_empty_zone() { 0 } else { required_bytes };
+    let minimum_bytes = required_bytes.min(previous_bytes.unwrap_or(fallback_bytes));
     if capacity_bytes < minimum_bytes {
         return Err(StoreError::Refused(format!(
             "capacity was lowered too far for the store to write (capacity_bytes={capacity_bytes}, minimum_bytes={minimum_bytes})"

@@ -15,6 +15,8 @@ use crate::protocol::RequestError;
 
 /// Bytes copied per sync. A writer's sync also waits for these, because both write to one file.
 const COPY_BATCH_BYTES: u32 = 512 << 10;
+/// A record is on a bad sector if this many retries fail, each after a successful read of a zone header.
+const BAD_SECTOR_RETRY_COUNT: u32 = 3;
 
 impl BlockStorage {
     /// Does one step of background compaction. Returns whether there was anything to reclaim. Blocks.
@@ -41,7 +43,7 @@ impl BlockStorage {
             let generation = self.index.lock().zones.get_zone(zone_index).generation;
             let mut records = self.list_live_records(zone_index)?.into_iter();
             while records.len() > 0 {
-                self.copy_batch(appender, &mut records, generation)?;
+                self.copy_batch(appender, &mut records, generation, is_writer_waiting)?;
             }
             self.file.reset_zone(zone_index, ZoneHeader::new(ZoneState::Free, generation))?;
         }
@@ -83,12 +85,22 @@ impl BlockStorage {
         appender: &mut Appender,
         records: &mut impl Iterator<Item = (BlockId, Location)>,
         generation: u64,
+        is_writer_waiting: bool,
     ) -> Result<(), RequestError> {
         let (mut blocks, mut old_locations, mut size_bytes) = (Vec::new(), Vec::new(), 0);
         while size_bytes < COPY_BATCH_BYTES
             && let Some((id, location)) = records.next()
         {
-            let result = self.file.read_record(id, location, generation);
+            let mut result = self.file.read_record(id, location, generation);
+            let mut retry_count = 0;
+            while is_writer_waiting
+                && result.is_err()
+                && retry_count < BAD_SECTOR_RETRY_COUNT
+                && (0..2).any(|zone_index| self.uncached_file.read_header(zone_index).is_ok())
+            {
+                result = self.uncached_file.read_record(id, location, generation);
+                retry_count += 1;
+            }
             if let Ok(Some(block)) = result {
                 size_bytes += location.length_bytes;
                 blocks.push(block);
@@ -97,8 +109,11 @@ impl BlockStorage {
             }
             let mut index = self.index.lock();
             if self.mark_corrupt(&mut index, id, location, result.as_ref().err()) {
-                // A read error may be transient, so the zone is kept until the block is repaired.
-                result?;
+                // A read error may be transient, so the zone is kept until the block is repaired. But a waiting
+                // writer may be that repair, so it does not wait for a block on a bad sector.
+                if retry_count < BAD_SECTOR_RETRY_COUNT {
+                    result?;
+                }
                 index.remove_blocks(id.segment_id, |block_index| block_index == id.block_index);
             }
         }

@@ -20,6 +20,7 @@ mod layout;
 mod ranges;
 mod recovery;
 mod scan;
+mod scrub_position;
 #[cfg(test)]
 mod tests;
 mod zones;
@@ -114,7 +115,7 @@ impl BlockStorage {
         let open_file = || disk.open_file(BLOCK_FILE_NAME).map(|file| ZoneFile { file, geometry });
         let uncached_file = ZoneFile { file: disk.open_uncached_file(BLOCK_FILE_NAME)?, geometry };
         let index = recovery::recover_index(&uncached_file, options.cluster_id)?;
-        capacity::check_and_record_capacity(&*disk, &uncached_file, index.zones.get_used_bytes())?;
+        capacity::check_and_record_capacity(&*disk, &uncached_file, &index.zones)?;
         Ok(Arc::new(Self {
             index: Mutex::new(index),
             file: open_file()?,

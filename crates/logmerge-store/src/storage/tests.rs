@@ -498,3 +498,45 @@ async fn compaction_ignores_the_summary_of_the_previous_use_of_a_zone() {
     while fixture.storage.compact_zones().unwrap() {}
     assert!(fixture.storage.take_corruption_flag());
 }
+
+#[tokio::test(start_paused = true)]
+async fn bad_sector_in_the_emptiest_zone_blocks_neither_writes_nor_its_repair() {
+    let mut fixture = Fixture::new(1, MIN_FILE_BYTES);
+    for _ in 0..3 {
+        fixture.fill_storage(10_000).await;
+        fixture.free_random_blocks(0.3);
+    }
+    let (id, location) = {
+        let index = fixture.storage.index.lock();
+        assert_eq!(index.zones.count_available_zones(), COMPACTION_ZONE_COUNT);
+        let zone_index = index.zones.select_zones_to_reclaim(true)[0];
+        index.iterate_blocks(FIRST_BLOCK_ID).find(|(_, location)| location.zone_index == zone_index).unwrap()
+    };
+    let offset = fixture.storage.file.geometry.get_file_offset(location.zone_index, location.offset + 5000);
+    fixture.disk.add_bad_sector(BLOCK_FILE_NAME, offset).unwrap();
+    assert_eq!(fixture.storage.scrub_block(id), ReadResult::BadSector);
+    assert!(fixture.fill_storage(10_000).await > 0.98);
+    let block = fixture.expected[&id].clone();
+    fixture.free_random_blocks(0.1);
+    fixture.storage.write_blocks(vec![block.clone()]).await.unwrap();
+    fixture.expected.insert(id, block);
+    fixture.verify_blocks();
+}
+
+#[tokio::test(start_paused = true)]
+async fn lowered_capacity_is_refused_without_a_capacity_file_and_an_unchanged_one_is_not() {
+    let mut fixture = Fixture::new(1, 32 << 20);
+    fixture.fill_storage(100_000).await;
+    fixture.disk.remove_file("capacity").unwrap();
+    let max_file_bytes =
+        fixture.get_file_bytes().next_multiple_of(fixture.storage.file.geometry.zone_bytes.into());
+    let error = open_storage(&fixture.disk, StorageOptions { max_file_bytes, ..OPTIONS }).err().unwrap();
+    assert!(error.to_string().contains("minimum_bytes"), "{error}");
+
+    for _ in 0..3 {
+        fixture.free_random_blocks(0.3);
+        fixture.fill_storage(100_000).await;
+    }
+    fixture.reopen_storage();
+    fixture.verify_blocks();
+}

@@ -69,6 +69,11 @@ impl ZoneTable {
         !self.free_indexes.is_empty()
     }
 
+    /// Whether a zone is available, or can be reclaimed without copying.
+    pub fn has_empty_zone(&self) -> bool {
+        self.count_available_zones() > 0 || self.iterate_closed_zones().any(|(live_bytes, _)| live_bytes == 0)
+    }
+
     /// Free zones, plus those by which the file may still grow.
     pub fn count_available_zones(&self) -> usize {
         self.free_indexes.len() + self.geometry.max_zone_count as usize - self.zones.len()

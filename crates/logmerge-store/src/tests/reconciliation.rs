@@ -139,3 +139,29 @@ async fn store_fetches_from_the_next_peer_if_a_disk_hangs() {
     cluster.wait_until_reconciled().await;
     assert_eq!(cluster.get_used_bytes(0), sum_footprints(&blocks));
 }
+
+#[tokio::test(start_paused = true)]
+async fn scrub_reaches_the_last_blocks_of_a_store_that_restarts_during_every_pass() {
+    // One batch of 32 blocks takes 8 leases, so a pass takes 80. Each run scrubs for fewer than 40.
+    let scrub_rate = logmerge_runtime::ByteSize::b(((64 << 10) as f64 / LEASE.as_secs_f64()) as u64);
+    let mut cluster =
+        Cluster::start(Settings { scrub_rate, scrub_interval: LEASE, ..Settings::default() }).await;
+    let blocks = cluster.publish_segments(3).await;
+    cluster.wait_until_reconciled().await;
+    cluster.stop_store(0).await;
+    cluster.start_store(0).await;
+    for offset in [90_000, 190_000, 290_000] {
+        cluster.disks[0].corrupt_byte("blocks", offset).unwrap();
+    }
+    for _ in 0..4 {
+        sleep(40 * LEASE).await;
+        cluster.stop_store(0).await;
+        cluster.start_store(0).await;
+    }
+    cluster.wait_until_reconciled().await;
+    cluster.stop_store(1).await;
+    cluster.stop_store(2).await;
+    tokio::time::timeout(10 * LEASE, cluster.assert_readable(&blocks))
+        .await
+        .expect("every block is repaired");
+}

@@ -1,0 +1,7 @@
+# A store that restarted during every scrub never verified its newest blocks
+
+A tester (a model) suspected it from reading. There is no script. Each start began at the first block, and 1 TiB takes 36 hours at the default rate.
+
+**Fix.** The store writes `scrub-position` every six leases of a pass, and resumes there.
+
+**Test.** `scrub_reaches_the_last_blocks_of_a_store_that_restarts_during_every_pass`. **Cost.** One small file replacement a minute during a scrub.
