@@ -52,8 +52,9 @@ impl Node {
     pub(super) fn handle_leadership_request(&self, leader: &Leader, successor_index: u32) {
         let has_caught_up =
             leader.list_servers().get(successor_index as usize).is_some_and(|server| server.caught_up);
-        // Early in a term, the clients are still connecting.
-        if !has_caught_up || leader.start_time.elapsed() < leader.lease() {
+        // Early in a term, the clients are still connecting. And each term restarts the leases, so it must last until
+        // the dead clients are fenced, after 1.1 leases.
+        if !has_caught_up || leader.start_time.elapsed() < leader.lease() * 5 / 4 {
             return;
         }
         if !leader.are_most_clients_silent() {
