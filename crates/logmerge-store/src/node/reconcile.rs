@@ -98,6 +98,10 @@ pub(super) async fn run_reconciliation(state: Arc<NodeState>) {
     }
 }
 
+fn collect_segment_ids(page: &LedgerPage) -> HashSet<SegmentId> {
+    page.segments.iter().map(|segment| segment.segment_id).collect()
+}
+
 impl Reconciler {
     async fn read_ledger(&mut self) -> Result<(), ReconcileError> {
         let absent_blocks = self.state.missing_blocks.lock().list_absent_blocks();
@@ -130,6 +134,7 @@ impl Reconciler {
         let start_time = Instant::now();
         let (mut first_segment_id, mut version) = (0, u64::MAX);
         loop {
+            let generation_nonce = state.get_generation_nonce();
             let request = ServerRequest::ReadLedger { store_id: state.store_id, first_segment_id };
             let ServerResponse::LedgerPage(page) = state.server_client.call(request).await? else {
                 return Err(ReconcileError::UnexpectedResponse);
@@ -137,7 +142,13 @@ impl Reconciler {
             if page.map_epoch != map.epoch {
                 return Ok(None);
             }
-            self.drop_omitted_segments(&page);
+            let omitted_ids = self.list_omitted_segments(&page);
+            if (!omitted_ids.is_empty() || self.has_dead_blocks(&page.segments))
+                && !self.record_frees(generation_nonce).await
+            {
+                return Ok(None);
+            }
+            self.drop_omitted_segments(&page, omitted_ids);
             self.apply_segment_states(&map, &page.segments);
             (first_segment_id, version) = (page.covered_ids.end, version.min(page.version));
             if page.is_last {
@@ -157,6 +168,7 @@ impl Reconciler {
         let state = self.state.clone();
         loop {
             let after_version = state.missing_blocks.lock().examined.version;
+            let generation_nonce = state.get_generation_nonce();
             let request = ServerRequest::ReadLedgerChanges { store_id: state.store_id, after_version };
             let ServerResponse::LedgerChanges(changes) = state.server_client.call(request).await? else {
                 return Err(ReconcileError::UnexpectedResponse);
@@ -164,6 +176,9 @@ impl Reconciler {
             let Some(changes) = changes.filter(|changes| changes.map_epoch == map.epoch) else {
                 return Ok(false);
             };
+            if self.has_dead_blocks(&changes.segments) && !self.record_frees(generation_nonce).await {
+                return Ok(false);
+            }
             self.apply_segment_states(map, &changes.segments);
             state.missing_blocks.lock().examined.version = changes.version;
             if changes.is_last {
@@ -190,18 +205,38 @@ impl Reconciler {
         }
     }
 
-    fn drop_omitted_segments(&self, page: &LedgerPage) {
-        let state = &self.state;
-        let listed_ids: HashSet<SegmentId> = page.segments.iter().map(|segment| segment.segment_id).collect();
-        let mut remaining_ids = page.covered_ids.clone();
-        state.missing_blocks.lock().remove_segments(remaining_ids.clone(), |id| !listed_ids.contains(&id));
-        while let Some(segment_id) = state.storage.find_first_segment(remaining_ids.clone()) {
-            if !listed_ids.contains(&segment_id) {
-                state.storage.drop_blocks(segment_id, |_| {
-                    state.highest_epoch.load(Ordering::SeqCst) <= page.map_epoch
-                });
-            }
-            remaining_ids.start = segment_id.0 + 1;
+    fn has_dead_blocks(&self, segments: &[SegmentState]) -> bool {
+        segments.iter().any(|segment| {
+            let stored_indexes = self.state.storage.list_intact_blocks(segment.segment_id);
+            (stored_indexes - &segment.live_blocks)
+                .iter()
+                .any(|block_index| segment.is_block_dead(block_index))
+        })
+    }
+
+    /// Records a position that covers the last answer, so that servers on disks that lack its frees are detected. Returns
+    /// false if that times out, or if the generation is no longer `generation_nonce`, the store's before the request.
+    async fn record_frees(&self, generation_nonce: Option<u64>) -> bool {
+        // A hung disk must not stop the reports.
+        let result = tokio::time::timeout(self.state.get_lease() / 4, self.state.record_position()).await;
+        result.is_ok_and(|nonce| generation_nonce.is_none_or(|expected| expected == nonce))
+    }
+
+    fn list_omitted_segments(&self, page: &LedgerPage) -> Vec<SegmentId> {
+        let listed_ids = collect_segment_ids(page);
+        let find_segment = |first_id| self.state.storage.find_first_segment(first_id..page.covered_ids.end);
+        std::iter::successors(find_segment(page.covered_ids.start), |id| find_segment(id.0 + 1))
+            .filter(|id| !listed_ids.contains(id))
+            .collect()
+    }
+
+    fn drop_omitted_segments(&self, page: &LedgerPage, omitted_ids: Vec<SegmentId>) {
+        let (state, listed_ids) = (&self.state, collect_segment_ids(page));
+        state.missing_blocks.lock().remove_segments(page.covered_ids.clone(), |id| !listed_ids.contains(&id));
+        for segment_id in omitted_ids {
+            state
+                .storage
+                .drop_blocks(segment_id, |_| state.highest_epoch.load(Ordering::SeqCst) <= page.map_epoch);
         }
     }
 

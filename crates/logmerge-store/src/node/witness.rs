@@ -124,6 +124,17 @@ impl NodeState {
         self.create_witness_report()
     }
 
+    pub(super) fn get_generation_nonce(&self) -> Option<u64> {
+        self.witness.record.lock().map(|record| record.generation_nonce)
+    }
+
+    /// Stores the leader's current position, and returns the nonce of its generation.
+    pub(super) async fn record_position(&self) -> u64 {
+        let (expected, record) = self.exchange_position().await;
+        self.replace_record(expected, record).await;
+        record.generation_nonce
+    }
+
     /// Waits for a leader that accepts this store's record. Returns that record and the leader's.
     pub(super) async fn exchange_position(&self) -> (Option<WitnessRecord>, WitnessRecord) {
         loop {
@@ -155,8 +166,7 @@ pub(super) async fn record_positions(state: Arc<NodeState>) {
     loop {
         sleep(state.get_lease() / 20).await;
         if state.block_client.get_cached_placement().is_some() {
-            let (expected, record) = state.exchange_position().await;
-            state.replace_record(expected, record).await;
+            state.record_position().await;
         }
     }
 }
