@@ -1,0 +1,7 @@
+# A leader whose port is blocked for every node keeps leading
+
+A tester (a model) found it with `consensus/leader-with-blocked-port-keeps-leading`. No write completes while the fault lasts. The previous release hangs too.
+
+From reading: a follower sends `RequestLeadership` to the blocked port, while heartbeats and store probes use the leader's outgoing connections.
+
+**Open.** Not tried: return the request in the answer to a probe that the leader sends.
