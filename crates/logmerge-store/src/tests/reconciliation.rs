@@ -1,5 +1,5 @@
-use logmerge_runtime::Settings;
 use logmerge_runtime::simulated::DiskSnapshot;
+use logmerge_runtime::{Disk, Settings};
 use tokio::time::sleep;
 
 use super::cluster::{Cluster, LEASE, sum_footprints, write_blocks};
@@ -150,6 +150,8 @@ async fn scrub_reaches_the_last_blocks_of_a_store_that_restarts_during_every_pas
     cluster.wait_until_reconciled().await;
     cluster.stop_store(0).await;
     cluster.start_store(0).await;
+    // Without a durable summary, the next start would scan the zone and find the corrupt blocks.
+    cluster.disks[0].open_file("blocks").unwrap().sync_data().unwrap();
     for offset in [90_000, 190_000, 290_000] {
         cluster.disks[0].corrupt_byte("blocks", offset).unwrap();
     }
