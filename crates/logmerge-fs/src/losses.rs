@@ -232,20 +232,24 @@ impl LossTracker {
 
     /// Called when `caller` closes a descriptor of `handle`. The handle itself is dropped later.
     pub fn record_close(&self, caller: &FileSystem, handle: &Arc<HandleStatus>) {
-        if handle.has_lost_lock()
-            && let Some(process) = caller.get_caller_process()
-        {
+        let has_locking_process = !handle.0.lock().locking_process_ids.is_empty();
+        if has_locking_process && let Some(process) = caller.get_caller_process() {
+            handle.0.lock().locking_process_ids.retain(|id| *id != process.id);
             let mut holders = self.lost_lock_holders.lock();
             holders.retain(|(id, other)| (*id, other.as_ptr()) != (process.id, Arc::as_ptr(handle)));
         }
     }
 
+    pub fn has_lost_lock(&self, process: CallerProcess) -> bool {
+        let mut holders = self.lost_lock_holders.lock();
+        holders.retain(|(_, handle)| handle.strong_count() > 0);
+        holders.iter().any(|(id, _)| *id == process.id)
+    }
+
     /// Fails if the process of `caller` has an open handle that lost an advisory lock.
     pub fn check_no_lost_lock(&self, caller: &FileSystem) -> Result<()> {
         let Some(process) = self.identify_after_loss(caller) else { return Ok(()) };
-        let mut holders = self.lost_lock_holders.lock();
-        holders.retain(|(_, handle)| handle.strong_count() > 0);
-        if holders.iter().any(|(id, _)| *id == process.id) {
+        if self.has_lost_lock(process) {
             let message =
                 format!("process lost a file lock in a fence; close that file (process_id={})", process.id);
             return Err(Error::with_kind(ErrorKind::Fenced, message));

@@ -88,11 +88,16 @@ impl PageWriters {
         }
     }
 
-    /// A writeback is refused if its page must be from a failed handle, or may be from one that lost an advisory lock.
-    fn refuses_writebacks(&self, inode: InodeNumber) -> bool {
+    /// A writeback is refused if its page must be from a failed handle, or may be from a handle or process that lost an advisory lock.
+    fn refuses_writebacks(&self, inode: InodeNumber, losses: &LossTracker) -> bool {
         self.table.lock().inodes.get(&inode).is_some_and(|WritableInode { writers, .. }| {
             writers.iter().all(|writer| writer.status.check_usable(inode).is_err())
                 || writers.iter().any(|writer| writer.status.has_lost_lock())
+                || writers
+                    .iter()
+                    .flat_map(|writer| &writer.users)
+                    .filter_map(|user| user.1)
+                    .any(|process| losses.has_lost_lock(process))
         })
     }
 }
@@ -234,7 +239,12 @@ impl File {
     pub(crate) fn check_writeback(&self, mode: WriteMode) -> Result<()> {
         let WriteMode::Writeback { fence_count, .. } = mode else { return Ok(()) };
         if fence_count == self.to_file_system().fence_count()
-            && (fence_count == 0 || !self.description.shared.page_writers.refuses_writebacks(self.inode()))
+            && (fence_count == 0
+                || !self
+                    .description
+                    .shared
+                    .page_writers
+                    .refuses_writebacks(self.inode(), &self.description.shared.losses))
         {
             return Ok(());
         }

@@ -9,11 +9,14 @@ use tokio::time::sleep;
 use super::size::{ReplyEffect, UnappliedReply};
 use super::state::{Access, Admission, FileState};
 use super::table::CachedFile;
+use crate::linux::blocking::spawn_unqueued;
 use crate::linux::notifications::POLL_INTERVAL;
-use crate::linux::process::{ProgressProbe, identify_sleep};
+use crate::linux::process::{ProgressProbe, SystemCall, ThreadStatistics, identify_sleep};
 
 /// A request that is in the way of a pass delays the release by as much.
 const PASS_DELAY: Duration = Duration::from_millis(2);
+
+const WRITER_PROBE_INTERVAL: Duration = Duration::from_millis(10);
 
 /// An admitted request. If it `is_locked`, the release of the file's lock waits until this is dropped.
 pub struct RequestGuard {
@@ -204,7 +207,28 @@ impl CachedFile {
             // Nothing else shows the end of an idle writer's last call.
             result.inspect_err(|_| self.update_state(|state| state.may_continue_write = false))
         };
-        self.wait_with_probes(condition, pass_inode_lock).await
+        tokio::select! {
+            biased;
+            is_met = self.wait_with_probes(condition, pass_inode_lock) => is_met,
+            () = self.probe_last_writer() => false,
+        }
+    }
+
+    /// Ends the wait for the rest of a `writev` if its sender is in another call. That call may hold the inode's kernel lock while
+    /// its buffer's page fault waits for another node. Never returns.
+    async fn probe_last_writer(&self) {
+        let get_writer = |state: &FileState| state.may_continue_write.then_some(state.last_writer);
+        loop {
+            sleep(WRITER_PROBE_INTERVAL).await;
+            let writer @ (thread_id, _) = self.wait_for(|state| get_writer(state)).await;
+            let is_in_other_call = move || {
+                matches!(SystemCall::read_blocking(thread_id), Ok(SystemCall::Write(write)) if write.has_one_buffer)
+                    && !ThreadStatistics::read(thread_id).has_flag(libc::PF_IO_WORKER)
+            };
+            if matches!(spawn_unqueued(is_in_other_call).await, Ok(true)) {
+                self.update_state(|state| state.may_continue_write &= get_writer(state) != Some(writer));
+            }
+        }
     }
 
     /// For a `condition` on the size alone. The caller that has set it may be waiting for a page of the current request.

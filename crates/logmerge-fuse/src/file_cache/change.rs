@@ -115,6 +115,9 @@ impl CachedFile {
                 && (!state.is_protected() || state.has_lock(LockMode::Exclusive));
             state.confirm_earlier_requests();
             state.may_continue_write = may_be_continuation;
+            if kind == ChangeKind::Direct {
+                state.last_writer = (thread_id, state.last_writer.1 + 1);
+            }
             state.has_buffered_write = is_buffered;
             state.is_resizing = matches!(kind, ChangeKind::Truncation | ChangeKind::Allocation);
             state.waiting_change_count += 1;

@@ -125,6 +125,8 @@ pub struct FileState {
     pub has_buffered_write: bool,
     /// The call that sent the last WRITE may send more, which must be applied under the same lock.
     pub may_continue_write: bool,
+    /// The thread that sent the last direct WRITE, and the number of that request.
+    pub last_writer: (u32, u64),
     /// Whether an OPEN for reading has been answered, so that requests can lock pages.
     pub has_reachable_pages: bool,
     pub has_had_page_read: bool,
@@ -156,6 +158,7 @@ impl FileState {
             zeroing: ZeroingThreads::default(),
             has_buffered_write: false,
             may_continue_write: false,
+            last_writer: (0, 0),
             has_reachable_pages: false,
             has_had_page_read: false,
             has_been_mappable: false,

@@ -4,14 +4,35 @@ use std::io;
 use std::os::fd::{BorrowedFd, IntoRawFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use super::kernel::get_reopening_path;
 use super::pages::WHOLE_FILE;
 use super::state::FileState;
 use super::table::CachedFile;
-use crate::own_mount::InodeUse;
+use crate::own_mount::{InodeUse, identify_file};
+
+/// Each read of `/proc/locks` can wait for an RCU grace period.
+const LEASE_LIST_TTL: Duration = Duration::from_millis(250);
+
+/// Whether a process has a write lease (`F_SETLEASE`) on the file, and would get `SIGIO` if it were opened.
+fn has_write_lease(descriptor: BorrowedFd<'_>) -> bool {
+    static LEASES: Mutex<Option<(Instant, String)>> = Mutex::new(None);
+    let Some(((major, minor), inode)) = identify_file(descriptor, "") else { return false };
+    let mut leases = LEASES.lock();
+    leases.take_if(|(read_time, _)| read_time.elapsed() > LEASE_LIST_TTL);
+    let (_, text) = leases.get_or_insert_with(|| {
+        let locks = std::fs::read_to_string("/proc/locks").unwrap_or_default();
+        (
+            Instant::now(),
+            locks.lines().filter(|line| line.contains("LEASE") && line.contains("WRITE")).collect(),
+        )
+    });
+    text.contains(&format!(" {major:02x}:{minor:02x}:{} ", inode.0))
+}
 
 impl CachedFile {
     /// Returns when the kernel has sent the WRITE requests. From Linux 6.16 on, they have also been answered.
@@ -19,6 +40,9 @@ impl CachedFile {
         let (kernel, is_open) = (self.kernel(), Arc::new(AtomicBool::new(false)));
         let published_flag = is_open.clone();
         let sync_pages = move |descriptor: BorrowedFd<'_>| {
+            if has_write_lease(descriptor) {
+                return Err(io::Error::other("an open would break a write lease"));
+            }
             // The thread's exit closes the file. Before Linux 5.16 that waits for the inode's lock, which a rename holds.
             let file = std::fs::File::open(get_reopening_path(descriptor))?.into_raw_fd();
             published_flag.store(true, Ordering::SeqCst);

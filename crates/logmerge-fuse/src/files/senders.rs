@@ -106,8 +106,10 @@ impl Sender {
     }
 
     pub async fn identify_write(self, open_flags: i32) -> WriteOrigin {
-        let plain_write =
-            classify_write(open_flags, WriteArguments { descriptor: 0, has_offset: false, append_flags: 0 });
+        let plain_write = classify_write(
+            open_flags,
+            WriteArguments { descriptor: 0, has_offset: false, has_one_buffer: true, append_flags: 0 },
+        );
         let statistics = ThreadStatistics::read(self.thread_id);
         if statistics.has_flag(libc::PF_IO_WORKER) {
             return WriteOrigin::Unknown;

@@ -55,6 +55,8 @@ pub struct WriteArguments {
     pub descriptor: u32,
     /// Otherwise the call uses the file position.
     pub has_offset: bool,
+    /// Whether the call is `write` or `pwrite`.
+    pub has_one_buffer: bool,
     /// `RWF_APPEND` and `RWF_NOAPPEND`.
     pub append_flags: i32,
 }
@@ -128,7 +130,13 @@ impl SystemCall {
         };
         let descriptor = arguments[0] as u32;
         let build_write = |has_offset: bool, flags: u64| {
-            Self::Write(WriteArguments { descriptor, has_offset, append_flags: flags as i32 & APPEND_FLAGS })
+            let has_one_buffer = matches!(number, libc::SYS_write | libc::SYS_pwrite64);
+            Self::Write(WriteArguments {
+                descriptor,
+                has_offset,
+                has_one_buffer,
+                append_flags: flags as i32 & APPEND_FLAGS,
+            })
         };
         let build_read = |is_vectored: bool, offset: Option<u64>| {
             Self::Read(ReadArguments {
@@ -226,6 +234,7 @@ impl AioRequests {
                 writes.push(WriteArguments {
                     descriptor: (command >> 32) as u32,
                     has_offset: true,
+                    has_one_buffer: false,
                     append_flags: (key_and_flags >> 32) as i32 & APPEND_FLAGS,
                 });
             }
