@@ -5,7 +5,7 @@ Found by a tester (a model) with `clients/sqlite-corrupt-after-lost-lock` and `c
 A lost lock failed only its own descriptor. The process could still overwrite and remove the journal of the node that had taken the lock over, or write through a second descriptor.
 
 Now every change by that process fails with `EIO` until it closes the descriptor. The check is part of each operation, so it covers calls that were waiting at the fence. It ends at the FLUSH of
-`close`, since RELEASE arrives after `close` has returned. Writebacks are exempt, since their sender need not own the pages.
+`close`, since RELEASE arrives after `close` has returned. Writebacks have [their own rule](clients-lost-lock-mapped-store-overwrites.md), since their sender need not own the pages.
 
 Tests: both scripts. Cost: such a process cannot write a log on that mount either.
 

@@ -14,3 +14,5 @@ This fixes the two commands, and **not the system calls**: another program's `sy
 mounts. Neither command reports a lost change there.
 
 Test: the script. Cost: `umount` waits during an outage of the stores even if a bind mount remains. A fatal signal ends that wait, and `umount --lazy` skips it.
+
+`known/k12-system-calls-commit-nothing` shows what remains.

@@ -20,3 +20,5 @@ Tests: the script, `recursive_removal_after_a_lost_copy_removes_nothing_in_that_
 Cost: unrelated removals in that session fail during that minute.
 
 **Not covered:** a removal from another session or node, as with two `ssh` commands, and an input that is overwritten or truncated instead of removed.
+
+`known/k13-removal-in-another-session` shows what remains.

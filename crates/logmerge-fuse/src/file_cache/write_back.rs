@@ -9,10 +9,11 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use super::kernel::get_reopening_path;
+use super::kernel::{get_reopening_path, run_blocking};
 use super::pages::WHOLE_FILE;
 use super::state::FileState;
 use super::table::CachedFile;
+use crate::linux::notifications::drop_pages;
 use crate::own_mount::{InodeUse, identify_file};
 
 /// Each read of `/proc/locks` can wait for an RCU grace period.
@@ -41,7 +42,7 @@ impl CachedFile {
         let published_flag = is_open.clone();
         let sync_pages = move |descriptor: BorrowedFd<'_>| {
             if has_write_lease(descriptor) {
-                return Err(io::Error::other("an open would break a write lease"));
+                return Err(io::ErrorKind::WouldBlock.into());
             }
             // The thread's exit closes the file. Before Linux 5.16 that waits for the inode's lock, which a rename holds.
             let file = std::fs::File::open(get_reopening_path(descriptor))?.into_raw_fd();
@@ -62,8 +63,12 @@ impl CachedFile {
             Err(_) if is_open.load(Ordering::SeqCst) => thread.await,
             result => result.unwrap_or_else(|elapsed| Err(elapsed.into())),
         };
-        // An invalidation needs no path and no permission.
-        if let Err(error) = result {
+        if result.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock) {
+            // The TLB barrier of a full invalidation would open the file too.
+            let file = self.clone();
+            run_blocking(move || drop_pages(file.kernel().device(), file.inode, 0, 0)).await;
+        } else if let Err(error) = result {
+            // An invalidation needs no path and no permission.
             tracing::debug!(inode = %self.inode, %error, "sync_file_range failed");
             self.drop_modifiable_pages().await;
         }

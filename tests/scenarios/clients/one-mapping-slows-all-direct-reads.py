@@ -1,0 +1,39 @@
+"""One idle mapping of another file slows every pread through an O_RDWR descriptor.
+
+Usage: SCRIPT LOGMERGE_BINARY [--control]
+With --control the other file is open but not mapped.
+"""
+
+import mmap
+import os
+import time
+
+from fixture.files import write_synced_file
+from fixture.isolation import run_scenario
+from fixture.local_cluster import start_cluster
+
+
+def run_test(binary, directory, is_control):
+    [root] = start_cluster(directory, 1)
+    for name in ("data", "mapped"):
+        write_synced_file(f"{root}/{name}", bytes(4096))
+    descriptor, other_descriptor = (os.open(f"{root}/{name}", os.O_RDWR) for name in ("data", "mapped"))
+
+    def measure_median_microseconds():
+        durations = []
+        for _ in range(1001):
+            start_time = time.monotonic()
+            os.pread(descriptor, 4096, 0)
+            durations.append(time.monotonic() - start_time)
+        return round(sorted(durations)[500] * 1e6)
+
+    before = measure_median_microseconds()
+    if not is_control:
+        mapping = mmap.mmap(other_descriptor, 4096)
+        mapping.read_byte()
+    after = measure_median_microseconds()
+    print(f"expected: a similar latency\nactual:   before={before} us, after={after} us")
+    return after > 5 * before
+
+
+run_scenario(run_test, timeout=90)
