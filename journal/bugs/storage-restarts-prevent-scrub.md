@@ -4,4 +4,4 @@ A tester (a model) suspected it from reading. There is no script. Each start beg
 
 **Fix.** The store writes `scrub-position` every six leases of a pass, and resumes there.
 
-**Test.** `scrub_reaches_the_last_blocks_of_a_store_that_restarts_during_every_pass`. **Cost.** One small file replacement a minute during a scrub.
+**Test.** `scrub_resumes_at_its_saved_position_after_a_restart`. **Cost.** One small file replacement a minute during a scrub.

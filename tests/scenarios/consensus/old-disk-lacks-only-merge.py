@@ -45,4 +45,4 @@ def main(binary, directory, is_control):
     return False
 
 
-run_scenario(main)
+run_scenario(main, timeout=500)

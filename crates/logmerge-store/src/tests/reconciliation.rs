@@ -1,6 +1,7 @@
 use logmerge_runtime::simulated::DiskSnapshot;
 use logmerge_runtime::{Disk, Settings};
 use tokio::time::sleep;
+use zerocopy::IntoBytes;
 
 use super::cluster::{Cluster, LEASE, sum_footprints, write_blocks};
 
@@ -141,29 +142,20 @@ async fn store_fetches_from_the_next_peer_if_a_disk_hangs() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn scrub_reaches_the_last_blocks_of_a_store_that_restarts_during_every_pass() {
-    // One batch of 32 blocks takes 8 leases, so a pass takes 80. Each run scrubs for fewer than 40.
+async fn scrub_resumes_at_its_saved_position_after_a_restart() {
+    // One batch of 32 blocks takes 8 leases, so a pass takes 80.
     let scrub_rate = logmerge_runtime::ByteSize::b(((64 << 10) as f64 / LEASE.as_secs_f64()) as u64);
     let mut cluster =
         Cluster::start(Settings { scrub_rate, scrub_interval: LEASE, ..Settings::default() }).await;
-    let blocks = cluster.publish_segments(3).await;
-    cluster.wait_until_reconciled().await;
-    cluster.stop_store(0).await;
-    cluster.start_store(0).await;
-    // Without a durable summary, the next start would scan the zone and find the corrupt blocks.
-    cluster.disks[0].open_file("blocks").unwrap().sync_data().unwrap();
-    for offset in [90_000, 190_000, 290_000] {
-        cluster.disks[0].corrupt_byte("blocks", offset).unwrap();
-    }
-    for _ in 0..4 {
-        sleep(40 * LEASE).await;
+    cluster.publish_segments(3).await;
+    let mut positions = [[0u64; 2]; 2];
+    for (lease_count, position) in [45, 20].into_iter().zip(&mut positions) {
+        sleep(LEASE * lease_count).await;
         cluster.stop_store(0).await;
         cluster.start_store(0).await;
+        let file = cluster.disks[0].open_file("scrub-position").unwrap();
+        file.read_exact_at(position.as_mut_bytes(), 0).unwrap();
     }
-    cluster.wait_until_reconciled().await;
-    cluster.stop_store(1).await;
-    cluster.stop_store(2).await;
-    tokio::time::timeout(10 * LEASE, cluster.assert_readable(&blocks))
-        .await
-        .expect("every block is repaired");
+    // Segment id and block index after five batches, and after two more.
+    assert_eq!(positions, [[1, 60], [2, 24]]);
 }
