@@ -19,3 +19,7 @@ operation has been applied and its lock downgraded.
 
 **Cost.** A repeated `stat` of a path of four components takes 9 requests instead of none, and 13 instead of 1 for a user who owns none of them.
 On a loaded host that was 132 instead of 4 µs, and 285 instead of 30 µs (one run each, the new build with the dev profile). Each cached `read` sends a GETATTR, and `ls -l` looks up each name.
+
+**A second cause.** Without any TTL, the script's `truncate` case still gave one old answer in 300 on a loaded host. Linux 7.3 shows its own size in `stat` while a truncation runs. The mount
+waited for that only if the file was open, and forgot a truncation by path with its reply. A `stat` now waits until the truncating thread has applied the reply, for at most an eighth of a lease.
+`names/stat-misses-delayed-truncation` starves that thread: 19 old answers in 120 rounds before, and none in 114 after.

@@ -100,6 +100,12 @@ impl SizeState {
         self.previous_bytes
     }
 
+    /// Whether the caller of the last reply may have yet to assign a new size.
+    pub fn has_unapplied_resize(&self) -> bool {
+        self.previous_bytes.is_some()
+            && self.unapplied_reply.is_some_and(|reply| reply.effect == ReplyEffect::Assignment)
+    }
+
     /// The largest size that the kernel may have now.
     pub fn get_max_bytes(&self) -> u64 {
         self.value.get_max_bytes().max(self.previous_bytes.unwrap_or(0))

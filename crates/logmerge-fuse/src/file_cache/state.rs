@@ -546,6 +546,7 @@ impl FileState {
             && self.size.previous_bytes().is_none();
         let is_cacheable = !self.size.is_contended(now, lease)
             && !self.has_restoring_thread()
+            && !self.is_resize_pending(attributes.size_bytes)
             && self.pages.find_conflict(&WHOLE_FILE) == Conflict::None
             && (self.handles.total == 0 || has_same_size && !drops_pages && !self.has_modifiable_pages());
         if is_cacheable {
@@ -562,10 +563,16 @@ impl FileState {
         self.is_protected() || self.handles.total > 0 && is_outdated
     }
 
+    /// Whether a resize may keep the kernel's size from being `size_bytes`. After a truncation by path, only `size` outlasts the reply.
+    fn is_resize_pending(&self, size_bytes: u64) -> bool {
+        let is_running = self.change_count > 0 && self.size.get_known_bytes() != Some(size_bytes);
+        self.is_resizing && (is_running || self.size.previous_bytes().is_some())
+            || self.handles.total == 0 && self.size.has_unapplied_resize()
+    }
+
     /// Whether a caller that is shown `size_bytes` can then fault in the last page, and no resize makes the kernel show an older size.
     pub fn is_size_visible(&self, size_bytes: u64) -> bool {
-        let is_pending = self.change_count > 0 && self.size.get_known_bytes() != Some(size_bytes);
-        if self.is_resizing && (is_pending || self.size.previous_bytes().is_some()) {
+        if self.is_resize_pending(size_bytes) {
             return false;
         }
         self.size.get_known_bytes().filter(|_| self.has_reachable_pages).is_none_or(|kernel_bytes| {

@@ -112,7 +112,7 @@ impl FileTable {
         }
         let mut size =
             entries.sizes.remove(inode).unwrap_or_else(|| SizeState::new(KernelSize::Known(size_bytes)));
-        let is_cacheable = !size.is_contended(now, kernel.lease);
+        let is_cacheable = !size.is_contended(now, kernel.lease) && !size.has_unapplied_resize();
         if is_cacheable {
             size.record_discardable_reply(size_bytes);
         }

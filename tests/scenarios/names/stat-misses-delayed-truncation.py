@@ -1,0 +1,5 @@
+"""`stat` shows the old size while a truncation that another node has seen waits for the CPU."""
+
+from fixture.isolation import run_variant
+
+run_variant("names/k1-changing-mount-answers-from-cache", "--busy", "truncate")
