@@ -7,22 +7,33 @@ The [known issues](../../README.md#known-issues) say which are open.
 |---|---|
 | [An AIO `fsync` failed with `EACCES` on a mount in a container](clients-aio-fsync-refused-in-container.md) | `clients/aio-fsync-refused-in-container` |
 | [With `--local-posix-locks`, `close` did not report a lost write](clients-close-hides-loss-with-local-locks.md) | `clients/close-hides-loss-with-local-locks` |
+| [Every change failed for a process that had closed its lock descriptor](clients-closed-lock-descriptor-blocks-process.md) | `clients/closed-lock-descriptor-blocks-process` |
 | [`F_SETLEASE` excludes no other node](clients-file-lease-ignores-other-nodes.md) | `clients/file-lease-ignores-other-nodes` |
 | [`flock` and `close` succeeded on a file whose creation was lost](clients-flock-succeeds-on-lost-file.md) | `clients/flock-succeeds-on-lost-file` |
 | [A thread that had lost an `io_uring` write could remove its input](clients-io-uring-unlink-after-lost-write.md) | `clients/io-uring-unlink-after-lost-write` |
+| [A direct read on the writer's node sees part of a `writev`](clients-local-read-sees-partial-writev.md) | `clients/local-read-sees-partial-writev` |
 | [A waiting lock upgrade succeeded after a fence had ended its read lock](clients-lock-upgrade-succeeds-after-fence.md) | `clients/lock-upgrade-succeeds-after-fence` |
+| [After a fence, the command of `flock` overwrites the new holder's data](clients-lost-flock-command-overwrites.md) | `clients/lost-flock-command-overwrites` |
+| [A process that had lost its lock overwrote synced data through a mapping](clients-lost-lock-mapped-store-overwrites.md) | `clients/lost-lock-mapped-store-overwrites` |
 | [A lost `fcntl` lock failed only one of its process's descriptors](clients-lost-lock-other-descriptor-writes.md) | `clients/lost-lock-other-descriptor-writes` |
+| [One mapping slows every direct read of its mount](clients-one-mapping-slows-all-direct-reads.md) | `clients/one-mapping-slows-all-direct-reads` |
+| [The periodic writeback killed the holder of a write lease](clients-periodic-writeback-breaks-file-lease.md) | `clients/periodic-writeback-breaks-file-lease` |
 | [A remount made a `--read-only` mount writable](clients-read-only-mount-remounts-writable.md) | `clients/read-only-mount-remounts-writable` |
 | [A permission refresh unhashed a renamed working directory](clients-remote-chmod-unhashes-moved-directory.md) | `clients/remote-chmod-unhashes-moved-directory` |
 | [A paused mount corrupted a SQLite database that two nodes shared](clients-sqlite-corrupt-after-lost-lock.md) | `clients/sqlite-corrupt-after-lost-lock` |
 | [`logmerge umount` failed if the mounted subdirectory had been deleted](clients-umount-fails-for-removed-subdirectory.md) | `clients/umount-fails-for-removed-subdirectory` |
+| [Two nodes that wrote from mappings of each other's file waited for a timeout](clients-writes-from-mappings-stall.md) | `clients/writes-from-mappings-stall` |
 | [An append that failed with `ENOSPC` took effect later](consensus-enospc-append-applies-later.md) | `consensus/enospc-append-applies-later` |
 | [One hung disk on the leader stopped the cluster](consensus-hung-log-disk-stops-cluster.md) | `consensus/hung-log-disk-stops-cluster` |
 | [A commit record over 128 MiB would end the term of every leader](consensus-large-commit-ends-term.md) |  |
 | [A late MKNOD reply discarded a synced store](consensus-late-mknod-reply-resets-size.md) | `consensus/late-mknod-reply-resets-size` |
 | [A leader that could not connect to the stores kept leading](consensus-leader-cannot-connect-to-stores.md) | `consensus/leader-cannot-connect-to-stores` |
+| [Leadership transfers for partitioned clients postponed the fence of a dead client](consensus-leader-transfers-postpone-fence.md) | `consensus/leader-transfers-postpone-fence` |
+| [A leader whose port is blocked for every node keeps leading](consensus-leader-with-blocked-port-keeps-leading.md) | `consensus/leader-with-blocked-port-keeps-leading` |
 | [A leader that no client reached kept leading, and fenced every mount](consensus-leader-without-clients-keeps-leading.md) | `consensus/leader-without-clients-keeps-leading` |
 | [A leader that could not replicate entries kept leading](consensus-leader-without-commits-keeps-leading.md) | `consensus/leader-without-commits-keeps-leading` |
+| [A mount that outlives the restore of a snapshot returns other files' bytes](consensus-mount-outlives-snapshot-restore.md) | `consensus/mount-outlives-snapshot-restore` |
+| [A server on a copy that lacked only a merge served an unreadable file system](consensus-old-disk-lacks-only-merge.md) | `consensus/old-disk-lacks-only-merge` |
 | [One follower's overwritten Raft segment destroyed committed data on every store](consensus-raft-log-hole-loses-commits.md) | `consensus/raft-log-hole-loses-commits` |
 | [A handover during the start of a reservation aborted the shard's host](consensus-reservation-assertion-aborts-shard-server.md) | `consensus/reservation-assertion-aborts-shard-server` |
 | [After a lost reply, a write lock and a read lock covered the same bytes](faults-interrupted-downgrade-duplicates-lock.md) | `faults/interrupted-downgrade-duplicates-lock` |
@@ -100,7 +111,7 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [setxattr left the ctime, so an incremental backup omitted the file](names-setxattr-keeps-ctime.md) | `names/setxattr-keeps-ctime` |
 | [A user removed another user's file from a sticky directory](names-sticky-race-user-namespace.md) | `names/sticky-race-user-namespace` |
 | [An O_TMPFILE file lost its inherited ACL](names-tmpfile-loses-default-acl.md) | `names/tmpfile-loses-default-acl` |
-| [A capacity that is lowered during the upgrade is not checked](operator-capacity-unchecked-at-upgrade.md) | `operator/capacity-unchecked-at-upgrade` |
+| [A capacity that was lowered at the upgrade was not checked, and blocked every commit](operator-capacity-unchecked-at-upgrade.md) | `operator/capacity-unchecked-at-upgrade` |
 | [A node whose clock showed 1970 refused every peer](operator-clock-before-1975-refuses-peers.md) | `operator/clock-before-1975-refuses-peers` |
 | [A store that `cluster up` added gave no capacity](operator-cluster-up-added-store-adds-no-capacity.md) | `operator/cluster-up-added-store-adds-no-capacity` |
 | [`cluster up` did not restart a node that was still stopping](operator-cluster-up-misses-stopping-node.md) | `operator/cluster-up-misses-stopping-node` |
@@ -151,12 +162,14 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [The unbounded size reached the kernel's checks of `ftruncate` and `copy_file_range`](programs-unbounded-size-breaks-range-checks.md) | `programs/unbounded-size-breaks-range-checks` |
 | [The orphan sweep killed a job that appended to its unlinked file](programs-unlinked-file-append-gets-sigxfsz.md) | `programs/unlinked-file-append-gets-sigxfsz` |
 | [Another node's append could land inside a `writev`](programs-vectored-append-tears-lines.md) | `programs/vectored-append-tears-lines` |
+| [A bad sector in the emptiest zone failed every write of a store](storage-bad-sector-blocks-compaction.md) |  |
 | [With large nodes, a full file system never freed space](storage-large-parent-stops-merging.md) | `storage/large-parent-stops-merging` |
 | [A read of an often appended file searches the whole backlog](storage-lookup-reads-whole-backlog.md) | `storage/lookup-reads-whole-backlog` |
 | [Stores of the documented minimum size could not be mounted](storage-minimum-capacity-cannot-mount.md) | `storage/minimum-capacity-cannot-mount` |
 | [Mapped writes past the free space stopped the cluster](storage-mmap-writeback-fills-reserves.md) | `storage/mmap-writeback-fills-reserves` |
 | [Punching holes filled the file system](storage-punch-hole-fills-reserves.md) | `storage/punch-hole-fills-reserves` |
 | [A repaired sector made a store drop every later block of its zone](storage-repaired-sector-hides-later-blocks.md) | `storage/repaired-sector-hides-later-blocks` |
+| [A store that restarted during every scrub never verified its newest blocks](storage-restarts-prevent-scrub.md) |  |
 | [One flipped bit in a zone header voided the zone](storage-scrub-skips-zone-headers.md) | `storage/scrub-skips-zone-headers` |
 | [A store that was shrunk to its file size could never write](storage-shrunk-store-cannot-write.md) | `storage/shrunk-store-cannot-write` |
 | [Adjacent small holes became data](storage-small-holes-fill-reserves.md) | `storage/small-holes-fill-reserves` |
