@@ -4,4 +4,4 @@ Found by a tester (a model) with `clients/closed-lock-descriptor-blocks-process`
 
 A regression from [the guard for lost locks](clients-sqlite-corrupt-after-lost-lock.md): only a `close` after the fence ended it. Any `close` now does.
 
-Cost: a process that closes a duplicate of its `flock` descriptor is no longer guarded.
+That left a process unguarded if it closed a duplicate of its `flock` descriptor before the fence, until [a later fix](clients-lost-flock-command-overwrites.md).

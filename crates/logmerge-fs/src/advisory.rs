@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 
 use logmerge_client::{AdvisoryLock, Client, ClientListener};
 use logmerge_format::InodeNumber;
-use logmerge_runtime::HashMap;
+use logmerge_runtime::{HashMap, HashSet};
 use parking_lot::{Mutex, RwLock};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
@@ -84,6 +84,8 @@ impl LockRelease {
 /// Entries end with their open file at the latest.
 pub(crate) struct LockHolders {
     by_inode: RwLock<HashMap<InodeNumber, Vec<LockHolder>>>,
+    /// The inodes that may have a handle that lost a `flock` lock. Locked after `by_inode`.
+    lost_flock_inodes: Mutex<HashSet<InodeNumber>>,
     /// Each is cancelled when its [`LockRelease`] ends.
     release_tokens: Mutex<Vec<CancellationToken>>,
     release_tasks: Mutex<JoinSet<()>>,
@@ -94,6 +96,7 @@ impl LockHolders {
     pub fn new() -> Self {
         Self {
             by_inode: RwLock::default(),
+            lost_flock_inodes: Mutex::default(),
             release_tokens: Mutex::default(),
             release_tasks: Mutex::default(),
             runtime: Handle::current(),
@@ -108,7 +111,20 @@ impl LockHolders {
             holders
                 .filter(|holder| holder.owner == owner)
                 .for_each(|holder| losses.record_lost_lock(&holder.handle));
+            self.lost_flock_inodes.lock().extend(lock.is_flock.then_some(lock.inode));
         }
+    }
+
+    /// Returns each inode with an open handle that lost a `flock` lock, and all handles that have requested a lock on it.
+    pub fn list_files_with_lost_flock(&self) -> Vec<(InodeNumber, Vec<Arc<HandleStatus>>)> {
+        let (by_inode, mut files) = (self.by_inode.read(), Vec::new());
+        self.lost_flock_inodes.lock().retain(|inode| {
+            let handles = by_inode.get(inode).into_iter().flatten().map(|holder| &holder.handle);
+            let has_lost_lock = handles.clone().any(|handle| handle.has_lost_lock());
+            files.extend(has_lost_lock.then(|| (*inode, handles.cloned().collect())));
+            has_lost_lock
+        });
+        files
     }
 
     pub fn has_closed_descriptor(&self, inodes: &[InodeNumber]) -> bool {
@@ -211,9 +227,22 @@ impl Drop for RegistrationGuard<'_> {
 }
 
 impl File {
+    /// Records that the caller has opened this handle. If a fence ends its `flock` lock, that process has lost the lock too.
+    pub fn record_opener(&self) {
+        self.description.status.record_opener(self.to_file_system().caller.id);
+    }
+
     fn build_lock_request(&self, lock: FileLock) -> Result<AdvisoryLock> {
         if let Some(process) = self.to_file_system().get_caller_process() {
             self.description.status.record_locking_process(process.id);
+        }
+        // In `exec 9>lock; flock 9`, the opener makes no lock request.
+        if matches!(lock.owner, LockOwner::Flock(_))
+            && let Some(kernel) = self.description.shared.get_kernel()
+            && let Some(process_id) =
+                self.description.status.get_opener_id().and_then(|id| kernel.get_process_id(id))
+        {
+            self.description.status.record_owner_process(process_id);
         }
         self.check_usable()?;
         ensure(lock.first_byte <= lock.last_byte && lock.last_byte <= MAX_FILE_BYTES, libc::EINVAL)?;

@@ -89,6 +89,16 @@ pub trait Kernel: Send + Sync {
         self.get_process_id(caller_id)
     }
 
+    /// The parent of the process `process_id`.
+    fn read_parent_id(&self, _process_id: u32) -> Option<u32> {
+        None
+    }
+
+    /// Whether the thread `caller_id`, which is making a change, may have a descriptor of `inode`. Must not call the client.
+    fn may_have_descriptor(&self, _caller_id: u32, _inode: InodeNumber) -> bool {
+        false
+    }
+
     /// Like the next two methods, it is called inside an operation and must not call the client.
     fn read_credentials(&self, _caller: Caller) -> crate::Credentials {
         crate::Credentials::default()

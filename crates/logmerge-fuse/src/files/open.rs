@@ -97,6 +97,7 @@ impl OpenFiles {
         reply_flags.set(FopenFlags::FOPEN_NOFLUSH, !is_writable);
         reply_flags.set(FopenFlags::FOPEN_KEEP_CACHE, keeps_pages);
         let is_executing = has_flag(flags, EXECUTION_FLAG);
+        file.record_opener();
         Ok((OpenFile { cache, file, uses_page_cache, is_appending, is_executing, opener_id }, reply_flags))
     }
 
