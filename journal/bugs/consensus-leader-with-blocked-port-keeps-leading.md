@@ -4,4 +4,7 @@ A tester (a model) found it with `consensus/leader-with-blocked-port-keeps-leadi
 
 From reading: a follower sends `RequestLeadership` to the blocked port, while heartbeats and store probes use the leader's outgoing connections.
 
-**Open.** Not tried: return the request in the answer to a probe that the leader sends.
+**Fix.** The follower returns the request in its answer to the leader's next probe. `RequestLeadership` is removed.
+
+**Test.** The script.
+**Cost.** The request waits for that probe, up to a fiftieth of a lease.

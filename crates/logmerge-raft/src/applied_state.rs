@@ -4,10 +4,11 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use logmerge_rpc::messages::RaftPosition;
 use logmerge_runtime::{Counter, Environment};
 use openraft::EntryPayload;
 use openraft::alias::StoredMembershipOf;
-use parking_lot::RwLockReadGuard;
+use parking_lot::{Mutex, RwLockReadGuard};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -17,7 +18,9 @@ use crate::feed::RecentEntries;
 use crate::generations::Generations;
 use crate::state_lock::StateLock;
 use crate::storage::decode_value;
-use crate::types::{CommandBatch, Entry, EntryData, LogId, SnapshotMeta, Types, check_successor};
+use crate::types::{
+    CommandBatch, Entry, EntryData, LogId, SnapshotMeta, Types, check_successor, to_position,
+};
 
 /// The contents of a snapshot.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -40,6 +43,8 @@ pub(crate) struct ReplicaState<S> {
     applied: StateLock<AppliedState<S>>,
     /// `AppliedState::command_count`, for readers that do not take the lock.
     applied_index: AtomicU64,
+    /// Of the entry that is being applied, or else of the last one.
+    committed_position: Mutex<RaftPosition>,
     index_changes: watch::Sender<u64>,
     /// Has each entry before it is applied, so it continues every clone of `applied`.
     pub recent_entries: RecentEntries,
@@ -54,6 +59,7 @@ impl<S: StateMachine> ReplicaState<S> {
         Self {
             applied: StateLock::default(),
             applied_index: AtomicU64::new(0),
+            committed_position: Mutex::default(),
             index_changes: watch::Sender::new(0),
             recent_entries: RecentEntries::new(&environment.settings),
             command_count: metrics.register_metric("raft_applied_commands", "Commands applied"),
@@ -81,6 +87,7 @@ impl<S: StateMachine> ReplicaState<S> {
     /// Calls `end_term` under the lock if `entry` is blank.
     pub fn apply_entry(&self, entry: Entry, end_term: impl FnOnce()) -> io::Result<Option<BatchOutputs<S>>> {
         check_successor(self.read().meta.last_log_id, entry.log_id)?;
+        *self.committed_position.lock() = to_position(Some(entry.log_id));
         // A snapshot may have been taken before these.
         self.apply_deferred_changes();
         if let EntryPayload::Normal(EntryData::Commands(batch)) = &entry.payload {
@@ -150,6 +157,7 @@ impl<S: StateMachine> ReplicaState<S> {
         let replaced = self.applied.write(|current| {
             end_term();
             self.recent_entries.reset(applied.meta.last_log_id);
+            *self.committed_position.lock() = to_position(applied.meta.last_log_id);
             self.applied_index.store(applied.command_count, Ordering::Release);
             std::mem::replace(current, applied)
         });
@@ -172,6 +180,11 @@ impl<S: StateMachine> StateReader<S> {
     /// The `log_index` of the last applied command. It falls when a voter takes a new Raft id and reloads its snapshot.
     pub fn applied_index(&self) -> u64 {
         self.0.applied_index.load(Ordering::Acquire)
+    }
+
+    /// Returns a committed position that includes every applied command, without waiting for the state lock.
+    pub fn get_committed_position(&self) -> RaftPosition {
+        *self.0.committed_position.lock()
     }
 
     /// The value is [`Self::applied_index`], and changes once for each Raft entry.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::{fmt, io};
 
 use bytes::Bytes;
-use logmerge_rpc::messages::RaftPosition;
+use logmerge_rpc::messages::{GENERATION_SHIFT, RaftPosition};
 use openraft::{LogIdOptionExt, alias};
 use serde::{Deserialize, Serialize};
 
@@ -88,9 +88,6 @@ pub(crate) type Vote = alias::VoteOf<Types>;
 pub(crate) type SnapshotMeta = alias::SnapshotMetaOf<Types>;
 pub(crate) type RaftMetrics = openraft::RaftMetrics<Types>;
 pub(crate) type Report = crate::restart_rule::Report<RaftId, LogId>;
-
-/// A Raft term holds its generation in the bits above this many.
-const GENERATION_SHIFT: u32 = 32;
 
 impl crate::restart_rule::LogPosition for LogId {
     fn generation(&self) -> u32 {

@@ -427,6 +427,28 @@ async fn client_that_outlives_a_restore_of_every_disk_is_closed() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn restore_of_a_live_snapshot_closes_only_a_client_that_read_a_later_state() {
+    let cluster = TestCluster::start(Settings::default()).await;
+    let (idle_client, reader) = (connect_client(&cluster).await, connect_client(&cluster).await);
+    commit_file(&reader, "kept").await;
+    sleep(LEASE).await;
+    let nodes = [STORES, SERVERS].concat();
+    let backup = Vec::from_iter(nodes.iter().map(|node| cluster.get_disk(*node).take_snapshot()));
+    let writer = connect_client(&cluster).await;
+    commit_file(&writer, "lost").await;
+    assert_files(&reader, &["kept", "lost"]).await;
+    stop_nodes(&cluster, &nodes).await;
+    for (node, disk) in nodes.iter().zip(&backup) {
+        cluster.get_disk(*node).restore_snapshot(disk);
+        cluster.start_node(*node).await;
+    }
+    sleep(2 * LEASE).await;
+    assert!(timeout(LEASE, reader.read("kept")).await.unwrap().is_err());
+    commit_file(&idle_client, "new").await;
+    assert_consistent(&cluster, &["kept", "new"]).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn partitioned_minority_cannot_override_the_serving_majority() {
     let (cluster, client) = start_with_stopped_survivor(ClusterOptions::default()).await;
     let cut_off = |host, other_hosts: [&str; 2]| {

@@ -147,16 +147,19 @@ impl State {
     /// Applies a message that neither renews the lease nor ends the stream.
     pub fn apply_message(&mut self, message: ServerMessage) {
         match message {
-            ServerMessage::Segments { request_id, batch } => {
+            ServerMessage::Segments { request_id, batch, position } => {
+                self.process.observe_position(position);
                 self.remove_request(request_id);
                 self.free_segments.extend(batch.map(logmerge_format::SegmentId));
                 self.signals.state_changed.notify_waiters();
             }
-            ServerMessage::InodeGroup { request_id, group } => {
+            ServerMessage::InodeGroup { request_id, group, position } => {
+                self.process.observe_position(position);
                 self.remove_request(request_id);
                 self.add_inode_group(group);
             }
-            ServerMessage::Committed { transaction_number, outcome, raft_index } => {
+            ServerMessage::Committed { transaction_number, outcome, raft_index, position } => {
+                self.process.observe_position(position);
                 if let Some(record) =
                     self.pending_records.iter().find(|record| record.transaction_number == transaction_number)
                 {

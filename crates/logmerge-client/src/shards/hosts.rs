@@ -179,7 +179,10 @@ async fn serve_host(
             let result = receiver.receive().await;
             let mut state = lock_state()?;
             match result {
-                Ok(ServerHostMessage::Shard { shard_id, message }) => {
+                Ok(ServerHostMessage::Shard { shard_id, message, position }) => {
+                    if let Some(position) = position {
+                        state.process.observe_position(position);
+                    }
                     state.apply_shard_message(shard_id, message)
                 }
                 Ok(ServerHostMessage::Pong) => failure_count = 0,

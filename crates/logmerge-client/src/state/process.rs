@@ -3,7 +3,7 @@
 use std::sync::Weak;
 
 use logmerge_format::Sequence;
-use logmerge_rpc::messages::WitnessRecord;
+use logmerge_rpc::messages::{RaftPosition, WitnessRecord};
 
 use super::hybrid_clock::HybridClock;
 use super::lease::Lease;
@@ -25,7 +25,7 @@ pub(crate) struct ProcessState {
     pub listener: Option<Weak<dyn ClientListener>>,
     pub hybrid_clock: HybridClock,
     pub lease: Lease,
-    /// From the last `Opened`.
+    /// From the last `Opened`, advanced by each later view, allocation and commit.
     pub last_position: Option<WitnessRecord>,
     pub open_inodes: OpenInodes,
     pub invalidations: RunningInvalidations,
@@ -53,6 +53,12 @@ impl ProcessState {
     pub(super) fn advance_tick(&mut self) -> u64 {
         self.tick += 1;
         self.tick
+    }
+
+    pub fn observe_position(&mut self, position: RaftPosition) {
+        if let Some(record) = &mut self.last_position {
+            record.advance_position(position);
+        }
     }
 
     pub fn observe_sequence(&mut self, sequence: Sequence) {

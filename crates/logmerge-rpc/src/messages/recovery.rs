@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 /// A rollback raises the epoch of the cluster map by at least this much, and nothing else does.
 pub const MIN_ROLLBACK_EPOCH_INCREMENT: u64 = 1 << 38;
 
+/// The bits of a Raft term above this many are its generation.
+pub const GENERATION_SHIFT: u32 = 32;
+
 /// Identifies a Raft entry. A later entry of one log has a greater position.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RaftPosition {
@@ -25,6 +28,15 @@ pub struct WitnessRecord {
     pub time: SystemTime,
     /// The number of stores in the cluster map at that time.
     pub store_count: u32,
+}
+
+impl WitnessRecord {
+    /// Ignores a `position` of another generation, to which `generation_nonce` does not apply.
+    pub fn advance_position(&mut self, position: RaftPosition) {
+        if position.term >> GENERATION_SHIFT == self.position.term >> GENERATION_SHIFT {
+            self.position = self.position.max(position);
+        }
+    }
 }
 
 /// A request of [`Service::Witness`](crate::Service::Witness).

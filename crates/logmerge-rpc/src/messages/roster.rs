@@ -70,5 +70,7 @@ pub struct ServerProbe {
 pub struct ServerProbeAnswer {
     pub applied_index: u64,
     pub is_draining: bool,
+    /// A client reaches this voter, but not the leader.
+    pub requests_leadership: bool,
     pub load: ShardLoad,
 }

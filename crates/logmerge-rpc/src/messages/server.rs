@@ -33,8 +33,6 @@ pub enum ServerRequest {
     ExchangePosition { store_id: StoreId, address: String, record: Option<WitnessRecord> },
     /// From a client that finds no leader, to a server that it reaches. Answered by `Done`.
     ReportUnreachableServers { server_indexes: Vec<u32> },
-    /// From the follower `server_index`, for a client that cannot reach the leader. Answered by `Done`.
-    RequestLeadership { server_index: u32 },
     /// Answered by `LedgerPage`.
     ReadLedger { store_id: StoreId, first_segment_id: u64 },
     /// Answered by `LedgerChanges`.

@@ -70,7 +70,7 @@ pub enum ClientMessage {
         /// The client's setting. It is stored at registration, and every leader uses it for this client.
         lease: Duration,
         report: SessionReport,
-        /// From the last `Opened` that the process has received, under any client id.
+        /// From the last `Opened` that the process has received, under any client id, advanced by each later `position`.
         last_position: Option<WitnessRecord>,
     },
     /// Unregisters the client after its last commit. Answered by `Fenced`.
@@ -148,6 +148,7 @@ pub enum ServerMessage {
         outcome: CommitOutcome,
         /// Includes the record.
         raft_index: u64,
+        position: RaftPosition,
     },
     /// Follows `Opened` and each change of the map.
     ShardMap(Arc<ShardMap>),
@@ -160,10 +161,12 @@ pub enum ServerMessage {
     Segments {
         request_id: RequestId,
         batch: SegmentBatch,
+        position: RaftPosition,
     },
     InodeGroup {
         request_id: RequestId,
         group: InodeGroup,
+        position: RaftPosition,
     },
     /// A grant is at least `required_bytes`.
     Credit {

@@ -75,6 +75,8 @@ pub enum ServerHostMessage {
     Shard {
         shard_id: ShardId,
         message: ServerShardMessage,
+        /// Set if `message` has a view: a committed position that includes it.
+        position: Option<RaftPosition>,
     },
     Pong,
     /// A hint for a client whose leader has failed without closing the session.

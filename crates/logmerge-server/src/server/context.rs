@@ -78,6 +78,7 @@ impl ServerContext {
         ServerProbeAnswer {
             applied_index: self.state.applied_index(),
             is_draining: false,
+            requests_leadership: false,
             load: self.load.get_load(),
         }
     }

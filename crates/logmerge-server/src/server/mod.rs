@@ -34,7 +34,7 @@ use self::relay::RelayThread;
 pub(crate) use self::roster::{Member, Roster};
 pub use self::shard_server::ShardServer;
 use self::threads::ThreadPool;
-use self::unreachable_leader::TransferLimiter;
+use self::unreachable_leader::{TransferLimiter, UnreachableReport};
 pub(crate) use self::witnesses::Witnesses;
 use crate::ClusterState;
 use crate::shards::ShardHost;
@@ -80,6 +80,7 @@ struct Node {
     witnesses: RwLock<Weak<Witnesses>>,
     leader_started: Notify,
     transfer_limiter: TransferLimiter,
+    unreachable_report: UnreachableReport,
     /// Run the leader's side of relayed sessions.
     session_threads: ThreadPool<TaskThread>,
     /// Run the follower's side of relayed sessions, each with its own connection to the leader.
@@ -161,6 +162,7 @@ impl Server {
                     .map_err(ServerFailure::StartThread)?,
                 leader_started: Notify::new(),
                 transfer_limiter: TransferLimiter::default(),
+                unreachable_report: UnreachableReport::default(),
                 transport,
                 server_index,
                 replica,
@@ -238,6 +240,7 @@ impl Node {
             futures::try_join!(
                 leader.sweep_log_index(),
                 leader.roster.monitor_members(),
+                self.serve_leadership_requests(&leader),
                 leader.shards.maintain_map(),
                 leader.repair_placement(),
                 leader.monitor_server_lag(),

@@ -25,12 +25,9 @@ pub(super) fn authorize_request(role: Role, request: &ServerRequest) -> Result<(
         ReadLedger { .. } | ReadLedgerChanges { .. } => &[Role::Store, Role::Admin],
         Worker(_) => &[Role::Worker, Role::Client, Role::Admin, Role::Server],
         ReportUnreachableServers { .. } => &[Role::Client, Role::Admin],
-        RequestLeadership { .. }
-        | ProbeStores
-        | Ping
-        | MeasureQuorumRoundTrip
-        | ProbeServer(_)
-        | RegisterShardServer { .. } => &[Role::Server],
+        ProbeStores | Ping | MeasureQuorumRoundTrip | ProbeServer(_) | RegisterShardServer { .. } => {
+            &[Role::Server]
+        }
         SetMergePaused(_)
         | Finalize
         | EvictClient(_)
@@ -89,11 +86,7 @@ impl Node {
                 Ok(ServerResponse::ReachableStores(probe_stores(&self.transport, &addresses, timeout).await))
             }
             (ServerRequest::ReportUnreachableServers { server_indexes }, _) => {
-                self.forward_unreachable_leader(&server_indexes).await;
-                Ok(ServerResponse::Done)
-            }
-            (ServerRequest::RequestLeadership { server_index }, Some(leader)) => {
-                self.handle_leadership_request(&leader, server_index);
+                self.record_unreachable_leader(&server_indexes);
                 Ok(ServerResponse::Done)
             }
             (ServerRequest::Ping, _) => Ok(ServerResponse::Done),
@@ -102,7 +95,9 @@ impl Node {
             )),
             (ServerRequest::ProbeServer(probe), _) => {
                 self.context.check_probe(&probe)?;
-                Ok(ServerResponse::ProbeAnswer(self.context.answer_probe(&probe).await))
+                let mut answer = self.context.answer_probe(&probe).await;
+                answer.requests_leadership = self.take_unreachable_report(probe.leader_index);
+                Ok(ServerResponse::ProbeAnswer(answer))
             }
             (ServerRequest::GetStatus, None)
                 if let Some(witnesses) = self.get_witnesses()
@@ -266,7 +261,6 @@ impl Leader {
             | ServerRequest::AssessRecovery { .. }
             | ServerRequest::Ping
             | ServerRequest::ReportUnreachableServers { .. }
-            | ServerRequest::RequestLeadership { .. }
             | ServerRequest::MeasureQuorumRoundTrip
             | ServerRequest::Recover { .. } => {
                 unreachable!("Node::handle_request answers this request")

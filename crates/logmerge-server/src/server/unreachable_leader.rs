@@ -1,11 +1,11 @@
 //! Moves the leadership away from a server that clients cannot reach.
 //!
-//! A client that finds no leader tells a server that it does reach. That follower tells the leader, which passes the
-//! leadership to it. Unless most clients are silent, such transfers become ever rarer, since there may be no server that
+//! A client that finds no leader tells a server that it does reach. That follower tells the leader in the answer to its
+//! next probe, since the leader may accept no connection. The leader passes the leadership to it.
+//! Unless most clients are silent, such transfers become ever rarer, since there may be no server that
 //! every client reaches.
 
-use logmerge_rpc::messages::{ServerError, ServerRequest, ServerResponse};
-use logmerge_rpc::{RpcClient, Service};
+use logmerge_raft::NotLeader;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -19,6 +19,10 @@ const MAX_INTERVAL_DOUBLINGS: u32 = 6;
 #[derive(Default)]
 pub(super) struct TransferLimiter(Mutex<(u32, Option<Instant>)>);
 
+/// The index of the last leader that a client reported as unreachable, and the time of that report.
+#[derive(Default)]
+pub(super) struct UnreachableReport(Mutex<Option<(u32, Instant)>>);
+
 impl Leader {
     fn are_most_clients_silent(&self) -> bool {
         let leases = self.leadership.read(|state| Vec::from_iter(state.get_client_leases()));
@@ -31,25 +35,33 @@ impl Leader {
 
 impl Node {
     /// The follower's side. A client cannot reach `server_indexes`.
-    pub(super) async fn forward_unreachable_leader(&self, server_indexes: &[u32]) {
+    pub(super) fn record_unreachable_leader(&self, server_indexes: &[u32]) {
         if let Some(leader_index) = self.replica.get_leader_hint()
             && server_indexes.contains(&leader_index)
             && !self.replica.is_leader_silent()
         {
-            let address = &self.transport.server_addresses()[leader_index as usize];
-            let client = RpcClient::<_, Result<ServerResponse, ServerError>>::new(
-                self.transport.clone(),
-                address,
-                Service::Server,
-            );
-            let request = ServerRequest::RequestLeadership { server_index: self.server_index };
-            // The client repeats its report.
-            let _ = client.call(&request, self.transport.environment().settings.lease / 4).await;
+            *self.unreachable_report.0.lock() = Some((leader_index, Instant::now()));
         }
     }
 
+    /// Returns whether a client has recently reported `leader_index`. The client repeats a report that has no effect.
+    pub(super) fn take_unreachable_report(&self, leader_index: u32) -> bool {
+        let max_age = self.transport.environment().settings.lease / 4;
+        let report = self.unreachable_report.0.lock().take();
+        report.is_some_and(|(index, time)| index == leader_index && time.elapsed() < max_age)
+    }
+
     /// The leader's side.
-    pub(super) fn handle_leadership_request(&self, leader: &Leader, successor_index: u32) {
+    pub(super) async fn serve_leadership_requests(&self, leader: &Leader) -> Result<(), NotLeader> {
+        let mut requests = leader.roster.leadership_requests.subscribe();
+        loop {
+            requests.changed().await.map_err(|_| NotLeader)?;
+            let successor_index = *requests.borrow_and_update();
+            self.handle_leadership_request(leader, successor_index);
+        }
+    }
+
+    fn handle_leadership_request(&self, leader: &Leader, successor_index: u32) {
         let has_caught_up =
             leader.list_servers().get(successor_index as usize).is_some_and(|server| server.caught_up);
         // Early in a term, the clients are still connecting. And each term restarts the leases, so it must last until

@@ -7,7 +7,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use logmerge_format::ClientId;
 use logmerge_raft::NotLeader;
-use logmerge_rpc::messages::{ClientMessage, CommitOutcome, ServerMessage};
+use logmerge_rpc::messages::{ClientMessage, CommitOutcome, ServerMessage, WitnessRecord};
 use logmerge_rpc::{StreamReceiver, StreamSender};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
@@ -82,6 +82,19 @@ struct Stream<'a> {
 }
 
 impl<'a> Stream<'a> {
+    async fn lacks_client_position(
+        context: &Context,
+        mut record: WitnessRecord,
+    ) -> Result<bool, StreamError> {
+        let leadership = &context.leadership;
+        let (applied_position, _) = leadership.get_applied_position().await?;
+        // The leader has every entry of its own term, but a shard host may have applied one sooner.
+        if record.position.term == applied_position.term {
+            record.position = applied_position;
+        }
+        Ok(leadership.lacks_entry(record).await?)
+    }
+
     async fn open_session(
         &mut self,
         receiver: &mut StreamReceiver<ClientMessage>,
@@ -96,7 +109,7 @@ impl<'a> Stream<'a> {
         };
         context.reference_clock.wait_for_reports(context.cluster_state.read(|state| state.max_time())).await;
         if let Some(record) = last_position
-            && context.leadership.lacks_entry(record).await?
+            && Self::lacks_client_position(context, record).await?
         {
             tracing::error!(name, "refusing a client that has run since before the cluster was restored");
             self.sender.send(&ServerMessage::UnknownPosition)?;
@@ -235,12 +248,16 @@ impl<'a> Stream<'a> {
                         context.witnesses.wait_until_recorded().await?;
                     }
                     context.commit_seconds.record_duration(start_time.elapsed());
-                    Ok(ServerMessage::Committed { transaction_number, outcome, raft_index })
+                    let position = context.cluster_state.get_committed_position();
+                    Ok(ServerMessage::Committed { transaction_number, outcome, raft_index, position })
                 }));
             }
             ClientMessage::AllocateSegments { request_id } => {
                 self.propose_command(Command::AllocateSegments { client_id }, move |output| match output {
-                    Output::Segments(batch) => Ok(ServerMessage::Segments { request_id, batch }),
+                    Output::Segments(batch) => {
+                        let position = context.cluster_state.get_committed_position();
+                        Ok(ServerMessage::Segments { request_id, batch, position })
+                    }
                     output => Err(output),
                 });
             }
@@ -249,7 +266,10 @@ impl<'a> Stream<'a> {
             }
             ClientMessage::AllocateInodeGroup { request_id } => {
                 self.propose_command(Command::AllocateInodeGroup, move |output| match output {
-                    Output::InodeGroup(group) => Ok(ServerMessage::InodeGroup { request_id, group }),
+                    Output::InodeGroup(group) => {
+                        let position = context.cluster_state.get_committed_position();
+                        Ok(ServerMessage::InodeGroup { request_id, group, position })
+                    }
                     output => Err(output),
                 });
             }

@@ -249,7 +249,8 @@ impl Connection<'_> {
                     move |state: &ClusterState| Box::new(state.build_view(&[range], max_name_count));
                 let view = read_state_at(host, stream.shard.get_min_view_index(), build_view).await?;
                 let message = ServerLockMessage::View { request_id, view }.into();
-                return Ok(self.sender.send(&ServerHostMessage::Shard { shard_id, message })?);
+                let position = Some(host.context.state.get_committed_position());
+                return Ok(self.sender.send(&ServerHostMessage::Shard { shard_id, message, position })?);
             }
             ClientLockMessage::RequestLocks { request_id, .. } => {
                 self.grant_sampler.record_request(request_id)
@@ -296,6 +297,8 @@ impl Connection<'_> {
                 self.grant_sampler.record_answer(request_id, &host.metrics.grant_seconds);
             }
         }
-        Ok(self.sender.send(&ServerHostMessage::Shard { shard_id: stream.shard.id, message })?)
+        let position = matches!(message, ServerShardMessage::Lock(ServerLockMessage::Grant(_)))
+            .then(|| host.context.state.get_committed_position());
+        Ok(self.sender.send(&ServerHostMessage::Shard { shard_id: stream.shard.id, message, position })?)
     }
 }

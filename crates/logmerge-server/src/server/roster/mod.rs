@@ -18,7 +18,7 @@ use logmerge_rpc::messages::{
 };
 use logmerge_rpc::{RpcClient, Service};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::time::MissedTickBehavior;
 
 use self::feed_tree::{FeedNode, plan_feed_tree};
@@ -51,11 +51,19 @@ pub(crate) struct Roster {
     /// The members other than the leader.
     peers: Mutex<BTreeMap<ServerId, Peer>>,
     server_registered: Notify,
+    /// Gets the index of each voter whose answer has `requests_leadership`.
+    pub(super) leadership_requests: watch::Sender<u32>,
 }
 
 impl Roster {
     pub(super) fn new(context: ServerContext, leadership: Leadership<ClusterState>) -> Self {
-        let roster = Self { context, leadership, peers: Mutex::default(), server_registered: Notify::new() };
+        let roster = Self {
+            context,
+            leadership,
+            peers: Mutex::default(),
+            server_registered: Notify::new(),
+            leadership_requests: watch::Sender::new(0),
+        };
         roster.update_peers(MemberHealth::for_existing_member);
         roster
     }
@@ -128,7 +136,7 @@ impl Roster {
             tokio::select! {
                 biased;
                 Some((id, answer)) = probes.next() => {
-                    self.peers.lock().entry(id).and_modify(|peer| peer.health.finish_probe(answer));
+                    self.finish_probe(id, answer);
                     continue;
                 }
                 _ = rounds.tick() => {
@@ -138,6 +146,15 @@ impl Roster {
                 () = self.server_registered.notified() => {}
             }
             probes.extend(self.start_probes());
+        }
+    }
+
+    fn finish_probe(&self, id: ServerId, answer: Option<ServerProbeAnswer>) {
+        self.peers.lock().entry(id).and_modify(|peer| peer.health.finish_probe(answer));
+        if let Some(index) = id.voter_index()
+            && answer.is_some_and(|answer| answer.requests_leadership)
+        {
+            self.leadership_requests.send_replace(index);
         }
     }
 
