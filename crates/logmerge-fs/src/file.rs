@@ -346,7 +346,8 @@ impl File {
                 inode.value.size_bytes = size_bytes;
                 inode.update_mtime_and_ctime(operation);
             }
-            inode.remove_privileges(operation, &self.to_file_system(), self.caller.uid != 0)
+            let caller = self.to_file_system();
+            inode.remove_privileges(operation, &caller, caller.must_allocation_clear_setid(inode))
         })
         .await
     }
@@ -359,7 +360,8 @@ impl File {
             let zero_batch = |operation: &mut Operation<'_>, inode: &mut Inode| {
                 operation.use_delete_credit();
                 inode.update_mtime_and_ctime(operation);
-                inode.remove_privileges(operation, &self.to_file_system(), self.caller.uid != 0)?;
+                let caller = self.to_file_system();
+                inode.remove_privileges(operation, &caller, caller.must_allocation_clear_setid(inode))?;
                 inode.zero_range(operation, start..end)
             };
             resume_offset = run_step(start > offset, || self.modify_inode(zero_batch)).await?;

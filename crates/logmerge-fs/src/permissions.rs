@@ -188,6 +188,19 @@ impl FileSystem {
         })
     }
 
+    /// Whether the caller's `fallocate` clears set-id bits of `inode`. `CAP_FSETID` counts only if every uid is mapped.
+    pub(crate) fn must_allocation_clear_setid(&self, inode: &Inode) -> bool {
+        self.caller.uid != 0
+            && inode.value.mode & (libc::S_ISUID | libc::S_ISGID) != 0
+            && !self.read_credentials().is_some_and(|credentials| {
+                credentials.has_capability(Capability::Fsetid, inode)
+                    && credentials
+                        .mapped_uids
+                        .iter()
+                        .any(|range| range.start == 0 && range.end >= u32::MAX.into())
+            })
+    }
+
     fn check_owner_change(&self, inode: &Inode, uid: u32, gid: u32) -> Result<()> {
         let stays_owner = [uid, inode.value.uid] == [self.caller.uid; 2];
         let is_permitted = stays_owner && gid == inode.value.gid

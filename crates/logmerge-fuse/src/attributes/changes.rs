@@ -1,15 +1,50 @@
 //! SETATTR and LINK, whose attributes the kernel assigns whenever the caller next runs.
 
 use fuser::{FileHandle, RequestId};
-use logmerge_fs::{AclKind, AttributeChanges, Attributes, FileSystem, InodeNumber, Result};
+use logmerge_fs::{AclKind, AttributeChanges, Attributes, Error, FileSystem, FileType, InodeNumber, Result};
+use rustix::thread::CapabilitySet;
 
 use super::KernelAttributes;
 use crate::files::Assignment;
 use crate::linux::convert::GENERATION;
 use crate::linux::encoded_reply::EncodedReply;
+use crate::linux::process::{ThreadStatus, has_own_user_ids, read_call_registers};
 
 /// The attributes to reply with, unless the request has been answered, and a guard to drop afterward.
 pub type AssignmentReply = Option<(Attributes, Assignment)>;
+
+const CHOWN_CALL_NUMBERS: &[libc::c_long] = &[
+    libc::SYS_fchown,
+    libc::SYS_fchownat,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_chown,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_lchown,
+];
+
+/// The kernel sends an empty SETATTR for `chown(-1, -1)`, and before a change of contents that removes set-id bits or only
+/// file capabilities. Only the latter keeps the bits, for a caller with `CAP_FSETID`. An unknown system call clears them.
+async fn must_empty_request_clear_setid(caller: &FileSystem, inode: InodeNumber) -> Result<bool> {
+    let thread_id = caller.caller().id;
+    let is_chown = read_call_registers(thread_id).await.and_then(|registers| {
+        Some(CHOWN_CALL_NUMBERS.contains(&registers.split_whitespace().next()?.parse().ok()?))
+    });
+    let status = ThreadStatus::read(thread_id);
+    if is_chown == Some(false) {
+        return Ok(!status.has_capability(CapabilitySet::FSETID) || !has_own_user_ids(thread_id));
+    }
+    if is_chown == Some(true) && caller.caller().uid != 0 && !status.has_capability(CapabilitySet::FOWNER) {
+        let Attributes { permissions, uid, file_type, .. } = caller.get_attributes(inode).await?;
+        let changes_mode = file_type != FileType::Directory
+            && [libc::S_ISUID, libc::S_ISGID | libc::S_IXGRP]
+                .into_iter()
+                .any(|bits| permissions & bits == bits);
+        if changes_mode && uid != caller.caller().uid {
+            return Err(Error::from_errno(libc::EPERM));
+        }
+    }
+    Ok(true)
+}
 
 impl KernelAttributes {
     /// Runs a SETXATTR of an ACL.
@@ -38,14 +73,15 @@ impl KernelAttributes {
         handle: Option<FileHandle>,
         mut changes: AttributeChanges,
     ) -> Result<AssignmentReply> {
-        // The kernel leaves the set-id bits to the file system, so the request that is to clear only them is empty.
-        changes.clear_setid |=
-            changes.uid.or(changes.gid).is_some() || changes == AttributeChanges::default();
+        changes.clear_setid |= changes.uid.or(changes.gid).is_some();
         let files = &self.files;
         let change = async {
             // Such a request only has the size assigned, and must not change the ctime.
             if self.own_mount.is_own_thread(caller.caller().id) {
                 return Box::pin(files.run_assignment(caller, caller.get_attributes(inode))).await;
+            }
+            if changes == AttributeChanges::default() {
+                changes.clear_setid = Box::pin(must_empty_request_clear_setid(caller, inode)).await?;
             }
             files.change_attributes(caller, inode, handle, changes).await
         };
