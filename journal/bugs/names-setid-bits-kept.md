@@ -8,4 +8,4 @@ Found by a tester, a model. The test is the scenario `names/setid-bits-kept`.
 | `fallocate(FALLOC_FL_KEEP_SIZE)` | It ran no operation | It clears them and sets the ctime |
 | A write or truncation of a file of mode 2666 | Only a group-executable file lost setgid | So does any file whose group the caller is not in |
 
-**Limit.** From reading: the kernel sends the same empty request when it removes only file capabilities. So root's write through the page cache to a file that has both capabilities and a set-id bit clears both.
+The kernel sends the same empty request when it removes only file capabilities, which caused [a regression](names-root-fallocate-clears-setuid.md).
