@@ -7,11 +7,13 @@ The [known issues](../../README.md#known-issues) say which are open.
 |---|---|
 | [An AIO `fsync` failed with `EACCES` on a mount in a container](clients-aio-fsync-refused-in-container.md) | `clients/aio-fsync-refused-in-container` |
 | [With `--local-posix-locks`, `close` did not report a lost write](clients-close-hides-loss-with-local-locks.md) | `clients/close-hides-loss-with-local-locks` |
+| [Closing a duplicate descriptor disabled the guard for a lost lock](clients-closed-duplicate-disables-lock-guard.md) | `clients/closed-duplicate-disables-lock-guard` |
 | [Every change failed for a process that had closed its lock descriptor](clients-closed-lock-descriptor-blocks-process.md) | `clients/closed-lock-descriptor-blocks-process` |
 | [`F_SETLEASE` excludes no other node](clients-file-lease-ignores-other-nodes.md) | `clients/file-lease-ignores-other-nodes` |
 | [`flock` and `close` succeeded on a file whose creation was lost](clients-flock-succeeds-on-lost-file.md) | `clients/flock-succeeds-on-lost-file` |
 | [A thread that had lost an `io_uring` write could remove its input](clients-io-uring-unlink-after-lost-write.md) | `clients/io-uring-unlink-after-lost-write` |
 | [A direct read on the writer's node sees part of a `writev`](clients-local-read-sees-partial-writev.md) | `clients/local-read-sees-partial-writev` |
+| [`F_GETLK` got a lock's holder fenced](clients-lock-query-fences-holder.md) | `clients/lock-query-fences-holder` |
 | [A waiting lock upgrade succeeded after a fence had ended its read lock](clients-lock-upgrade-succeeds-after-fence.md) | `clients/lock-upgrade-succeeds-after-fence` |
 | [After a fence, the command of `flock` overwrites the new holder's data](clients-lost-flock-command-overwrites.md) | `clients/lost-flock-command-overwrites` |
 | [A process that had lost its lock overwrote synced data through a mapping](clients-lost-lock-mapped-store-overwrites.md) | `clients/lost-lock-mapped-store-overwrites` |
@@ -87,13 +89,16 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [One process's byte-range locks stalled every client at a failover](locks-many-range-locks-stall-cluster.md) | `locks/many-range-locks-stall-cluster` |
 | [Open file description locks stalled a whole mount for 2.5 s](locks-ofd-locks-stall-mount.md) | `locks/ofd-locks-stall-mount` |
 | [An append that failed with `BacklogFull` took effect later](locks-refused-append-applies-later.md) | `locks/refused-append-applies-later` |
+| [A stuck client has no deadline during a store outage](locks-stuck-client-has-no-deadline-during-outage.md) | `locks/stuck-client-has-no-deadline-during-outage` |
 | [Shards stayed on an unreachable host once a third of the hosts were excluded](locks-two-unreachable-hosts-block-forever.md) | `locks/two-unreachable-hosts-block-forever` |
 | [An unreachable host kept its shards for three leases while most clients were idle](locks-unreachable-host-with-idle-clients.md) | `locks/unreachable-host-with-idle-clients` |
 | [A remote `chmod` unhashed a directory if a local thread was blocked elsewhere](names-blocked-thread-unhashes-directory.md) | `names/blocked-thread-unhashes-directory` |
 | [An open with O_CREAT that lost a race ignored the ACL](names-create-race-ignores-acl.md) | `names/create-race-ignores-acl` |
 | [One user exhausted a mount's memory and `/var/tmp`](names-directory-streams-exhaust-mount.md) | `names/directory-streams-exhaust-mount` |
+| [Racing exchanges of a file with a directory fail with `ESTALE`](names-exchange-of-file-and-directory-estale.md) | `names/exchange-of-file-and-directory-estale` |
 | [An open that failed with ETXTBSY emptied the running program](names-failed-open-empties-running-program.md) | `names/failed-open-empties-running-program` |
 | [A rename that failed with `ENOENT` broke `getcwd` in its target](names-failed-rename-unhashes-directory.md) | `names/failed-rename-unhashes-directory` |
+| [`getcwd` returns a temporary name during another node's exchange](names-getcwd-returns-temporary-name.md) | `names/getcwd-returns-temporary-name` |
 | [fgetxattr returned a replaced ACL without a time limit](names-getxattr-returns-old-acl.md) | `names/getxattr-returns-old-acl` |
 | [A mount answered with a name after another mount had shown its removal](names-k1-changing-mount-answers-from-cache.md) | `names/k1-changing-mount-answers-from-cache` |
 | [Killing a waiting `rmdir` or `rename` broke `getcwd` and detached mounts](names-killed-rmdir-unhashes-directory.md) | `names/killed-rmdir-unhashes-directory` |
@@ -107,6 +112,8 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [Another node's rename of a directory detached the mounts below it](names-remote-rename-detaches-mounts.md) | `names/remote-rename-detaches-mounts` |
 | [A race let a user move a directory without write access to it](names-rename-race-moves-forbidden-directory.md) | `names/rename-race-moves-forbidden-directory` |
 | [rename(x, x) left a live directory empty on one mount](names-rename-to-same-name-hides-entries.md) | `names/rename-to-same-name-hides-entries` |
+| [`fallocate` by root cleared setuid if the file had capabilities](names-root-fallocate-clears-setuid.md) | `names/root-fallocate-clears-setuid` |
+| [`fallocate` ignored `CAP_FSETID`, and a non-owner's `chown(-1, -1)` of a set-id file succeeded](names-setid-bits-ignore-capabilities.md) | `names/setid-bits-ignore-capabilities` |
 | [Five calls kept a set-id bit that ext4 clears](names-setid-bits-kept.md) | `names/setid-bits-kept` |
 | [setxattr left the ctime, so an incremental backup omitted the file](names-setxattr-keeps-ctime.md) | `names/setxattr-keeps-ctime` |
 | [A user removed another user's file from a sticky directory](names-sticky-race-user-namespace.md) | `names/sticky-race-user-namespace` |

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use logmerge_format::{ClientId, StoreId, TreeId};
 use logmerge_rpc::messages::{
-    ClientAdvisoryMessage, ClientMessage, ServerMessage, SessionReport, ShardMap, StoreStall,
+    AdvisoryAction, ClientAdvisoryMessage, ClientMessage, ServerMessage, SessionReport, ShardMap, StoreStall,
 };
 use logmerge_runtime::{HashMap, Settings};
 use tokio::sync::mpsc;
@@ -284,7 +284,8 @@ impl SoftState {
 
     fn apply_advisory_request(&mut self, request: AdvisoryRequest) {
         let Some(holder_id) = self.advisory.handle_request(request) else { return };
-        let requester = self.clients.get(&request.client_id).filter(|_| request.client_id != holder_id);
+        let needs_lock = matches!(request.action, AdvisoryAction::Lock) && request.client_id != holder_id;
+        let requester = self.clients.get(&request.client_id).filter(|_| needs_lock);
         // A blocking request is repeated after half of its client's lease.
         let repeat_timeout = requester.map(|client| client.lease.lock().duration * 3 / 4);
         let (now, Some(holder)) = (self.advanced_at, self.clients.get_mut(&holder_id)) else { return };
