@@ -282,6 +282,10 @@ impl FileState {
             Access::BlockingChange if is_invalidating => {
                 (LockMode::Exclusive, self.pages.find_conflict(&WHOLE_FILE))
             }
+            // The release waits for the restoration, whose thread may be waiting for a writeback that a truncation holds back.
+            Access::BlockingChange if self.restoration.is_some() && self.has_modifiable_pages() => {
+                (LockMode::Exclusive, Conflict::None)
+            }
             _ if is_closed => return Admission::Blocked,
             Access::BlockingChange => (LockMode::Exclusive, Conflict::None),
             Access::Lock(mode) => (*mode, Conflict::None),

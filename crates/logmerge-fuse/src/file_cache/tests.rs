@@ -413,3 +413,17 @@ fn only_a_busy_writer_delays_a_reader_and_only_until_it_pauses() {
         }
     }
 }
+
+#[test]
+fn release_admits_a_truncation_while_a_restoring_thread_may_wait_for_a_writeback() {
+    for retained in [None, Some(Shared)] {
+        let mut state = open_locked_file(MAPPABLE, Exclusive);
+        assert!(state.try_start_restoration(true));
+        fill_pages(&mut state, get_page(0));
+        assert!(state.try_start_release(retained));
+        assert_eq!(state.admit_request(&Access::Lock(Exclusive), None), Admission::Blocked);
+        assert_eq!(state.admit_request(&Access::BlockingChange, None), ADMITTED);
+        state.finish_restoration();
+        assert_eq!(state.admit_request(&Access::BlockingChange, None), Admission::Blocked);
+    }
+}

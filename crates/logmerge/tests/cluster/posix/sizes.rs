@@ -418,19 +418,39 @@ fn stopped_idle_reader_delays_no_resize_and_then_finds_the_true_end() {
     });
 }
 
+/// Needs `lease=200s`, so that each timeout of a mount is over 20 s.
+fn store_and_truncate_alternately(mounts: [&std::path::Path; 2], round_count: usize) {
+    let files = mounts.map(|mount| open_read_write(mount.join("file")));
+    files[0].set_len(1 << 20).unwrap();
+    let mappings = files.each_ref().map(Mapping::new);
+    for round in 0..round_count {
+        let start_time = Instant::now();
+        mappings[round % 2].write_byte(60_000, round as u8);
+        files[round % 2].set_len(65_000 + round as u64).unwrap();
+        assert!(start_time.elapsed().as_secs() < 20, "round={round}");
+    }
+}
+
 /// The thread that restores the size for the fault then drops every page, and so waits for the writeback of the store.
 #[test]
 fn truncation_after_the_first_store_since_a_remote_change_waits_for_no_timeout() {
     run_in_each_kernel_mode("--set lease=200s", |_, [first, second, _]| {
-        let files = [first, second].map(|mount| open_read_write(mount.join("file")));
-        files[0].set_len(1 << 20).unwrap();
-        let mappings = files.each_ref().map(Mapping::new);
-        for round in 0..get_round_count(500) / 2 {
-            let start_time = Instant::now();
-            mappings[round % 2].write_byte(60_000, round as u8);
-            files[round % 2].set_len(65_000 + round as u64).unwrap();
-            assert!(start_time.elapsed().as_secs() < 20, "round={round}");
-        }
+        store_and_truncate_alternately([first, second], get_round_count(500) / 2)
+    });
+}
+
+/// A release for the other node waits for that thread too.
+#[test]
+fn truncation_after_a_store_and_during_a_release_waits_for_no_timeout() {
+    run_in_each_kernel_mode("--set lease=200s", |_, [first, second, third]| {
+        File::create(third.join("file")).unwrap();
+        let poll_file = |_, round: usize| {
+            fs::metadata(third.join("file")).unwrap();
+            std::thread::sleep(std::time::Duration::from_millis(round as u64 % 20));
+        };
+        run_with_background(1, poll_file, || {
+            store_and_truncate_alternately([first, second], get_round_count(500) / 5)
+        });
     });
 }
 
