@@ -120,15 +120,18 @@ impl OpenFiles {
         !result.is_err_and(|error| error.raw_os_error() == Some(libc::EINVAL))
     }
 
-    /// Whether a write or truncation of `inode` must clear its set-id bits although the request does not say so, which is
-    /// the case without `FUSE_HANDLE_KILLPRIV_V2`.
+    /// Whether a write or truncation of `inode` must clear its set-id bits although the request does not say so. That is the
+    /// case without `FUSE_HANDLE_KILLPRIV_V2`, and on overlayfs, whose requests reflect the capabilities of its mounter.
     async fn must_clear_setid(&self, file_system: &FileSystem, inode: InodeNumber) -> Result<bool> {
         let thread_id = file_system.caller().id;
+        if self.has_direct_io_mmap() {
+            let status = ThreadStatus::read(thread_id);
+            return Ok(status.get_process_id().is_some() && !status.has_capability(CapabilitySet::FSETID));
+        }
         // A capability held in another user namespace does not count.
-        Ok(!self.has_direct_io_mmap()
-            && (file_system.get_attributes(inode).await?.permissions & (libc::S_ISUID | libc::S_ISGID) == 0
-                || !ThreadStatus::read(thread_id).has_capability(CapabilitySet::FSETID)
-                || !has_own_user_ids(thread_id)))
+        Ok(file_system.get_attributes(inode).await?.permissions & (libc::S_ISUID | libc::S_ISGID) == 0
+            || !ThreadStatus::read(thread_id).has_capability(CapabilitySet::FSETID)
+            || !has_own_user_ids(thread_id))
     }
 
     pub async fn sync_file(&self, file_system: &FileSystem, handle: FileHandle) -> Result<()> {

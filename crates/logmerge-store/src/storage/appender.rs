@@ -24,6 +24,12 @@ struct OpenZone {
     summary: Vec<SummaryEntry>,
 }
 
+impl OpenZone {
+    fn get_end_offset(&self) -> u32 {
+        self.summary.last().map_or(ZONE_HEADER_BYTES, SummaryEntry::get_end_offset)
+    }
+}
+
 pub struct Appender {
     /// Not shared with the other appender: the kernel reports a writeback error once to each open file.
     file: ZoneFile,
@@ -57,7 +63,9 @@ impl Appender {
             let result = self.write_records(&mut zone, blocks);
             let is_zone_full = result.as_ref().is_ok_and(Vec::is_empty);
             // A free zone is already allocated, so it may be writable when the file system is full.
-            if is_zone_full || (result.is_err() && index.lock().zones.has_free_zone()) {
+            let should_change_zone =
+                || self.is_last_page_unreadable(&zone) || index.lock().zones.has_free_zone();
+            if is_zone_full || (result.is_err() && should_change_zone()) {
                 self.file.write_summary(zone.zone_index, zone.generation, &zone.summary);
                 index.lock().zones.close_zone(zone.zone_index, zone.written_bytes);
             } else {
@@ -67,6 +75,11 @@ impl Appender {
                 return result;
             }
         }
+    }
+
+    /// An append starts within a page, which the kernel must read first.
+    fn is_last_page_unreadable(&self, zone: &OpenZone) -> bool {
+        self.file.read_bytes(zone.zone_index, zone.get_end_offset() - 1, 1).is_err()
     }
 
     fn open_next_zone(&self, index: &Mutex<BlockIndex>) -> io::Result<Option<OpenZone>> {
@@ -97,7 +110,7 @@ impl Appender {
         blocks: &[Block],
     ) -> io::Result<Vec<(BlockId, Location)>> {
         let zone_bytes = self.file.geometry.zone_bytes;
-        let start_offset = zone.summary.last().map_or(ZONE_HEADER_BYTES, SummaryEntry::get_end_offset);
+        let start_offset = zone.get_end_offset();
         let mut remaining_bytes = zone_bytes - start_offset - zone.summary.len() as u32 * SUMMARY_ENTRY_BYTES;
         let mut entries = Vec::with_capacity(blocks.len());
         self.buffer.clear();

@@ -4,13 +4,14 @@
 //! An unreadable sector counts as a corrupt one: reconciliation fetches the blocks that it hides. It may be
 //! readable at the next start, so its zone gets no summary.
 
+use std::collections::BTreeSet;
 use std::io;
 
 use bytes::Bytes;
 use logmerge_runtime::ClusterId;
 
 use super::index::BlockIndex;
-use super::layout::{ZoneFile, ZoneHeader, ZoneState};
+use super::layout::{PAGE_BYTES, ZoneFile, ZoneHeader, ZoneState};
 use super::scan::{infer_generation, scan_zone};
 use super::zones::ZoneTable;
 use crate::StoreError;
@@ -18,28 +19,30 @@ use crate::StoreError;
 const SECTOR_BYTES: usize = 512;
 /// With more, the disk as a whole is failing. The store then exits, so that it overwrites no zone that may be
 /// readable later.
-const MAX_UNREADABLE_RANGES: u32 = 64;
+const MAX_UNREADABLE_PAGES: usize = 64;
 
 #[derive(Default)]
 struct ReadErrors {
-    unreadable_count: u32,
+    failed_read_count: u32,
+    /// Zone index and page index. With direct I/O, one unreadable sector fails the reads of all sectors in its page.
+    unreadable_pages: BTreeSet<(u32, u32)>,
 }
 
 impl ReadErrors {
-    /// Returns `None` if `read` fails twice.
+    /// Returns `None` if `read`, of the sector at `offset` in its zone, fails twice.
     fn try_read<T>(
         &mut self,
         zone_index: u32,
+        offset: u32,
         mut read: impl FnMut() -> io::Result<T>,
     ) -> io::Result<Option<T>> {
-        match read().or_else(|_| read()) {
-            Err(error) if self.unreadable_count < MAX_UNREADABLE_RANGES => {
-                self.unreadable_count += 1;
-                tracing::error!(zone_index, %error, "part of a zone is unreadable");
-                Ok(None)
+        read().or_else(|_| read()).map(Some).or_else(|error| {
+            self.failed_read_count += 1;
+            if self.unreadable_pages.insert((zone_index, offset / PAGE_BYTES)) {
+                tracing::error!(zone_index, offset, %error, "part of a zone is unreadable");
             }
-            result => result.map(Some),
-        }
+            if self.unreadable_pages.len() > MAX_UNREADABLE_PAGES { Err(error) } else { Ok(None) }
+        })
     }
 }
 
@@ -60,7 +63,7 @@ pub fn recover_index(file: &ZoneFile, cluster_id: ClusterId) -> Result<BlockInde
     let mut errors = ReadErrors::default();
     let mut used_zones = Vec::new();
     for zone_index in 0..zone_count {
-        let stored_header = errors.try_read(zone_index, || file.read_header(zone_index))?.flatten();
+        let stored_header = errors.try_read(zone_index, 0, || file.read_header(zone_index))?.flatten();
         let header = match stored_header {
             Some(header) => header,
             None => match infer_generation(&read_zone(file, zone_index, &mut errors)?) {
@@ -90,8 +93,9 @@ fn read_zone(file: &ZoneFile, zone_index: u32, errors: &mut ReadErrors) -> io::R
     let mut bytes = vec![0; file.get_zone_length(zone_index)? as usize];
     let start_offset = file.geometry.get_file_offset(zone_index, 0);
     if file.file.read_exact_at(&mut bytes, start_offset).is_err() {
-        for (sector, offset) in bytes.chunks_mut(SECTOR_BYTES).zip((start_offset..).step_by(SECTOR_BYTES)) {
-            if errors.try_read(zone_index, || file.file.read_exact_at(sector, offset))?.is_none() {
+        for (sector, offset) in bytes.chunks_mut(SECTOR_BYTES).zip((0..).step_by(SECTOR_BYTES)) {
+            let read_sector = || file.file.read_exact_at(sector, start_offset + u64::from(offset));
+            if errors.try_read(zone_index, offset, read_sector)?.is_none() {
                 sector.fill(0);
             }
         }
@@ -106,12 +110,13 @@ fn load_zone(
     index: &mut BlockIndex,
     errors: &mut ReadErrors,
 ) -> io::Result<()> {
-    let summary = match errors.try_read(zone_index, || file.read_summary(zone_index, header))?.flatten() {
+    // The scan counts the unreadable sectors of a summary.
+    let summary = match file.read_summary(zone_index, header).ok().flatten() {
         Some(summary) => summary,
         None => {
-            let initial_error_count = errors.unreadable_count;
+            let initial_error_count = errors.failed_read_count;
             let summary = scan_zone(&read_zone(file, zone_index, errors)?, header.generation);
-            if errors.unreadable_count == initial_error_count {
+            if errors.failed_read_count == initial_error_count {
                 file.write_summary(zone_index, header.generation, &summary);
             }
             summary
