@@ -38,6 +38,8 @@ pub struct Credentials {
     pub mapped_uids: Vec<Range<u64>>,
     /// The same for gids.
     pub mapped_gids: Vec<Range<u64>>,
+    /// The caller's uid is root in that namespace, or owns it. An overlayfs that it has mounted acts with all capabilities.
+    pub is_namespace_administrator: bool,
 }
 
 /// What a kernel requests attributes for.
@@ -65,10 +67,15 @@ impl Credentials {
 }
 
 impl FileSystem {
-    /// Returns `None` if nothing is checked: for root, and without a kernel.
+    /// Returns `None` if nothing is checked: for root, and without a kernel. Likewise, only the kernel checks a namespace's
+    /// administrator on the inodes that the namespace maps.
     fn read_credentials(&self) -> Option<Credentials> {
         (self.caller.uid != 0).then_some(())?;
-        Some(self.shared.get_kernel()?.read_credentials(self.caller))
+        let mut credentials = self.shared.get_kernel()?.read_credentials(self.caller);
+        if credentials.is_namespace_administrator {
+            credentials.capabilities = u64::MAX;
+        }
+        Some(credentials)
     }
 
     /// Whether the kernel's last check of `item` for the caller used `inode` with its current permissions.

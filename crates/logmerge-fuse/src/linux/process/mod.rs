@@ -2,19 +2,20 @@
 //!
 //! Kernel function names, from `wchan` and `stack`, are hints: a name that is present is evidence, and a missing one is none.
 
+mod credentials;
 mod progress;
 mod system_call;
 
 use std::io;
 use std::time::{Duration, Instant};
 
-use logmerge_fs::{Caller, Credentials};
 use logmerge_runtime::HashMap;
 use parking_lot::Mutex;
 use procfs::FromRead;
 use procfs::process::{Process, Stat, Status};
 use rustix::thread::CapabilitySet;
 
+pub use self::credentials::{has_own_user_ids, read_credentials};
 pub use self::progress::{
     ProgressProbe, Sleep, identify_sleep, is_suspended, list_all_threads, list_descendant_threads,
     wait_for_runnable_threads,
@@ -95,34 +96,6 @@ pub fn is_running_program(thread_id: u32, program: &str) -> bool {
 pub fn is_creating_name(thread_id: u32) -> bool {
     KernelFunctions::read_request_stack(thread_id).is_some_and(|stack| {
         stack.contains_any(&[" filename_create"]) && !stack.contains_any(&["_parentat", " link_path_walk"])
-    })
-}
-
-/// Whether the thread is in this process's user namespace, or one with the same user ids.
-pub fn has_own_user_ids(thread_id: u32) -> bool {
-    read_thread_file(thread_id, "uid_map") == read_thread_file(std::process::id(), "uid_map")
-}
-
-/// The ids of this process's user namespace that the thread's maps. `file_name` is `uid_map` or `gid_map`.
-fn read_mapped_ids(thread_id: u32, file_name: &str) -> Vec<std::ops::Range<u64>> {
-    let text = read_thread_file(thread_id, file_name);
-    // The second column has the reader's ids, unless the reader is in the same namespace.
-    let column = usize::from(text != read_thread_file(std::process::id(), file_name));
-    let parse_line = |line: &str| {
-        let numbers = Vec::from_iter(line.split_whitespace().map_while(|word| word.parse::<u64>().ok()));
-        numbers.get(2).map(|count| numbers[column]..numbers[column] + count)
-    };
-    text.lines().filter_map(parse_line).collect()
-}
-
-/// Returns none if the kernel has overridden the thread's credentials for the request, as overlayfs does. `/proc` does not show those.
-pub fn read_credentials(caller: Caller) -> Credentials {
-    let status = ThreadStatus::read(caller.id).0.filter(|status| status.fuid == caller.uid);
-    status.map_or_else(Credentials::default, |status| Credentials {
-        gids: status.groups.into_iter().chain([status.fgid]).collect(),
-        capabilities: status.capeff,
-        mapped_uids: read_mapped_ids(caller.id, "uid_map"),
-        mapped_gids: read_mapped_ids(caller.id, "gid_map"),
     })
 }
 
@@ -271,7 +244,7 @@ mod tests {
             let id = rustix::thread::gettid().as_raw_pid() as u32;
             (
                 ThreadStatus::read(id),
-                read_credentials(Caller { id, uid: rustix::process::geteuid().as_raw() }),
+                read_credentials(logmerge_fs::Caller { id, uid: rustix::process::geteuid().as_raw() }),
             )
         };
         let (status, credentials) = std::thread::spawn(read_status).join().unwrap();
