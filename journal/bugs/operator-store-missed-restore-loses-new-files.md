@@ -9,6 +9,6 @@ Servers on old disks never serve, so their rollback is still offered.
 
 **Rejected.** A random skip of segment ids in each generation: ids would collide only rarely, but the skips use up the distance between two rollbacks' id floors.
 
-**Open**, from reading. The store is admitted if it stays down from the restore until after an unrelated rollback, or if the abandoned history had a rollback and another is confirmed.
+A store that stays down until after a rollback [checks itself](diverged-store-admitted-after-rollback.md).
 
 **Test.** The script, which now does what `recover` says: it confirms a rollback if one is offered. **Cost.** None.

@@ -108,10 +108,12 @@ impl AttemptRunner {
         let WorkerResponse::Assignment(assignment) = call_leader(&self.server, poll).await? else {
             return Ok(());
         };
-        let attempt_id = assignment.attempt_id;
+        let Assignment { attempt_id, generation_nonce, .. } = *assignment;
         tracing::debug!(worker = self.name, attempt_id = attempt_id.0, "attempt started");
         let (server, renewal_interval) = (self.server.clone(), self.settings.lease / RENEWALS_PER_LEASE);
-        let send_report = |report| call_leader(&server, WorkerRequest::ReportAttempt(attempt_id, report));
+        let send_report = |report| {
+            call_leader(&server, WorkerRequest::ReportAttempt { attempt_id, generation_nonce, report })
+        };
         let renew_until_obsolete = async {
             loop {
                 sleep(renewal_interval).await;
@@ -148,7 +150,10 @@ impl AttemptRunner {
         if self.map_epoch < assignment.map_epoch {
             self.map_epoch = self.blocks.refresh_map().await?.epoch;
         }
-        let allocator = RemoteAllocator { server: self.server.clone(), attempt_id: assignment.attempt_id };
+        let Assignment { attempt_id, generation_nonce, .. } = *assignment;
+        self.blocks.set_generation_nonce(generation_nonce);
+        let request = WorkerRequest::AllocateSegment { attempt_id, generation_nonce };
+        let allocator = RemoteAllocator { server: self.server.clone(), request };
         let mut writer = create_attempt_writer(self.blocks.clone(), assignment.segment_id, allocator);
         let blocks = Arc::new(CountingReader { blocks: self.blocks.clone(), read_bytes: AtomicU64::new(0) });
         let options = MergeOptions::from(&*self.settings);
@@ -187,13 +192,13 @@ impl<Allocator: SegmentAllocator> SegmentAllocator for AttemptAllocator<Allocato
 
 struct RemoteAllocator {
     server: ServerClient,
-    attempt_id: AttemptId,
+    request: WorkerRequest,
 }
 
 #[async_trait]
 impl SegmentAllocator for RemoteAllocator {
     async fn allocate_segment(&self) -> Result<SegmentId, BlockError> {
-        match call_leader(&self.server, WorkerRequest::AllocateSegment(self.attempt_id)).await {
+        match call_leader(&self.server, self.request.clone()).await {
             Ok(WorkerResponse::Segment(segment_id)) => Ok(segment_id),
             response => {
                 Err(BlockError::Unavailable(format!("segment allocation failed (response={response:?})")))

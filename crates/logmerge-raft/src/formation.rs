@@ -98,7 +98,7 @@ impl<'a, S: StateMachine> FormationPlanner<'a, S> {
         let log_id = create_formation_log_id(*generation, self.id, assessment.last_position.index + 1);
         let approved =
             ApprovedFormation { formation, coordinator: self.id, rollback_time_nanos: Some(wall_time_nanos) };
-        while !shared.announce_rollback(log_id, &witnesses).await {
+        while !shared.announce_rollback(log_id, self.log, &witnesses).await {
             // The stores that have accepted it would change the next assessment, and so its confirmation code.
             shared.recovery.get_request().filter(|request| request.confirmation_code == confirmed_code)?;
             tracing::warn!("too few stores have recorded the rollback; retrying");

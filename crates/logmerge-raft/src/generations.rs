@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use logmerge_rpc::messages::{RaftPosition, WitnessRecord};
+use logmerge_rpc::messages::{RaftPosition, ServedGeneration, WitnessRecord};
 use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,10 @@ pub(crate) struct Generations {
     /// Too few stores have been compared with the last generation to rule out that it continues old disks.
     pub needs_verification: bool,
     pub last_rollback_time_nanos: Option<u64>,
+    /// Oldest first. A rollback keeps them, so that a store can still detect that it has diverged from one.
+    pub served: Vec<ServedGeneration>,
+    /// While `needs_verification`, the last entry of the last served generation.
+    base_position: RaftPosition,
 }
 
 impl From<LogGaps<RaftPosition>> for Generations {
@@ -35,7 +39,9 @@ impl Generations {
             if self.nonces.len() > MAX_GAP_COUNT {
                 self.nonces.pop_first();
             }
-            self.needs_verification = true;
+            if !std::mem::replace(&mut self.needs_verification, true) {
+                self.base_position = previous;
+            }
         }
         let mut is_rollback = false;
         match entry.payload {
@@ -44,12 +50,23 @@ impl Generations {
             ) => {
                 self.nonces.retain(|generation, _| *generation == position.generation());
                 self.last_rollback_time_nanos = Some(wall_time_nanos);
-                (self.needs_verification, is_rollback) = (false, true);
+                self.record_served_generation(position.generation(), None);
+                is_rollback = true;
             }
-            EntryPayload::Normal(EntryData::Verification) => self.needs_verification = false,
+            EntryPayload::Normal(EntryData::Verification) if self.needs_verification => {
+                self.record_served_generation(position.generation(), Some(self.base_position));
+            }
             _ => {}
         }
         self.gaps.record_entry(previous, position, is_rollback);
+    }
+
+    fn record_served_generation(&mut self, generation: u32, base_position: Option<RaftPosition>) {
+        self.needs_verification = false;
+        if self.served.len() >= MAX_GAP_COUNT {
+            self.served.remove(0);
+        }
+        self.served.push(ServedGeneration { generation, nonce: self.get_nonce(generation), base_position });
     }
 
     /// Returns zero if it is unknown.

@@ -10,7 +10,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::StreamExt;
-use logmerge_rpc::messages::RaftPosition;
+use logmerge_rpc::messages::{RaftPosition, ServedGeneration};
 use openraft::alias::WatchReceiverOf;
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::WriteOption;
@@ -62,6 +62,7 @@ struct Queues<Output> {
 
 struct Term<S: StateMachine> {
     entry: LogId,
+    generation_nonce: u64,
     shared: Weak<Shared<S>>,
     first_command_index: u64,
     state: StateReader<S>,
@@ -108,6 +109,15 @@ impl<S: StateMachine> Leadership<S> {
     /// Whether the log may continue old disks. See [`Self::record_verification`].
     pub fn needs_verification(&self) -> bool {
         self.0.state.0.read().generations.needs_verification
+    }
+
+    /// Differs after every restore of the servers' disks, unlike [`Self::term`].
+    pub fn generation_nonce(&self) -> u64 {
+        self.0.generation_nonce
+    }
+
+    pub async fn list_served_generations(&self) -> Vec<ServedGeneration> {
+        self.0.state.0.read_async(|applied| applied.generations.served.clone()).await
     }
 
     /// In seconds since 1970. A snapshot of an earlier format does not have it.
@@ -258,6 +268,7 @@ impl<S: StateMachine> Leadership<S> {
         }
         let leadership = Self(Arc::new(Term {
             entry,
+            generation_nonce: applied.generations.get_nonce(entry.generation()),
             shared: Arc::downgrade(shared),
             first_command_index: applied.command_count + 1,
             state: StateReader(shared.applied.clone()),

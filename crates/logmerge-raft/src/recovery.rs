@@ -154,10 +154,10 @@ impl<S: StateMachine> Shared<S> {
     }
 
     async fn call_witnesses(&self, request: WitnessRequest, timeout: Duration) -> Vec<WitnessReport> {
-        let transport = &self.peers.transport;
+        let (transport, request) = (&self.peers.transport, &request);
         let queries = self.list_store_addresses().into_iter().map(|address| async move {
             let client = RpcClient::<_, WitnessReport>::new(transport.clone(), address, Service::Witness);
-            let report = client.call(&request, timeout).await.ok()?;
+            let report = client.call(request, timeout).await.ok()?;
             Some((report.store_id, report))
         });
         // Two addresses may lead to one store.
@@ -180,11 +180,11 @@ impl<S: StateMachine> Shared<S> {
     }
 
     /// Returns whether over half of the stores have recorded the rollback that starts with the entry `log_id`.
-    pub async fn announce_rollback(&self, log_id: LogId, witnesses: &WitnessRound) -> bool {
+    pub async fn announce_rollback(&self, log_id: LogId, log: &LogSummary, witnesses: &WitnessRound) -> bool {
         let nonce = log_id.leader_id.node_id.nonce;
         let record = self.create_record(to_position(Some(log_id)), nonce, witnesses.store_count);
-        let reports =
-            self.call_witnesses(WitnessRequest::AcceptRollback(record), self.peers.timeouts.election).await;
+        let request = WitnessRequest::AcceptRollback { record, generations: log.generations.served.clone() };
+        let reports = self.call_witnesses(request, self.peers.timeouts.election).await;
         reports.iter().filter(|report| report.record == Some(record)).count() >= witnesses.majority_count
     }
 

@@ -53,12 +53,13 @@ async fn run_mock_leader(mut listener: Listener, map: ClusterMap) {
             ServerRequest::ReadLedger { .. } => ServerResponse::LedgerPage(page.clone()),
             ServerRequest::ReadLedgerChanges { .. } => ServerResponse::LedgerChanges(None),
             ServerRequest::ExchangePosition { .. } => {
-                ServerResponse::CommittedPosition(logmerge_rpc::messages::WitnessRecord {
+                let record = logmerge_rpc::messages::WitnessRecord {
                     position: Default::default(),
                     generation_nonce: 1,
                     time: std::time::UNIX_EPOCH,
                     store_count: 3,
-                })
+                };
+                ServerResponse::CommittedPosition { record, generations: Vec::new() }
             }
             _ => ServerResponse::ClusterMap(map.clone()),
         }))

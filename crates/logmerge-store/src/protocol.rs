@@ -37,13 +37,13 @@ impl Block {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum StoreRequest {
     /// `epoch` is that of the blocks' placement group in the writer's map. Answered by `Durable`.
-    Write { epoch: u64, blocks: Vec<Block> },
+    Write { generation_nonce: u64, epoch: u64, blocks: Vec<Block> },
     /// Answered by `Blocks`, in request order.
     Read(Vec<BlockId>),
     /// Answered by `BlockIndexes`, in request order.
     List(Vec<SegmentId>),
     /// A `Read` for a caller that does not hedge. It fails if the disk returns no block for a lease.
-    Fetch(Vec<BlockId>),
+    Fetch { generation_nonce: u64, ids: Vec<BlockId> },
     /// A `List` of one segment, whose answer acknowledges the listed blocks under `epoch`.
     Confirm { epoch: u64, segment_id: SegmentId },
     /// Answered by `BlockRange`.

@@ -403,6 +403,14 @@ impl TestCluster {
         }
     }
 
+    /// Returns the error at which a running store's process would have exited, if there was one.
+    pub fn find_store_failure(&self, node: NodeId) -> Option<logmerge_store::StoreError> {
+        match self.processes.lock().get_mut(&node) {
+            Some((Process::Store(store), _)) => store.wait_for_failure().now_or_never(),
+            _ => None,
+        }
+    }
+
     pub async fn get_leader_state(&self) -> ClusterState {
         self.get_server_state(self.wait_for_leader().await)
     }

@@ -7,7 +7,7 @@ use logmerge_check::fsck::{FsckOptions, check_cluster};
 use logmerge_format::StoreId;
 use logmerge_fs::{FileSystem, Options};
 use logmerge_rpc::Role;
-use logmerge_rpc::messages::{ClusterStatus, StoreMembership};
+use logmerge_rpc::messages::{ClusterStatus, ServerRequest, StoreMembership};
 use logmerge_runtime::Settings;
 use logmerge_runtime::simulated::{DiskSnapshot, SimulatedDisk};
 use logmerge_testkit::{ClusterOptions, NodeId, TestCluster};
@@ -488,6 +488,177 @@ async fn shard_server_discards_the_commands_that_a_recovery_lost() {
 
     let has_new_id = |status: &ClusterStatus| matches!(&status.shard_servers[..], [server] if server.id > old_id && server.load.shards > 0);
     cluster.wait_for_status(has_new_id).await;
+    commit_file(&client, "new").await;
+    assert_consistent(&cluster, &["kept", "new"]).await;
+}
+
+fn copy_disks(cluster: &TestCluster, nodes: &[NodeId]) -> Vec<(NodeId, DiskSnapshot)> {
+    nodes.iter().map(|node| (*node, cluster.get_disk(*node).take_snapshot())).collect()
+}
+
+async fn restart_on_disks(cluster: &TestCluster, disks: &[(NodeId, DiskSnapshot)]) {
+    let running_nodes = disks.iter().map(|(node, _)| *node).filter(|node| cluster.is_running(*node));
+    stop_nodes(cluster, &Vec::from_iter(running_nodes)).await;
+    for (node, disk) in disks {
+        cluster.get_disk(*node).restore_snapshot(disk);
+        cluster.start_node(*node).await;
+    }
+}
+
+async fn roll_back_to_survivor(cluster: &TestCluster) {
+    cluster.stop_node(SURVIVOR).await;
+    recover_from_survivor(cluster).await;
+    sleep(LEASE).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn store_that_was_down_during_a_rollback_exits_only_if_it_missed_a_restore() {
+    for (formation_count, has_first_rollback, is_restored) in
+        [(0, false, true), (1, false, true), (3, false, true), (0, true, true), (3, true, false)]
+    {
+        let cluster = TestCluster::start(Settings::default()).await;
+        cluster.set_merge_paused(true).await;
+        commit_file(&connect_client(&cluster).await, "kept").await;
+        sleep(LEASE).await;
+        let backup = copy_disks(&cluster, &[&STORES[1..], &SERVERS].concat());
+        for _ in 0..formation_count {
+            stop_nodes(&cluster, &SERVERS).await;
+            start_servers(&cluster, &[0, 1, 2]).await;
+            cluster.wait_until_healthy().await;
+        }
+        commit_file(&connect_client(&cluster).await, "old").await;
+        if has_first_rollback {
+            sleep(LEASE).await;
+            roll_back_to_survivor(&cluster).await;
+        }
+        sleep(LEASE).await;
+        cluster.stop_node(STORES[0]).await;
+        if is_restored {
+            restart_on_disks(&cluster, &backup).await;
+        }
+        commit_file(&connect_client(&cluster).await, "new").await;
+        sleep(LEASE).await;
+        roll_back_to_survivor(&cluster).await;
+
+        for _ in 0..2 {
+            restart_on_disks(&cluster, &copy_disks(&cluster, &STORES[..1])).await;
+            sleep(LEASE).await;
+            let failure = cluster.find_store_failure(STORES[0]);
+            let has_exited = failure.is_some_and(|error| error.to_string().contains("missed a restore"));
+            assert_eq!(
+                has_exited, is_restored,
+                "formation_count={formation_count}, has_first_rollback={has_first_rollback}"
+            );
+        }
+        if is_restored {
+            restart_on_disks(&cluster, &[(STORES[0], DiskSnapshot::default())]).await;
+        }
+        assert_consistent(&cluster, &["kept", "new", "old"][..3 - usize::from(is_restored)]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn store_that_saw_a_rolled_back_generation_rejoins() {
+    let cluster = TestCluster::start(Settings::default()).await;
+    cluster.set_merge_paused(true).await;
+    commit_file(&connect_client(&cluster).await, "kept").await;
+    sleep(LEASE).await;
+    let old_disks = copy_disks(&cluster, &SERVERS);
+    restart_on_disks(&cluster, &old_disks).await;
+    commit_file(&connect_client(&cluster).await, "lost").await;
+    sleep(LEASE).await;
+    cluster.stop_node(STORES[0]).await;
+    restart_on_disks(&cluster, &old_disks).await;
+    roll_back(&cluster, &[]).await;
+    cluster.start_node(STORES[0]).await;
+    assert_consistent(&cluster, &["kept"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn empty_witness_does_not_verify_servers_on_old_disks() {
+    let cluster = TestCluster::start(Settings::default()).await;
+    let client = connect_client(&cluster).await;
+    commit_file(&client, "kept").await;
+    sleep(LEASE).await;
+    cluster.stop_node(STORES[0]).await;
+    let mut disks = copy_disks(&cluster, &[&STORES[..1], &SERVERS].concat());
+    commit_file(&client, "lost").await;
+    client.close().await.unwrap();
+    cluster.stop_node(STORES[2]).await;
+    disks.push((STORES[1], DiskSnapshot::default()));
+    restart_on_disks(&cluster, &disks).await;
+    sleep(2 * LEASE).await;
+    assert!(cluster.get_status().await.waiting_for_stores);
+    cluster.start_node(STORES[2]).await;
+    assert_no_leader(&cluster).await;
+    assert_refused(&cluster, &[], "It is BEHIND").await;
+}
+
+fn partition_servers_from_stores(cluster: &TestCluster) {
+    for server in SERVERS {
+        STORES
+            .iter()
+            .for_each(|store| cluster.network().partition_hosts(&server.to_host(), &store.to_host()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn fence_acknowledges_a_commit_only_when_the_witnesses_have_recorded_it() {
+    let cluster = TestCluster::start(Settings::default()).await;
+    let client = connect_client(&cluster).await;
+    commit_file(&client, "first").await;
+    let (client_id, _) = cluster.get_leader_state().await.get_clients().last().unwrap();
+    client.write("second", create_contents("second")).await.unwrap();
+    partition_servers_from_stores(&cluster);
+    let mut commit = std::pin::pin!(client.commit());
+    timeout(LEASE / 10, &mut commit).await.unwrap_err();
+    cluster.call_leader(ServerRequest::EvictClient(client_id)).await;
+    timeout(3 * LEASE, &mut commit).await.unwrap_err();
+    cluster.network().heal_partitions();
+    timeout(2 * LEASE, commit).await.unwrap().unwrap();
+    assert_consistent(&cluster, &["first", "second"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_block_is_written_before_the_witnesses_have_recorded_its_segment() {
+    let cluster = TestCluster::start(Settings::default()).await;
+    partition_servers_from_stores(&cluster);
+    let client = connect_client(&cluster).await;
+    timeout(LEASE, commit_file(&client, "file")).await.unwrap_err();
+    assert_eq!(STORES.map(|store| cluster.get_store_used_bytes(store)), [0; 3]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn client_that_reaches_only_the_stores_after_a_restore_writes_no_block() {
+    let cluster = TestCluster::start(Settings::default()).await;
+    let backup = copy_disks(&cluster, &[STORES, SERVERS].concat());
+    let transport = cluster.create_transport("old", Role::Client);
+    let client = FileSystem::connect(transport, Options::for_mount("old")).await.unwrap();
+    commit_file(&client, "lost").await;
+    client.write("stale", create_contents("stale")).await.unwrap();
+    SERVERS.iter().for_each(|server| cluster.network().partition_hosts("old", &server.to_host()));
+    restart_on_disks(&cluster, &backup).await;
+    timeout(2 * LEASE, client.commit()).await.unwrap_err();
+    assert_eq!(STORES.map(|store| cluster.get_store_used_bytes(store)), [0; 3]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn shard_server_discards_the_commands_that_a_restore_lost() {
+    let options = ClusterOptions { shard_server_count: 1, ..ClusterOptions::default() };
+    let cluster = TestCluster::start_with_options(options).await;
+    let client = connect_client(&cluster).await;
+    commit_file(&client, "kept").await;
+    client.close().await.unwrap();
+    let has_shards =
+        |status: &ClusterStatus| status.shard_servers.iter().any(|server| server.load.shards > 0);
+    cluster.wait_for_status(has_shards).await;
+    let backup = copy_disks(&cluster, &[STORES, SERVERS].concat());
+    commit_file(&connect_client(&cluster).await, "lost").await;
+    restart_on_disks(&cluster, &backup).await;
+
+    let client = connect_client(&cluster).await;
+    timeout(LEASE, assert_files(&client, &["kept"])).await.unwrap();
+    cluster.wait_for_status(has_shards).await;
     commit_file(&client, "new").await;
     assert_consistent(&cluster, &["kept", "new"]).await;
 }

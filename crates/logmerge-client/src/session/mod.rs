@@ -281,6 +281,7 @@ async fn run_stream(
                     Ok(ServerMessage::RelayHeartbeat) => {}
                     Ok(ServerMessage::Opened { client_id, raft_index, leader_time, position }) => {
                         state.process.last_position = Some(position);
+                        shared.blocks.set_generation_nonce(position.generation_nonce);
                         tracing::debug!(%client_id, server_index, "session opened");
                         (is_open, unanswered_renewal_count, search) = (true, 0, None);
                         state.client_id = Some(client_id);

@@ -63,6 +63,11 @@ impl State {
         self.metrics.streams.inc();
         self.stream = Some(Stream { sender, requests: HashMap::default(), confirmations: Vec::new() });
         let report = SessionReport {
+            first_pending_transaction: self
+                .pending_records
+                .iter()
+                .map(|record| record.transaction_number)
+                .min(),
             advisory_locks: self.advisory_locks.to_vec(),
             credit: self.compute_held_credit(),
             store_stall: self.store_stall.clone(),

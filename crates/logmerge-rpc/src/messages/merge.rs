@@ -12,9 +12,9 @@ pub enum WorkerRequest {
     /// A long poll. Answered by `Assignment`, or by `NoTask` within `lease`, the worker's setting.
     PollTask { worker_name: String, is_dedicated: bool, is_fallback: bool, lease: Duration },
     /// Answered by `Segment` or `Obsolete`.
-    AllocateSegment(AttemptId),
+    AllocateSegment { attempt_id: AttemptId, generation_nonce: u64 },
     /// Answered by `Accepted` or `Obsolete`.
-    ReportAttempt(AttemptId, AttemptReport),
+    ReportAttempt { attempt_id: AttemptId, generation_nonce: u64, report: AttemptReport },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -30,6 +30,8 @@ pub enum WorkerResponse {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Assignment {
     pub attempt_id: AttemptId,
+    /// Distinguishes the attempt from one that gets the same id after a restore.
+    pub generation_nonce: u64,
     /// The attempt's first segment.
     pub segment_id: SegmentId,
     /// The epoch of the leader's cluster map.

@@ -39,8 +39,17 @@ impl WitnessRecord {
     }
 }
 
+/// A generation that was verified or began with a rollback, and so may have issued ids.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ServedGeneration {
+    pub generation: u32,
+    pub nonce: u64,
+    /// The last entry of the previous served generation, whose ids this one continues. `None` for a rollback.
+    pub base_position: Option<RaftPosition>,
+}
+
 /// A request of [`Service::Witness`](crate::Service::Witness).
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum WitnessRequest {
     GetReport,
     /// From a leader whose log accounts for `expected`. Replaces that record, or an earlier one of the same generation.
@@ -49,7 +58,10 @@ pub enum WitnessRequest {
         record: WitnessRecord,
     },
     /// From the coordinator of a confirmed rollback. Replaces a record of an earlier term, unless the store has a leader.
-    AcceptRollback(WitnessRecord),
+    AcceptRollback {
+        record: WitnessRecord,
+        generations: Vec<ServedGeneration>,
+    },
 }
 
 /// A store's durable record after a [`WitnessRequest`].

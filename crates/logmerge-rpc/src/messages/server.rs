@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     ClientStatus, ClusterMap, ClusterStatus, ContendedDirectory, LeakedBlocks, LedgerChanges, LedgerPage,
-    LostNode, RecoveryAssessment, ServerId, ServerProbe, ServerProbeAnswer, SnapshotRequest,
-    SnapshotResponse, StoreMembership, WitnessRecord, WorkerRequest, WorkerResponse,
+    LostNode, RecoveryAssessment, ServedGeneration, ServerId, ServerProbe, ServerProbeAnswer,
+    SnapshotRequest, SnapshotResponse, StoreMembership, WitnessRecord, WorkerRequest, WorkerResponse,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -30,7 +30,12 @@ pub enum ServerRequest {
     /// Answered by `MapEpoch`.
     ReportStore(StoreReport),
     /// Answered by `CommittedPosition`. If the leader's log lacks the record's entry, every server stops serving.
-    ExchangePosition { store_id: StoreId, address: String, record: Option<WitnessRecord> },
+    ExchangePosition {
+        store_id: StoreId,
+        address: String,
+        record: Option<WitnessRecord>,
+        accepted_nonce: u64,
+    },
     /// From a client that finds no leader, to a server that it reaches. Answered by `Done`.
     ReportUnreachableServers { server_indexes: Vec<u32> },
     /// Answered by `LedgerPage`.
@@ -49,7 +54,7 @@ pub enum ServerRequest {
     MeasureQuorumRoundTrip,
     /// The leader. Any voter or shard server answers it, by `ProbeAnswer`.
     ProbeServer(ServerProbe),
-    /// Shard servers. `process_nonce` is chosen at random at each start. Answered by `ServerId`.
+    /// Shard servers. `process_nonce` is chosen at random at each start. Answered by `ShardServerRegistration`.
     RegisterShardServer { address: String, process_nonce: u64 },
 
     /// Answered by `Status`.
@@ -88,7 +93,11 @@ pub enum ServerResponse {
     Done,
     ClusterMap(ClusterMap),
     MapEpoch(u64),
-    CommittedPosition(WitnessRecord),
+    /// `generations` is empty if `record` has the request's `accepted_nonce`.
+    CommittedPosition {
+        record: WitnessRecord,
+        generations: Vec<ServedGeneration>,
+    },
     /// `None` if another server has a more recent log.
     RecoveryAssessment(Option<RecoveryAssessment>),
     LedgerPage(LedgerPage),
@@ -99,7 +108,10 @@ pub enum ServerResponse {
     /// `None` if no majority answered.
     QuorumRoundTrip(Option<std::time::Duration>),
     ProbeAnswer(ServerProbeAnswer),
-    ServerId(ServerId),
+    ShardServerRegistration {
+        server_id: ServerId,
+        generation_nonce: u64,
+    },
     Status(Box<ClusterStatus>),
     Snapshot(SnapshotResponse),
     Clients(Vec<ClientStatus>),

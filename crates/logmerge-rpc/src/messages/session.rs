@@ -53,6 +53,8 @@ pub struct StoreStall {
 /// What a client holds at the leader.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SessionReport {
+    /// Of the oldest commit record that the client has sent and has no outcome of.
+    pub first_pending_transaction: Option<u64>,
     pub advisory_locks: Vec<AdvisoryLock>,
     /// Credit received and not yet returned, whether it is spent or not.
     pub credit: Credit,

@@ -18,7 +18,8 @@ use tokio::time::{Instant, Interval, MissedTickBehavior, interval, sleep_until, 
 use super::policy::{MAX_TASK_FAILURES, Timeouts, compute_space_budget};
 use super::round_state::{WorkTotals, format_node};
 use super::task_table::{CompletedParent, TaskTable};
-use super::{MergeCommand, MergeOutput, RoundError, propose_command};
+use super::{MergeCommand, MergeOutput, RoundError, propose_allocation, propose_command};
+use crate::server::Witnesses;
 use crate::state::{ClusterState, EVENT_TARGET, SegmentKind, WriteError, Writer};
 
 /// Further requests wait in their handlers, in arrival order.
@@ -104,6 +105,7 @@ pub(super) struct Dispatcher {
     /// The work completed since the last splice.
     pub totals: WorkTotals,
     leadership: Leadership<ClusterState>,
+    witnesses: Arc<Witnesses>,
     timeouts: Timeouts,
     ticks: Interval,
     merge_request: Arc<Notify>,
@@ -117,7 +119,7 @@ pub(super) struct Dispatcher {
 
 impl Dispatcher {
     pub fn new(
-        leadership: Leadership<ClusterState>,
+        witnesses: Arc<Witnesses>,
         environment: &Environment,
         merge_request: Arc<Notify>,
     ) -> (Self, DispatcherHandle) {
@@ -132,7 +134,8 @@ impl Dispatcher {
             table: TaskTable::default(),
             intermediate_bytes: 0,
             totals: WorkTotals::default(),
-            leadership,
+            leadership: witnesses.leadership.clone(),
+            witnesses,
             timeouts,
             ticks,
             merge_request,
@@ -174,7 +177,7 @@ impl Dispatcher {
             }
             // One more than the tasks need, for the splice.
             let attempt_count = (self.table.count_queued_tasks() + 1).min(MAX_SPARE_ATTEMPTS) as u8;
-            match propose_command(&self.leadership, MergeCommand::OpenAttempts { attempt_count }).await? {
+            match propose_allocation(&self.witnesses, MergeCommand::OpenAttempts { attempt_count }).await? {
                 MergeOutput::Attempts(attempts) => self.spare_attempts = attempts.into_iter(),
                 output => return Err(RoundError::Refused(output)),
             }
@@ -278,7 +281,8 @@ impl Dispatcher {
             input_count = task.inputs.len(),
         );
         self.started_count.inc();
-        let assignment = Assignment { attempt_id, segment_id, map_epoch, task };
+        let generation_nonce = self.leadership.generation_nonce();
+        let assignment = Assignment { attempt_id, generation_nonce, segment_id, map_epoch, task };
         let _ = poll.reply.send(WorkerResponse::Assignment(Box::new(assignment)));
         Ok(())
     }

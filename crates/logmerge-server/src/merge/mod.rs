@@ -26,11 +26,12 @@ use self::dispatcher::{Dispatcher, DispatcherHandle};
 use self::round_runner::RoundRunner;
 pub use self::round_state::{MergeCommand, MergeOutput};
 pub(crate) use self::round_state::{RoundState, apply_command};
+use crate::server::Witnesses;
 use crate::{ClusterState, Command, Output};
 
 /// Runs merge rounds for one term as leader. Stops when dropped.
 pub(crate) struct MergeScheduler {
-    leadership: Leadership<ClusterState>,
+    witnesses: Arc<Witnesses>,
     dispatcher: DispatcherHandle,
     disk: Arc<dyn Disk>,
     last_error: Arc<Mutex<Option<String>>>,
@@ -41,16 +42,16 @@ impl MergeScheduler {
     /// `merge_request` asks for an immediate round. Planning runs on the blocking pool of `disk`.
     pub(crate) fn start(
         transport: Transport,
-        leadership: Leadership<ClusterState>,
+        witnesses: Arc<Witnesses>,
         merge_request: Arc<Notify>,
         disk: Arc<dyn Disk>,
     ) -> Self {
         let (dispatcher, handle) =
-            Dispatcher::new(leadership.clone(), transport.environment(), merge_request.clone());
-        let runner = RoundRunner::new(transport, leadership.clone(), dispatcher, disk.clone());
+            Dispatcher::new(witnesses.clone(), transport.environment(), merge_request.clone());
+        let runner = RoundRunner::new(transport, witnesses.clone(), dispatcher, disk.clone());
         let last_error = runner.last_error.clone();
         let _runner = AbortOnDropHandle::new(tokio::spawn(runner.run_rounds(merge_request)));
-        Self { leadership, dispatcher: handle, disk, last_error, _runner }
+        Self { witnesses, dispatcher: handle, disk, last_error, _runner }
     }
 
     pub(crate) fn get_last_error(&self) -> Option<String> {
@@ -59,7 +60,7 @@ impl MergeScheduler {
 
     /// Returns none for a retired tree.
     pub(crate) async fn list_tree_key_ranges(&self, tree_id: TreeId) -> Vec<KeyRange> {
-        let state = self.leadership.read(ClusterState::clone);
+        let state = self.witnesses.leadership.read(ClusterState::clone);
         run_blocking(&*self.disk, move || state.list_tree_key_ranges(tree_id).unwrap_or_default()).await
     }
 
@@ -68,12 +69,20 @@ impl MergeScheduler {
             WorkerRequest::PollTask { worker_name, is_dedicated, is_fallback, lease } => {
                 self.dispatcher.poll_task(worker_name, is_dedicated, is_fallback, lease).await
             }
-            WorkerRequest::ReportAttempt(attempt_id, report) => {
+            WorkerRequest::ReportAttempt { generation_nonce, .. }
+            | WorkerRequest::AllocateSegment { generation_nonce, .. }
+                if generation_nonce != self.witnesses.leadership.generation_nonce() =>
+            {
+                Ok(WorkerResponse::Obsolete)
+            }
+            WorkerRequest::ReportAttempt { attempt_id, report, .. } => {
                 self.dispatcher.send_report(attempt_id, report).await
             }
-            WorkerRequest::AllocateSegment(attempt_id) => allocate_segment(&self.leadership, attempt_id)
-                .await
-                .map(|segment_id| segment_id.map_or(WorkerResponse::Obsolete, WorkerResponse::Segment)),
+            WorkerRequest::AllocateSegment { attempt_id, .. } => {
+                allocate_segment(&self.witnesses, attempt_id)
+                    .await
+                    .map(|segment_id| segment_id.map_or(WorkerResponse::Obsolete, WorkerResponse::Segment))
+            }
         };
         response.map_err(|NotLeader| ServerError::NotLeader { leader: None })
     }
@@ -102,12 +111,18 @@ async fn propose_command(
     }
 }
 
+/// Servers on disks that lack an allocation would issue its segment ids again, so the witnesses record it first.
+async fn propose_allocation(witnesses: &Witnesses, command: MergeCommand) -> Result<MergeOutput, NotLeader> {
+    let output = propose_command(&witnesses.leadership, command).await?;
+    witnesses.wait_until_recorded().await.map(|()| output)
+}
+
 /// Returns `None` if the attempt is closed.
 async fn allocate_segment(
-    leadership: &Leadership<ClusterState>,
+    witnesses: &Witnesses,
     attempt_id: AttemptId,
 ) -> Result<Option<SegmentId>, NotLeader> {
-    Ok(match propose_command(leadership, MergeCommand::AllocateSegment(attempt_id)).await? {
+    Ok(match propose_allocation(witnesses, MergeCommand::AllocateSegment(attempt_id)).await? {
         MergeOutput::Segment(segment_id) => Some(segment_id),
         _ => None,
     })

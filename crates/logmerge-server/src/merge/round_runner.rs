@@ -26,6 +26,7 @@ use super::round_state::InputCount;
 use super::splicer::Splicer;
 use super::task_table::{Pacing, TaskTable};
 use super::{MergeCommand, MergeOutput, RoundError, propose_command};
+use crate::server::Witnesses;
 use crate::{ClusterState, Command};
 
 /// Holds the levels above the last-level parents of a tree of billions of items, and the recent parents.
@@ -52,14 +53,17 @@ pub(super) struct RoundRunner {
 impl RoundRunner {
     pub fn new(
         transport: Transport,
-        leadership: Leadership<ClusterState>,
+        witnesses: Arc<Witnesses>,
         dispatcher: Dispatcher,
         disk: Arc<dyn Disk>,
     ) -> Self {
         let settings = transport.environment().settings.clone();
         let blocks = BlockClient::new(transport.clone(), ServerClient::new(transport));
+        let leadership = witnesses.leadership.clone();
+        blocks.set_generation_nonce(leadership.generation_nonce());
         let splicer = Splicer {
             leadership: leadership.clone(),
+            witnesses,
             reader: NodeReader::with_cache(Arc::new(blocks.clone()), NODE_CACHE_BYTES),
             blocks,
             options: MergeOptions::from(&*settings).main_tree,

@@ -1,5 +1,7 @@
 //! Writes the blocks of a splice and proposes it.
 
+use std::sync::Arc;
+
 use async_trait::async_trait;
 use imbl::OrdSet;
 use logmerge_btree::{NodeReader, TreeOptions};
@@ -12,10 +14,12 @@ use super::round_state::{SpliceRecord, WorkTotals};
 use super::task_table::CompletedParent;
 use super::{MergeCommand, MergeOutput, RoundError, allocate_segment, propose_command};
 use crate::ClusterState;
+use crate::server::Witnesses;
 
 #[derive(Clone)]
 pub(super) struct Splicer {
     pub leadership: Leadership<ClusterState>,
+    pub witnesses: Arc<Witnesses>,
     pub blocks: BlockClient,
     pub reader: NodeReader,
     pub options: TreeOptions,
@@ -28,7 +32,7 @@ impl Splicer {
         (attempt_id, segment_id): (AttemptId, SegmentId),
     ) -> Result<MergeOutput, RoundError> {
         self.blocks.refresh_map().await?;
-        let allocator = SpliceAllocator { leadership: self.leadership.clone(), attempt_id };
+        let allocator = SpliceAllocator { witnesses: self.witnesses.clone(), attempt_id };
         let mut writer = create_attempt_writer(self.blocks.clone(), segment_id, allocator);
         let (old_root, nodes) =
             self.leadership.read(|state| (state.main_root, state.round.discarded_main_nodes.clone()));
@@ -54,7 +58,7 @@ impl Splicer {
         pinned_parents: &OrdSet<BlockId>,
         mut totals: WorkTotals,
     ) -> Result<MergeOutput, RoundError> {
-        let allocator = SpliceAllocator { leadership: self.leadership.clone(), attempt_id };
+        let allocator = SpliceAllocator { witnesses: self.witnesses.clone(), attempt_id };
         let mut writer = create_attempt_writer(self.blocks.clone(), segment_id, allocator);
         let old_root = self.leadership.read(|state| state.main_root);
         let replacements = batch.iter().map(to_replacement).collect();
@@ -91,14 +95,14 @@ fn to_replacement(parent: &CompletedParent) -> Replacement {
 }
 
 struct SpliceAllocator {
-    leadership: Leadership<ClusterState>,
+    witnesses: Arc<Witnesses>,
     attempt_id: AttemptId,
 }
 
 #[async_trait]
 impl SegmentAllocator for SpliceAllocator {
     async fn allocate_segment(&self) -> Result<SegmentId, BlockError> {
-        let segment_id = allocate_segment(&self.leadership, self.attempt_id).await.ok().flatten();
+        let segment_id = allocate_segment(&self.witnesses, self.attempt_id).await.ok().flatten();
         segment_id.ok_or_else(|| {
             BlockError::Unavailable(format!("splice attempt has ended (attempt_id={})", self.attempt_id))
         })

@@ -19,9 +19,9 @@ mod witnesses;
 use std::convert::Infallible;
 use std::sync::{Arc, Weak};
 
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, try_join_all};
 use logmerge_raft::{Leadership, NotLeader, Replica, ReplicaError};
-use logmerge_rpc::messages::{ClientMessage, ServerId, ServerMessage};
+use logmerge_rpc::messages::{ClientMessage, HostSpec, ServerId, ServerMessage};
 use logmerge_rpc::{Incoming, Listener, Service, StreamReceiver, StreamSender, Transport, resume_panic};
 use logmerge_runtime::{ClusterConfig, Disk, TaskThread};
 use parking_lot::RwLock;
@@ -36,8 +36,8 @@ pub use self::shard_server::ShardServer;
 use self::threads::ThreadPool;
 use self::unreachable_leader::{TransferLimiter, UnreachableReport};
 pub(crate) use self::witnesses::Witnesses;
-use crate::ClusterState;
 use crate::shards::ShardHost;
+use crate::{ClusterState, Command};
 
 /// Of one connection.
 const MAX_CONCURRENT_REQUESTS: usize = 256;
@@ -223,6 +223,22 @@ impl Node {
         self.get_leader()
     }
 
+    /// A new generation may follow a restore, and a shard server may have applied entries that the restored log lacks. So each
+    /// registers again, and starts from an empty state.
+    async fn remove_shard_servers(&self, leadership: &Leadership<ClusterState>) -> Result<(), NotLeader> {
+        let state = leadership.read(ClusterState::clone_without_log_index);
+        let shards = &state.shard_map().shards;
+        if shards.iter().any(|shard| shard.host.id.server_id.voter_index().is_none()) {
+            let address = self.transport.server_addresses()[self.server_index as usize].clone();
+            let layout = vec![(shards[0].start.clone(), HostSpec { id: self.shard_host.id, address })];
+            leadership.propose(Command::SetShardLayout(layout)).await?;
+        }
+        let server_ids = Vec::from_iter(state.get_shard_servers().map(|(server_id, _)| server_id));
+        try_join_all(server_ids.into_iter().map(|id| leadership.propose(Command::RemoveShardServer(id))))
+            .await
+            .map(drop)
+    }
+
     async fn lead_term(
         &self,
         leadership: &Leadership<ClusterState>,
@@ -232,7 +248,11 @@ impl Node {
         let witnesses = Arc::new(Witnesses::new(self.transport.clone(), leadership.clone()));
         *self.witnesses.write() = Arc::downgrade(&witnesses);
         let serve = async {
-            witnesses.verify_generation().await?;
+            if leadership.needs_verification() {
+                witnesses.wait_for_verification().await;
+                self.remove_shard_servers(leadership).await?;
+                leadership.record_verification().await?;
+            }
             let leader = Arc::new(Leader::start(self, witnesses.clone(), disk));
             tracing::info!(server_index = self.server_index, term = leadership.term(), "serving as leader");
             *self.leader.write() = Some(leader.clone());

@@ -66,11 +66,17 @@ impl Node {
         &self,
         store_id: StoreId,
         record: Option<WitnessRecord>,
-    ) -> Result<WitnessRecord, NotLeader> {
+        accepted_nonce: u64,
+    ) -> Result<ServerResponse, NotLeader> {
         let witnesses = self.get_witnesses().ok_or(NotLeader)?;
         witnesses.check_record(store_id, record).await?;
         self.wait_for_leader().await.ok_or(NotLeader)?;
-        witnesses.create_record().await
+        let record = witnesses.create_record().await?;
+        let generations = match record.generation_nonce == accepted_nonce {
+            true => Vec::new(),
+            false => witnesses.leadership.list_served_generations().await,
+        };
+        Ok(ServerResponse::CommittedPosition { record, generations })
     }
 
     pub(super) async fn handle_request(
@@ -106,10 +112,9 @@ impl Node {
                 let result = witnesses.leadership.confirm_leadership().await.map_err(convert_not_leader);
                 result.map(|()| ServerResponse::Status(Box::new(self.build_unverified_status(&witnesses))))
             }
-            (ServerRequest::ExchangePosition { store_id, address, record }, _) => {
+            (ServerRequest::ExchangePosition { store_id, address, record, accepted_nonce }, _) => {
                 self.replica.set_store_address(store_id, address);
-                let result = self.exchange_position(store_id, record).await;
-                result.map(ServerResponse::CommittedPosition).map_err(convert_not_leader)
+                self.exchange_position(store_id, record, accepted_nonce).await.map_err(convert_not_leader)
             }
             (ServerRequest::AssessRecovery { lost_server_indexes }, _) => {
                 let result = self.replica.assess_recovery(&lost_server_indexes).await;
@@ -253,7 +258,10 @@ impl Leader {
                     unreachable!("RegisterShardServer returned {output:?}")
                 };
                 self.roster.add_registered_servers();
-                ServerResponse::ServerId(server_id)
+                ServerResponse::ShardServerRegistration {
+                    server_id,
+                    generation_nonce: self.leadership.generation_nonce(),
+                }
             }
             ServerRequest::ProbeStores
             | ServerRequest::ProbeServer(_)

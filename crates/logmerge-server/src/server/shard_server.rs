@@ -1,7 +1,7 @@
 //! A shard server: a server without a vote or a disk, which follows the committed Raft log and holds lock shards.
 //!
 //! It registers with the leader, whose probes then tell it where to get the log. When the probes stop, it repeats the
-//! registration. A new id shows that it was removed meanwhile, and it then starts again from an empty state.
+//! registration. A new id or generation shows that it was removed meanwhile, and it then starts again from an empty state.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -115,11 +115,14 @@ impl ShardServer {
 }
 
 impl Process {
-    async fn register_server(&self) -> Result<ServerId, ServerFailure> {
+    /// Returns the id, and the nonce of its generation. An id is issued again after a restore.
+    async fn register_server(&self) -> Result<(ServerId, u64), ServerFailure> {
         let request =
             ServerRequest::RegisterShardServer { address: self.address.clone(), process_nonce: self.nonce };
         match self.leader.call(request).await.map_err(ServerFailure::Register)? {
-            ServerResponse::ServerId(server_id) => Ok(server_id),
+            ServerResponse::ShardServerRegistration { server_id, generation_nonce } => {
+                Ok((server_id, generation_nonce))
+            }
             response => Err(ServerFailure::Register(RpcError::InvalidMessage(format!(
                 "unexpected response (response={response:?})"
             )))),
@@ -131,18 +134,18 @@ impl Process {
         mut listener: Listener,
         current_context: watch::Sender<Option<ServerContext>>,
     ) -> Result<Infallible, ServerFailure> {
-        let mut server_id = self.register_server().await?;
+        let (mut server_id, mut generation_nonce) = self.register_server().await?;
         loop {
             tracing::info!(server_id = server_id.0, "registered as a shard server");
             let registration = Arc::new(Registration::start(self.clone(), server_id)?);
             current_context.send_replace(Some(registration.context.clone()));
             let serve_connection = |incoming| registration.clone().serve_connection(incoming);
             let shards = AbortOnDropHandle::new(tokio::spawn(registration.shard_host.clone().run()));
-            server_id = tokio::select! {
+            (server_id, generation_nonce) = tokio::select! {
                 biased;
                 Err(error) = shards => return Err(error.into()),
                 error = registration.replica.wait_for_failure() => return Err(error.into()),
-                new_id = registration.wait_for_new_id() => new_id?,
+                new_id = registration.wait_for_new_id(generation_nonce) => new_id?,
                 never = accept_connections(&mut listener, serve_connection) => match never {},
             };
         }
@@ -169,14 +172,14 @@ impl Registration {
         })
     }
 
-    async fn wait_for_new_id(&self) -> Result<ServerId, ServerFailure> {
+    async fn wait_for_new_id(&self, generation_nonce: u64) -> Result<(ServerId, u64), ServerFailure> {
         let probe_timeout = self.context.transport.environment().settings.lease / 5;
         loop {
             if timeout(probe_timeout, self.probe_received.notified()).await.is_err()
                 && !self.process.drain_requested.is_cancelled()
             {
                 match self.process.register_server().await {
-                    Ok(server_id) if server_id != self.context.server_id => return Ok(server_id),
+                    Ok(new_id) if new_id != (self.context.server_id, generation_nonce) => return Ok(new_id),
                     Ok(_) => {}
                     // The new credentials of a rotation may not have reached this machine yet.
                     Err(ServerFailure::Register(error @ RpcError::Refused(_))) => {

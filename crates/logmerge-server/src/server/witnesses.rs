@@ -1,6 +1,6 @@
 //! The leader's side of the stores' memory of the log.
 //!
-//! The **witnesses** are the stores of the first placement group. A commit is acknowledged only when a majority of them
+//! The **witnesses** are the stores of the first placement group. A commit or a segment allocation is acknowledged only when a majority of them
 //! has recorded its position, and a new generation serves only when its log accounts for the records of a majority. So
 //! servers on old disks cannot lose an acknowledged commit unnoticed.
 //!
@@ -38,11 +38,11 @@ impl WitnessSet {
 
 pub(crate) struct Witnesses {
     transport: Transport,
-    pub(super) leadership: Leadership<ClusterState>,
+    pub leadership: Leadership<ClusterState>,
     set: Mutex<WitnessSet>,
     /// The latest record of each store that the log accounts for.
     positions: Mutex<BTreeMap<StoreId, RaftPosition>>,
-    /// What a majority of the witnesses has recorded. `None` until a majority has answered.
+    /// What a majority of the witnesses has recorded. `None` until enough have answered: see [`can_verify_log`].
     majority_position: watch::Sender<Option<RaftPosition>>,
     /// The latest position that a commit waits for.
     required_position: watch::Sender<RaftPosition>,
@@ -50,6 +50,14 @@ pub(crate) struct Witnesses {
 
 fn raise_value<T: Ord + Copy>(sender: &watch::Sender<T>, value: T) {
     sender.send_if_modified(|current| std::mem::replace(current, value.max(*current)) < value);
+}
+
+/// `positions` has `None` for a witness that has not answered, and the default for one without a record. The latter may have lost
+/// its disk, so it counts only if all have answered, or if most have no record, as in a new cluster.
+fn can_verify_log(positions: &[Option<RaftPosition>]) -> bool {
+    let answer_count = positions.iter().flatten().count();
+    let empty_count = positions.iter().filter(|position| **position == Some(RaftPosition::default())).count();
+    answer_count == positions.len() || empty_count.max(answer_count - empty_count) > positions.len() / 2
 }
 
 impl Witnesses {
@@ -68,18 +76,18 @@ impl Witnesses {
     pub async fn wait_until_recorded(&self) -> Result<(), NotLeader> {
         let (position, _) = self.leadership.get_applied_position().await?;
         raise_value(&self.required_position, position);
-        self.wait_for_majority(position).await;
-        Ok(())
+        tokio::select! {
+            biased;
+            () = self.wait_for_majority(position) => Ok(()),
+            () = self.leadership.wait_for_end() => Err(NotLeader),
+        }
     }
 
-    /// Returns when this leader or an earlier one of its generation has compared the log with a majority of the witnesses.
-    pub(super) async fn verify_generation(&self) -> Result<(), NotLeader> {
-        if self.leadership.needs_verification() {
-            let store_ids = Vec::from_iter(self.set.lock().addresses.keys().map(|store_id| store_id.0));
-            tracing::info!(?store_ids, "waiting for the log positions of a majority of these stores");
-            self.wait_for_majority(RaftPosition::default()).await;
-        }
-        self.leadership.record_verification().await
+    /// Returns when this leader has compared the log with enough witnesses.
+    pub(super) async fn wait_for_verification(&self) {
+        let store_ids = Vec::from_iter(self.set.lock().addresses.keys().map(|store_id| store_id.0));
+        tracing::info!(?store_ids, "waiting for the log positions of a majority of these stores");
+        self.wait_for_majority(RaftPosition::default()).await;
     }
 
     async fn wait_for_majority(&self, position: RaftPosition) {
@@ -114,6 +122,9 @@ impl Witnesses {
         *current = position.max(*current);
         let mut recorded =
             Vec::from_iter(set.addresses.keys().map(|store_id| positions.get(store_id).copied()));
+        if !can_verify_log(&recorded) {
+            return;
+        }
         recorded.sort_unstable();
         raise_value(
             &self.majority_position,

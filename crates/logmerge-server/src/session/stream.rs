@@ -28,7 +28,14 @@ pub(super) async fn serve_stream(
     mut receiver: StreamReceiver<ClientMessage>,
 ) {
     let id = StreamId { client_id: ClientId::default(), stream_number: 0 };
-    let mut stream = Stream { context, sender, id, last_route: None, replies: FuturesUnordered::new() };
+    let mut stream = Stream {
+        context,
+        sender,
+        id,
+        last_route: None,
+        confirmed_transaction: 0,
+        replies: FuturesUnordered::new(),
+    };
     let Err(error) = tokio::select! {
         biased;
         () = context.leadership.wait_for_end() => Err(NotLeader.into()),
@@ -44,6 +51,12 @@ pub(super) async fn serve_stream(
         StreamError::Fenced => {
             let last_applied_transaction =
                 context.leadership.read(|state| state.get_last_applied_transaction(client_id));
+            // The message acknowledges those commits.
+            if last_applied_transaction > stream.confirmed_transaction
+                && context.witnesses.wait_until_recorded().await.is_err()
+            {
+                return;
+            }
             ServerMessage::Fenced { last_applied_transaction }
         }
         StreamError::Protocol(reason) => {
@@ -77,6 +90,8 @@ struct Stream<'a> {
     id: StreamId,
     /// The route that the client was last asked to take on the open stream.
     last_route: Option<ServerMessage>,
+    /// The client waits for the outcome of no transaction up to this number.
+    confirmed_transaction: u64,
     /// Replies that wait for Raft.
     replies: FuturesUnordered<BoxFuture<'a, Result<ServerMessage, StreamError>>>,
 }
@@ -129,6 +144,15 @@ impl<'a> Stream<'a> {
             };
         let position = context.witnesses.create_record().await?;
         self.id = StreamId { client_id, stream_number };
+        self.confirmed_transaction = match report.first_pending_transaction {
+            Some(transaction_number) => transaction_number.saturating_sub(1),
+            None => {
+                context
+                    .leadership
+                    .read_async(move |state| state.get_last_applied_transaction(client_id))
+                    .await
+            }
+        };
         let lease = context.get_lease(client_id).ok_or(StreamError::Fenced)?;
         let is_renewed = {
             let mut lease = lease.lock();
@@ -166,6 +190,9 @@ impl<'a> Stream<'a> {
                 Some(reply) = self.replies.next() => {
                     let is_refused =
                         matches!(reply, Ok(ServerMessage::Committed { outcome: CommitOutcome::TreeFinalized, .. }));
+                    if let Ok(ServerMessage::Committed { transaction_number, outcome: CommitOutcome::Applied { .. }, .. }) = reply {
+                        self.confirmed_transaction = self.confirmed_transaction.max(transaction_number);
+                    }
                     self.sender.send(&reply?)?;
                     if is_refused {
                         self.announce_cut().await;
@@ -191,8 +218,16 @@ impl<'a> Stream<'a> {
         command: Command,
         build_reply: impl FnOnce(Output) -> Result<ServerMessage, Output> + Send + 'a,
     ) {
-        let output = self.context.leadership.propose(command);
-        self.replies.push(async move { build_reply(output.await?).map_err(convert_refusal) }.boxed());
+        let (output, witnesses) = (self.context.leadership.propose(command), &self.context.witnesses);
+        let reply = async move {
+            let reply = build_reply(output.await?).map_err(convert_refusal)?;
+            // An inode number leaves its client only in a commit, but a segment id reaches the stores sooner.
+            if matches!(reply, ServerMessage::Segments { .. }) {
+                witnesses.wait_until_recorded().await?;
+            }
+            Ok(reply)
+        };
+        self.replies.push(reply.boxed());
     }
 
     async fn handle_message(

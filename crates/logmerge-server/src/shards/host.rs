@@ -43,7 +43,7 @@ struct HostedShards {
 }
 
 pub(crate) struct ShardHost {
-    pub(super) id: HostId,
+    pub id: HostId,
     pub(super) context: ServerContext,
     pub(super) leader: LeaderClient,
     pub(super) metrics: ShardMetrics,

@@ -1,5 +1,6 @@
 //! A cluster with one client, a model of its items, and a worker whose steps the test controls.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -42,6 +43,8 @@ pub struct Fixture {
     blocks: BlockClient,
     model: BTreeMap<Key, Bytes>,
     pub random: StdRng,
+    /// Of the last assignment.
+    generation_nonce: Cell<u64>,
 }
 
 struct EmptyAllocator;
@@ -63,7 +66,15 @@ impl Fixture {
         let transport = cluster.create_client_transport();
         let server = ServerClient::new(transport.clone());
         let blocks = BlockClient::new(transport, server.clone());
-        Self { cluster, client, server, blocks, model: BTreeMap::new(), random }
+        Self {
+            cluster,
+            client,
+            server,
+            blocks,
+            model: BTreeMap::new(),
+            random,
+            generation_nonce: Cell::new(0),
+        }
     }
 
     /// Returns a cluster whose main tree holds the items 0 to 999, and in which no worker is running.
@@ -141,7 +152,10 @@ impl Fixture {
             })
             .await
         {
-            WorkerResponse::Assignment(assignment) => Some(*assignment),
+            WorkerResponse::Assignment(assignment) => {
+                self.generation_nonce.set(assignment.generation_nonce);
+                Some(*assignment)
+            }
             _ => None,
         }
     }
@@ -159,10 +173,12 @@ impl Fixture {
 
     /// Returns whether the leader accepted the report.
     pub async fn send_report(&self, attempt_id: AttemptId, report: AttemptReport) -> bool {
-        matches!(
-            self.call_leader(WorkerRequest::ReportAttempt(attempt_id, report)).await,
-            WorkerResponse::Accepted
-        )
+        let request = WorkerRequest::ReportAttempt {
+            attempt_id,
+            generation_nonce: self.generation_nonce.get(),
+            report,
+        };
+        matches!(self.call_leader(request).await, WorkerResponse::Accepted)
     }
 
     pub async fn send_completion(&self, (assignment, result): &(Assignment, AttemptResult)) -> bool {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use logmerge_client::ClientError;
 use logmerge_merge::Worker;
-use logmerge_rpc::messages::{AttemptReport, MergeTarget, WorkerRequest, WorkerResponse};
+use logmerge_rpc::messages::{Assignment, AttemptReport, MergeTarget, WorkerRequest, WorkerResponse};
 use logmerge_runtime::simulated::list_test_seeds;
 use logmerge_runtime::{ByteSize, Settings};
 use logmerge_testkit::{ClusterOptions, NodeId};
@@ -61,7 +61,8 @@ async fn output_of_a_worker_that_dies_before_its_report_is_freed() {
     }
     sleep(LEASE * 2).await;
     assert!(!fixture.is_attempt_open(&assignment).await);
-    let response = fixture.call_leader(WorkerRequest::AllocateSegment(assignment.attempt_id)).await;
+    let Assignment { attempt_id, generation_nonce, .. } = assignment;
+    let response = fixture.call_leader(WorkerRequest::AllocateSegment { attempt_id, generation_nonce }).await;
     assert!(matches!(response, WorkerResponse::Obsolete));
     fixture.start_worker_and_verify().await;
 }
@@ -338,4 +339,30 @@ async fn busy_stores_double_the_merge_interval_for_one_round() {
         cut_times.windows(2).map(|pair| (pair[1] - pair[0]).div_duration_f64(merge_interval).round());
     assert_eq!(Vec::from_iter(intervals), [2.0, 1.0]);
     fixture.merge_and_verify().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn report_from_before_a_restore_is_obsolete_although_its_attempt_id_is_reused() {
+    let mut fixture = Fixture::start_with_items(create_options()).await;
+    fixture.cluster.set_merge_paused(true).await;
+    fixture.start_round([5]).await;
+    let cluster = &fixture.cluster;
+    let nodes = [[0, 1, 2].map(NodeId::Store), [0, 1, 2].map(NodeId::Server)].concat();
+    let backup = Vec::from_iter(nodes.iter().map(|node| cluster.get_disk(*node).take_snapshot()));
+    cluster.set_merge_paused(false).await;
+    let (Assignment { attempt_id, generation_nonce, .. }, result) = fixture.execute_next_task().await;
+    for node in &nodes {
+        cluster.stop_node(*node).await;
+    }
+    for (node, disk) in nodes.iter().zip(&backup) {
+        cluster.get_disk(*node).restore_snapshot(disk);
+        cluster.start_node(*node).await;
+    }
+    cluster.set_merge_paused(false).await;
+    assert_eq!(fixture.poll_task().await.unwrap().attempt_id, attempt_id);
+    let report = AttemptReport::Completed(result);
+    let response =
+        fixture.call_leader(WorkerRequest::ReportAttempt { attempt_id, generation_nonce, report }).await;
+    assert!(matches!(response, WorkerResponse::Obsolete));
+    fixture.start_worker_and_verify().await;
 }

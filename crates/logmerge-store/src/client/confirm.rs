@@ -22,8 +22,8 @@ const MAX_CONCURRENT_CONFIRMATIONS: usize = 8;
 const COPY_BATCH_BLOCKS: usize = 8;
 
 /// Returns those blocks that `replica` has intact.
-async fn fetch_blocks(replica: &StoreConnection, ids: &[BlockId]) -> Vec<Block> {
-    match replica.call(&StoreRequest::Fetch(ids.to_vec())).await {
+async fn fetch_blocks(client: &BlockClient, replica: &StoreConnection, ids: &[BlockId]) -> Vec<Block> {
+    match replica.call(&client.create_fetch_request(ids)).await {
         Ok(StoreResponse::Blocks { results, .. }) => select_valid_blocks(results, ids),
         _ => Vec::new(),
     }
@@ -88,7 +88,7 @@ impl BlockClient {
             let held_indexes = unconfirmed_indexes.iter().filter(|&&index| indexes.contains(index));
             let ids: Vec<_> = held_indexes.map(|&block_index| BlockId { segment_id, block_index }).collect();
             for batch_ids in ids.chunks(COPY_BATCH_BLOCKS) {
-                let blocks = fetch_blocks(replica, batch_ids).await;
+                let blocks = fetch_blocks(self, replica, batch_ids).await;
                 if blocks.is_empty() {
                     break;
                 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use logmerge_format::{BlockError, SegmentId, StoreId};
+use logmerge_format::{BlockError, BlockId, SegmentId, StoreId};
 use logmerge_rpc::messages::{ClusterMap, ServerRequest, ServerResponse};
 use logmerge_rpc::{ServerClient, Transport};
 use logmerge_runtime::{Counter, HashMap};
@@ -50,6 +50,7 @@ struct ClientState {
     transport: Transport,
     server_client: ServerClient,
     placement: RwLock<Option<Arc<Placement>>>,
+    generation_nonce: AtomicU64,
     /// Held during a map request. The value is the number of the last request that succeeded.
     completed_refresh_number: tokio::sync::Mutex<u64>,
     started_refresh_count: AtomicU64,
@@ -75,6 +76,7 @@ impl BlockClient {
         Self(Arc::new(ClientState {
             server_client,
             placement: RwLock::default(),
+            generation_nonce: AtomicU64::new(0),
             completed_refresh_number: Default::default(),
             started_refresh_count: AtomicU64::new(0),
             background_writes: Mutex::default(),
@@ -89,6 +91,19 @@ impl BlockClient {
             ),
             transport,
         }))
+    }
+
+    /// From now on, only stores of this generation accept the client's writes. Its leader must have the client's allocations.
+    pub fn set_generation_nonce(&self, generation_nonce: u64) {
+        self.0.generation_nonce.store(generation_nonce, Ordering::Relaxed);
+    }
+
+    fn get_generation_nonce(&self) -> u64 {
+        self.0.generation_nonce.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn create_fetch_request(&self, ids: &[BlockId]) -> StoreRequest {
+        StoreRequest::Fetch { generation_nonce: self.get_generation_nonce(), ids: ids.to_vec() }
     }
 
     /// Fetches the cluster map. Call it after a `StaleEpoch` refusal.

@@ -93,7 +93,9 @@ impl BlockClient {
     ) -> WriteOutcome {
         let group = placement.map.get_group(segment_id);
         let majority_count = group.stores.len() / 2 + 1;
-        let request = Arc::new(StoreRequest::Write { epoch: group.epoch, blocks: blocks.to_vec() });
+        let generation_nonce = self.get_generation_nonce();
+        let request =
+            Arc::new(StoreRequest::Write { generation_nonce, epoch: group.epoch, blocks: blocks.to_vec() });
         let start_writes = |store_ids: &[StoreId]| {
             let replicas = placement.get_connections(store_ids);
             replicas
@@ -140,7 +142,9 @@ impl BlockClient {
                     true
                 }
             };
-            if self.have_replicas_changed(placement, segment_id) {
+            if self.have_replicas_changed(placement, segment_id)
+                || self.get_generation_nonce() != generation_nonce
+            {
                 return WriteOutcome::ReplicasChanged;
             }
             if errors.values().filter(|error| is_refusal(error)).count() > group.stores.len() - majority_count

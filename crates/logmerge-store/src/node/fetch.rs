@@ -10,9 +10,7 @@ use tokio::time::Instant;
 
 use super::NodeState;
 use super::missing::{FetchFailures, FetchTask};
-use crate::protocol::{
-    MAX_READ_BLOCKS, ReadResult, RequestError, StoreRequest, StoreResponse, select_valid_blocks,
-};
+use crate::protocol::{MAX_READ_BLOCKS, ReadResult, RequestError, StoreResponse, select_valid_blocks};
 
 /// Bounds the buffers to `MAX_CONCURRENT_FETCHES` responses of at most 16 MiB.
 const MAX_CONCURRENT_FETCHES: usize = 8;
@@ -95,7 +93,7 @@ impl Fetcher {
         let leaving_stores = &placement.map.get_group(segment_id).leaving_stores;
         let (mut has_answer, mut is_releasable) = (false, true);
         for peer in peers {
-            let response = peer.call(&StoreRequest::Fetch(ids.clone())).await;
+            let response = peer.call(&state.block_client.create_fetch_request(&ids)).await;
             let Ok(StoreResponse::Blocks { results, .. }) = response else {
                 peer.mark_slow();
                 is_releasable = false;

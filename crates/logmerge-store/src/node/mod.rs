@@ -4,6 +4,7 @@
 //! the store then starts anew within its process, which finds them, before it accepts a write.
 
 mod fetch;
+mod generations;
 mod maintenance;
 mod missing;
 mod reconcile;
@@ -54,6 +55,8 @@ struct NodeState {
     /// A rollback has been announced or seen since the index was loaded.
     is_index_outdated: AtomicBool,
     reload_requested: Notify,
+    /// If set, the store stops instead of reloading.
+    stop_reason: Mutex<Option<String>>,
     missing_blocks: Mutex<MissingBlocks>,
     fetched_blocks: Counter,
     /// One batch of writes has run for over a lease.
@@ -68,6 +71,13 @@ impl NodeState {
     /// 200 ms by default.
     fn get_poll_interval(&self) -> Duration {
         self.get_lease() / 50
+    }
+
+    /// Ends every task of the store, the caller included.
+    async fn stop_store(&self, reason: String) -> ! {
+        *self.stop_reason.lock() = Some(reason);
+        self.reload_requested.notify_one();
+        std::future::pending().await
     }
 
     fn check_index(&self) -> Result<(), RequestError> {
@@ -158,12 +168,13 @@ async fn load_state(
         highest_epoch: AtomicU64::new(0),
         is_index_outdated: AtomicBool::new(false),
         reload_requested: Notify::new(),
+        stop_reason: Mutex::default(),
         is_disk_hung: watch::Sender::new(false),
         missing_blocks: Mutex::default(),
     }))
 }
 
-/// Returns when the index has to be loaded again, after closing the storage.
+/// Returns when the index has to be loaded again or the store has to stop, after closing the storage.
 async fn run_tasks(state: Arc<NodeState>, listener: &mut Listener) {
     let mut tasks = JoinSet::new();
     tasks.spawn(reconcile::run_reconciliation(state.clone()));
@@ -176,7 +187,6 @@ async fn run_tasks(state: Arc<NodeState>, listener: &mut Listener) {
         () = state.reload_requested.notified() => {}
         () = service::serve_connections(state.clone(), listener) => {}
     }
-    tracing::warn!(store_id = state.store_id.0, "reloading the index after a rollback");
     tasks.shutdown().await;
     state.storage.run_blocking(BlockStorage::close).await;
 }
@@ -184,7 +194,7 @@ async fn run_tasks(state: Arc<NodeState>, listener: &mut Listener) {
 /// A running store. It stops when dropped.
 pub struct StoreNode {
     state: watch::Receiver<Arc<NodeState>>,
-    _tasks: JoinSet<()>,
+    tasks: JoinSet<StoreError>,
 }
 
 impl StoreNode {
@@ -206,6 +216,10 @@ impl StoreNode {
                     let state = current_state.borrow().clone();
                     let witness = state.witness.clone();
                     run_tasks(state, &mut listener).await;
+                    if let Some(reason) = current_state.borrow().stop_reason.lock().take() {
+                        return StoreError::Refused(reason);
+                    }
+                    tracing::warn!(store_id = options.store_id.0, "reloading the index after a rollback");
                     current_state.send_replace(loop {
                         match load_state(&transport, &disk, &options, Some(witness.clone())).await {
                             Ok(state) => break state,
@@ -215,8 +229,14 @@ impl StoreNode {
                     });
                 }
             });
-            Ok(Self { state, _tasks: tasks })
+            Ok(Self { state, tasks })
         })
+    }
+
+    /// Waits for an error after which the process must exit.
+    pub async fn wait_for_failure(&mut self) -> StoreError {
+        let Some(result) = self.tasks.join_next().await else { return std::future::pending().await };
+        result.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
     }
 
     /// The space that the store's blocks occupy, per-block overhead included.

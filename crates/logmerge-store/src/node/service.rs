@@ -42,8 +42,9 @@ fn check_id_count(id_count: usize, max_count: usize) -> Result<(), RequestError>
 async fn handle_request(state: &NodeState, request: StoreRequest) -> StoreResult {
     state.check_index()?;
     match request {
-        StoreRequest::Write { epoch, blocks } => {
+        StoreRequest::Write { generation_nonce, epoch, blocks } => {
             check_registration(state)?;
+            state.check_generation(generation_nonce)?;
             let is_epoch_stale = check_write(state, epoch, &blocks)?;
             state.observe_epoch(epoch)?;
             // A writer cannot tell a long queue from a hung disk, so the store ends its wait.
@@ -62,7 +63,10 @@ async fn handle_request(state: &NodeState, request: StoreRequest) -> StoreResult
             Ok(StoreResponse::BlockIndexes(vec![state.storage.list_intact_blocks(segment_id)]))
         }
         StoreRequest::Read(ids) => read_blocks(state, ids, Duration::MAX).await,
-        StoreRequest::Fetch(ids) => read_blocks(state, ids, state.get_lease()).await,
+        StoreRequest::Fetch { generation_nonce, ids } => {
+            state.check_generation(generation_nonce)?;
+            read_blocks(state, ids, state.get_lease()).await
+        }
         StoreRequest::ReadRange { id, bytes } => {
             Ok(StoreResponse::BlockRange(state.storage.read_range(id, bytes).await))
         }

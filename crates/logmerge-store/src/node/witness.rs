@@ -6,17 +6,20 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
 
 use logmerge_rpc::messages::{
-    RaftPosition, ServerRequest, ServerResponse, WitnessRecord, WitnessReport, WitnessRequest,
+    RaftPosition, ServedGeneration, ServerRequest, ServerResponse, WitnessRecord, WitnessReport,
+    WitnessRequest,
 };
 use logmerge_runtime::{Disk, DiskFile};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::NodeState;
+use super::generations::KnownNonces;
+use crate::protocol::RequestError;
 use crate::storage::{decode_with_checksum, encode_with_checksum};
 
 const FILE_NAME: &str = "log-position";
@@ -31,6 +34,8 @@ pub(super) struct Witness {
     write_permit: Arc<tokio::sync::Mutex<()>>,
     record: Mutex<Option<WitnessRecord>>,
     leader_answer_time: Mutex<Option<Instant>>,
+    /// Of the last generation that this process was found not to have diverged from, or zero.
+    accepted_nonce: AtomicU64,
 }
 
 fn read_record(file: &dyn DiskFile) -> Option<WitnessRecord> {
@@ -71,6 +76,7 @@ impl Witness {
             file,
             write_permit: Arc::default(),
             leader_answer_time: Mutex::default(),
+            accepted_nonce: AtomicU64::new(0),
         })
     }
 
@@ -108,13 +114,19 @@ impl NodeState {
             WitnessRequest::GetReport => {}
             WitnessRequest::ReplaceRecord { expected, record } => {
                 *self.witness.leader_answer_time.lock() = Some(Instant::now());
-                self.replace_record(expected, record).await;
+                // The comparison with a new generation needs the current record.
+                if self.check_generation(record.generation_nonce).is_ok()
+                    || self.get_generation_nonce().is_none_or(|nonce| nonce == record.generation_nonce)
+                {
+                    self.replace_record(expected, record).await;
+                }
             }
-            WitnessRequest::AcceptRollback(record) => {
+            WitnessRequest::AcceptRollback { record, generations } => {
                 let report = self.create_witness_report();
                 if !report.has_leader(self.get_lease())
                     && report.record.is_none_or(|current| current.position.term < record.position.term)
                 {
+                    self.accept_generations(generations).await;
                     self.is_index_outdated
                         .fetch_or(self.highest_epoch.load(Ordering::SeqCst) > 0, Ordering::SeqCst);
                     self.replace_record(report.record, record).await;
@@ -122,6 +134,40 @@ impl NodeState {
             }
         }
         self.create_witness_report()
+    }
+
+    /// Stops the store if it has diverged from `generations`, and otherwise stores their nonces.
+    async fn accept_generations(&self, generations: Vec<ServedGeneration>) {
+        let record = *self.witness.record.lock();
+        let find_diverged_generation = self.storage.run_blocking(move |storage| {
+            let nonces = KnownNonces::load(storage.disk());
+            let generation = record.and_then(|record| nonces.find_diverged_generation(record, &generations));
+            if generation.is_none()
+                && let Err(error) = nonces.store_union(storage.disk(), &generations)
+            {
+                tracing::warn!(%error, "record generations failed");
+            }
+            generation
+        });
+        if let Some(generation) = find_diverged_generation.await {
+            self.stop_store(format!(
+                "this store has missed a restore of the other disks, so its blocks have the ids of newer ones. Move its data \
+                 directory aside, and start it on an empty one (store_id={}, generation={generation})",
+                self.store_id
+            ))
+            .await
+        }
+    }
+
+    /// A node of another generation may have run through a restore, after which block ids are issued again. Zero matches any.
+    pub(super) fn check_generation(&self, generation_nonce: u64) -> Result<(), RequestError> {
+        let expected = self.witness.accepted_nonce.load(Ordering::SeqCst);
+        if ![0, expected].contains(&generation_nonce) {
+            return Err(RequestError::Unavailable(format!(
+                "generation nonce mismatch (expected={expected:016x}, actual={generation_nonce:016x})"
+            )));
+        }
+        Ok(())
     }
 
     pub(super) fn get_generation_nonce(&self) -> Option<u64> {
@@ -139,18 +185,24 @@ impl NodeState {
     pub(super) async fn exchange_position(&self) -> (Option<WitnessRecord>, WitnessRecord) {
         loop {
             // The call is repeated until a leader answers, which must not be shown an outdated record.
-            let mut record = None;
+            let (mut record, accepted_nonce) = (None, self.witness.accepted_nonce.load(Ordering::SeqCst));
             let create_request = || {
                 record = *self.witness.record.lock();
                 ServerRequest::ExchangePosition {
                     store_id: self.store_id,
                     address: self.address.clone(),
                     record,
+                    accepted_nonce,
                 }
             };
             let result = self.server_client.call_with_current_request(create_request).await;
-            if let Ok(ServerResponse::CommittedPosition(leader_record)) = result {
+            if let Ok(ServerResponse::CommittedPosition { record: leader_record, generations }) = result {
                 *self.witness.leader_answer_time.lock() = Some(Instant::now());
+                if leader_record.generation_nonce != accepted_nonce {
+                    self.accept_generations(generations).await;
+                    self.witness.accepted_nonce.store(leader_record.generation_nonce, Ordering::SeqCst);
+                }
+                self.block_client.set_generation_nonce(leader_record.generation_nonce);
                 if self.is_index_outdated.load(Ordering::SeqCst) {
                     self.reload_requested.notify_one();
                 }

@@ -143,6 +143,10 @@ impl BlockStorage {
         logmerge_runtime::run_blocking(&*self.disk, move || job(&storage)).await
     }
 
+    pub fn disk(&self) -> &dyn Disk {
+        &*self.disk
+    }
+
     pub fn get_capacity_bytes(&self) -> u64 {
         self.file.geometry.get_capacity_bytes()
     }

@@ -76,12 +76,13 @@ impl LeaderState {
                 ServerResponse::ClusterMap(self.map.clone())
             }
             ServerRequest::ExchangePosition { .. } => {
-                ServerResponse::CommittedPosition(logmerge_rpc::messages::WitnessRecord {
+                let record = logmerge_rpc::messages::WitnessRecord {
                     position: Default::default(),
                     generation_nonce: 1,
                     time: std::time::UNIX_EPOCH,
                     store_count: self.map.store_addresses.len() as u32,
-                })
+                };
+                ServerResponse::CommittedPosition { record, generations: Vec::new() }
             }
             ServerRequest::ReportStore(report) => {
                 self.reports.insert(report.store_id, report);
