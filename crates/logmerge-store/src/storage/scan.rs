@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use logmerge_format::MAX_BLOCK_BYTES;
 
-use super::layout::{SummaryEntry, ZONE_HEADER_BYTES, decode_record};
+use super::layout::{PAGE_BYTES, SummaryEntry, ZONE_HEADER_BYTES, decode_record};
 use crate::protocol::Block;
 
 /// A store's generations start below 2^32 and rise by one. Damaged bytes yield one below this limit once in 2^30 cases.
@@ -37,7 +37,37 @@ pub fn scan_zone(zone: &Bytes, generation: u64) -> Vec<SummaryEntry> {
 }
 
 /// Returns the generation of a zone whose header is lost. Records are written from the start of a zone, so the first
-/// intact one belongs to its latest use.
+/// intact one belongs to its latest use. But a damaged checksum can yield another generation, so two records override it if
+/// they directly follow it. Those cannot be of an earlier use, since each write ends with zeros up to a page boundary.
 pub fn infer_generation(zone: &Bytes) -> Option<u64> {
-    iterate_records(zone, GENERATION_LIMIT).next().map(|(generation, _)| generation)
+    let records = Vec::from_iter(iterate_records(zone, GENERATION_LIMIT).take(3));
+    if let [(_, first), (generation, second), (third_generation, _)] = records[..]
+        && generation == third_generation
+        && first.get_end_offset() == second.locate_block(0).1.offset
+        && !first.get_end_offset().is_multiple_of(PAGE_BYTES)
+    {
+        return Some(generation);
+    }
+    records.first().map(|(generation, _)| *generation)
+}
+
+#[cfg(test)]
+mod tests {
+    use logmerge_format::{BlockId, SegmentId};
+
+    use super::super::layout::{RECORD_HEADER_BYTES, encode_record};
+    use super::*;
+
+    #[test]
+    fn later_records_override_a_damaged_checksum_unless_they_may_be_of_an_earlier_use() {
+        let page_filling_bytes = PAGE_BYTES - ZONE_HEADER_BYTES - RECORD_HEADER_BYTES;
+        for (length_bytes, expected) in [(100, 4), (page_filling_bytes, 5)] {
+            let mut zone = vec![0; ZONE_HEADER_BYTES as usize];
+            for (block_index, generation) in (0..).zip([4 ^ 1, 4, 4]) {
+                let id = BlockId { segment_id: SegmentId(1), block_index };
+                encode_record(&Block::new(id, vec![7; length_bytes as usize].into()), generation, &mut zone);
+            }
+            assert_eq!(infer_generation(&zone.into()), Some(expected));
+        }
+    }
 }
