@@ -5,6 +5,7 @@
 //! [`task_table`] decide and do no I/O. [`dispatcher`], [`splicer`] and [`round_runner`] execute.
 
 mod dispatcher;
+mod input_count;
 mod policy;
 mod round_runner;
 mod round_state;

@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::dispatcher::Dispatcher;
+use super::input_count::count_unspliced_items;
 use super::policy::{
     Timeouts, compute_task_interval, is_reserve_in_use, plan_retirement, select_round, should_save_traffic,
 };
@@ -198,6 +199,12 @@ impl RoundRunner {
             })
             .await;
             let Some(shared_inputs) = shared_inputs else {
+                let round = self.leadership.read(|state| state.round.clone());
+                if task_count > 0 && round.remaining_input.is_none() {
+                    let count = count_unspliced_items(&self.splicer.reader, input_roots.clone(), &round);
+                    let input = InputCount { item_count: count.await?, ..input };
+                    self.apply_command(MergeCommand::SetRemainingInput(input)).await?;
+                }
                 return Ok(run_blocking(&*self.disk, move || TaskTable::new(plan.parents, input_roots)).await);
             };
             let input_lists: Vec<_> =

@@ -26,8 +26,8 @@ pub(crate) struct RoundState {
     progress: MergeProgress,
     /// The input ranges of the current round that are in the main tree.
     spliced_ranges: Arc<RangeSet<Key>>,
-    /// The input of the unspliced tasks. `None` if the round resumed with a plan that counts items differently.
-    remaining_input: Option<InputCount>,
+    /// The input of the unspliced tasks. `None` from a plan that counts items differently until `SetRemainingInput`.
+    pub(super) remaining_input: Option<InputCount>,
     last_attempt_id: AttemptId,
     open_attempts: OrdSet<AttemptId>,
     /// Until their trees retire.
@@ -78,6 +78,8 @@ pub enum MergeCommand {
     },
     /// Frees the blocks that only discarded nodes referenced.
     FreeLeakedBlocks(Vec<LeakedBlocks>),
+    /// Sets the number of items that the current plan's inputs have outside the spliced ranges.
+    SetRemainingInput(InputCount),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -172,6 +174,7 @@ fn execute_command(state: &mut ClusterState, command: MergeCommand) -> Result<Me
             state.round.check_attempt_open(attempt_id)?;
             return Ok(MergeOutput::Segment(allocate_segment(state, attempt_id)));
         }
+        MergeCommand::SetRemainingInput(input) => state.round.remaining_input = Some(input),
         MergeCommand::CloseAttempts(attempt_ids) => close_attempts(state, attempt_ids),
         MergeCommand::CloseAllAttempts => close_attempts(state, state.round.open_attempts.clone()),
         MergeCommand::Splice(record) => return apply_splice(state, &record),

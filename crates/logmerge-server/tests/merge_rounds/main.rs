@@ -218,8 +218,8 @@ async fn dedicated_worker_is_preferred_and_mount_workers_take_the_rest() {
     assert_eq!(fixture.count_completed_attempts(0), 2);
 }
 
-#[tokio::test(start_paused = true)]
-async fn intermediate_trees_keep_markers_and_are_rebuilt_after_a_failover() {
+/// Returns a cluster whose leader has restarted after the first splice from an intermediate tree.
+async fn interrupt_round_with_intermediate_tree() -> Fixture {
     let mut options = create_options();
     options.settings.merge_task_size = ByteSize::kib(64);
     let mut fixture = Fixture::start_with_items(options).await;
@@ -240,7 +240,29 @@ async fn intermediate_trees_keep_markers_and_are_rebuilt_after_a_failover() {
     }
     sleep(LEASE).await;
     fixture.restart_leader().await;
-    fixture.start_worker_and_verify().await;
+    fixture
+}
+
+#[tokio::test(start_paused = true)]
+async fn intermediate_trees_keep_markers_and_are_rebuilt_after_a_failover() {
+    interrupt_round_with_intermediate_tree().await.start_worker_and_verify().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn replanned_round_with_intermediate_trees_that_skipped_an_item_does_not_retire() {
+    let fixture = interrupt_round_with_intermediate_tree().await;
+    let mut has_skipped_item = false;
+    while !has_skipped_item {
+        let mut completion = fixture.execute_next_task().await;
+        has_skipped_item = completion.0.task.target != MergeTarget::IntermediateTree;
+        completion.1.input_item_count -= u64::from(has_skipped_item);
+        assert!(fixture.send_completion(&completion).await);
+    }
+    fixture.cluster.start_node(NodeId::Worker(0)).await;
+    sleep(LEASE * 2).await;
+    let status = fixture.cluster.get_status().await;
+    assert_eq!(status.backlog.trees, 60);
+    assert!(status.merge.last_error.unwrap().contains("item_count=1)"));
 }
 
 #[tokio::test(start_paused = true)]
