@@ -6,8 +6,8 @@ Script: `operator/discard-wrong-code-fences-clients`. Found by a tester (a model
 
 **Cause.** To resume an interrupted run, the command repeated its last steps whenever it found no loss.
 
-**Fix.** It fences only while discarded nodes remain. Otherwise it only repairs inconsistent files. After an interruption the operator unmounts all clients, which empties the caches too.
+**Fix.** It fences only if a discard [has not done so yet](operator-interrupted-discard-skips-fence.md). Otherwise it only repairs inconsistent files.
 
 **Test.** The script.
 
-**Cost.** That manual step after an interruption.
+**Cost.** None.

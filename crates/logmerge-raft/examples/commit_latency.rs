@@ -22,6 +22,7 @@ struct LargeCommands(imbl::Vector<Bytes>);
 
 impl StateMachine for LargeCommands {
     type Version1 = Self;
+    type Version2 = Self;
     type Command = Bytes;
     type Output = ();
 

@@ -39,6 +39,8 @@ pub type DeferredChange<S> = Box<dyn FnOnce(&mut S)>;
 pub trait StateMachine: Clone + Default + Serialize + DeserializeOwned + Send + Sync + 'static {
     /// The state as a snapshot of format version 1 stores it.
     type Version1: DeserializeOwned + Into<Self>;
+    /// Likewise for format version 2.
+    type Version2: DeserializeOwned + Into<Self>;
     /// Logs of every format version are replayed as this type, so a stored command keeps its encoding and its effect.
     type Command: Serialize + DeserializeOwned + Send + 'static;
     type Output: Send + 'static;

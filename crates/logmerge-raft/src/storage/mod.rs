@@ -139,9 +139,15 @@ impl<S: StateMachine> DiskContents<S> {
                         AppliedState { meta, term, command_count, state: state.into(), ..Default::default() }
                     }
                     Some(2) => {
-                        let (meta, term, command_count, state, gaps): (_, _, _, _, LogGaps<_>) =
+                        let (meta, term, command_count, state, gaps): (_, _, _, S::Version2, LogGaps<_>) =
                             file.decode()?;
-                        AppliedState { meta, term, command_count, state, generations: gaps.into() }
+                        AppliedState {
+                            meta,
+                            term,
+                            command_count,
+                            state: state.into(),
+                            generations: gaps.into(),
+                        }
                     }
                     _ => file.decode()?,
                 };

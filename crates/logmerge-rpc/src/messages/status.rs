@@ -85,6 +85,8 @@ pub struct MergeStatus {
     pub last_error: Option<String>,
     /// Lost tree nodes that were discarded, and that merging has yet to remove.
     pub discarded_nodes: u64,
+    /// A discard has yet to fence the clients.
+    pub needs_discard_fence: bool,
 }
 
 /// The current round, and totals since `format` of the attempts whose results were used.

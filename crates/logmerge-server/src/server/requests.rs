@@ -224,6 +224,7 @@ impl Leader {
                 ServerResponse::KeyRanges(self.merge_scheduler.list_tree_key_ranges(tree_id).await)
             }
             ServerRequest::DiscardNodes(lost_nodes) => {
+                self.propose_command(Command::SetNeedsDiscardFence(true)).await?;
                 self.propose_command(Command::Merge(MergeCommand::DiscardNodes(lost_nodes))).await?;
                 ServerResponse::Done
             }
@@ -232,8 +233,10 @@ impl Leader {
                 ServerResponse::Done
             }
             ServerRequest::FenceAllClients => {
+                let has_discarded_nodes =
+                    self.leadership.read(|state| state.round.count_discarded_nodes() > 0);
                 self.sessions.fence_all_clients().await;
-                self.read_confirmed_state().await?;
+                self.propose_command(Command::SetNeedsDiscardFence(has_discarded_nodes)).await?;
                 ServerResponse::Done
             }
             ServerRequest::ListClients => {

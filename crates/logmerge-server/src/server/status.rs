@@ -45,6 +45,7 @@ fn build_replicated_status(state: &ClusterState, environment: &Environment) -> C
             retired_cut_number: state.retired_cut_number(),
             last_error: None,
             discarded_nodes: state.round.count_discarded_nodes(),
+            needs_discard_fence: state.needs_discard_fence,
         },
         commit_count: state.commit_count(),
         moving_groups: state

@@ -18,6 +18,7 @@ mod shard_servers;
 pub(crate) mod tests;
 mod trees;
 mod version_1;
+mod version_2;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -110,6 +111,8 @@ pub enum Command {
     RegisterStore(StoreSpec),
     /// Replaces the shard map. Output: `Done`.
     SetShardLayout(ShardLayout),
+    /// Output: `Done`.
+    SetNeedsDiscardFence(bool),
 }
 
 #[derive(Debug, PartialEq)]
@@ -147,6 +150,8 @@ pub struct ClusterState {
     pub(crate) round: RoundState,
     shard_map: Arc<ShardMap>,
     shard_servers: shard_servers::ShardServers,
+    /// Clients may have cached the items of a discarded tree node.
+    pub(crate) needs_discard_fence: bool,
 }
 
 impl StateMachine for ClusterState {
@@ -227,6 +232,7 @@ impl ClusterState {
             Command::RemoveShardServer(server_id) => self.shard_servers.remove_server(server_id),
             Command::SetShardLayout(layout) => self.set_shard_layout(layout)?,
             Command::SetMergePaused(is_paused) => self.is_merge_paused = is_paused,
+            Command::SetNeedsDiscardFence(is_needed) => self.needs_discard_fence = is_needed,
             Command::SweepLogIndex => self.log_index.request_sweep_step(),
         }
         Ok(Output::Done)

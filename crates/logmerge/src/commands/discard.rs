@@ -12,7 +12,7 @@ use crate::progress::wait_with_progress;
 
 const HELP: &str = "Without --confirm it changes nothing, and prints the affected key ranges and a code.
 Discarding cannot be undone: files in those ranges may be missing, outdated or partly zeros. It ends with a fence of
-every client, so stop the writers first. If it is interrupted, unmount all clients and repeat it.
+every client, so stop the writers first. If it is interrupted, repeat it.
 
 Examples:
   logmerge discard-lost-metadata
@@ -34,7 +34,7 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Resul
         print_line("no metadata is lost")?;
         return match arguments.confirm {
             None => Ok(()),
-            Some(_) if admin.get_status().await?.merge.discarded_nodes > 0 => {
+            Some(_) if admin.get_status().await?.merge.needs_discard_fence => {
                 finish_discard(&admin, options).await
             }
             Some(_) => repair_files(&admin, options).await,
