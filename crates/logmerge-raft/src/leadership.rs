@@ -32,9 +32,8 @@ use crate::{NotLeader, StateMachine, StateReader};
 const BATCH_BYTES: usize = 256 << 10;
 /// The most batches that Raft holds uncommitted. Commands that arrive meanwhile share the next batch.
 const MAX_UNCOMMITTED_BATCHES: usize = 8;
-/// The most bytes of commands that wait for Raft. A leader with more cannot commit them, and its term ends. This
-/// also keeps an append request below the limit of a message.
-const MAX_QUEUED_BYTES: usize = logmerge_rpc::MAX_FRAME_BYTES / 2;
+/// Keeps an append request below the limit of a message. A larger command ends the term.
+const MAX_COMMAND_BYTES: usize = logmerge_rpc::MAX_FRAME_BYTES / 2;
 /// Each failed confirmation has waited for one request timeout, so two make an election timeout.
 const MAX_CONFIRMATION_ATTEMPTS: u32 = 2;
 
@@ -53,7 +52,6 @@ struct QueuedBatch {
 /// Dropping it fails every caller that waits.
 struct Queues<Output> {
     batches: VecDeque<QueuedBatch>,
-    queued_bytes: usize,
     /// One for each command that is proposed and not applied.
     output_senders: VecDeque<oneshot::Sender<Output>>,
     /// The callers that the next confirmation round answers.
@@ -144,8 +142,15 @@ impl<S: StateMachine> Leadership<S> {
         let mut encoded_command = Vec::with_capacity(256);
         encode_value(&command, &mut encoded_command);
         let (sender, receiver) = oneshot::channel();
-        let queued_bytes = self.0.queues.lock().as_mut().map_or(0, |queues| {
-            queues.queued_bytes += encoded_command.len();
+        if encoded_command.len() > MAX_COMMAND_BYTES {
+            tracing::error!(
+                length_bytes = encoded_command.len(),
+                limit_bytes = MAX_COMMAND_BYTES,
+                "command is too large; stepping down"
+            );
+            self.step_down();
+        }
+        if let Some(queues) = &mut *self.0.queues.lock() {
             match queues.batches.back_mut().filter(|batch| batch.encoded_commands.len() < BATCH_BYTES) {
                 Some(batch) => {
                     batch.command_count += 1;
@@ -156,15 +161,6 @@ impl<S: StateMachine> Leadership<S> {
                     .push_back(QueuedBatch { command_count: 1, encoded_commands: encoded_command }),
             }
             queues.output_senders.push_back(sender);
-            queues.queued_bytes
-        });
-        if queued_bytes > MAX_QUEUED_BYTES {
-            tracing::error!(
-                queued_bytes,
-                limit_bytes = MAX_QUEUED_BYTES,
-                "too many queued commands; stepping down"
-            );
-            self.step_down();
         }
         self.0.batch_queued.notify_one();
         async move { receiver.await.map_err(|_| NotLeader) }
@@ -276,7 +272,6 @@ impl<S: StateMachine> Leadership<S> {
             raft_metrics: raft.metrics(),
             queues: Mutex::new(Some(Queues {
                 batches: VecDeque::new(),
-                queued_bytes: 0,
                 output_senders: VecDeque::new(),
                 confirmation_senders: Vec::new(),
             })),
@@ -333,10 +328,8 @@ impl<S: StateMachine> Leadership<S> {
     async fn take_queued_batch(&self) -> QueuedBatch {
         loop {
             if let Some(queues) = &mut *self.0.queues.lock()
-                && queues.queued_bytes <= MAX_QUEUED_BYTES
                 && let Some(batch) = queues.batches.pop_front()
             {
-                queues.queued_bytes -= batch.encoded_commands.len();
                 return batch;
             }
             self.0.batch_queued.notified().await;

@@ -91,6 +91,10 @@ impl State {
             let mut streams = self.shards.streams.values().filter(|stream| stream.host_id == host_id);
             let received_count = std::mem::take(&mut host.received_count);
             if received_count == 0 && (has_silent_host || streams.any(|stream| !stream.requests.is_empty())) {
+                // The silent host was pinged a period earlier, and both are reported together.
+                if has_silent_host && has_leader_answered && !host.is_silent() {
+                    host.unreachable_period_count = 1;
+                }
                 host.send_ping();
             }
             match &host.sender {

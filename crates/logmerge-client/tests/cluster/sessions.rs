@@ -294,3 +294,20 @@ async fn commit_after_close_fails() {
     client.close().await.unwrap();
     assert_eq!(client.commit().await, Err(ClientError::Closed));
 }
+
+#[tokio::test(start_paused = true)]
+async fn repeated_non_blocking_lock_attempts_do_not_fence_a_holder_without_stores() {
+    let lease = Settings::default().lease;
+    let (cluster, [holder, other]) = start_cluster(Settings::default()).await;
+    let lock = create_advisory_lock(create_inode(&holder).await);
+    holder.try_acquire_advisory_lock(lock).await.unwrap();
+    (0..3).for_each(|index| cluster.network().partition_hosts("client-0", &NodeId::Store(index).to_host()));
+    let poll_lock = async {
+        for _ in 0..40 {
+            assert_eq!(other.try_acquire_advisory_lock(lock).await, Ok(Some(lock)));
+            sleep(lease / 10).await;
+        }
+        cluster.network().heal_partitions();
+    };
+    tokio::join!(holder.commit(), poll_lock).0.unwrap();
+}

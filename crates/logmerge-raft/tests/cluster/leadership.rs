@@ -241,3 +241,11 @@ async fn large_snapshot_is_sent_in_chunks_and_rewritten_less_often() {
     assert_eq!(cluster.get_counter(follower, "raft_installed_snapshots"), 1);
     assert_eq!(cluster.get_replica(follower).read(|chain| chain.padding.len()), state_bytes);
 }
+
+#[tokio::test(start_paused = true)]
+async fn large_commands_that_wait_together_do_not_end_the_term() {
+    let cluster = Cluster::start(1).await;
+    let (_, leadership) = cluster.wait_for_leader().await;
+    let outputs = join_all((0..3).map(|value| leadership.propose(Command::new(value, 44 << 20)))).await;
+    assert!(outputs.iter().all(Result::is_ok));
+}

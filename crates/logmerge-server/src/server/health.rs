@@ -81,8 +81,8 @@ impl StoreHealth {
     }
 
     /// Reports arrive on the store's own connection, so they do not show that it accepts any.
-    pub fn needs_probe(&self) -> bool {
-        self.is_up() && self.connection_time.is_none_or(|time| time.elapsed() > self.lease / 2)
+    pub fn needs_probe(&self, shortest_lease: Duration) -> bool {
+        self.is_up() && self.connection_time.is_none_or(|time| time.elapsed() > shortest_lease / 2)
     }
 
     pub fn record_probe(&mut self, is_connected: bool) {
@@ -95,9 +95,9 @@ impl StoreHealth {
         self.is_up() && self.connection_time.is_some_and(|time| time.elapsed() < self.lease * 2)
     }
 
-    /// Becomes false within less than a lease of any fault that makes the store refuse or ignore connections.
-    pub fn has_recent_connection(&self) -> bool {
-        self.is_up() && self.connection_time.is_some_and(|time| time.elapsed() < self.lease * 3 / 4)
+    /// Becomes false within less than `shortest_lease` of any fault that makes the store refuse or ignore connections.
+    pub fn has_recent_connection(&self, shortest_lease: Duration) -> bool {
+        self.is_up() && self.connection_time.is_some_and(|time| time.elapsed() < shortest_lease * 3 / 4)
     }
 
     /// Until its first probe ends, a store is neither reachable nor unreachable.

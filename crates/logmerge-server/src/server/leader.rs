@@ -164,8 +164,10 @@ impl Leader {
 
             // A store that fails stops counting before a client's lease can expire. One that returns counts after a lease,
             // by when the clients have reconnected.
+            let shortest_lease = self.sessions.get_shortest_lease();
+            let is_connected = |health: &StoreHealth| health.has_recent_connection(shortest_lease);
             availability_start_times = (store_ids.iter())
-                .filter(|id| self.store_health.lock().get(id).is_some_and(StoreHealth::has_recent_connection))
+                .filter(|id| self.store_health.lock().get(id).is_some_and(is_connected))
                 .map(|id| (*id, availability_start_times.get(id).copied().unwrap_or_else(Instant::now)))
                 .collect();
             let is_available = |id: &StoreId| {

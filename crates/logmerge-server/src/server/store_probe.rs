@@ -15,7 +15,6 @@ use logmerge_rpc::messages::{ClusterMap, ServerRequest, ServerResponse};
 use logmerge_rpc::{Service, Transport};
 use tokio::time::{sleep, timeout};
 
-use super::health::StoreHealth;
 use super::leader::call_voters;
 use super::{Leader, Node, Witnesses};
 
@@ -43,11 +42,16 @@ impl Leader {
     pub(super) async fn probe_reporting_stores(&self) -> Result<(), NotLeader> {
         loop {
             sleep(self.lease() / 50).await;
+            // A store outage has to be known before any client's fence is due.
+            let shortest_lease = self.sessions.get_shortest_lease();
             let mut addresses = self.leadership.read(Clone::clone).cluster_map().store_addresses.clone();
             addresses.retain(|store_id, _| {
-                self.store_health.lock().get(store_id).is_some_and(StoreHealth::needs_probe)
+                self.store_health
+                    .lock()
+                    .get(store_id)
+                    .is_some_and(|health| health.needs_probe(shortest_lease))
             });
-            let connected_ids = probe_stores(&self.transport, &addresses, self.lease() / 2).await;
+            let connected_ids = probe_stores(&self.transport, &addresses, shortest_lease / 2).await;
             for store_id in addresses.into_keys() {
                 let is_connected = connected_ids.contains(&store_id);
                 self.store_health

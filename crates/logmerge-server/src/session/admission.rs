@@ -27,6 +27,8 @@ const MIN_DELETE_RESERVE_BYTES: u64 = 2 << 20;
 const ITEM_HEADROOM_BYTES: u64 = 1 << 20;
 /// Beyond what it requires, a grant takes at most this fraction of the free space.
 const FREE_SPACE_SHARES: u64 = 16;
+/// The space that a client's credit can cost, in units of `dirty_limit`: two running commits, the open transaction and an unspent grant.
+const MAX_CLIENT_COST_FACTOR: u64 = 4 * SPACE_COSTS[CreditKind::Items as usize];
 pub(super) const MAX_CREDIT_BYTES: u64 = 1 << 40;
 
 /// The space that admission keeps free for the output of merge tasks. Half of the capacity holds a copy of the whole tree.
@@ -145,6 +147,8 @@ pub(super) struct Admission {
     accounts: BTreeMap<ClientId, Account>,
     /// The space cost of all accounts.
     outstanding_bytes: u64,
+    /// The clients that may hold credit of an earlier leader.
+    pub unreported_client_count: u64,
     pending: Vec<CreditRequest>,
     /// The clients whose requests, in this tick, would have fit without the outstanding credit.
     space_waiter_ids: Vec<ClientId>,
@@ -164,6 +168,7 @@ impl Admission {
             settings,
             accounts: BTreeMap::new(),
             outstanding_bytes: 0,
+            unreported_client_count: 0,
             pending: Vec::new(),
             space_waiter_ids: Vec::new(),
             delay_time: Duration::ZERO,
@@ -302,7 +307,9 @@ impl Admission {
         }
 
         let cost = SPACE_COSTS[request.kind as usize];
-        let available_bytes = load.get_available_bytes(request.kind);
+        let unreported_bytes =
+            self.unreported_client_count * MAX_CLIENT_COST_FACTOR * self.settings.dirty_limit.as_u64();
+        let available_bytes = load.get_available_bytes(request.kind).saturating_sub(unreported_bytes);
         let affordable_bytes = available_bytes.saturating_sub(self.outstanding_bytes) / cost;
         if request.required_bytes <= affordable_bytes {
             let backlog_share = match request.kind {
@@ -318,6 +325,11 @@ impl Admission {
                 .min(backlog_share)
                 .min(allowed_bytes);
             return Some(Ok(request.required_bytes.max((limit_bytes as f64 * (1.0 - pressure)) as u64)));
+        }
+
+        // Those clients report or are fenced within 1.1 leases.
+        if unreported_bytes > 0 {
+            return None;
         }
 
         // Idle credit, uncommitted deletes, unmerged trees and dead blocks may each give space back.

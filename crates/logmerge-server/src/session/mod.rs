@@ -285,6 +285,15 @@ impl SessionService {
         *self.context.space_request_time.lock()
     }
 
+    /// Of this leader and the registered clients.
+    pub fn get_shortest_lease(&self) -> Duration {
+        let leases = self.context.leases.lock();
+        leases
+            .values()
+            .map(|lease| lease.lock().duration)
+            .fold(self.context.environment.settings.lease, Duration::min)
+    }
+
     /// Returns the time since the client's last renewal.
     pub fn get_lease_age(&self, client_id: ClientId) -> Option<Duration> {
         Some(self.context.get_lease(client_id)?.lock().get_age(self.context.get_time()))

@@ -79,7 +79,7 @@ struct ClientState {
     store_stall: Option<(Duration, Vec<StoreId>)>,
     /// Whether those stores would block the client even without a store outage.
     is_cut_off: bool,
-    /// From the first request of another client that its advisory locks refused, until the last is no longer repeated.
+    /// From the first blocking request of another client that its advisory locks refused, until the last is no longer repeated.
     advisory_wait: Range<Duration>,
 }
 
@@ -125,13 +125,15 @@ pub(super) struct SoftState {
 impl SoftState {
     /// The caller adds each client of `registered`.
     pub fn new(settings: &Settings, registered: BTreeSet<ClientId>, now: Duration) -> Self {
+        let mut admission = Admission::new(settings.clone());
+        admission.unreported_client_count = registered.len() as u64;
         Self {
             lease_duration: settings.lease,
             shortest_lease: settings.lease,
             clients: BTreeMap::new(),
             unreported_ids: registered,
             advisory: AdvisoryTable::default(),
-            admission: Admission::new(settings.clone()),
+            admission,
             announced_tree_id: TreeId::default(),
             advanced_at: now,
             store_outage_time: Duration::ZERO,
@@ -199,7 +201,9 @@ impl SoftState {
     }
 
     fn mark_reported(&mut self, client_id: ClientId) {
-        if self.unreported_ids.remove(&client_id) && self.unreported_ids.is_empty() {
+        let was_unreported = self.unreported_ids.remove(&client_id);
+        self.admission.unreported_client_count = self.unreported_ids.len() as u64;
+        if was_unreported && self.unreported_ids.is_empty() {
             for request in
                 Vec::from_iter(self.clients.values_mut().flat_map(|client| client.deferred.drain(..)))
             {
@@ -284,7 +288,10 @@ impl SoftState {
 
     fn apply_advisory_request(&mut self, request: AdvisoryRequest) {
         let Some(holder_id) = self.advisory.handle_request(request) else { return };
-        let needs_lock = matches!(request.action, AdvisoryAction::Lock) && request.client_id != holder_id;
+        // A non-blocking request fails and does not wait, so it is no reason to discard the holder's changes.
+        let needs_lock = request.action == AdvisoryAction::Lock
+            && !request.confirms_conflict
+            && request.client_id != holder_id;
         let requester = self.clients.get(&request.client_id).filter(|_| needs_lock);
         // A blocking request is repeated after half of its client's lease.
         let repeat_timeout = requester.map(|client| client.lease.lock().duration * 3 / 4);

@@ -310,8 +310,11 @@ impl<'a> Stream<'a> {
             }
             ClientMessage::HostUnreachable(host_id) => {
                 // Other clients may not have detected the fault yet, and the next host may be unreachable too.
-                if context.shards.record_unreachable_host(client_id, host_id) {
-                    context.update_state(|state| state.restart_deadlines(context.get_time(), |_| true));
+                // A complaint is repeated while it has no effect, and must not then postpone the fence of a stuck client.
+                if let Some(is_first) = context.shards.record_unreachable_host(client_id, host_id) {
+                    context.update_state(|state| {
+                        state.restart_deadlines(context.get_time(), |id| is_first || id == client_id)
+                    });
                 }
             }
             ClientMessage::RequestCredit { kind, required_bytes, desired_bytes } => {

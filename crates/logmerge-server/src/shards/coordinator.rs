@@ -57,6 +57,29 @@ struct HostState {
     failure_time: Duration,
 }
 
+impl HostState {
+    fn new(id: HostId, now: Duration, lease: Duration) -> Self {
+        Self {
+            id,
+            report_time: now,
+            lag_marker: (0, now),
+            timely_time: now,
+            usable_time: now + lease / 10,
+            complaint_times: BTreeMap::new(),
+            exclusion_end_time: Duration::ZERO,
+            exclusion_count: 0,
+            excluding_client_id: ClientId::default(),
+            failure_count: 0,
+            failure_time: now,
+        }
+    }
+
+    /// Returns whether the host had no complaint.
+    fn record_complaint(&mut self, client_id: ClientId, now: Duration) -> bool {
+        self.complaint_times.insert(client_id, now).is_none() && self.complaint_times.len() == 1
+    }
+}
+
 #[derive(Default)]
 struct ShardState {
     report_time: Duration,
@@ -140,19 +163,10 @@ impl ShardCoordinator {
     fn record_report(&self, host_id: HostId, applied_index: u64, shards: Vec<ShardReport>) {
         let reports = &mut *self.reports.lock();
         let (now, map) = (self.get_time(), self.get_map());
-        let host = reports.hosts.entry(host_id.server_id).or_insert_with(|| HostState {
-            id: host_id,
-            report_time: now,
-            lag_marker: (0, now),
-            timely_time: now,
-            usable_time: now + self.settings().lease / 10,
-            complaint_times: BTreeMap::new(),
-            exclusion_end_time: Duration::ZERO,
-            exclusion_count: 0,
-            excluding_client_id: ClientId::default(),
-            failure_count: 0,
-            failure_time: now,
-        });
+        let host = reports
+            .hosts
+            .entry(host_id.server_id)
+            .or_insert_with(|| HostState::new(host_id, now, self.settings().lease));
         if host.id != host_id {
             host.complaint_times.clear();
             host.exclusion_end_time = Duration::ZERO;
@@ -205,12 +219,12 @@ impl ShardCoordinator {
         self.host.state_change_awaited.notify_one();
     }
 
-    /// Returns whether the shards of `host_id` can move to another host.
-    pub fn record_unreachable_host(&self, client_id: ClientId, host_id: HostId) -> bool {
+    /// If the shards of `host_id` can move to another host, returns whether this is the first complaint that has yet to move them.
+    pub fn record_unreachable_host(&self, client_id: ClientId, host_id: HostId) -> Option<bool> {
         let hosts = &mut self.reports.lock().hosts;
         let host =
             hosts.get_mut(&host_id.server_id).filter(|host| host.id == host_id && host_id != self.host.id);
-        host.map(|host| host.complaint_times.insert(client_id, self.get_time())).is_some()
+        Some(host?.record_complaint(client_id, self.get_time()))
     }
 
     /// The oldest wait for each client, in the shards that are still reporting.
@@ -453,6 +467,38 @@ fn exclude_unreachable_hosts(
             host.exclusion_count += 1;
             host.excluding_client_id = client_ids[0];
             excluded_count += 1;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn complaints_that_exclude_no_host_count_as_the_first_only_once() {
+        let lease = Duration::from_secs(10);
+        let create_host = |server_id| {
+            (server_id, HostState::new(HostId { server_id, incarnation: 0 }, Duration::ZERO, lease))
+        };
+        let [excluded_id, slow_id] = [1, 2].map(ServerId::for_voter);
+        let mut hosts = BTreeMap::from([excluded_id, slow_id].map(create_host));
+        hosts.get_mut(&excluded_id).unwrap().exclusion_end_time = Duration::MAX;
+        let members = [Member {
+            id: slow_id,
+            address: String::new(),
+            condition: ServerCondition::Slow,
+            feed_source: None,
+            delay: Duration::ZERO,
+            load: Default::default(),
+        }];
+        for period_index in 0..30 {
+            let now = lease / 10 * period_index;
+            assert_eq!(
+                hosts.get_mut(&slow_id).unwrap().record_complaint(ClientId(1), now),
+                period_index == 0
+            );
+            exclude_unreachable_hosts(&mut hosts, &members, 10, now, lease);
         }
     }
 }

@@ -156,6 +156,7 @@ pub struct ClusterState {
 
 impl StateMachine for ClusterState {
     type Version1 = version_1::ClusterState;
+    type Version2 = version_2::ClusterState;
     type Command = Command;
     type Output = Output;
 

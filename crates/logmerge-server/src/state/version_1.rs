@@ -35,6 +35,7 @@ pub struct ClusterState {
 impl From<ClusterState> for super::ClusterState {
     fn from(state: ClusterState) -> Self {
         Self {
+            needs_discard_fence: state.round.count_discarded_nodes() > 0,
             applied_index: state.applied_index,
             id_floor: state.id_floor,
             placement: std::sync::Arc::new(state.placement.into()),

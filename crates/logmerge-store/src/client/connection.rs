@@ -16,9 +16,6 @@ use crate::protocol::{RequestError, StoreRequest, StoreResult};
 const MAX_BACKGROUND_WRITE_BYTES: usize = 8 << 20;
 /// An upper bound on the memory of a background write, other than its blocks.
 const BACKGROUND_WRITE_OVERHEAD_BYTES: usize = 4 << 10;
-/// A last resort. A silent store loses its connection within half a lease, and to repeat a request that is waiting in a
-/// queue would only add to the load.
-const REQUEST_TIMEOUT_LEASES: u32 = 30;
 /// A store is slow if it does not answer within `lease / SLOW_RESPONSE_DIVISOR`: 50 ms by default.
 pub const SLOW_RESPONSE_DIVISOR: u32 = 200;
 
@@ -48,8 +45,9 @@ impl StoreConnection {
         self.rpc_client.address()
     }
 
+    /// Has no timeout. A silent store loses its connection within half a lease, and one with a hung disk fails the request.
     pub async fn call(&self, request: &StoreRequest) -> StoreResult {
-        let result = self.rpc_client.call(request, self.lease * REQUEST_TIMEOUT_LEASES).await;
+        let result = self.rpc_client.call(request, Duration::MAX).await;
         result.map_err(|error| RequestError::Unavailable(error.to_string()))?
     }
 

@@ -14,6 +14,8 @@ use crate::protocol::{
 };
 
 const MAX_CONCURRENT_REQUESTS: usize = 128;
+/// A last resort, since a reader hedges.
+const READ_PROGRESS_TIMEOUT_LEASES: u32 = 30;
 
 pub(super) async fn serve_connections(state: Arc<NodeState>, listener: &mut Listener) {
     let mut connections = JoinSet::new();
@@ -62,7 +64,9 @@ async fn handle_request(state: &NodeState, request: StoreRequest) -> StoreResult
             state.observe_epoch(epoch)?;
             Ok(StoreResponse::BlockIndexes(vec![state.storage.list_intact_blocks(segment_id)]))
         }
-        StoreRequest::Read(ids) => read_blocks(state, ids, Duration::MAX).await,
+        StoreRequest::Read(ids) => {
+            read_blocks(state, ids, state.get_lease() * READ_PROGRESS_TIMEOUT_LEASES).await
+        }
         StoreRequest::Fetch { generation_nonce, ids } => {
             state.check_generation(generation_nonce)?;
             read_blocks(state, ids, state.get_lease()).await

@@ -1,0 +1,68 @@
+//! A client keeps its changes unless another one has to wait for them, and no wait exceeds its limit.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use logmerge_fs::{FileSystem, Options};
+use logmerge_rpc::Role;
+use logmerge_runtime::{ByteSize, Settings};
+use logmerge_testkit::{ClusterOptions, NodeId, TestCluster};
+use tokio::time::{sleep, timeout};
+
+const LEASE: Duration = Duration::from_secs(10);
+const STORES: [NodeId; 3] = [NodeId::Store(0), NodeId::Store(1), NodeId::Store(2)];
+const MIB: usize = 1 << 20;
+
+async fn connect_client(cluster: &TestCluster, host: &str) -> FileSystem {
+    FileSystem::connect(cluster.create_transport(host, Role::Client), Options::for_mount(host)).await.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn client_whose_writes_are_queued_for_over_30_leases_is_not_fenced() {
+    let cluster = TestCluster::start(Settings::default()).await;
+    let reader = connect_client(&cluster, "reader").await;
+    STORES.iter().for_each(|store| cluster.network().set_bandwidth(&store.to_host(), 10_000));
+    let commit_file = async |name| {
+        let writer = connect_client(&cluster, name).await;
+        writer.write(name, vec![1; 4 * MIB]).await.unwrap();
+        let (result, attributes) = tokio::join!(writer.commit(), reader.metadata(name));
+        result.and(attributes).unwrap();
+    };
+    timeout(200 * LEASE, join_all(["first", "second"].map(commit_file))).await.unwrap();
+    assert_eq!(cluster.sum_counters()["client_fences"], 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_leader_does_not_grant_the_space_of_a_client_that_has_not_reconnected() {
+    let settings = Settings { commit_interval: 100 * LEASE, ..Settings::default() };
+    // About 46 MiB are available, and data credit costs twice its size.
+    let options = ClusterOptions { settings, store_capacity: ByteSize::mib(78), ..ClusterOptions::default() };
+    let cluster = TestCluster::start_with_options(options).await;
+    let (holder, writer) =
+        (connect_client(&cluster, "holder").await, connect_client(&cluster, "writer").await);
+    writer.write("output", Vec::new()).await.unwrap();
+    writer.commit().await.unwrap();
+    holder.write("held", vec![1; 15 * MIB]).await.unwrap();
+    writer.write("output", vec![2]).await.unwrap();
+    cluster.network().isolate_host("holder");
+    cluster.stop_node(cluster.wait_for_leader().await).await;
+    timeout(LEASE * 9 / 10, writer.write("output", vec![2; 15 * MIB])).await.unwrap_err();
+    cluster.network().heal_partitions();
+    holder.commit().await.unwrap();
+    writer.write("output", vec![2; 15 * MIB]).await.unwrap();
+    writer.commit().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn several_unreachable_hosts_delay_a_lock_request_no_longer_than_one() {
+    for phase_index in 0..4 {
+        let options = ClusterOptions { shard_server_count: 3, ..ClusterOptions::default() };
+        let cluster = TestCluster::start_with_options(options).await;
+        let client = connect_client(&cluster, "client").await;
+        sleep(2 * LEASE + LEASE / 80 + LEASE / 40 * phase_index).await;
+        (0..3).for_each(|index| {
+            cluster.network().partition_hosts("client", &NodeId::ShardServer(index).to_host())
+        });
+        timeout(LEASE / 2, client.metadata("absent")).await.unwrap().unwrap_err();
+    }
+}
