@@ -75,7 +75,7 @@ struct AttemptRunner {
     settings: Arc<Settings>,
     server: ServerClient,
     blocks: BlockClient,
-    /// The cluster map in `blocks` has at least this epoch.
+    /// Of the cluster map that was last fetched for an assignment.
     map_epoch: u64,
     completed_count: Counter,
     failed_count: Counter,
@@ -147,7 +147,7 @@ impl AttemptRunner {
     }
 
     async fn execute_assignment(&mut self, assignment: &Assignment) -> Result<AttemptResult, BlockError> {
-        if self.map_epoch < assignment.map_epoch {
+        if self.map_epoch != assignment.map_epoch {
             self.map_epoch = self.blocks.refresh_map().await?.epoch;
         }
         let Assignment { attempt_id, generation_nonce, .. } = *assignment;

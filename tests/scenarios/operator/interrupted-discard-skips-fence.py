@@ -18,7 +18,9 @@ NAMES = [f"sample-{index:03}" for index in range(200)]
 
 
 def run_test(binary, directory, is_control):
-    cluster = NetworkCluster(binary, directory, mount_count=1, settings=["lease=4s", "mount_worker=false", "commit_interval=1h"])
+    cluster = NetworkCluster(
+        binary, directory, mount_count=1, settings=["lease=4s", "mount_worker=false", "commit_interval=1h"]
+    )
     results_directory = cluster.get_mount_point(0) / "results"
     results_directory.mkdir()
     write_synced_file(cluster.get_mount_point(0) / "file", b"")
@@ -54,7 +56,8 @@ def run_test(binary, directory, is_control):
 
     cluster.start_and_mount("mount-1")
     actual, expected = (
-        sum((cluster.get_mount_point(index) / "results" / name).exists() for name in NAMES) for index in range(2)
+        sum((cluster.get_mount_point(index) / "results" / name).exists() for name in NAMES)
+        for index in range(2)
     )
     print(f"expected: both mounts find the same names, fewer than {len(NAMES)}")
     print(f"actual:   the old mount finds {actual}, and a new one {expected}")

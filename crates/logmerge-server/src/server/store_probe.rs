@@ -67,8 +67,10 @@ impl Node {
     /// Runs from the start of a term, since the verification of a generation needs the stores. Returns after stepping down.
     pub(super) async fn monitor_store_reachability(&self, witnesses: &Witnesses) -> Result<(), NotLeader> {
         let (leadership, lease) = (&witnesses.leadership, self.transport.environment().settings.lease);
+        let mut connected_ids = Vec::new();
         loop {
             sleep(lease / 4).await;
+            let previous_ids = std::mem::take(&mut connected_ids);
             let state = leadership.read(Clone::clone);
             let map = state.cluster_map();
             let servers = match self.get_leader() {
@@ -86,10 +88,15 @@ impl Node {
                 _ => (0, server_index),
             });
             let (peer_group_count, successor_index) = group_counts.max().unwrap_or_default();
-            let own_group_count = count_writable_groups(
-                map,
-                &probe_stores(&self.transport, &map.store_addresses, lease / 10).await,
-            );
+            connected_ids = probe_stores(&self.transport, &map.store_addresses, lease / 10).await;
+            let mut usable_ids = connected_ids.clone();
+            // A store that has run for two rounds without a report cannot connect to this server, and so frees nothing. The term
+            // lasts until the dead clients are fenced.
+            if let Some(leader) = self.get_leader().filter(|leader| leader.start_time.elapsed() > lease * 2) {
+                usable_ids
+                    .retain(|store_id| leader.is_store_up(*store_id) || !previous_ids.contains(store_id));
+            }
+            let own_group_count = count_writable_groups(map, &usable_ids);
             if peer_group_count > own_group_count {
                 tracing::warn!(
                     own_group_count,

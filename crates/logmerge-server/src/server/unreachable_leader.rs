@@ -26,9 +26,10 @@ pub(super) struct UnreachableReport(Mutex<Option<(u32, Instant)>>);
 impl Leader {
     fn are_most_clients_silent(&self) -> bool {
         let leases = self.leadership.read(|state| Vec::from_iter(state.get_client_leases()));
-        let silent_clients = leases
-            .iter()
-            .filter(|(client_id, lease)| self.sessions.get_lease_age(*client_id) > Some(*lease / 4));
+        let silent_clients = leases.iter().filter(|(client_id, lease)| {
+            !self.sessions.has_client_connected(*client_id)
+                || self.sessions.get_lease_age(*client_id) > Some(*lease / 4)
+        });
         silent_clients.count() > leases.len() / 2
     }
 }
@@ -57,6 +58,7 @@ impl Node {
         loop {
             requests.changed().await.map_err(|_| NotLeader)?;
             let successor_index = *requests.borrow_and_update();
+            leader.sessions.handle_unreachable_report();
             self.handle_leadership_request(leader, successor_index);
         }
     }

@@ -93,7 +93,7 @@ impl Lease {
 
     /// Restarts the lease after a time in which this leader could not have received a renewal.
     pub fn extend_after_pause(&mut self, now: Duration) {
-        self.renewed_at = now;
+        self.renewed_at = self.renewed_at.max(now);
     }
 
     /// `blocks_locks` is whether a lock request or lock recovery waits for the client.

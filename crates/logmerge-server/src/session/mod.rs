@@ -285,6 +285,15 @@ impl SessionService {
         *self.context.space_request_time.lock()
     }
 
+    pub fn handle_unreachable_report(&self) {
+        self.context.state.lock().handle_unreachable_report(self.context.get_time());
+    }
+
+    /// Whether the client has opened a stream in this term.
+    pub fn has_client_connected(&self, client_id: ClientId) -> bool {
+        self.context.get_lease(client_id).is_some_and(|lease| lease.lock().stream_number.is_some())
+    }
+
     /// Of this leader and the registered clients.
     pub fn get_shortest_lease(&self) -> Duration {
         let leases = self.context.leases.lock();

@@ -335,9 +335,19 @@ impl SoftState {
     /// Starts a tick. If the last is long ago, this leader could not receive messages, so all deadlines start anew.
     pub fn start_tick(&mut self, now: Duration) {
         if now > std::mem::replace(&mut self.advanced_at, now) + self.shortest_lease / 2 {
-            self.clients.values().for_each(|client| client.lease.lock().extend_after_pause(now));
+            self.restart_leases(now);
+        }
+    }
 
-            self.restart_deadlines(now, |_| true);
+    fn restart_leases(&mut self, now: Duration) {
+        self.clients.values().for_each(|client| client.lease.lock().extend_after_pause(now));
+        self.restart_deadlines(now, |_| true);
+    }
+
+    /// A client cannot reach this leader. If none has so far, nobody waits, and their silence is no reason for a fence.
+    pub fn handle_unreachable_report(&mut self, now: Duration) {
+        if self.clients.values().all(|client| client.lease.lock().stream_number.is_none()) {
+            self.restart_leases(now);
         }
     }
 

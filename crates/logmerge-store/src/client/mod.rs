@@ -7,7 +7,7 @@ mod replicate;
 mod segment_writer;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use logmerge_format::{BlockError, BlockId, SegmentId, StoreId};
@@ -51,6 +51,8 @@ struct ClientState {
     server_client: ServerClient,
     placement: RwLock<Option<Arc<Placement>>>,
     generation_nonce: AtomicU64,
+    /// `placement` is of an earlier generation. After a restore, its epoch may exceed the current one.
+    is_placement_outdated: AtomicBool,
     /// Held during a map request. The value is the number of the last request that succeeded.
     completed_refresh_number: tokio::sync::Mutex<u64>,
     started_refresh_count: AtomicU64,
@@ -77,6 +79,7 @@ impl BlockClient {
             server_client,
             placement: RwLock::default(),
             generation_nonce: AtomicU64::new(0),
+            is_placement_outdated: AtomicBool::new(false),
             completed_refresh_number: Default::default(),
             started_refresh_count: AtomicU64::new(0),
             background_writes: Mutex::default(),
@@ -95,11 +98,14 @@ impl BlockClient {
 
     /// From now on, only stores of this generation accept the client's writes. Its leader must have the client's allocations.
     pub fn set_generation_nonce(&self, generation_nonce: u64) {
-        self.0.generation_nonce.store(generation_nonce, Ordering::Relaxed);
+        if ![0, generation_nonce].contains(&self.get_generation_nonce()) {
+            self.0.is_placement_outdated.store(true, Ordering::SeqCst);
+        }
+        self.0.generation_nonce.store(generation_nonce, Ordering::SeqCst);
     }
 
     fn get_generation_nonce(&self) -> u64 {
-        self.0.generation_nonce.load(Ordering::Relaxed)
+        self.0.generation_nonce.load(Ordering::SeqCst)
     }
 
     pub(crate) fn create_fetch_request(&self, ids: &[BlockId]) -> StoreRequest {
@@ -165,7 +171,7 @@ impl BlockClient {
     }
 
     async fn get_placement(&self) -> Result<Arc<Placement>, BlockError> {
-        match self.get_cached_placement() {
+        match self.get_cached_placement().filter(|_| !self.0.is_placement_outdated.load(Ordering::SeqCst)) {
             Some(placement) => Ok(placement),
             None => Box::pin(self.refresh_placement()).await,
         }
@@ -196,7 +202,11 @@ impl BlockClient {
     /// Ignores a map older than the cached one, which a deposed leader may send.
     pub(crate) fn install_map(&self, map: ClusterMap) {
         let mut placement = self.0.placement.write();
-        if map.groups.is_empty() || placement.as_ref().is_some_and(|current| current.map.epoch > map.epoch) {
+        if map.groups.is_empty() {
+            return;
+        }
+        let is_outdated = self.0.is_placement_outdated.swap(false, Ordering::SeqCst);
+        if !is_outdated && placement.as_ref().is_some_and(|current| current.map.epoch > map.epoch) {
             return;
         }
         let get_connection = |(&store_id, address): (&StoreId, &String)| {

@@ -100,7 +100,24 @@ impl NodeState {
         self.check_index()
     }
 
+    /// Earlier format versions stored no capacity, so only the servers know the previous one.
+    async fn check_registered_capacity(&self) {
+        while let Some(refusal) = &self.storage.lowered_capacity_refusal {
+            if let Ok(ServerResponse::Status(status)) =
+                self.server_client.call(ServerRequest::GetStatus).await
+            {
+                let store = status.stores.iter().find(|store| store.index == self.store_id);
+                if store.is_some_and(|store| store.capacity_bytes > self.storage.get_capacity_bytes()) {
+                    self.stop_store(refusal.clone()).await
+                }
+                return;
+            }
+            tokio::time::sleep(self.get_poll_interval()).await;
+        }
+    }
+
     async fn register_store(&self) {
+        self.check_registered_capacity().await;
         let capacity_bytes = self.storage.get_capacity_bytes();
         let has_blocks = self.storage.get_used_bytes() > 0;
         let failure_domain = self.failure_domain.clone();

@@ -13,14 +13,14 @@ use logmerge_rpc::messages::{
     RaftPosition, ServedGeneration, ServerRequest, ServerResponse, WitnessRecord, WitnessReport,
     WitnessRequest,
 };
-use logmerge_runtime::{Disk, DiskFile};
+use logmerge_runtime::{Disk, DiskFile, replace_file};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::NodeState;
 use super::generations::KnownNonces;
 use crate::protocol::RequestError;
-use crate::storage::{decode_with_checksum, encode_with_checksum};
+use crate::storage::{BlockStorage, decode_with_checksum, encode_with_checksum};
 
 const FILE_NAME: &str = "log-position";
 /// Term, index, seconds since 1970, store count and generation nonce. With their checksum they fit in one sector.
@@ -29,7 +29,7 @@ type StoredRecord = [u64; 5];
 type StoredRecordVersion2 = [u64; 4];
 
 pub(super) struct Witness {
-    file: Arc<dyn DiskFile>,
+    file: Mutex<Arc<dyn DiskFile>>,
     /// Held from the comparison with `record` until its replacement.
     write_permit: Arc<tokio::sync::Mutex<()>>,
     record: Mutex<Option<WitnessRecord>>,
@@ -55,13 +55,19 @@ fn read_record(file: &dyn DiskFile) -> Option<WitnessRecord> {
     })
 }
 
-fn write_record(file: &dyn DiskFile, record: WitnessRecord) -> io::Result<()> {
+fn write_record(disk: &dyn Disk, file: &mut Arc<dyn DiskFile>, record: WitnessRecord) -> io::Result<()> {
     let WitnessRecord { position, generation_nonce, time, store_count } = record;
     let time_seconds = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
     let stored: StoredRecord =
         [position.term, position.index, time_seconds, store_count.into(), generation_nonce];
-    file.write_all_at(&encode_with_checksum(&stored), 0)?;
-    file.sync_data()
+    let bytes = encode_with_checksum(&stored);
+    // A write in place needs no free space, but fails if its page is unreadable.
+    if file.write_all_at(&bytes, 0).and_then(|()| file.sync_data()).is_err() {
+        let result = replace_file(disk, FILE_NAME, &bytes);
+        *file = disk.open_file(FILE_NAME)?;
+        return result;
+    }
+    Ok(())
 }
 
 impl Witness {
@@ -73,7 +79,7 @@ impl Witness {
         }?;
         Ok(Self {
             record: Mutex::new(read_record(&*file)),
-            file,
+            file: Mutex::new(file),
             write_permit: Arc::default(),
             leader_answer_time: Mutex::default(),
             accepted_nonce: AtomicU64::new(0),
@@ -81,11 +87,16 @@ impl Witness {
     }
 
     /// Stores `record` in place of an earlier one of its generation, or of `expected`. Blocks.
-    fn replace_record(&self, expected: Option<WitnessRecord>, record: WitnessRecord) -> io::Result<()> {
+    fn replace_record(
+        &self,
+        disk: &dyn Disk,
+        expected: Option<WitnessRecord>,
+        record: WitnessRecord,
+    ) -> io::Result<()> {
         let current = *self.record.lock();
         let same_generation = current.filter(|current| current.generation_nonce == record.generation_nonce);
         if same_generation.map_or(current == expected, |current| current.position < record.position) {
-            write_record(&*self.file, record)?;
+            write_record(disk, &mut self.file.lock(), record)?;
             *self.record.lock() = Some(record);
         }
         Ok(())
@@ -100,12 +111,13 @@ impl NodeState {
 
     async fn replace_record(&self, expected: Option<WitnessRecord>, record: WitnessRecord) {
         let (witness, permit) = (self.witness.clone(), self.witness.write_permit.clone().lock_owned().await);
-        let replace_record = move |_: &_| {
+        let replace_record = move |storage: &BlockStorage| {
             let _permit = permit;
-            witness.replace_record(expected, record)
+            witness.replace_record(storage.disk(), expected, record)
         };
         if let Err(error) = self.storage.run_blocking(replace_record).await {
             tracing::warn!(store_id = self.store_id.0, %error, "write log position failed");
+            self.storage.record_write_error(error.into());
         }
     }
 

@@ -88,6 +88,10 @@ impl BlockStorage {
         self.write_queue.lock().last_error.take()
     }
 
+    pub fn record_write_error(&self, error: RequestError) {
+        self.write_queue.lock().last_error = Some(error);
+    }
+
     fn drain_write_queue(&self) {
         loop {
             let mut batch = Vec::new();
@@ -151,7 +155,7 @@ impl BlockStorage {
             } else if used_bytes + size_bytes > self.get_capacity_bytes() {
                 self.metrics.refused_writes.inc();
                 let error = self.create_full_error();
-                self.write_queue.lock().last_error = Some(error.clone());
+                self.record_write_error(error.clone());
                 let _ = result_sender.send(Err(error));
             } else {
                 used_bytes += size_bytes;
@@ -165,7 +169,7 @@ impl BlockStorage {
             tracing::error!(%error, block_count = new_blocks.len(), "write blocks failed");
         }
         if let Err(error) = &result {
-            self.write_queue.lock().last_error = Some(error.clone());
+            self.record_write_error(error.clone());
         }
         for result_sender in result_senders {
             let _ = result_sender.send(result.clone());

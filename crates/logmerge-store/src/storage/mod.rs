@@ -90,6 +90,8 @@ pub struct BlockStorage {
     /// Separate, so that long-lived blocks are not mixed with new ones and copied repeatedly.
     compaction_appender: Mutex<Option<Appender>>,
     has_new_corruption: AtomicBool,
+    /// The store must stop with this error if it last registered with a higher capacity.
+    pub lowered_capacity_refusal: Option<String>,
     metrics: StorageMetrics,
 }
 
@@ -115,8 +117,10 @@ impl BlockStorage {
         let open_file = || disk.open_file(BLOCK_FILE_NAME).map(|file| ZoneFile { file, geometry });
         let uncached_file = ZoneFile { file: disk.open_uncached_file(BLOCK_FILE_NAME)?, geometry };
         let index = recovery::recover_index(&uncached_file, options.cluster_id)?;
-        capacity::check_and_record_capacity(&*disk, &uncached_file, &index.zones)?;
+        let lowered_capacity_refusal =
+            capacity::check_and_record_capacity(&*disk, &uncached_file, &index.zones)?;
         Ok(Arc::new(Self {
+            lowered_capacity_refusal,
             index: Mutex::new(index),
             file: open_file()?,
             uncached_file,

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, ensure};
 use logmerge_admin::AdminClient;
-use logmerge_check::fsck::{FsckOptions, LostMetadata, check_cluster, find_lost_metadata};
+use logmerge_check::fsck::{FsckOptions, LostMetadata, ProblemKind, check_cluster, find_lost_metadata};
 use logmerge_format::{BlockId, NodeRef};
 use logmerge_fs::{FileSystem, Options};
 
@@ -70,20 +70,25 @@ async fn repair_files(admin: &AdminClient, options: &GlobalOptions) -> anyhow::R
     let check = check_cluster(transport, &fsck_options, &|_| {});
     let report = admin.run_with_leader(check, |error| eprintln!("waiting: {error}")).await??;
     admin.free_leaked_blocks(&report.leaked_blocks).await?;
-    if !report.inconsistent_files.is_empty() {
+    let is_root_missing = report.problem_counts.contains_key(&ProblemKind::MissingRoot);
+    if is_root_missing {
+        print_line("creating the root directory again, with mode 0755")?;
+    }
+    if is_root_missing || !report.inconsistent_files.is_empty() {
         let file_system = FileSystem::connect(
             options.create_admin_transport()?,
             Options::for_mount("discard-lost-metadata"),
         )
         .await?;
-        let mut result = Ok(());
+        let mut failed_inodes = Vec::new();
         for inode in report.inconsistent_files {
-            let repair = file_system.repair_stored_length(inode).await;
-            result = result
-                .and(repair.with_context(|| format!("repair failed; remove this file (inode={inode})")));
+            if let Err(error) = file_system.repair_stored_length(inode).await {
+                eprintln!("repair failed: {error} (inode={inode})");
+                failed_inodes.push(inode.0);
+            }
         }
         file_system.close().await?;
-        result?;
+        ensure!(failed_inodes.is_empty(), "repair failed; remove these files (inodes={failed_inodes:?})");
     }
     Ok(())
 }

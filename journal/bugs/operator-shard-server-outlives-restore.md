@@ -1,0 +1,5 @@
+# A shard server that ran through a restore served the abandoned state
+
+A tester (a model) found it with `operator/shard-server-outlives-restore`. A mount listed 1 of 3,001 synced files, a synced append was lost, and calls hung.
+
+**Cause, fix and cost.** See [the account of all such nodes](nodes-outlive-restore.md). **Test.** The script.

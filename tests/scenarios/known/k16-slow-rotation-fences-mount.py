@@ -1,0 +1,41 @@
+"""A mount that gets its new credentials three leases late loses an uncommitted write that another mount waits for.
+
+Usage: SCRIPT LOGMERGE_BINARY [--control]
+With --control it gets them at once.
+"""
+
+import os
+import shutil
+import time
+
+from fixture.files import try_call, write_synced_file
+from fixture.isolation import run_scenario
+from fixture.network_cluster import NetworkCluster
+from fixture.processes import start_process
+
+
+def run_test(binary, directory, is_control):
+    cluster = NetworkCluster(binary, directory, mount_count=1, settings=["lease=4s", "commit_interval=1h"])
+
+    def copy_credentials():
+        shutil.copytree(directory / "credentials", directory / "remote" / "credentials", dirs_exist_ok=True)
+
+    copy_credentials()
+    cluster.node_config_paths["mount-1"] = shutil.copy(cluster.config_path, directory / "remote")
+    cluster.start_and_mount("mount-1")
+    reader_path, writer_path = (cluster.get_mount_point(index) / "file" for index in range(2))
+    write_synced_file(writer_path, b"")
+    descriptor = os.open(writer_path, os.O_WRONLY)
+    os.write(descriptor, b"result")
+    cluster.check_command("credentials", "rotate")
+    if not is_control:
+        time.sleep(3)
+        start_process(reader_path.read_bytes)
+        time.sleep(9)
+    copy_credentials()
+    result = try_call(os.fsync, descriptor)
+    print(f"expected: fsync succeeds\nactual:   {result}")
+    return result != "ok"
+
+
+run_scenario(run_test)
