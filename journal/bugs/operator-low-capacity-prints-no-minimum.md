@@ -2,4 +2,4 @@
 
 A tester (a model) found it with `operator/low-capacity-prints-no-minimum`.
 
-**Cause.** An earlier check in the index recovery. **Fix.** The capacity check covers that case too. **Test.** The script. **Cost.** The refusal comes after the index is loaded.
+**Cause.** An earlier check in the index recovery. **Fix.** That check prints a minimum too. **Test.** The script. **Cost.** It counts the whole file as used, so less may suffice.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use logmerge_fs::{FileSystem, Options};
 use logmerge_rpc::Role;
-use logmerge_runtime::{ByteSize, Settings};
+use logmerge_runtime::{ByteSize, Disk, Settings};
 use logmerge_testkit::{ClusterOptions, NodeId, TestCluster};
 use tokio::time::{sleep, timeout};
 
@@ -65,4 +65,24 @@ async fn several_unreachable_hosts_delay_a_lock_request_no_longer_than_one() {
         });
         timeout(LEASE / 2, client.metadata("absent")).await.unwrap().unwrap_err();
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn store_without_a_capacity_file_exits_if_its_capacity_was_lowered_too_far() {
+    let options = ClusterOptions { store_capacity: ByteSize::mib(78), ..ClusterOptions::default() };
+    let cluster = TestCluster::start_with_options(options).await;
+    let client = connect_client(&cluster, "client").await;
+    client.write("file", vec![1; 15 * MIB]).await.unwrap();
+    client.close().await.unwrap();
+    sleep(LEASE).await;
+    // The blocks take nine zones of 2 MiB, so one is empty at the lower capacity.
+    for (capacity_mib, expected) in [(20, true), (40, false)] {
+        cluster.set_store_capacity(ByteSize::mib(capacity_mib));
+        cluster.get_disk(STORES[0]).remove_file("capacity").ok();
+        cluster.restart_node(STORES[0]).await;
+        sleep(LEASE).await;
+        let failure = cluster.find_store_failure(STORES[0]);
+        assert_eq!(failure.is_some_and(|error| error.to_string().contains("minimum_bytes")), expected);
+    }
+    cluster.wait_until_healthy().await;
 }

@@ -623,8 +623,8 @@ async fn fence_acknowledges_a_commit_only_when_the_witnesses_have_recorded_it() 
 async fn no_block_is_written_before_the_witnesses_have_recorded_its_segment() {
     let cluster = TestCluster::start(Settings::default()).await;
     partition_servers_from_stores(&cluster);
-    let client = connect_client(&cluster).await;
-    timeout(LEASE, commit_file(&client, "file")).await.unwrap_err();
+    // The first client commits the root directory.
+    assert!(timeout(LEASE, connect_client(&cluster)).await.is_err());
     assert_eq!(STORES.map(|store| cluster.get_store_used_bytes(store)), [0; 3]);
 }
 

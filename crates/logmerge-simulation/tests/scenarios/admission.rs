@@ -4,8 +4,9 @@ use std::cell::Cell;
 use std::path::Path;
 
 use futures::future::join_all;
+use logmerge_format::{BlockId, BlockRef, SegmentId};
 use logmerge_rpc::messages::{ServerRequest, ServerResponse, SnapshotRequest, SnapshotResponse};
-use logmerge_runtime::Disk;
+use logmerge_runtime::replace_file;
 use logmerge_simulation::{LEASE, Simulation, connect_client, remove_contents};
 use logmerge_testkit::NodeId;
 use tokio::time::sleep;
@@ -200,7 +201,12 @@ async fn shrink_stores(cluster: &TestCluster, mut capacity: ByteSize) {
         capacity = ByteSize(capacity.as_u64() - (2 << 20));
         cluster.set_store_capacity(capacity);
         // The minimum of a store that knows its previous capacity counts dead blocks too, and is less than 95% full.
-        (0..3).for_each(|index| cluster.get_disk(NodeId::Store(index)).remove_file("capacity").unwrap());
+        // So each gets a `capacity` file with the value zero. The checksum of block zero is the plain CRC.
+        let checksum = BlockRef::new(BlockId { segment_id: SegmentId(0), block_index: 0 }, &[0; 8]).checksum;
+        let contents = [[0; 8], checksum.to_le_bytes()].concat();
+        (0..3).for_each(|index| {
+            replace_file(cluster.get_disk(NodeId::Store(index)), "capacity", &contents).unwrap()
+        });
         join_all((0..3).map(|index| cluster.restart_node(NodeId::Store(index)))).await;
         sleep(LEASE / 20).await;
     }

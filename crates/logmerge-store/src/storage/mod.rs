@@ -116,6 +116,7 @@ impl BlockStorage {
         }
         let open_file = || disk.open_file(BLOCK_FILE_NAME).map(|file| ZoneFile { file, geometry });
         let uncached_file = ZoneFile { file: disk.open_uncached_file(BLOCK_FILE_NAME)?, geometry };
+        capacity::check_file_size(&uncached_file)?;
         let index = recovery::recover_index(&uncached_file, options.cluster_id)?;
         let lowered_capacity_refusal =
             capacity::check_and_record_capacity(&*disk, &uncached_file, &index.zones)?;

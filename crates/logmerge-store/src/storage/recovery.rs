@@ -50,13 +50,6 @@ impl ReadErrors {
 pub fn recover_index(file: &ZoneFile, cluster_id: ClusterId) -> Result<BlockIndex, StoreError> {
     let geometry = file.geometry;
     let zone_count = file.file.get_length()?.div_ceil(geometry.zone_bytes.into()) as u32;
-    if zone_count > geometry.max_zone_count || geometry.get_capacity_bytes() == 0 {
-        return Err(StoreError::Refused(format!(
-            "capacity is too small for the existing block file (file_bytes={}, zone_bytes={})",
-            geometry.get_file_offset(zone_count, 0),
-            geometry.zone_bytes
-        )));
-    }
 
     // A file's data may hold records of another cluster. Their generations differ, so a scan that enters it takes none.
     let mut zones = ZoneTable::new(geometry, cluster_id.0 >> 32);

@@ -76,7 +76,7 @@ impl ZoneTable {
 
     /// Free zones, plus those by which the file may still grow.
     pub fn count_available_zones(&self) -> usize {
-        self.free_indexes.len() + (self.geometry.max_zone_count as usize).saturating_sub(self.zones.len())
+        self.free_indexes.len() + self.geometry.max_zone_count as usize - self.zones.len()
     }
 
     /// Opens a zone under a new generation, unless that would leave fewer than `reserved_count` available.
