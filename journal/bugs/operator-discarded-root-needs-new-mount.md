@@ -4,4 +4,4 @@ A tester (a model) found it with `operator/discarded-root-needs-new-mount`.
 
 **Cause.** Only a connecting client creates a missing root, and the command connected only to repair a regular file.
 
-**Fix.** It also connects if the root is missing, and prints the new mode. **Test.** The script. **Cost.** None.
+**Fix.** It always connects. **Test.** The script. **Cost.** None.

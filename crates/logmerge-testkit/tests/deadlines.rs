@@ -19,16 +19,18 @@ async fn connect_client(cluster: &TestCluster, host: &str) -> FileSystem {
 
 #[tokio::test(start_paused = true)]
 async fn client_whose_writes_are_queued_for_over_30_leases_is_not_fenced() {
-    let cluster = TestCluster::start(Settings::default()).await;
+    let options =
+        ClusterOptions { server_count: 1, store_count: 1, worker_count: 0, ..ClusterOptions::default() };
+    let cluster = TestCluster::start_with_options(options).await;
     let reader = connect_client(&cluster, "reader").await;
-    STORES.iter().for_each(|store| cluster.network().set_bandwidth(&store.to_host(), 10_000));
+    cluster.network().set_bandwidth(&STORES[0].to_host(), 20_000);
     let commit_file = async |name| {
         let writer = connect_client(&cluster, name).await;
         writer.write(name, vec![1; 4 * MIB]).await.unwrap();
         let (result, attributes) = tokio::join!(writer.commit(), reader.metadata(name));
         result.and(attributes).unwrap();
     };
-    timeout(200 * LEASE, join_all(["first", "second"].map(commit_file))).await.unwrap();
+    timeout(60 * LEASE, join_all(["first", "second"].map(commit_file))).await.unwrap();
     assert_eq!(cluster.sum_counters()["client_fences"], 0);
 }
 

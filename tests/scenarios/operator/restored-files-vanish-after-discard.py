@@ -35,7 +35,11 @@ def list_intact_names(directory):
 
 def main(binary, directory, is_control):
     cluster = NetworkCluster(
-        binary, directory, settings=["lease=4s"], store_capacity="1GiB", is_started=False
+        binary,
+        directory,
+        settings=["lease=4s", "commit_interval=1h"],
+        store_capacity="1GiB",
+        is_started=False,
     )
     cluster.start_and_mount(*cluster.servers, *cluster.stores, "worker-0", "mount-0", "mount-1")
     first_directory, second_directory = (

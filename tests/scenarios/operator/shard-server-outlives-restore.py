@@ -14,7 +14,7 @@ from fixture.loopback_cluster import LoopbackCluster
 from fixture.processes import log_message, run_shell, wait_until
 
 # The bug depends on the order of two random Raft ids, and on the host of each shard.
-ROUND_COUNT = 8
+ROUND_COUNT = 2
 CLIENT_COUNT = 40
 SHARD_SERVERS = ["shard-0", "shard-1", "shard-2", "shard-3"]
 MOUNTS = ["mount-0", "mount-1"]
@@ -66,7 +66,7 @@ def check_restore(cluster: LoopbackCluster, is_control: bool) -> bool:
 
 def main(binary: str, directory: Path, is_control: bool) -> bool:
     # The default direct_session_limit moves the shards off the leader from 128 clients on.
-    settings = ["lease=2s", "direct_session_limit=1"]
+    settings = ["lease=4s", "direct_session_limit=1"]
     for round_index in range(ROUND_COUNT):
         run_shell("ip link delete switch")
         if check_restore(

@@ -70,11 +70,11 @@ async fn repair_files(admin: &AdminClient, options: &GlobalOptions) -> anyhow::R
     let check = check_cluster(transport, &fsck_options, &|_| {});
     let report = admin.run_with_leader(check, |error| eprintln!("waiting: {error}")).await??;
     admin.free_leaked_blocks(&report.leaked_blocks).await?;
-    let is_root_missing = report.problem_counts.contains_key(&ProblemKind::MissingRoot);
-    if is_root_missing {
+    if report.problem_counts.contains_key(&ProblemKind::MissingRoot) {
         print_line("creating the root directory again, with mode 0755")?;
     }
-    if is_root_missing || !report.inconsistent_files.is_empty() {
+    // Connecting creates a missing root, which the check does not report if no item remains.
+    if admin.get_status().await?.commit_count > 0 {
         let file_system = FileSystem::connect(
             options.create_admin_transport()?,
             Options::for_mount("discard-lost-metadata"),
