@@ -139,22 +139,30 @@ impl Leader {
         map.groups.len() - count_writable_groups(map, &store_ids)
     }
 
-    /// While a group or the Raft log is unwritable, a healthy client may be unable to commit and release a lock. A fence
+    /// While a group, the Raft log or its witnesses' record is unwritable, a healthy client may be unable to commit and release a lock. A fence
     /// would only discard its changes. Silent and evicted clients are still fenced, and so are those that are cut off: they
     /// cannot reach a majority of some group, counting only the stores that are available.
-    pub async fn extend_revocations_during_store_outages(&self) -> Result<(), NotLeader> {
+    pub async fn extend_revocations_during_store_outages(
+        &self,
+        witnesses: &Witnesses,
+    ) -> Result<(), NotLeader> {
         let mut availability_start_times = BTreeMap::<StoreId, Instant>::new();
-        let mut log_progress_time = Instant::now();
+        let [mut log_progress_time, mut witness_progress_time] = [Instant::now(); 2];
         loop {
             let get_applied_index = || self.leadership.read(ClusterState::applied_index);
             let (applied_index, had_pending_commands) =
                 (get_applied_index(), self.leadership.has_pending_commands());
+            let witness_position = witnesses.get_insufficient_position();
             tokio::time::sleep(self.lease() / 50).await;
+            if witness_position.is_none() || witnesses.get_insufficient_position() != witness_position {
+                witness_progress_time = Instant::now();
+            }
             if !had_pending_commands || get_applied_index() != applied_index {
                 log_progress_time = Instant::now();
             }
             // A stall of less than the shortest permitted lease causes no fence, and must not postpone one either.
-            let is_log_stalled = log_progress_time.elapsed() >= self.lease() / logmerge_rpc::MAX_LEASE_RATIO;
+            let is_log_stalled = log_progress_time.min(witness_progress_time).elapsed()
+                >= self.lease() / logmerge_rpc::MAX_LEASE_RATIO;
             let store_ids: Vec<_> = (self.store_health.lock().iter())
                 .filter_map(|(&store_id, health)| (!health.may_delay_writes()).then_some(store_id))
                 .collect();

@@ -266,7 +266,7 @@ impl Node {
                 leader.monitor_server_lag(),
                 leader.monitor_quorum_round_trip(),
                 leader.probe_reporting_stores(),
-                leader.extend_revocations_during_store_outages(),
+                leader.extend_revocations_during_store_outages(&witnesses),
             )
         };
         futures::try_join!(witnesses.maintain_records(), self.monitor_store_reachability(&witnesses), serve)

@@ -95,6 +95,12 @@ impl Witnesses {
         changes.wait_for(|recorded| *recorded >= Some(position)).await.expect("self owns the sender");
     }
 
+    /// Returns what a majority has recorded, if a caller waits for more.
+    pub(super) fn get_insufficient_position(&self) -> Option<RaftPosition> {
+        let position = self.majority_position.borrow().unwrap_or_default();
+        (position < *self.required_position.borrow()).then_some(position)
+    }
+
     pub(super) fn has_store_answered(&self, store_id: StoreId) -> bool {
         self.positions.lock().contains_key(&store_id)
     }
