@@ -92,6 +92,13 @@ impl CachedFile {
 
     /// Called before a WRITE that [may be split](may_be_split_write). Makes the client announce the release of an unprotected file.
     pub async fn prepare_split_write(&self) -> Result<()> {
+        let may_start =
+            |state: &FileState| state.may_continue_write || state.split_writes.repeated_read_count == 0;
+        if !may_start(&self.lock_state()) {
+            let _waiting = self.clone().record_lock_holder();
+            let wait = self.wait_until(|state| may_start(state));
+            let _ = Box::pin(timeout(self.kernel().get_caller_timeout(), wait)).await;
+        }
         let needs_lock = |state: &FileState| !state.is_protected() && !state.may_continue_write;
         if needs_lock(&self.lock_state()) {
             let _waiting = self.clone().record_lock_holder();
@@ -113,6 +120,9 @@ impl CachedFile {
             let may_be_continuation = state.may_continue_write
                 && kind == ChangeKind::Direct
                 && (!state.is_protected() || state.has_lock(LockMode::Exclusive));
+            if !may_be_continuation {
+                state.split_writes.finish_run();
+            }
             state.confirm_earlier_requests();
             state.may_continue_write = may_be_continuation;
             if kind == ChangeKind::Direct {
@@ -189,6 +199,10 @@ impl FileChange {
     /// Writes back and drops the pages that a change of `length` bytes at `offset`, or at the end, makes outdated. They are not
     /// filled until the result is dropped.
     pub async fn invalidate_pages(&self, offset: Option<u64>, length: u64) -> WrittenPages {
+        if self.kind == ChangeKind::Direct {
+            let bytes = offset.map_or(WHOLE_FILE, |offset| offset..offset + length);
+            self.file().lock_state().split_writes.record_write(self.thread_id, bytes);
+        }
         loop {
             let written_pages = self.attempt_invalidation(offset, length).await;
             if self.file().lock_state().try_resume_change() {

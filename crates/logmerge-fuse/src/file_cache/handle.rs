@@ -43,6 +43,15 @@ pub struct PageRead {
     size_version: u64,
 }
 
+/// Counts a read in [`super::split_writes::SplitWrites::repeated_read_count`].
+struct RepeatedRead<'a>(&'a CachedFile);
+
+impl Drop for RepeatedRead<'_> {
+    fn drop(&mut self) {
+        self.0.update_state(|state| state.split_writes.repeated_read_count -= 1);
+    }
+}
+
 impl CacheHandle {
     pub async fn register(file: CachedFile, kind: HandleKind, opener_id: u32) -> Result<Self> {
         let mut watch = None;
@@ -122,6 +131,29 @@ impl CacheHandle {
         self.file.admit_with_true_size(thread_id, None).await
     }
 
+    /// Runs a direct `read` of `bytes`. If that may have seen a part of a `writev`, repeats it after the end of that call.
+    pub async fn read_between_writes<T, F: Future<Output = Result<T>>>(
+        &self,
+        bytes: Range<u64>,
+        thread_id: u32,
+        read: impl Fn() -> F,
+    ) -> Result<T> {
+        let count_writes =
+            |state: &FileState| state.split_writes.count_complete_writes(state.may_continue_write);
+        let start_count = count_writes(&self.file.lock_state());
+        let output = read().await?;
+        let may_be_torn = |state: &FileState| {
+            state.split_writes.may_be_torn(thread_id, &bytes, start_count, state.may_continue_write)
+        };
+        if !may_be_torn(&self.file.lock_state()) {
+            return Ok(output);
+        }
+        self.file.lock_state().split_writes.repeated_read_count += 1;
+        let _repeated_read = RepeatedRead(&self.file);
+        Box::pin(self.file.wait_for_callers(|state| !state.may_continue_write)).await;
+        Box::pin(read()).await
+    }
+
     /// Called after a read that bypasses the page cache. If that has seen a running change of the size, `splice` and page faults
     /// must see it too.
     pub async fn wait_for_running_resize(&self, file: &File, thread_id: u32) -> Result<()> {
@@ -155,7 +187,11 @@ impl CacheHandle {
         loop {
             let (_request, needs_size) = tokio::select! {
                 biased;
-                request = file.admit_with_true_size(read.thread_id, Some(&read.access)) => (request?, true),
+                request = file.admit_with_true_size(read.thread_id, Some(&read.access)) => match request {
+                    Ok(request) => (request, true),
+                    // A restoration needs a path to the file.
+                    Err(error) => (Box::pin(self.admit_unpadded_read(&read.access)).await?.ok_or(error)?, false),
+                },
                 request = Box::pin(self.admit_without_size(&read.access)) => (request?, false),
                 // This unlocks the pages, and the kernel repeats a failed readahead.
                 () = self.wait_for_deadlock(&read.access) => return Err(Error::from_errno(libc::ETIMEDOUT)),
@@ -185,15 +221,22 @@ impl CacheHandle {
         loop {
             file.wait_until(|state| state.may_block_restoration(access)).await;
             tokio::time::sleep(BLOCKED_RESTORATION_DELAY).await;
-            let request = file.admit_request(access).await?;
-            file.kernel().watchdog.wait_until_idle().await;
-            file.kernel().check_not_closing()?;
-            if range.end <= file.kernel().file_system.get_attributes(file.inode).await?.size_bytes {
+            if let Some(request) = self.admit_unpadded_read(access).await? {
                 return Ok(request);
             } else if self.try_fail_readahead(range.clone()) {
                 return Err(Error::from_errno(libc::ETIMEDOUT));
             }
         }
+    }
+
+    /// Returns `None` unless all pages of `access` are inside the file.
+    async fn admit_unpadded_read(&self, access: &Access) -> Result<Option<RequestGuard>> {
+        let kernel = self.file.kernel();
+        let request = self.file.admit_request(access).await?;
+        kernel.watchdog.wait_until_idle().await;
+        kernel.check_not_closing()?;
+        let size_bytes = kernel.file_system.get_attributes(self.file.inode).await?.size_bytes;
+        Ok(matches!(access, Access::Read { range, .. } if range.end <= size_bytes).then_some(request))
     }
 
     async fn wait_for_deadlock(&self, access: &Access) {

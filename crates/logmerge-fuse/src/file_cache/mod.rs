@@ -24,6 +24,7 @@ mod pages;
 mod pending_reads;
 mod restoration;
 mod size;
+mod split_writes;
 mod state;
 mod table;
 #[cfg(test)]
@@ -39,6 +40,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use logmerge_fs::{Attributes, FileSystem, FileType, InodeNumber, LockMode};
+use tokio::sync::OnceCell;
 use tokio::time::timeout;
 
 pub use self::abort::{delay_abort, run_until_aborted};
@@ -82,6 +84,7 @@ pub struct FileCaches {
     pub pending_reads: PendingReads,
     table: FileTable,
     kernel: Arc<KernelAccess>,
+    page_eviction: OnceCell<()>,
 }
 
 async fn visit_files<F: Future<Output = ()>>(files: Vec<CachedFile>, visit: impl FnMut(CachedFile) -> F) {
@@ -91,7 +94,12 @@ async fn visit_files<F: Future<Output = ()>>(files: Vec<CachedFile>, visit: impl
 impl FileCaches {
     pub fn new(file_system: FileSystem, own_mount: Arc<OwnMount>, watchdog: Arc<Watchdog>) -> Self {
         let kernel = Arc::new(KernelAccess::new(file_system, own_mount, watchdog));
-        Self { pending_reads: PendingReads::default(), table: FileTable::new(&kernel), kernel }
+        Self {
+            pending_reads: PendingReads::default(),
+            table: FileTable::new(&kernel),
+            kernel,
+            page_eviction: OnceCell::new(),
+        }
     }
 
     pub fn get_file(&self, inode: InodeNumber) -> CachedFile {
@@ -188,7 +196,17 @@ impl FileCaches {
     /// Returns when the kernel's copies of `inodes` need no stronger lock than `retained`.
     pub async fn release_locks(&self, inodes: &[InodeNumber], retained: Option<LockMode>) {
         let files = inodes.iter().filter_map(|inode| self.table.find_file(*inode)).collect();
-        visit_files(files, |file| async move { file.release_lock(retained).await }).await
+        self.release_files(files, retained).await
+    }
+
+    async fn release_files(&self, files: Vec<CachedFile>, retained: Option<LockMode>) {
+        let has_reachable_pages = files.iter().any(|file| file.lock_state().has_reachable_pages);
+        visit_files(files, |file| async move { file.release_lock(retained).await }).await;
+        if has_reachable_pages && self.kernel.watchdog.is_connection_aborted() {
+            let evict_pages =
+                || async { _ = timeout(self.kernel.lease / 2, self.kernel.own_mount.evict_pages()).await };
+            Box::pin(self.page_eviction.get_or_init(evict_pages)).await;
+        }
     }
 
     /// Called after an outage, so that later appends get their true positions.
@@ -201,6 +219,6 @@ impl FileCaches {
     /// Called before the client closes. Makes every later access to a file that is still open fail.
     pub async fn invalidate_open_files(&self) {
         self.kernel.is_closing.store(true, Ordering::SeqCst);
-        visit_files(self.table.list_files(), |file| async move { file.release_lock(None).await }).await
+        self.release_files(self.table.list_files(), None).await
     }
 }

@@ -8,6 +8,7 @@ use rangemap::RangeSet;
 
 use super::pages::{Conflict, PageState, WHOLE_FILE, get_page_bytes};
 use super::size::{KernelSize, ReplyEffect, SizeState};
+use super::split_writes::SplitWrites;
 use super::time_slice::TimeSlice;
 use super::zeroing::ZeroingThreads;
 use crate::linux::notifications::UNBOUNDED_BYTES;
@@ -125,6 +126,7 @@ pub struct FileState {
     pub has_buffered_write: bool,
     /// The call that sent the last WRITE may send more, which must be applied under the same lock.
     pub may_continue_write: bool,
+    pub split_writes: SplitWrites,
     /// The thread that sent the last direct WRITE, and the number of that request.
     pub last_writer: (u32, u64),
     /// Whether an OPEN for reading has been answered, so that requests can lock pages.
@@ -158,6 +160,7 @@ impl FileState {
             zeroing: ZeroingThreads::default(),
             has_buffered_write: false,
             may_continue_write: false,
+            split_writes: SplitWrites::default(),
             last_writer: (0, 0),
             has_reachable_pages: false,
             has_had_page_read: false,

@@ -31,7 +31,9 @@ impl OpenFiles {
         let open_file = self.handles.inspect(handle, Arc::clone)?;
         open_file.cache.file.prepare_direct_read().await?;
         let (_, file) = self.get_current_file(file_system, handle).await?;
-        let slices = file.read_slices(offset, length, LockMode::Shared).await?;
+        let read = || file.read_slices(offset, length, LockMode::Shared);
+        let bytes = offset..offset + length as u64;
+        let slices = open_file.cache.read_between_writes(bytes, file_system.caller().id, read).await?;
         open_file.cache.wait_for_running_resize(&file, file_system.caller().id).await?;
         Ok(slices)
     }

@@ -10,6 +10,7 @@
 //! See `journal/permission-refresh.md`.
 
 pub mod mount_paths;
+mod page_eviction;
 
 use std::ffi::OsStr;
 use std::hash::{BuildHasher, RandomState};

@@ -19,7 +19,8 @@ mod timer;
 
 use std::fs::File;
 use std::io;
-use std::os::fd::{AsRawFd, BorrowedFd, IntoRawFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, IntoRawFd, RawFd};
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
@@ -38,7 +39,7 @@ use tokio_util::task::AbortOnDropHandle;
 use self::memory::{SLOT_COUNT, SharedMemory};
 pub use self::process::run_watchdog;
 use self::timer::{ExpiryTimer, read_clock};
-use crate::linux::notifications::POLL_INTERVAL;
+use crate::linux::notifications::{POLL_INTERVAL, is_connected};
 use crate::own_mount::identify_file;
 
 /// An argument with which [`mount`](crate::mount) runs the current executable, which must then call [`run_watchdog`].
@@ -56,6 +57,8 @@ pub struct Watchdog {
     namespace_descriptor: RawFd,
     free_slots: Mutex<Vec<usize>>,
     device: OnceLock<File>,
+    /// Identifies the connection, whose number the kernel reuses after the unmount.
+    abort_file: OnceLock<Option<File>>,
     is_expired: watch::Sender<bool>,
     /// Cancelled if the watchdog cannot be restarted.
     pub failure: CancellationToken,
@@ -109,9 +112,18 @@ impl Watchdog {
         let memory = SharedMemory::map_file(&memory_file)?;
         memory.lease_nanos.store(lease.as_nanos() as u64, SeqCst);
         memory.mount_process_id.store(rustix::process::getpid().as_raw_pid(), SeqCst);
-        let (free_slots, device, is_expired, failure) = Default::default();
+        let (free_slots, device, abort_file, is_expired, failure) = Default::default();
         let namespace_descriptor = pin_mount_namespace()?;
-        Ok(Self { memory, memory_file, namespace_descriptor, free_slots, device, is_expired, failure })
+        Ok(Self {
+            memory,
+            memory_file,
+            namespace_descriptor,
+            free_slots,
+            device,
+            abort_file,
+            is_expired,
+            failure,
+        })
     }
 
     /// Starts the watchdog, and restarts it if it is killed. It exits after this process or the connection ends.
@@ -127,6 +139,7 @@ impl Watchdog {
         if let Err(error) = abort::start_abort_process(&self.memory, self.memory_file.try_clone()?) {
             tracing::info!(%error, "no process aborts the connection if the mount and its watchdog are killed");
         }
+        self.abort_file.get_or_init(|| abort::open_abort_file(&self.memory).ok());
         let device = clone_device(session_device)?;
         let mut command = Command::new("/proc/self/exe");
         command.arg0("logmerge").arg(WATCHDOG_ARGUMENT).current_dir("/");
@@ -147,6 +160,15 @@ impl Watchdog {
     /// A device for notifications.
     pub fn device(&self) -> &File {
         self.device.get().expect("the watchdog starts before the first request")
+    }
+
+    /// Whether the connection has ended although the file system still exists, as after `umount -f` with open files.
+    pub fn is_connection_aborted(&self) -> bool {
+        let Some(Some(first_file)) = self.abort_file.get() else { return false };
+        let get_inode = |file: &File| file.metadata().ok().map(|metadata| metadata.ino());
+        !is_connected(self.device().as_fd())
+            && abort::open_abort_file(&self.memory)
+                .is_ok_and(|file| get_inode(&file) == get_inode(first_file))
     }
 
     /// Returns `None` if every slot is in use.
