@@ -1,7 +1,7 @@
 """After `umount -f` of a busy mount, its mappings and sendfile must not return data that another mount has replaced.
 
 Usage: forced-umount-keeps-old-data.py LOGMERGE [--control]
-With --control, the mount process gets SIGKILL instead.
+With --control, the mount process gets SIGKILL instead. With --map-twice the page has a second mapping.
 """
 
 import errno
@@ -9,6 +9,7 @@ import mmap
 import os
 import signal
 import subprocess
+import sys
 import time
 
 from fixture.isolation import IS_CONTROL, run_scenario
@@ -44,6 +45,11 @@ def test_forced_umount(binary, directory, is_control):
     descriptor = os.open(mount_points[1] / "file", os.O_RDONLY)
     mapping = mmap.mmap(descriptor, 3, prot=mmap.PROT_READ)
     assert read_with_sendfile(descriptor) == read_mapping(mapping) == b"old"
+    mappings = [
+        mapping,
+        *([mmap.mmap(descriptor, 3, prot=mmap.PROT_READ)] if "--map-twice" in sys.argv else []),
+    ]
+    assert all(each_mapping[:3] == b"old" for each_mapping in mappings)
     if IS_CONTROL:
         os.kill(int((directory / "mount-1" / "pid").read_text()), signal.SIGKILL)
     else:

@@ -1,13 +1,14 @@
 """If a mount past its lease is killed together with its watchdog, calls on it hang until `umount -f`.
 
 Usage: k24-killed-mount-and-watchdog-hang.py LOGMERGE_BINARY [--control]
-With --control only the mount process is killed.
+With --control only the mount process is killed. With --kill-abort-process the `fuse-abort` processes are killed first.
 """
 
 import ctypes
 import mmap
 import os
 import signal
+import sys
 import time
 from pathlib import Path
 
@@ -45,6 +46,12 @@ def list_children(process_id: int) -> list[int]:
     ]
 
 
+def list_abort_processes() -> list[int]:
+    """/proc shows only this scenario's PID namespace."""
+    paths = Path("/proc").glob("[0-9]*/comm")
+    return [int(path.parent.name) for path in paths if path.read_text() == "fuse-abort\n"]
+
+
 def run_test(binary: str, directory: Path, is_control: bool) -> bool:
     cluster = NetworkCluster(binary, directory, mount_count=2)
     path, mount_id = cluster.get_mount_point(0) / "file", cluster.processes["mount-0"].pid
@@ -57,7 +64,8 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
     time.sleep(0.3)
     flags[START_FAULT] = 1
     time.sleep(12)
-    for process_id in [*([] if is_control else watchdog_ids), mount_id]:
+    auxiliary_ids = [*(list_abort_processes() if "--kill-abort-process" in sys.argv else []), *watchdog_ids]
+    for process_id in [*([] if is_control else auxiliary_ids), mount_id]:
         os.kill(process_id, signal.SIGKILL)
     time.sleep(1)
     start_process(stat_path, path)

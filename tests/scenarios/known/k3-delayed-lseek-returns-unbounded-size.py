@@ -2,12 +2,13 @@
 
 Usage: k3-delayed-lseek-returns-unbounded-size.py LOGMERGE_BINARY [--control]
 The lease is 2 s. A SCHED_FIFO process occupies the caller's core for 0.9 s, from just before the mount's reply.
-With --control it does so for 0.12 s.
+With --control it does so for 0.12 s. With --check-delay the append must also take less than a third of the lease.
 """
 
 import mmap
 import os
 import signal
+import sys
 import time
 from pathlib import Path
 
@@ -37,6 +38,7 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
     core, *other_cores = sorted(os.sched_getaffinity(0), reverse=True)
     os.sched_setaffinity(0, other_cores)
     cluster = NetworkCluster(binary, directory, mount_count=2, settings=["lease=2s"])
+    max_seconds = 0.0
     for attempt in range(1, ATTEMPT_COUNT + 1):
         local_path, remote_path = (cluster.get_mount_point(index) / f"file-{attempt}" for index in range(2))
         local_path.write_bytes(LINE)
@@ -54,14 +56,16 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
         time.sleep(0.03)
         cluster.signal_nodes(["mount-0"], signal.SIGCONT)
         time.sleep(0.02)
+        start_time = time.monotonic()
         os.write(append_descriptor, LINE)
+        max_seconds = max(max_seconds, time.monotonic() - start_time)
         for process_id in process_ids:
             os.waitpid(process_id, 0)
         if results[0] not in (100, 200):
             break
     print("expected: 100 or 200")
-    print(f"actual:   {results[0]} (attempt={attempt})")
-    return results[0] not in (100, 200)
+    print(f"actual:   {results[0]} (attempt={attempt}, slowest append: {max_seconds:.2f} s)")
+    return results[0] not in (100, 200) or ("--check-delay" in sys.argv and max_seconds > 2 / 3)
 
 
 run_scenario(run_test)

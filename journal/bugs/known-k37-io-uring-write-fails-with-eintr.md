@@ -1,0 +1,8 @@
+# A write through `io_uring` at the old end of a file fails with `EINTR`
+
+Script: `known/k37-io-uring-write-fails-with-eintr`. It is the open remainder of [K37](known-k37-stdio-write-fails-with-eintr.md). On a write-only descriptor it needs no race.
+
+A worker of `io_uring` shows no system call, so the mount cannot tell whether the write has `RWF_APPEND`. Either guess could put data at the wrong offset.
+
+An unbounded size for every write-only file would remove the case without a race, and the `EINVAL` of `programs/seek-end-lock-fails-on-write-only-file`. It was rejected without a trial:
+appends to those files would then get [`SIGXFSZ`](known-k38-append-gets-sigxfsz.md) under `ulimit -f`, which is worse than an error without effect.
