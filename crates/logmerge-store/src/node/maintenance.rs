@@ -43,16 +43,23 @@ pub(super) async fn run_scrubber(state: Arc<NodeState>) {
     let wait_for_rate_limit = |cost_bytes: usize| {
         sleep(Duration::from_secs_f64(cost_bytes as f64 / settings.scrub_rate.as_u64() as f64))
     };
-    let mut is_first_pass = true;
-    loop {
-        for zone_index in 0..state.storage.count_zones() {
+    let storage = &state.storage;
+    let scrub_zone_headers = |zone_indexes: Vec<u32>| async move {
+        let mut failed_zones = Vec::new();
+        for zone_index in zone_indexes {
             if let Err(error) =
-                state.storage.run_blocking(move |storage| storage.scrub_zone_header(zone_index)).await
+                storage.run_blocking(move |storage| storage.scrub_zone_header(zone_index)).await
             {
                 tracing::warn!(zone_index, %error, "write zone header failed");
+                failed_zones.push(zone_index);
             }
             wait_for_rate_limit(MIN_SCRUB_COST_BYTES).await;
         }
+        failed_zones
+    };
+    let mut is_first_pass = true;
+    loop {
+        let mut failed_zones = scrub_zone_headers(Vec::from_iter(0..state.storage.count_zones())).await;
         let mut saved_id = state.storage.run_blocking(BlockStorage::load_scrub_position).await;
         let mut save_time = Instant::now();
         let mut ids = state
@@ -73,7 +80,16 @@ pub(super) async fn run_scrubber(state: Arc<NodeState>) {
         }
         is_first_pass = false;
         pass_count.inc();
-        sleep(settings.scrub_interval.max(state.get_poll_interval())).await;
+        let pass_end_time = Instant::now();
+        // This pass has started the repair of the blocks that share a page with an unreadable header.
+        while !failed_zones.is_empty()
+            && pass_end_time.elapsed() + state.get_lease() < settings.scrub_interval
+        {
+            sleep(state.get_lease()).await;
+            failed_zones = scrub_zone_headers(failed_zones).await;
+        }
+        sleep(settings.scrub_interval.saturating_sub(pass_end_time.elapsed()).max(state.get_poll_interval()))
+            .await;
     }
 }
 

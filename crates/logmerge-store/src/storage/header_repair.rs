@@ -2,8 +2,8 @@
 //!
 //! A summary needs no repair: a start scans the records of a zone whose summary is damaged.
 
-use super::layout::{ZoneHeader, ZoneState};
-use super::{BlockStorage, lock_appender};
+use super::layout::{PAGE_BYTES, ZoneHeader, ZoneState};
+use super::{BlockStorage, FIRST_BLOCK_ID, lock_appender};
 use crate::protocol::RequestError;
 
 impl BlockStorage {
@@ -20,10 +20,21 @@ impl BlockStorage {
         let _appenders = (lock_appender(&self.write_appender)?, lock_appender(&self.compaction_appender)?);
         if let Some(header) = self.find_header_replacement(zone_index) {
             tracing::error!(zone_index, "zone header is corrupt or unreadable; rewriting it");
-            self.file.write_header(zone_index, header)?;
+            if self.uncached_file.read_header(zone_index).is_ok() || self.has_block_in_first_page(zone_index)
+            {
+                self.file.write_header(zone_index, header)?;
+            } else {
+                self.file.reset_zone(zone_index, header)?;
+            }
             self.file.file.sync_data()?;
         }
         Ok(())
+    }
+
+    /// A read error may be transient, so an unreadable page is overwritten only after the repair has moved its blocks.
+    fn has_block_in_first_page(&self, zone_index: u32) -> bool {
+        (self.index.lock().iterate_blocks(FIRST_BLOCK_ID))
+            .any(|(_, location)| location.zone_index == zone_index && location.offset < PAGE_BYTES)
     }
 
     /// Returns `None` if the stored header is correct.
