@@ -1,11 +1,23 @@
-# `getcwd` returns a temporary name during another node's exchange
+# Another node's exchange gave `getcwd` a temporary name, and could detach a mount
 
-Open. A tester (a model) found it with `names/getcwd-returns-temporary-name`. While another node repeatedly exchanged two directories that contain mounts,
-735 of 7,371 calls returned a 256-byte name that never existed. Without submounts, none did.
+A tester (a model) found the first with `names/getcwd-returns-temporary-name`: 735 of 7,371 calls returned a 256-byte name that never existed. CI found the second with
+`posix::submounts::submounts_follow_a_remote_exchange`. It recurred once in about 8,000 exchanges on an overloaded host, in a run with a stall of 1.09 s.
 
-**Cause.** It is a regression of [the fix that keeps submounts](names-remote-rename-detaches-mounts.md). FUSE has no notification that exchanges two dentries, so `move_to_temporary_name`
-moves one aside. `getcwd` reads dentries without a request, so the mount cannot delay it.
+**Cause.** A lookup moves a dentry only to a free name, so [the fix that keeps submounts](names-remote-rename-detaches-mounts.md) moved each directory aside first. Up to four threads then
+looked up the same two names. The lost mount was too rare to trace. Reading found five ways to lose it, and each is closed.
 
-**Not reverted,** because the exchange would then detach the mounts permanently, and later writes would go to the directories that they covered. The wrong name is transient and can name no other file.
+| Race | Fix |
+|---|---|
+| An old name was protected for 1 s after the table's change, although the kernel might not have followed | That time does not run during an update |
+| `mountinfo` showed the temporary name, and the table the old or the final one | A path is matched against every possible location |
+| A late revalidation of one directory was answered with the other, which had taken its name | The name is given away only after a grace period |
+| An update that waited for another's thread discarded that thread's result. The next caller's revalidation then got `ESTALE` | Such a restart is delayed to the next request |
+| The stack of a caller that was still on a CPU was read only four times | Only polls of a sleeping thread count |
 
-**Not tried.** Moving aside the directory that contains no working directory, which does not help if both contain one.
+**Fix for the name.** The mount calls `renameat2(RENAME_EXCHANGE)` on itself and answers that RENAME without a change, so the kernel exchanges the dentries in one step (`directories/dentry_exchange.rs`).
+[Where the kernel refuses](names-exchanged-mount-point-has-temporary-name.md), the temporary name remains.
+
+**Failed attempt.** The added checks in LOOKUP first ran on every mount. `nodes_that_exchange_the_same_directories_always_succeed` then stalled and got `ESTALE` in a third of its runs, at a load average of 400.
+The cause was not established. They now run only if the last scan has found a submount, and that test passed 20 of 20.
+
+**Cost.** An exchange of directories with submounts takes about twice as long. The grace period ends after an eighth of a lease.

@@ -45,6 +45,10 @@ impl<K: Copy + Eq + Hash, V, const CAPACITY: usize> RecentMap<K, V, CAPACITY> {
         self.current.get(key).or_else(|| self.previous.get(key))
     }
 
+    pub fn keys(&self) -> impl Iterator<Item = &K> {
+        self.current.keys().chain(self.previous.keys())
+    }
+
     /// Makes `key` the most recent one.
     pub fn get_or_insert_with(&mut self, key: K, create_value: impl FnOnce() -> V) -> &mut V {
         if self.current.len() >= CAPACITY {

@@ -23,7 +23,10 @@ impl KernelDirectories {
                     self.pruner.limit_reported_uses()
                 );
             }
-            InodeEvent::MoveRequested(directory) => self.pruner.prune_before_move(directory).await,
+            InodeEvent::MoveRequested(directory) => {
+                self.start_submount_scan();
+                self.pruner.prune_before_move(directory).await;
+            }
             InodeEvent::Moved(directory) => {
                 self.lookup_barrier.start_notification().await;
                 if self.locations.may_be_cached(directory) {

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use tokio::sync::{OwnedRwLockReadGuard, RwLock};
+use tokio::sync::{OwnedRwLockReadGuard, RwLock, RwLockWriteGuard};
 
 /// Must be dropped after the reply has been written.
 pub type LookupGuard = OwnedRwLockReadGuard<()>;
@@ -30,6 +30,10 @@ impl LookupBarrier {
     /// Returns when every earlier lookup has been answered or will be repeated.
     pub async fn start_notification(&self) {
         self.notification_count.fetch_add(1, Ordering::SeqCst);
-        drop(self.unsent_replies.write().await);
+        drop(self.block_replies().await);
+    }
+
+    pub async fn block_replies(&self) -> RwLockWriteGuard<'_, ()> {
+        self.unsent_replies.write().await
     }
 }

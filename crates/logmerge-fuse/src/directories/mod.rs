@@ -1,5 +1,6 @@
 //! Directories that another node has moved, removed or given to another owner.
 
+mod dentry_exchange;
 mod dentry_paths;
 mod inode_events;
 pub mod lookup_barrier;
@@ -11,9 +12,13 @@ mod submounts;
 mod working_directories;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::time::Instant;
 
 use logmerge_fs::{Directory, FileSystem, InodeUse};
+use parking_lot::Mutex;
 
+use self::dentry_exchange::DentryExchange;
 use self::lookup_barrier::LookupBarrier;
 use self::move_retries::MoveRetries;
 use self::moved_directories::DirectoryLocations;
@@ -22,6 +27,7 @@ use self::stale::Retries;
 use crate::attributes::KernelAttributes;
 use crate::handles::HandleTable;
 use crate::own_mount::OwnMount;
+use crate::threads::RequestThreads;
 
 pub struct KernelDirectories {
     pub locations: DirectoryLocations,
@@ -30,6 +36,13 @@ pub struct KernelDirectories {
     pub retries: Arc<Retries>,
     pub streams: HandleTable<Arc<Directory>>,
     move_retries: MoveRetries,
+    dentry_exchange: DentryExchange,
+    /// Locked while a directory with submounts is moved away from another directory's new name.
+    displacement_lock: tokio::sync::Mutex<()>,
+    /// The result of the last scan, for the whole mount.
+    has_found_submounts: AtomicBool,
+    /// Of `start_submount_scan`.
+    last_scan_time: Mutex<Option<Instant>>,
     /// Shared by the events that access this process's own mount, and so make it busy.
     event_lock: Arc<tokio::sync::RwLock<()>>,
     /// The kernel has the root without a lookup.
@@ -37,6 +50,7 @@ pub struct KernelDirectories {
     file_system: FileSystem,
     attributes: Arc<KernelAttributes>,
     own_mount: Arc<OwnMount>,
+    threads: Arc<RequestThreads>,
 }
 
 impl KernelDirectories {
@@ -44,6 +58,7 @@ impl KernelDirectories {
         file_system: FileSystem,
         attributes: Arc<KernelAttributes>,
         own_mount: Arc<OwnMount>,
+        threads: Arc<RequestThreads>,
         locations: DirectoryLocations,
     ) -> Self {
         Self {
@@ -52,12 +67,17 @@ impl KernelDirectories {
             retries: Arc::default(),
             streams: HandleTable::new(),
             move_retries: MoveRetries::default(),
+            dentry_exchange: DentryExchange::default(),
+            displacement_lock: Default::default(),
+            has_found_submounts: AtomicBool::default(),
+            last_scan_time: Mutex::default(),
             event_lock: Arc::default(),
             _root_use: file_system.use_inode(own_mount.root()),
             locations,
             file_system,
             attributes,
             own_mount,
+            threads,
         }
     }
 }

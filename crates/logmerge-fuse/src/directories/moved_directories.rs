@@ -51,6 +51,23 @@ pub enum Revalidation {
     Other,
 }
 
+/// The directory whose dentry a LOOKUP may be revalidating.
+#[derive(Clone, Copy)]
+pub struct CachedDirectory {
+    pub directory: InodeNumber,
+    /// Whether the dentry still had the name at the start of the LOOKUP.
+    pub has_name: bool,
+}
+
+/// A directory, and the location of its dentry.
+pub type Dentry = (InodeNumber, Location);
+
+pub enum MoveError {
+    /// A name in the new path still has the dentry of a directory with submounts.
+    Blocked(Dentry),
+    Failed(Errno),
+}
+
 #[derive(Default)]
 struct References {
     /// The kernel can drop some references and keep the dentry.
@@ -62,6 +79,10 @@ struct References {
     old_parent: Option<InodeNumber>,
     /// The last attempt to move the dentry to its current path has failed.
     has_failed_move: bool,
+    /// The running updates of its path.
+    update_count: u32,
+    /// When they began.
+    update_start_time: Option<Instant>,
     directory_use: Option<InodeUse>,
     /// The inodes that lookups have last found in the directory, latest first.
     children: VecDeque<InodeNumber>,
@@ -73,6 +94,8 @@ struct DentryMove {
     start_time: Instant,
     /// The directory whose kernel lock the move needs, besides the rename mutex.
     old_parent: Option<InodeNumber>,
+    /// The first old name that a LOOKUP of the current attempt has confirmed.
+    blocking_dentry: Option<Dentry>,
 }
 
 #[derive(Default)]
@@ -122,10 +145,31 @@ impl Dentries {
             .is_some_and(|location| self.directories.get(location) == Some(&directory))
     }
 
+    fn may_have_other_parent(&self, directory: InodeNumber, parent: InodeNumber) -> bool {
+        self.locations.get(&directory).is_some_and(|location| location.0 != parent)
+            || self.references.get(&directory).is_some_and(|references| references.old_parent.is_some())
+    }
+
     fn unhash_directory(&mut self, directory: InodeNumber) {
         if self.is_hashed(directory) {
             self.directories.remove(&self.locations[&directory]);
         }
+    }
+
+    /// Whether the kernel may have the dentry of `directory` at a location that it left at `time`, or may be revalidating it there.
+    /// This table changes before the kernel's cache, which is known to have followed only at the end of an update.
+    fn is_recent_move(&self, directory: InodeNumber, time: Instant) -> bool {
+        let start_time = self.references.get(&directory).and_then(|references| references.update_start_time);
+        start_time.unwrap_or_else(Instant::now) < time + FORMER_LOCATION_TTL
+    }
+
+    /// The directories whose dentries may be at `location`, the likeliest first.
+    fn list_possible_directories(&self, location: &Location) -> impl Iterator<Item = InodeNumber> + use<> {
+        let former = self
+            .former_directories
+            .get(location)
+            .filter(|(directory, time)| self.is_recent_move(*directory, *time));
+        self.directories.get(location).copied().into_iter().chain(former.map(|(directory, _)| *directory))
     }
 
     fn record_child(&mut self, parent: InodeNumber, inode: InodeNumber) {
@@ -244,15 +288,14 @@ impl DirectoryLocations {
         old_parent.is_some()
     }
 
+    pub fn may_have_other_parent(&self, directory: InodeNumber, parent: InodeNumber) -> bool {
+        self.0.lock().may_have_other_parent(directory, parent)
+    }
+
     /// Whether the kernel lacks a dentry of `directory` at `name`, and may have one under another parent.
     pub fn needs_move(&self, directory: InodeNumber, parent: InodeNumber, name: &OsStr) -> bool {
         let dentries = self.0.lock();
-        let has_other_parent = dentries
-            .locations
-            .get(&directory)
-            .is_some_and(|location| location.0 != parent)
-            || dentries.references.get(&directory).is_some_and(|references| references.old_parent.is_some());
-        has_other_parent
+        dentries.may_have_other_parent(directory, parent)
             && !dentries.is_renaming(parent, name)
             && dentries.directories.get(&(parent, name.to_owned())) != Some(&directory)
     }
@@ -314,14 +357,64 @@ impl DirectoryLocations {
     }
 
     /// Returns the directory whose dentry a LOOKUP that starts now may be revalidating, unless that dentry cannot be moved.
-    pub fn find_revalidated_directory(&self, parent: InodeNumber, name: &OsStr) -> Option<InodeNumber> {
+    pub fn find_revalidated_directory(&self, parent: InodeNumber, name: &OsStr) -> Option<CachedDirectory> {
         let (location, dentries) = ((parent, name.to_owned()), self.0.lock());
-        let get_former_directory = || {
-            let (directory, time) = dentries.former_directories.get(&location)?;
-            (time.elapsed() < FORMER_LOCATION_TTL).then_some(directory)
-        };
-        let directory = *dentries.directories.get(&location).or_else(get_former_directory)?;
-        (!dentries.references.get(&directory)?.has_failed_move).then_some(directory)
+        let directory = dentries.list_possible_directories(&location).next()?;
+        let has_name = dentries.directories.contains_key(&location);
+        (!dentries.references.get(&directory)?.has_failed_move)
+            .then_some(CachedDirectory { directory, has_name })
+    }
+
+    /// Whether `path`, which starts at `root`, may have led through the dentry of `directory` in the kernel's cache.
+    pub fn may_traverse(&self, root: InodeNumber, path: &Path, directory: InodeNumber) -> bool {
+        let (dentries, mut parents) = (self.0.lock(), HashSet::from_iter([root]));
+        path.iter().any(|name| {
+            parents = (parents.iter())
+                .flat_map(|parent| dentries.list_possible_directories(&(*parent, name.to_owned())))
+                .collect();
+            parents.contains(&directory)
+        })
+    }
+
+    /// No former location of `directory` expires until [`Self::finish_update`].
+    pub fn start_update(&self, directory: InodeNumber) {
+        self.0.lock().references.entry(directory).and_modify(|references| {
+            references.update_count += 1;
+            references.update_start_time.get_or_insert_with(Instant::now);
+        });
+    }
+
+    pub fn finish_update(&self, directory: InodeNumber) {
+        let Dentries { references, former_directories, .. } = &mut *self.0.lock();
+        let Some(references) = references.get_mut(&directory) else { return };
+        // The kernel may have forgotten the directory meanwhile.
+        references.update_count = references.update_count.saturating_sub(1);
+        if let Some(start_time) = references.update_start_time.take_if(|_| references.update_count == 0) {
+            for (other, time) in former_directories.values_mut() {
+                if *other == directory && start_time < *time + FORMER_LOCATION_TTL {
+                    *time = Instant::now().min(*time + start_time.elapsed());
+                }
+            }
+        }
+    }
+
+    /// Returns whether the thread is in `move_dentry`, whose attempt then fails.
+    pub fn try_block_move(&self, thread_id: u32, dentry: Dentry) -> bool {
+        let moves = &mut self.0.lock().moves;
+        moves
+            .get_mut(&thread_id)
+            .map(|dentry_move| dentry_move.blocking_dentry.get_or_insert(dentry))
+            .is_some()
+    }
+
+    /// Counts a LOOKUP reply, unless `directory` has left `location`.
+    pub fn try_add_reference(&self, directory: InodeNumber, location: Location) -> bool {
+        let mut dentries = self.0.lock();
+        let is_at_location = dentries.directories.get(&location) == Some(&directory);
+        if is_at_location {
+            dentries.references.entry(directory).and_modify(|references| references.lookup_count += 1);
+        }
+        is_at_location
     }
 
     /// Counts a LOOKUP reply that moves no dentry.
@@ -329,7 +422,7 @@ impl DirectoryLocations {
         self.0.lock().references.entry(directory).and_modify(|references| references.lookup_count += 1);
     }
 
-    /// Returns whether `directory` was at `old_location`. A lookup of `new_name` by a thread of this process then moves its dentry.
+    /// Returns whether `directory` may have been at `old_location`. A lookup of `new_name` by a thread of this process then moves its dentry.
     pub fn try_change_name(
         &self,
         directory: InodeNumber,
@@ -337,7 +430,8 @@ impl DirectoryLocations {
         new_name: OsString,
     ) -> bool {
         let mut dentries = self.0.lock();
-        let is_at_location = dentries.directories.get(&old_location) == Some(&directory);
+        let is_at_location = dentries.directories.get(&old_location) == Some(&directory)
+            || dentries.references.contains_key(&directory) && !dentries.is_hashed(directory);
         if is_at_location {
             dentries.remove_directory(directory);
             dentries.insert_directory(directory, (old_location.0, new_name));
@@ -537,39 +631,42 @@ impl DirectoryLocations {
         }
     }
 
+    /// Makes the calling thread count as a dentry move while it runs `system_calls`, which receives the thread's id.
+    pub fn run_as_move<T>(&self, system_calls: impl FnOnce(u32) -> T) -> T {
+        let thread_id = rustix::thread::gettid().as_raw_pid() as u32;
+        let dentry_move = DentryMove { start_time: Instant::now(), old_parent: None, blocking_dentry: None };
+        self.0.lock().moves.insert(thread_id, dentry_move);
+        let result = system_calls(thread_id);
+        self.0.lock().moves.remove(&thread_id);
+        result
+    }
+
     /// Looks up `path` on this process's own mount until the kernel has moved its dentry. Returns the inode that it names.
     pub async fn move_dentry(
         &self,
         root_path: RootPath,
         path: PathBuf,
         timeout: Duration,
-    ) -> Result<InodeNumber, Errno> {
-        let (dentries, deadline) = (self.0.clone(), Instant::now() + timeout);
-        let lookup = tokio::spawn(run_without_descriptors(move || {
-            let thread_id = rustix::thread::gettid().as_raw_pid() as u32;
-            dentries
-                .lock()
-                .moves
-                .insert(thread_id, DentryMove { start_time: Instant::now(), old_parent: None });
-            let result = loop {
-                let result = root_path.resolve_path(&path).and_then(|path| {
-                    wait_for_parent_lock(&path);
-                    let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::STATX_DONT_SYNC;
-                    rustix::fs::statx(CWD, &path, flags, StatxFlags::INO)
-                });
-                dentries.lock().finish_splice(thread_id, !matches!(result, Err(Errno::STALE)));
-                match result {
-                    Err(Errno::STALE) if Instant::now() < deadline => {
-                        std::thread::sleep(LOOKUP_RETRY_INTERVAL)
-                    }
-                    result => break result.map(|status| InodeNumber(status.stx_ino)),
-                }
-            };
-            dentries.lock().moves.remove(&thread_id);
-            result
-        }));
+    ) -> Result<InodeNumber, MoveError> {
+        let (locations, dentries, deadline) = (self.clone(), self.0.clone(), Instant::now() + timeout);
+        let repeat_lookup = move |thread_id| loop {
+            let result = root_path.resolve_path(&path).and_then(|path| {
+                wait_for_parent_lock(&path);
+                let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::STATX_DONT_SYNC;
+                rustix::fs::statx(CWD, &path, flags, StatxFlags::INO)
+            });
+            dentries.lock().finish_splice(thread_id, !matches!(result, Err(Errno::STALE)));
+            if let Some(dentry) = dentries.lock().moves[&thread_id].blocking_dentry.clone() {
+                break Err(MoveError::Blocked(dentry));
+            }
+            match result {
+                Err(Errno::STALE) if Instant::now() < deadline => std::thread::sleep(LOOKUP_RETRY_INTERVAL),
+                result => break result.map(|status| InodeNumber(status.stx_ino)).map_err(MoveError::Failed),
+            }
+        };
+        let lookup = tokio::spawn(run_without_descriptors(move || locations.run_as_move(repeat_lookup)));
         let Ok(Ok(Some(result))) = tokio::time::timeout(timeout, lookup).await else {
-            return Err(Errno::TIMEDOUT);
+            return Err(MoveError::Failed(Errno::TIMEDOUT));
         };
         result
     }
@@ -578,6 +675,22 @@ impl DirectoryLocations {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn every_name_that_a_dentry_may_have_is_protected_during_a_slow_update() {
+        let (locations, [root, moved]) = (DirectoryLocations::default(), [1, 3].map(InodeNumber));
+        locations.record_lookup(1, moved, root, OsStr::new("old"), None);
+        locations.start_update(moved);
+        for name in ["temporary", "new"] {
+            locations.record_lookup(1, moved, root, OsStr::new(name), None);
+        }
+        std::thread::sleep(FORMER_LOCATION_TTL);
+        for name in ["old", "temporary", "new"] {
+            assert!(locations.find_revalidated_directory(root, OsStr::new(name)).is_some());
+            assert!(locations.may_traverse(root, &Path::new(name).join("scratch"), moved));
+        }
+        assert!(!locations.may_traverse(root, Path::new("other/scratch"), moved));
+    }
 
     #[test]
     fn directory_whose_name_has_another_inode_still_needs_a_move() {

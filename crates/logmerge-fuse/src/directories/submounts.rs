@@ -4,79 +4,136 @@
 //! RENAME of it fails with `ENOENT`. So the old name is confirmed, and the caller's next request restarts its system call.
 
 use std::ffi::OsStr;
+use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
 
 use logmerge_fs::{InodeNumber, MAX_NAME_BYTES};
 use logmerge_runtime::HashSet;
 
 use super::KernelDirectories;
 use super::dentry_paths::RootPath;
+use super::moved_directories::{CachedDirectory, Dentry};
 use crate::linux::notifications::POLL_INTERVAL;
-use crate::linux::process::KernelFunctions;
+use crate::linux::process::{KernelFunctions, ThreadStatistics, wait_for_runnable_threads};
 
+/// Counts only the polls at which the thread sleeps.
 const STACK_POLL_COUNT: usize = 4;
+const MIN_SCAN_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Whether the thread's LOOKUP is the revalidation of a dentry. Only root can tell.
 async fn is_revalidating(thread_id: u32) -> Option<bool> {
     rustix::process::geteuid().is_root().then_some(())?;
-    for _ in 0..STACK_POLL_COUNT {
+    let mut poll_count = 0;
+    while poll_count < STACK_POLL_COUNT {
         match KernelFunctions::read_request_stack(thread_id) {
             Some(stack) if stack.contains_any(&["fuse_dentry_revalidate"]) => return Some(true),
             Some(stack) if stack.contains_any(&["fuse_lookup"]) => return Some(false),
             _ => tokio::time::sleep(POLL_INTERVAL).await,
         }
+        poll_count += usize::from(!ThreadStatistics::read(thread_id).is_runnable());
     }
     None
 }
 
 impl KernelDirectories {
-    /// Call it in a LOOKUP of `name`, which no longer names `directory`. Returns whether the reply must name it nevertheless.
+    /// Call it in a LOOKUP of `name`, which `directory` or its dentry has left. Returns whether the reply must name it nevertheless.
     pub async fn protect_submounts(
         self: &Arc<Self>,
         thread_id: u32,
-        directory: InodeNumber,
+        CachedDirectory { directory, has_name }: CachedDirectory,
         (parent, name): (InodeNumber, &OsStr),
     ) -> bool {
-        let was_at_old_name = self.locations.get_directory(parent, name) == Some(directory);
-        if !is_revalidating(thread_id).await.unwrap_or(was_at_old_name)
-            || !self.has_moved_submounts(directory, (parent, name)).await
-        {
+        if !is_revalidating(thread_id).await.unwrap_or(has_name) || !self.has_submounts(directory).await {
             return false;
         }
-        if !self.locations.is_move_thread(thread_id) {
+        if !self.locations.try_block_move(thread_id, (directory, (parent, name.to_owned()))) {
             self.restart_at_next_request(thread_id, directory).await;
             // The notification may have been lost.
             if !self.has_path_update() {
                 self.start_path_updates(HashSet::from_iter([directory]));
             }
-        } else if self.move_to_temporary_name(directory, (parent, name)).await.is_some() {
-            self.start_path_updates(HashSet::from_iter([directory]));
         }
         true
     }
 
+    pub fn has_found_submounts(&self) -> bool {
+        self.has_found_submounts.load(Ordering::SeqCst)
+    }
+
+    /// Call it when another node is about to move a directory. No lookup of its old name may follow.
+    pub(super) fn start_submount_scan(self: &Arc<Self>) {
+        let mut last_time = self.last_scan_time.lock();
+        if last_time.is_none_or(|time| time.elapsed() > MIN_SCAN_INTERVAL) {
+            *last_time = Some(Instant::now());
+            let state = self.clone();
+            tokio::spawn(async move { tokio::task::spawn_blocking(move || state.scan_submounts()).await });
+        }
+    }
+
+    fn scan_submounts(&self) -> Vec<PathBuf> {
+        let paths = self.own_mount.list_submount_paths();
+        self.has_found_submounts.store(!paths.is_empty(), Ordering::SeqCst);
+        paths
+    }
+
     /// Whether `directory` is still in the mounted tree, and is or contains a mount point.
-    async fn has_moved_submounts(
-        &self,
-        directory: InodeNumber,
-        (parent, name): (InodeNumber, &OsStr),
-    ) -> bool {
-        let (root, own_mount) = (self.own_mount.root(), self.own_mount.clone());
-        let get_cached_path = |directory| self.locations.get_relative_path(root, directory);
+    pub async fn has_submounts(self: &Arc<Self>, directory: InodeNumber) -> bool {
         if !self.is_linked(directory).await {
             return false;
         }
-        // The dentry may move during the scan.
-        let mut paths = vec![get_cached_path(parent).map(|path| path.join(name)), get_cached_path(directory)];
         // Leaves the FUSE thread, whose scheduling policy a new thread would inherit.
         tokio::task::yield_now().await;
-        let scan = tokio::task::spawn_blocking(move || own_mount.list_submount_paths());
-        let mount_points = scan.await.unwrap_or_default();
-        paths.push(get_cached_path(directory));
-        paths
-            .iter()
-            .flatten()
-            .any(|path| mount_points.iter().any(|mount_point| mount_point.starts_with(path)))
+        let state = self.clone();
+        let scan = tokio::task::spawn_blocking(move || {
+            let Self { locations, own_mount, .. } = &*state;
+            // The dentry may move during the scan.
+            locations.start_update(directory);
+            let paths = state.scan_submounts();
+            let has_submounts =
+                paths.iter().any(|path| locations.may_traverse(own_mount.root(), path, directory));
+            locations.finish_update(directory);
+            has_submounts
+        });
+        scan.await.unwrap_or_default()
+    }
+
+    /// Returns when each of `thread_ids` has slept or used CPU time, or after an eighth of the lease.
+    pub(super) async fn wait_for_threads(&self, thread_ids: Vec<u32>) {
+        let deadline = Instant::now() + self.file_system.environment().settings.lease / 8;
+        tokio::task::yield_now().await;
+        let _ =
+            tokio::task::spawn_blocking(move || wait_for_runnable_threads(thread_ids, Some(deadline))).await;
+    }
+
+    /// Returns when this process has started the LOOKUP for each dentry that one of `thread_ids` has found so far.
+    pub async fn wait_for_revalidations(&self, thread_ids: Vec<u32>) {
+        self.wait_for_threads(thread_ids).await;
+        let (threads, own_mount) = (self.threads.clone(), self.own_mount.clone());
+        let _ = tokio::spawn(async move { threads.wait_for_queued_requests(&own_mount).await }).await;
+    }
+
+    /// Moves `dentry`, which has submounts, away from a name in the new path of `blocked_directory`.
+    pub(super) async fn displace_dentry(
+        self: &Arc<Self>,
+        dentry: Dentry,
+        blocked_directory: InodeNumber,
+        deadline: Instant,
+    ) {
+        let (_guard, directory) = (self.displacement_lock.lock().await, dentry.0);
+        self.locations.start_update(directory);
+        let is_displaced = match self.move_to_current_path(directory, deadline).await {
+            Ok(()) => true,
+            Err(other) => {
+                other.0 == blocked_directory
+                    && self.try_exchange_dentries([dentry.clone(), other], deadline).await
+            }
+        };
+        if !is_displaced && self.move_to_temporary_name(dentry).await.is_some() {
+            self.start_path_updates(HashSet::from_iter([directory]));
+        }
+        self.locations.finish_update(directory);
     }
 
     /// Whether `directory` has a name.
@@ -84,18 +141,14 @@ impl KernelDirectories {
         self.file_system.get_parent(directory).await.is_ok()
     }
 
-    /// Frees the old name for another directory. After an exchange, the new name is not free either.
+    /// Frees the old name for another directory, if the new name is not free either.
     /// Returns `None` if it has left the dentry alone.
-    async fn move_to_temporary_name(
-        &self,
-        directory: InodeNumber,
-        (parent, old_name): (InodeNumber, &OsStr),
-    ) -> Option<()> {
+    async fn move_to_temporary_name(&self, (directory, (parent, old_name)): Dentry) -> Option<()> {
         // Too long to be the name of a file.
         let name = format!("{:_<1$}", directory.0, MAX_NAME_BYTES + 1);
         let root_path = RootPath::find(&self.own_mount).await.ok()?;
         let path = self.locations.get_relative_path(self.own_mount.root(), parent)?.join(&name);
-        self.locations.try_change_name(directory, (parent, old_name.into()), name.into()).then_some(())?;
+        self.locations.try_change_name(directory, (parent, old_name), name.into()).then_some(())?;
         let lookup = (self.own_mount.clone())
             .run_own_thread(move |_, _| std::fs::symlink_metadata(root_path.resolve_path(&path)?));
         let timeout = self.file_system.environment().settings.lease / 8;

@@ -12,6 +12,7 @@ use rustix::io::Errno;
 
 use super::KernelDirectories;
 use super::dentry_paths::RootPath;
+use super::moved_directories::{Dentry, MoveError};
 use crate::directories::move_retries::wait_until;
 use crate::linux::notifications::POLL_INTERVAL;
 use crate::linux::process::ProgressProbe;
@@ -53,7 +54,9 @@ impl KernelDirectories {
         for directory in directories {
             let (state, guard) = (self.clone(), self.move_retries.path_updates.clone());
             let update = tokio::spawn(async move {
+                state.locations.start_update(directory);
                 state.update_directory_path(directory).await;
+                state.locations.finish_update(directory);
                 drop(guard);
             });
             // Such a rename may hold a kernel lock that the move needs, and wait for the node that waits for this update.
@@ -70,6 +73,21 @@ impl KernelDirectories {
     }
 
     async fn update_directory_path(self: &Arc<Self>, directory: InodeNumber) {
+        // A local rename can hold the kernel's locks while it waits 1.1 leases for a dead node.
+        let deadline = Instant::now() + self.file_system.environment().settings.lease * 2;
+        while let Err(blocking_dentry) = self.move_to_current_path(directory, deadline).await
+            && Instant::now() < deadline
+        {
+            self.displace_dentry(blocking_dentry, directory, deadline).await;
+        }
+    }
+
+    /// Fails if a name in the path still has the dentry of a directory with submounts, and returns that.
+    pub(super) async fn move_to_current_path(
+        &self,
+        directory: InodeNumber,
+        deadline: Instant,
+    ) -> Result<(), Dentry> {
         let (locations, lease) = (&self.locations, self.file_system.environment().settings.lease);
         for thread_id in locations.list_splicing_threads(directory) {
             let is_splicing = || locations.list_splicing_threads(directory).contains(&thread_id);
@@ -77,9 +95,7 @@ impl KernelDirectories {
             let _ = tokio::time::timeout(lease / 8, progress).await;
             locations.confirm_splice(thread_id, directory);
         }
-        // A local rename can hold the kernel's locks while it waits 1.1 leases for a dead node.
-        let timeout = lease * 2;
-        let (deadline, mut previous_path, mut failure_count) = (Instant::now() + timeout, None, 0);
+        let (timeout, mut previous_path, mut failure_count) = (deadline - Instant::now(), None, 0);
         let get_old_name = |directory| locations.get_location(directory).map(|(_, name)| name);
         // Each step can overlap another rename.
         while self.is_linked(directory).await
@@ -87,9 +103,14 @@ impl KernelDirectories {
         {
             match self.file_system.find_directory_path(self.own_mount.root(), directory, get_old_name).await {
                 Ok(path) => match locations.move_dentry(root_path, path.clone(), timeout).await {
-                    Ok(found) if found == directory => return,
+                    Ok(found) if found == directory => return Ok(()),
+                    // The dentry has moved during its revalidation.
+                    Err(MoveError::Blocked((other, _))) if other == directory => {}
+                    Err(MoveError::Blocked(dentry)) => return Err(dentry),
                     _ if previous_path.replace(path.clone()) != Some(path) => failure_count = 1,
-                    Ok(_) | Err(Errno::NOENT) if failure_count < MAX_PATH_FAILURE_COUNT => {
+                    Ok(_) | Err(MoveError::Failed(Errno::NOENT))
+                        if failure_count < MAX_PATH_FAILURE_COUNT =>
+                    {
                         tokio::time::sleep(lease / 10_000 * (1 << failure_count)).await;
                         failure_count += 1;
                     }
@@ -105,6 +126,7 @@ impl KernelDirectories {
         }
         let cached_path = locations.get_relative_path(self.own_mount.root(), directory);
         locations.cancel_move(directory, previous_path.is_none() || cached_path != previous_path);
+        Ok(())
     }
 
     /// A failed revalidation has unhashed the dentry of `directory`, in which `getcwd` now fails with `ENOENT`.

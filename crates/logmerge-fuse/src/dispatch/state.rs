@@ -24,7 +24,7 @@ pub struct MountState {
     pub options: MountOptions,
     pub is_closing: AtomicBool,
     pub own_mount: Arc<OwnMount>,
-    pub threads: RequestThreads,
+    pub threads: Arc<RequestThreads>,
     pub watchdog: Arc<Watchdog>,
     pub files: Arc<OpenFiles>,
     pub attributes: Arc<KernelAttributes>,
@@ -52,20 +52,22 @@ impl MountState {
         let watchdog = Arc::new(Watchdog::new(lease)?);
         let files = Arc::new(OpenFiles::new(file_system.clone(), own_mount.clone(), watchdog.clone()));
         let attributes = Arc::new(KernelAttributes::new(files.clone(), own_mount.clone(), watchdog.clone()));
+        let threads = Arc::new(RequestThreads::new(
+            environment,
+            options.get_thread_count()?,
+            !options.no_thread_placement,
+        )?);
         let directories = Arc::new(KernelDirectories::new(
             file_system.clone(),
             attributes.clone(),
             own_mount.clone(),
+            threads.clone(),
             locations,
         ));
         let needs_flush = !options.local_posix_locks || options.legacy_kernel;
         Ok(Self {
             is_closing: AtomicBool::new(false),
-            threads: RequestThreads::new(
-                environment,
-                options.get_thread_count()?,
-                !options.no_thread_placement,
-            )?,
+            threads,
             names: KernelNames::new(
                 attributes.clone(),
                 directories.clone(),

@@ -12,10 +12,15 @@ impl Context {
         if inode == self.own_mount.root() && name == crate::session::commits::LOSSES_XATTR_NAME {
             return self.commits.describe_losses().map(Bytes::from).ok_or(Error::from_errno(libc::ENODATA));
         }
-        if AclKind::from_xattr_name(name).is_some() {
+        let is_acl = AclKind::from_xattr_name(name).is_some();
+        if is_acl {
             self.attributes.prepare_acl_reply(self.thread_id(), inode).await;
         }
-        self.caller.get_xattr(inode, name).await.inspect_err(|error| {
+        let result = self.caller.get_xattr(inode, name).await;
+        if is_acl {
+            self.directories.wait_for_dentry_exchange(inode).await;
+        }
+        result.inspect_err(|error| {
             // `truncate` and `chown` read `security.capability`, and `cap_inode_need_killpriv` ignores an error.
             if error.errno() == libc::ESTALE && name.as_bytes().starts_with(b"security.") {
                 let timeout = self.caller.environment().settings.lease;

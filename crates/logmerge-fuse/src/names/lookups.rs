@@ -9,7 +9,7 @@ use super::KernelNames;
 use crate::attributes::AttributeReply;
 use crate::directories::lookup_barrier::LookupGuard;
 use crate::directories::move_retries::wait_until;
-use crate::directories::moved_directories::Revalidation;
+use crate::directories::moved_directories::{CachedDirectory, Revalidation};
 use crate::file_cache::AttributeUse;
 use crate::linux::process::is_creating_name;
 use crate::own_mount::{ALIAS_DIRECTORY, build_placeholder_attributes};
@@ -91,14 +91,33 @@ impl KernelNames {
         directories.repeat_ignored_restart(thread_id)?;
         let cached_directory = directories.locations.find_revalidated_directory(parent, name);
         let (mut result, mut guard) = self.read_current_entry(caller, parent, name).await;
-        if let Some(directory) = cached_directory
-            && !result.as_ref().is_ok_and(|entry| entry.attributes.inode == directory)
+        // The dentry has moved during this request, or `prepare_directory_reply` would fail its revalidation with `ESTALE`.
+        let is_moving = |CachedDirectory { directory, has_name }| {
+            has_name && directories.locations.get_directory(parent, name) != Some(directory)
+                || directories.locations.may_have_other_parent(directory, parent)
+                    && directories.may_restart_call(thread_id)
+        };
+        if let Some(cached @ CachedDirectory { directory, .. }) = cached_directory
+            && (!result.as_ref().is_ok_and(|entry| entry.attributes.inode == directory)
+                || directories.has_found_submounts() && is_moving(cached))
         {
             drop(guard);
-            if let Some(reply) = Box::pin(self.confirm_old_name(caller, directory, (parent, name))).await {
+            if let Some(reply) = Box::pin(self.confirm_old_name(caller, cached, (parent, name))).await {
                 return Ok((reply, None));
             }
             (result, guard) = Box::pin(self.read_current_entry(caller, parent, name)).await;
+            if directories.has_found_submounts()
+                && result
+                    .as_ref()
+                    .is_ok_and(|entry| entry.directory_use.is_some() && entry.attributes.inode != directory)
+            {
+                drop(guard);
+                // Once the name has another directory's dentry, a late revalidation of this one could not be recognized.
+                if Box::pin(directories.has_submounts(directory)).await {
+                    Box::pin(directories.wait_for_revalidations(self.thread_replies.list_threads())).await;
+                }
+                (result, guard) = Box::pin(self.read_current_entry(caller, parent, name)).await;
+            }
         }
         let needs_restart = !self.separate_rename_target(caller, (parent, name), &mut result).await;
         let found = result.as_ref().ok().map(|entry| &entry.attributes);
@@ -244,9 +263,8 @@ impl KernelNames {
         let reply = self.attributes.read_attributes(caller, inode, AttributeUse::OwnLookup).await?;
         match reply.attributes.file_type {
             FileType::Directory if is_alias => return Err(Error::from_errno(libc::ENOENT)),
-            FileType::Directory => {
-                _ = locations.record_lookup(thread_id, inode, parent, name, Some(caller.use_inode(inode)))
-            }
+            FileType::Directory if locations.try_add_reference(inode, (parent, name.to_owned())) => {}
+            FileType::Directory => return Err(Error::from_errno(libc::EINTR)),
             _ => self.retained_inodes.retain_if_fifo(caller, &reply.attributes).await,
         }
         Ok(reply)

@@ -83,6 +83,7 @@ impl KernelNames {
             CheckedItem::Inode(inode),
             Some(reply.attributes),
         );
+        self.directories.wait_for_dentry_exchange(inode).await;
         Ok(reply)
     }
 

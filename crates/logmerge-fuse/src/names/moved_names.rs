@@ -8,6 +8,7 @@ use logmerge_runtime::HashSet;
 use super::KernelNames;
 use super::resolved_names::ResolvedName;
 use crate::attributes::AttributeReply;
+use crate::directories::moved_directories::CachedDirectory;
 use crate::file_cache::AttributeUse;
 
 impl KernelNames {
@@ -15,10 +16,10 @@ impl KernelNames {
     pub(super) async fn confirm_old_name(
         &self,
         caller: &FileSystem,
-        directory: InodeNumber,
+        cached @ CachedDirectory { directory, .. }: CachedDirectory,
         name: (InodeNumber, &OsStr),
     ) -> Option<AttributeReply> {
-        self.directories.protect_submounts(caller.caller().id, directory, name).await.then_some(())?;
+        self.directories.protect_submounts(caller.caller().id, cached, name).await.then_some(())?;
         let reply = self.attributes.read_attributes(caller, directory, AttributeUse::Lookup).await.ok()?;
         self.directories.locations.add_reference(directory);
         self.resolved_names.record_old_name(caller.caller().id, name, ResolvedName::Directory(directory));

@@ -60,6 +60,11 @@ impl KernelNames {
         mode: RenameMode,
         whiteout_owner: Option<Owner>,
     ) -> Result<Option<RemovalGuard>> {
+        if self.own_mount.is_own_thread(caller.caller().id) {
+            let exchange =
+                self.directories.prepare_dentry_exchange([from, to], || self.thread_replies.list_threads());
+            return Box::pin(exchange).await.map(|()| None);
+        }
         let ((parent, name), (new_parent, new_name)) = (&from, &to);
         let names = &self.resolved_names;
         let [source, target] =

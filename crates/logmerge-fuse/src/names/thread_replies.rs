@@ -42,6 +42,11 @@ impl ThreadReplies {
         *self.first_entries.lock_shard(thread_id).get_or_insert_with(thread_id, || None) = None;
     }
 
+    /// Includes every thread that is in a path walk.
+    pub fn list_threads(&self) -> Vec<u32> {
+        self.first_entries.iter_shards().flat_map(|shard| Vec::from_iter(shard.keys().copied())).collect()
+    }
+
     /// Records that a LOOKUP has found `inode`. If that is the target of a rename whose source had `inode` too, returns the source.
     ///
     /// A path walk checks each directory with a GETATTR, so only a rename looks up two names in a row.

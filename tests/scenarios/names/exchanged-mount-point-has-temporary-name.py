@@ -1,0 +1,41 @@
+"""During a remote RENAME_EXCHANGE of two mount points, getcwd succeeds with a 256-byte name that never existed.
+
+Usage: SCRIPT LOGMERGE_BINARY [--control]
+With --control the directories are not mount points.
+"""
+
+import collections
+import os
+import time
+
+from fixture.files import rename_with_flags, try_call
+from fixture.isolation import run_scenario
+from fixture.local_cluster import start_cluster
+from fixture.processes import run_command, start_child
+
+
+def run_test(binary, directory, is_control):
+    local, remote = start_cluster(directory)
+    for name in ("first", "second"):
+        os.makedirs(f"{local}/{name}")
+        if not is_control:
+            run_command("mount", "-t", "tmpfs", "tmpfs", f"{local}/{name}")
+    os.chdir(f"{local}/first")
+    deadline = time.monotonic() + 5
+
+    def count_names():
+        counts = collections.Counter()
+        while time.monotonic() < deadline:
+            counts[os.path.basename(try_call(os.getcwd))[:20]] += 1
+            time.sleep(0.0005)
+        return counts
+
+    get_counts = start_child(count_names)
+    while time.monotonic() < deadline:
+        rename_with_flags(f"{remote}/first", f"{remote}/second", 2)
+    counts = get_counts()
+    print(f"expected: first, second or the documented ENOENT\nactual:   {dict(counts)}")
+    return bool(set(counts) - {"first", "second", "ENOENT"})
+
+
+run_scenario(run_test, timeout=90)
