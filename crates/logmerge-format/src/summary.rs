@@ -5,7 +5,9 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 use zerocopy::IntoBytes;
 
-use crate::{DirectoryTimeValue, FixedValue, InodeNumber, Item, Key, KeyFields, KeyKind, Sequence};
+use crate::{
+    DirectoryTimeValue, FixedValue, InodeNumber, Item, ItemFilter, Key, KeyFields, KeyKind, Sequence,
+};
 
 /// The expected number of item bytes that one entry of [`CommitSummary::sampled_keys`] represents.
 pub const SAMPLE_INTERVAL_BYTES: u64 = 64 << 10;
@@ -78,9 +80,28 @@ impl TimeValue {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum SummaryEntry {
+    /// As format versions 1 and 2 wrote it, without a filter.
     Inodes(InodeRun),
-    Name { directory: InodeNumber, fingerprint: NameFingerprint },
-    Time { directory: InodeNumber, sequence: Sequence, value: TimeValue },
+    FilteredInodes(InodeRun, ItemFilter),
+    Name {
+        directory: InodeNumber,
+        fingerprint: NameFingerprint,
+    },
+    Time {
+        directory: InodeNumber,
+        sequence: Sequence,
+        value: TimeValue,
+    },
+}
+
+impl SummaryEntry {
+    pub fn get_inodes(&self) -> Option<(InodeRun, ItemFilter)> {
+        match *self {
+            Self::Inodes(run) => Some((run, ItemFilter::ALL)),
+            Self::FilteredInodes(run, filter) => Some((run, filter)),
+            Self::Name { .. } | Self::Time { .. } => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,7 +120,7 @@ impl CommitSummary {
         let mut inodes = Vec::new();
         for item in items {
             match item.key.parse_fields().expect("item keys are well formed").into() {
-                IndexUnit::Inode(inode) => inodes.push(inode),
+                IndexUnit::Inode(inode) => inodes.push((inode, ItemFilter::for_key(&item.key))),
                 IndexUnit::DirectoryTime(directory) => {
                     let (sequence, value) = (item.sequence, TimeValue::from_item(item));
                     summary.entries.push(SummaryEntry::Time { directory, sequence, value });
@@ -113,12 +134,23 @@ impl CommitSummary {
                 summary.sampled_keys.push(item.key.clone());
             }
         }
-        inodes.sort();
-        inodes.dedup();
-        let runs = inodes.chunk_by(|previous, next| previous.0 + 1 == next.0 && next.index() != 0);
-        summary.entries.extend(
-            runs.map(|run| SummaryEntry::Inodes(InodeRun { first: run[0], inode_count: run.len() as u32 })),
-        );
+        inodes.sort_by_key(|(inode, _)| *inode);
+        inodes.dedup_by(|(inode, filter), (previous_inode, previous_filter)| {
+            if inode == previous_inode {
+                *previous_filter = previous_filter.union(*filter);
+            }
+            inode == previous_inode
+        });
+        // Files that are created or deleted together share one entry, whatever their sizes.
+        let runs = inodes.chunk_by(|(inode, filter), (next_inode, next_filter)| {
+            inode.0 + 1 == next_inode.0
+                && next_inode.index() != 0
+                && (filter == next_filter || !filter.skips_first_chunk() && !next_filter.skips_first_chunk())
+        });
+        summary.entries.extend(runs.map(|run| {
+            let filter = run[1..].iter().fold(run[0].1, |filter, (_, other)| filter.union(*other));
+            SummaryEntry::FilteredInodes(InodeRun { first: run[0].0, inode_count: run.len() as u32 }, filter)
+        }));
         summary
     }
 
@@ -157,6 +189,16 @@ mod delta_encoding {
             sequence_delta: i64,
             value: TimeValue,
         },
+        FilteredInodes {
+            inode_delta: i64,
+            inode_count: u32,
+            filter: ItemFilter,
+        },
+        /// A `FilteredInodes` whose `inode_count` is 1.
+        FilteredInode {
+            inode_delta: i64,
+            filter: ItemFilter,
+        },
     }
 
     #[derive(Default)]
@@ -178,6 +220,14 @@ mod delta_encoding {
         serializer.collect_seq(entries.iter().cloned().map(|entry| match entry {
             SummaryEntry::Inodes(InodeRun { first, inode_count }) => {
                 EncodedEntry::Inodes { inode_delta: inodes.encode_delta(first.0), inode_count }
+            }
+            SummaryEntry::FilteredInodes(run, filter) => {
+                match (inodes.encode_delta(run.first.0), run.inode_count) {
+                    (inode_delta, 1) => EncodedEntry::FilteredInode { inode_delta, filter },
+                    (inode_delta, inode_count) => {
+                        EncodedEntry::FilteredInodes { inode_delta, inode_count, filter }
+                    }
+                }
             }
             SummaryEntry::Name { directory, fingerprint } => {
                 match (inodes.encode_delta(directory.0), fingerprint.to_le_bytes()) {
@@ -204,6 +254,16 @@ mod delta_encoding {
             EncodedEntry::Inodes { inode_delta, inode_count } => {
                 SummaryEntry::Inodes(InodeRun { first: decode_inode(inode_delta), inode_count })
             }
+            EncodedEntry::FilteredInodes { inode_delta, inode_count, filter } => {
+                SummaryEntry::FilteredInodes(
+                    InodeRun { first: decode_inode(inode_delta), inode_count },
+                    filter,
+                )
+            }
+            EncodedEntry::FilteredInode { inode_delta, filter } => SummaryEntry::FilteredInodes(
+                InodeRun { first: decode_inode(inode_delta), inode_count: 1 },
+                filter,
+            ),
             EncodedEntry::Name { inode_delta, fingerprint } => {
                 decode_name(decode_inode(inode_delta), fingerprint)
             }

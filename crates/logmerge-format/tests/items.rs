@@ -187,14 +187,20 @@ fn summary_joins_metadata_and_data_into_runs_that_end_at_a_group_boundary() {
     ];
     let items = keys.map(|key| Item { key, sequence: 1, value: None });
     let summary = CommitSummary::from_items(&items);
-    let expected_runs = [(create_inode(2), 3), (last, 1), (next_group, 1)];
+    let [xattr_filter, inode_filter, data_filter] =
+        [4, 5, 6].map(|index| ItemFilter::for_key(&items[index].key));
+    let expected_runs = [
+        (create_inode(2), 3, xattr_filter.union(data_filter)),
+        (last, 1, inode_filter),
+        (next_group, 1, inode_filter),
+    ];
     let mut expected = vec![SummaryEntry::Time { directory, sequence: 1, value: TimeValue::Deleted }];
     expected.extend(
         [b"a", b"b"].map(|name| SummaryEntry::Name { directory, fingerprint: compute_fingerprint(name) }),
     );
-    expected.extend(
-        expected_runs.map(|(first, inode_count)| SummaryEntry::Inodes(InodeRun { first, inode_count })),
-    );
+    expected.extend(expected_runs.map(|(first, inode_count, filter)| {
+        SummaryEntry::FilteredInodes(InodeRun { first, inode_count }, filter)
+    }));
     assert_eq!(summary.entries, expected);
 }
 

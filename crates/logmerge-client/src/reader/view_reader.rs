@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use logmerge_btree::NodeReader;
-use logmerge_format::{BlockError, IndexUnit, InodeNumber, Item, Key, KeyRange, Sequence};
+use logmerge_format::{BlockError, IndexUnit, InodeNumber, Item, Key, KeyFields, KeyRange, Sequence};
 use logmerge_rpc::messages::{DirectorySources, LogSource, View};
 
 use super::MergedCursor;
@@ -47,9 +47,9 @@ impl<'a> ViewReader<'a> {
 
     /// Returns the value of the newest version of `key`, unless that is a delete marker.
     pub async fn get_value(&mut self, key: &Key) -> Result<Option<Bytes>, BlockError> {
-        let Some(unit) = key.parse_fields().map(IndexUnit::from) else { return Ok(None) };
-        let mut sources = match unit {
-            IndexUnit::Inode(inode) => self.find_inode_sources(inode),
+        let Some(fields) = key.parse_fields() else { return Ok(None) };
+        let mut sources = match fields.into() {
+            IndexUnit::Inode(_) => self.find_inode_sources(fields, &KeyRange::for_key(key.clone())),
             IndexUnit::Name(directory, fingerprint) => {
                 self.find_name_sources(directory, fingerprint, fingerprint)
             }
@@ -98,9 +98,11 @@ impl<'a> ViewReader<'a> {
             fields.filter(|fields| KeyRange::for_kind(fields.inode, fields.kind).contains_range(range));
         let to_indexes =
             |sources: Vec<LogSource>| sources.iter().map(|source| source.root_index as usize).collect();
-        let mut indexes: Vec<usize> = match fields.map(IndexUnit::from) {
-            Some(IndexUnit::Inode(inode)) => to_indexes(self.find_inode_sources(inode)),
-            Some(IndexUnit::Name(directory, _)) => to_indexes(self.find_name_sources(directory, 0, u32::MAX)),
+        let mut indexes: Vec<usize> = match fields.map(|fields| (fields.into(), fields)) {
+            Some((IndexUnit::Inode(_), fields)) => to_indexes(self.find_inode_sources(fields, range)),
+            Some((IndexUnit::Name(directory, _), _)) => {
+                to_indexes(self.find_name_sources(directory, 0, u32::MAX))
+            }
             _ => (0..self.view.log_roots.len()).collect(),
         };
         indexes.sort_unstable();
@@ -110,10 +112,16 @@ impl<'a> ViewReader<'a> {
         MergedCursor::open(self.nodes, roots, range, readahead_bytes).await
     }
 
-    fn find_inode_sources(&self, inode: InodeNumber) -> Vec<LogSource> {
+    /// Every key of `range` has the given `inode` and `kind`.
+    fn find_inode_sources(
+        &self,
+        KeyFields { inode, kind, .. }: KeyFields,
+        range: &KeyRange,
+    ) -> Vec<LogSource> {
         let runs = self.view.inodes.iter();
-        runs.filter(|(run, _)| inode.0.wrapping_sub(run.first.0) < u64::from(run.inode_count))
-            .map(|(_, source)| *source)
+        runs.filter(|(run, ..)| inode.0.wrapping_sub(run.first.0) < u64::from(run.inode_count))
+            .filter(|(_, filter, _)| filter.matches_range(inode, kind, range))
+            .map(|(.., source)| *source)
             .collect()
     }
 

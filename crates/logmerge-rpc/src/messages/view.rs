@@ -1,6 +1,6 @@
 //! Views: where the committed items of some lock ranges are, in one snapshot (I4).
 
-use logmerge_format::{InodeNumber, InodeRun, Item, NameFingerprint, NodeRef, Sequence};
+use logmerge_format::{InodeNumber, InodeRun, Item, ItemFilter, NameFingerprint, NodeRef, Sequence};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -11,7 +11,7 @@ pub struct View {
     /// Roots of the log trees that the entries below refer to.
     pub log_roots: Vec<NodeRef>,
     /// The trees that hold attributes or data of the inodes in the ranges.
-    pub inodes: Vec<(InodeRun, LogSource)>,
+    pub inodes: Vec<(InodeRun, ItemFilter, LogSource)>,
     /// The trees that hold names in the ranges, by directory. A directory occurs once.
     pub directories: Vec<(InodeNumber, DirectorySources)>,
     /// The newest unmerged time item of each directory in the ranges. The main tree may hold a newer one.

@@ -40,7 +40,7 @@ const SWEEP_STEP_EXPLICIT_TIMES: usize = SWEEP_STEP_ROWS / 16;
 const SWEPT_ROWS_PER_ADDED_ROW: usize = 2;
 
 // Indexes into `LogIndex::tables`.
-/// A row for each tree and inode.
+/// A row for each tree, inode and `ItemFilter`.
 const INODES: usize = 0;
 /// A row for each tree, directory and name fingerprint.
 const NAMES: usize = 1;
@@ -102,7 +102,7 @@ pub struct Compaction {
 pub fn check_summary(summary: &CommitSummary) -> Result<(), String> {
     let mut inode_count = 0;
     for entry in &summary.entries {
-        let SummaryEntry::Inodes(run) = entry else { continue };
+        let Some((run, _)) = entry.get_inodes() else { continue };
         if run.inode_count == 0 || u64::from(run.first.index()) + u64::from(run.inode_count) > 1 << 16 {
             return Err(format!(
                 "inode run is empty or leaves its group (first={}, inode_count={})",
@@ -134,10 +134,11 @@ impl LogIndex {
         };
         for entry in &summary.entries {
             match *entry {
-                SummaryEntry::Inodes(run) => {
+                SummaryEntry::Inodes(_) | SummaryEntry::FilteredInodes(..) => {
+                    let (run, filter) = entry.get_inodes().expect("both variants have inodes");
                     let inodes =
                         (0..run.inode_count).map(|offset| InodeNumber(run.first.0 + u64::from(offset)));
-                    rows[INODES].extend(inodes.map(|inode| build_row(inode, 0, sequence)));
+                    rows[INODES].extend(inodes.map(|inode| build_row(inode, filter.0, sequence)));
                 }
                 SummaryEntry::Name { directory, fingerprint } => {
                     rows[NAMES].push(build_row(directory, fingerprint.into(), sequence));

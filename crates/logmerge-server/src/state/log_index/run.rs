@@ -15,7 +15,7 @@ pub type RowKey = [u64; 3];
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Row {
     pub inode: u64,
-    /// A name fingerprint, or in the table of times whether the item is not a delete marker. Otherwise zero.
+    /// A name fingerprint, an inode's `ItemFilter`, or in the table of times whether the item is not a delete marker. Otherwise zero.
     pub fingerprint: u64,
     pub tree_id: u64,
     pub sequence: u64,

@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use logmerge_format::{IndexUnit, InodeGroup, InodeRun, KeyKind, KeyRange, NodeRef, SegmentId};
+use logmerge_format::{
+    AppendReceipt, IndexUnit, InodeGroup, InodeRun, KeyKind, KeyRange, NodeRef, SegmentId,
+};
 use logmerge_rpc::messages::{DirectorySources, LogSource, View};
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -72,6 +74,15 @@ impl Fixture {
         }
         let view = self.build_view(ranges);
         assert_eq!(list_sources(&view), expected_sources, "ranges={ranges:?}");
+        for (tree_id, Item { key, .. }) in self.items.iter().filter(|(_, item)| is_in_view(item)) {
+            let Some(IndexUnit::Inode(inode)) = get_unit(key) else { continue };
+            let is_matched = view.inodes.iter().any(|(run, filter, source)| {
+                inode.0.wrapping_sub(run.first.0) < u64::from(run.inode_count)
+                    && view.log_roots[source.root_index as usize].block.id.segment_id.0 == *tree_id
+                    && filter.matches_range(inode, key.kind().unwrap(), &KeyRange::for_key(key.clone()))
+            });
+            assert!(is_matched, "a filter hides an item (key={key}, tree_id={tree_id})");
+        }
 
         let unmerged_items =
             Vec::from_iter(self.items.iter().map(|(_, item)| item.clone()).filter(is_in_view));
@@ -148,7 +159,7 @@ fn list_sources(view: &View) -> Sources {
             "unit={unit:?}"
         );
     };
-    for (run, source) in &view.inodes {
+    for (run, _, source) in &view.inodes {
         let last = InodeNumber(run.first.0 + u64::from(run.inode_count - 1));
         assert_eq!(last.group(), run.first.group());
         (run.first.0..=last.0).for_each(|inode| add_source(IndexUnit::Inode(InodeNumber(inode)), source));
@@ -176,7 +187,7 @@ fn generate_group() -> impl Strategy<Value = InodeGroup> {
 
 fn generate_key(group: InodeGroup) -> impl Strategy<Value = Key> {
     let inode_index = prop::sample::select(&[0, 1, 2, 3, 255, 256, 257, 9000, u16::MAX - 1, u16::MAX]);
-    (inode_index, 0..8, 0..40u64).prop_map(move |(inode_index, kind_index, suffix)| {
+    (inode_index, 0..10, 0..40u64, 0..64u32).prop_map(move |(inode_index, kind_index, suffix, shift)| {
         let inode = InodeNumber::new(group, inode_index);
         match kind_index {
             _ if inode == InodeNumber::ORPHAN_LIST => Key::for_orphan(InodeNumber(suffix)),
@@ -184,6 +195,8 @@ fn generate_key(group: InodeGroup) -> impl Strategy<Value = Key> {
             1 => Key::for_xattr(inode, b"user.name"),
             2 => Key::for_data(inode, suffix),
             3 => Key::for_directory_time(inode),
+            4 => Key::for_data(inode, (suffix << shift).wrapping_sub(suffix % 2)),
+            5 => AppendReceipt::build_key_range(inode).start,
             _ => build_entry_key(inode.0, suffix as usize),
         }
     })
@@ -282,6 +295,29 @@ fn name_view_lists_one_of_3000_trees_in_a_shared_directory() {
     assert_eq!(count_trees(KeyRange::for_key(build_entry_key(1, 0))), 0);
     assert_eq!(count_trees(KeyRange::for_kind(InodeNumber(1), KeyKind::DirectoryEntry)), 3000);
     assert!(fixture.index.size_bytes() < 60_000 * 10, "size_bytes={}", fixture.index.size_bytes());
+}
+
+#[test]
+fn filters_select_the_trees_of_a_chunk_and_those_of_older_format_versions() {
+    let (mut fixture, inode, adjacent_inode) = (Fixture::default(), InodeNumber(5), InodeNumber(6));
+    let entries = vec![SummaryEntry::Inodes(InodeRun { first: inode, inode_count: 1 })];
+    fixture.index.insert_summary(TreeId(1), 1, &CommitSummary { entries, ..CommitSummary::default() });
+    for tree_id in 1..=3000 {
+        let keys = [Key::for_inode(inode), Key::for_data(inode, tree_id), Key::for_data(adjacent_inode, 0)];
+        fixture.commit_keys(tree_id, tree_id, keys);
+    }
+    let view = fixture.build_view(&[KeyRange::for_attributes(inode)]);
+    let list_tree_ids = |key: Key| {
+        let (kind, range) = (key.kind().unwrap(), KeyRange::for_key(key));
+        let entries = view.inodes.iter().filter(|(_, filter, _)| filter.matches_range(inode, kind, &range));
+        Vec::from_iter(
+            entries.map(|(.., source)| view.log_roots[source.root_index as usize].block.id.segment_id.0),
+        )
+    };
+    assert_eq!(list_tree_ids(Key::for_data(inode, 0)), [1]);
+    assert_eq!(list_tree_ids(Key::for_data(inode, 2001)), [1, 2001]);
+    assert_eq!(list_tree_ids(Key::for_xattr(inode, b"user.name")), [1]);
+    assert_eq!(list_tree_ids(Key::for_inode(inode)).len(), 3000);
 }
 
 #[test]

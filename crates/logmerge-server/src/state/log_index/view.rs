@@ -1,8 +1,8 @@
 //! Builds the view of a set of lock ranges.
 
 use logmerge_format::{
-    InodeNumber, InodeRun, Item, Key, KeyKind, KeyRange, NameFingerprint, NodeRef, TimeValue, TreeId,
-    compute_fingerprint,
+    InodeNumber, InodeRun, Item, ItemFilter, Key, KeyKind, KeyRange, NameFingerprint, NodeRef, TimeValue,
+    TreeId, compute_fingerprint,
 };
 use logmerge_rpc::messages::{DirectorySources, LogSource, View};
 use logmerge_runtime::HashMap;
@@ -54,6 +54,20 @@ fn merge_overlapping_spans(mut spans: Vec<InodeSpan>) -> Vec<InodeSpan> {
     spans
 }
 
+/// Leaves one row for each inode and tree, so that a view does not grow with the number of commits.
+fn merge_inode_rows(mut rows: Vec<Row>) -> Vec<Row> {
+    rows.sort_by_key(|row| (row.inode, row.tree_id));
+    rows.dedup_by(|row, previous| {
+        let is_duplicate = (row.inode, row.tree_id) == (previous.inode, previous.tree_id);
+        if is_duplicate {
+            previous.fingerprint = ItemFilter(previous.fingerprint).union(ItemFilter(row.fingerprint)).0;
+            previous.sequence = previous.sequence.max(row.sequence);
+        }
+        is_duplicate
+    });
+    rows
+}
+
 struct ViewBuilder<'a, F> {
     index: &'a LogIndex,
     get_root: F,
@@ -80,19 +94,20 @@ impl<F: Fn(TreeId) -> NodeRef> ViewBuilder<'_, F> {
         let index = self.index;
         // By root index, the index of that tree's last run in `view.inodes`.
         let mut last_run_indexes = Vec::new();
-        for row in index.scan_live_rows(INODES, spans) {
-            let (inode, source) = (InodeNumber(row.inode), self.add_source(row));
+        for row in merge_inode_rows(index.scan_live_rows(INODES, spans).collect()) {
+            let (inode, filter, source) =
+                (InodeNumber(row.inode), ItemFilter(row.fingerprint), self.add_source(row));
             last_run_indexes.resize(self.view.log_roots.len(), usize::MAX);
             let last_run_index = &mut last_run_indexes[source.root_index as usize];
-            if let Some((run, run_source)) = self.view.inodes.get_mut(*last_run_index)
-                && *run_source == source
+            if let Some((run, run_filter, run_source)) = self.view.inodes.get_mut(*last_run_index)
+                && (*run_filter, *run_source) == (filter, source)
                 && inode.0 - run.first.0 == u64::from(run.inode_count)
                 && inode.index() != 0
             {
                 run.inode_count += 1;
             } else {
                 *last_run_index = self.view.inodes.len();
-                self.view.inodes.push((InodeRun { first: inode, inode_count: 1 }, source));
+                self.view.inodes.push((InodeRun { first: inode, inode_count: 1 }, filter, source));
             }
         }
     }
