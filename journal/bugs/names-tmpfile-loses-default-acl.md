@@ -8,5 +8,7 @@ Found by a tester, a model. The test is the scenario `names/tmpfile-loses-defaul
 
 **Fix.** It adds the flag.
 
-**Existing files.** They are not repaired, since finding them takes a scan of the whole tree. `fsck` names each with "inode lacks HAS_XATTRS", and setting its ACL again repairs it.
+**Existing files.** They are not repaired, since finding them takes a scan of the whole tree. `fsck` names each with "inode lacks HAS_ACCESS_ACL", and says to set its ACL again, which repairs it.
+A later tester set a `user.` xattr on such a file. `listxattr` then had the ACL, `getxattr` gave `ENODATA`, and `fsck` checked only the flag that the new xattr had set. Both now test the ACL's own flag
+(`acl_item_without_its_inode_flag_is_not_listed`, `invalid_items_and_items_of_missing_inodes_are_found`).
 The item of such a file that has been deleted stays, and `fsck` keeps reporting it. No file can inherit it, because inode numbers are not reused.

@@ -48,7 +48,7 @@ impl AclKind {
         [Self::Access, Self::Default].into_iter().find(|kind| name == kind.xattr_name())
     }
 
-    fn inode_flag(self) -> u32 {
+    pub(crate) fn inode_flag(self) -> u32 {
         match self {
             Self::Access => InodeValue::HAS_ACCESS_ACL,
             Self::Default => InodeValue::HAS_DEFAULT_ACL,

@@ -99,10 +99,17 @@ impl FileSystem {
 
     /// Returns the attribute names in byte order.
     pub async fn list_xattrs(&self, inode: InodeNumber) -> Result<Vec<OsString>> {
-        let items = self
-            .run(|operation| Inode::load(operation, inode, LockMode::Shared)?.scan_xattrs(operation))
-            .await?;
-        Ok(items.iter().map(|(key, _)| extract_name(key)).collect())
+        self.run(|operation| {
+            let inode = Inode::load(operation, inode, LockMode::Shared)?;
+            let mut names =
+                Vec::from_iter(inode.scan_xattrs(operation)?.iter().map(|(key, _)| extract_name(key)));
+            // Format version 2 stored the ACL of an `O_TMPFILE` file without its flag, so that it has no effect.
+            names.retain(|name| {
+                AclKind::from_xattr_name(name).is_none_or(|kind| inode.has_flag(kind.inode_flag()))
+            });
+            Ok(names)
+        })
+        .await
     }
 
     /// Sets an attribute in the `user`, `security` or `trusted` namespace, or an [ACL](Self::set_acl). Fails with `E2BIG` for a value over

@@ -13,6 +13,8 @@ use super::references::Reference;
 use super::report::{Problem, ProblemKind};
 use super::scan::{RangeScan, ScanResult};
 
+const ACCESS_ACL_FLAGS: u32 = InodeValue::HAS_XATTRS | InodeValue::HAS_ACCESS_ACL;
+
 type CheckResult<T = ()> = Result<T, Problem>;
 
 impl From<FormatError> for Problem {
@@ -151,6 +153,10 @@ impl<'a> NamespaceChecker<'a> {
                     "inode lacks HAS_APPEND_RECEIPTS",
                 )
             }
+            KeyKind::Xattr if suffix == logmerge_fs::AclKind::Access.xattr_name().as_bytes() => ensure_valid(
+                self.get_inode(inode)?.flags & ACCESS_ACL_FLAGS == ACCESS_ACL_FLAGS,
+                "inode lacks HAS_ACCESS_ACL or HAS_XATTRS, so its ACL has no effect; find it with `find -inum`, and set the ACL again",
+            ),
             KeyKind::Xattr => ensure_valid(
                 self.get_inode(inode)?.flags & InodeValue::HAS_XATTRS != 0,
                 "inode lacks HAS_XATTRS",

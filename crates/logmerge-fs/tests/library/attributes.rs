@@ -113,3 +113,22 @@ async fn xattr_limits_give_errno_and_keep_existing_values() {
     reader.remove_dir("directory").await.unwrap();
     assert_empty(&cluster, &[&client, &reader]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn acl_item_without_its_inode_flag_is_not_listed() {
+    let (cluster, [client]) = start_cluster().await;
+    let (inode, name) =
+        (client.create(ROOT, "file", 0o644).await.unwrap().1.inode, AclKind::Access.xattr_name());
+    let options = logmerge_client::ClientOptions {
+        name: "test".into(),
+        backlog_policy: logmerge_client::BacklogPolicy::Block,
+    };
+    let item_client =
+        logmerge_client::Client::connect(cluster.create_client_transport(), options).await.unwrap();
+    let key = logmerge_format::Key::for_xattr(inode, name.as_bytes());
+    item_client.run(|operation| Ok::<_, Error>(operation.put(key.clone(), Bytes::new())?)).await.unwrap();
+
+    client.set_xattr(inode, "user.name", b"value", XattrMode::Create).await.unwrap();
+    assert_eq!(get_errno(client.get_xattr(inode, name).await), libc::ENODATA);
+    assert_eq!(client.list_xattrs(inode).await.unwrap(), ["user.name"]);
+}

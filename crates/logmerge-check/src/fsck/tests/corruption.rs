@@ -99,6 +99,11 @@ async fn invalid_items_and_items_of_missing_inodes_are_found() {
         ("name with a slash", |items| items.create_file(ROOT, "a/b", UNUSED, DT_REG), &[InvalidItem]),
         ("unknown type", |items| items.create_file(ROOT, "new", UNUSED, 3), &[InvalidItem]),
         ("entry in a file", |items| items.create_file(FILE, "new", UNUSED, DT_REG), &[InvalidItem]),
+        (
+            "ACL without its flag",
+            |items| items.put_item(Key::for_xattr(FILE, b"system.posix_acl_access"), ""),
+            &[InvalidItem],
+        ),
         ("xattr without its flag", |items| items.edit_inode(FILE, |value| value.flags = 0), &[InvalidItem]),
         (
             "wrong inline flag",
