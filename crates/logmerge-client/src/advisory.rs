@@ -134,6 +134,16 @@ impl Client {
         self.apply_advisory_action(AdvisoryAction::Test, lock).await
     }
 
+    /// Returns the first lock that the owner of `lock` holds in its range.
+    pub async fn find_own_advisory_lock(
+        &self,
+        lock: AdvisoryLock,
+    ) -> Result<Option<AdvisoryLock>, ClientError> {
+        // The leader's answer shows that no fence has ended the lock.
+        self.test_advisory_lock(lock).await?;
+        Ok(self.shared.state.lock().advisory_locks.iter_owner_locks(lock).next())
+    }
+
     /// Returns a conflicting lock, or `None` on success. Dropping the future acquires nothing, but may complete a downgrade.
     pub async fn try_acquire_advisory_lock(
         &self,

@@ -267,6 +267,13 @@ impl File {
         self.check_after_fence().await.map(|()| conflict.map(FileLock::from_message))
     }
 
+    /// `F_OFD_GETLK` with `F_UNLCK`: returns the first lock that the owner of `lock` holds in its range.
+    pub async fn find_own_lock(&self, lock: FileLock) -> Result<Option<FileLock>> {
+        let held =
+            self.description.shared.client.find_own_advisory_lock(self.build_lock_request(lock)?).await?;
+        self.check_after_fence().await.map(|()| held.map(FileLock::from_message))
+    }
+
     /// `F_SETLK`: returns whether the lock was acquired.
     pub async fn try_lock(&self, lock: FileLock) -> Result<bool> {
         let acquire =

@@ -4,7 +4,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `linux`, `sharded`, `handles`, `options` | Linux's interfaces and plain data structures |
+//! | `linux`, `sharded`, `handles`, `options`, `mount_process` | Linux's interfaces and plain data structures |
 //! | `own_mount` | System calls of this process on its own mount |
 //! | `threads` | Which threads read requests, and on which cores |
 //! | `watchdog` | The end of the lease |
@@ -24,6 +24,7 @@ mod files;
 mod handles;
 mod linux;
 mod mount;
+mod mount_process;
 mod names;
 mod options;
 mod own_mount;
@@ -34,6 +35,7 @@ mod watchdog;
 
 pub use crate::file_cache::{TLB_BARRIER_ARGUMENT, run_tlb_barriers};
 pub use crate::mount::{Mount, mount};
+pub use crate::mount_process::open_mount_process;
 pub use crate::options::MountOptions;
 pub use crate::own_mount::mount_paths::unmount_path;
 pub use crate::session::commits::LOSSES_XATTR_NAME;

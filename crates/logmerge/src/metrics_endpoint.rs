@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use futures::StreamExt;
@@ -10,13 +10,18 @@ use logmerge_runtime::Metrics;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 
+const BIND_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_CONCURRENT_REQUESTS: usize = 16;
 const MAX_REQUEST_BYTES: u64 = 8 << 10;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Returns once `address` is bound. The endpoint serves until the process exits.
-pub async fn start_metrics_endpoint(address: &str, metrics: Arc<Metrics>) -> anyhow::Result<()> {
-    let listener = TcpListener::bind(address)
+pub async fn start_metrics_endpoint(
+    address: &str,
+    metrics: Arc<Metrics>,
+    bind_timeout: Duration,
+) -> anyhow::Result<()> {
+    let listener = bind_listener(address, bind_timeout)
         .await
         .with_context(|| format!("listen on --metrics-address failed (address={address})"))?;
     tracing::info!(metrics_address = %listener.local_addr()?, "serving metrics");
@@ -34,6 +39,19 @@ pub async fn start_metrics_endpoint(address: &str, metrics: Arc<Metrics>) -> any
         }
     }));
     Ok(())
+}
+
+/// Retries for `timeout` while `address` is in use.
+async fn bind_listener(address: &str, timeout: Duration) -> io::Result<TcpListener> {
+    let deadline = Instant::now() + timeout;
+    loop {
+        match TcpListener::bind(address).await {
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse && Instant::now() < deadline => {
+                tokio::time::sleep(BIND_RETRY_INTERVAL).await
+            }
+            result => return result,
+        }
+    }
 }
 
 async fn answer_request(mut stream: TcpStream, metrics: &Metrics) -> io::Result<()> {

@@ -53,7 +53,10 @@ impl GlobalOptions {
         }
         let transport = Transport::new(environment, Arc::new(config), credentials);
         if let Some(address) = &daemon.metrics_address {
-            start_metrics_endpoint(address, transport.environment().metrics.clone()).await?;
+            // `umount` returns before the previous mount's process exits, which in an outage takes two leases.
+            let bind_timeout =
+                if role == Role::Client { 3 * transport.config().settings.lease } else { Duration::ZERO };
+            start_metrics_endpoint(address, transport.environment().metrics.clone(), bind_timeout).await?;
         }
         start_reloading(self.get_config_path().to_owned(), &transport);
         Ok(transport)

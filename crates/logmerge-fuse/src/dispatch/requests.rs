@@ -20,6 +20,7 @@ use crate::files::WriteRequest;
 use crate::linux::convert::{
     from_fuse_file_type, to_attribute_changes, to_create_options, to_owner, to_posix_lock,
 };
+use crate::mount_process::{PROCESS_XATTR_NAME, describe_own_process};
 use crate::own_mount::send_alias_directory;
 use crate::session::negotiate::negotiate_features;
 
@@ -572,6 +573,12 @@ impl Filesystem for Adapter {
     fn getxattr(&self, request: &Request, inode: INodeNo, name: &OsStr, capacity: u32, reply: ReplyXattr) {
         let (inode, name) = (self.to_inode(inode), name.to_owned());
         self.respond(Ordinary, request, reply, send_xattr, |context| async move {
+            if name == PROCESS_XATTR_NAME && inode == context.own_mount.root() {
+                return Ok((
+                    capacity,
+                    describe_own_process().ok_or(Error::from_errno(libc::ENODATA))?.into(),
+                ));
+            }
             if name == "security.capability" && !context.own_mount.is_own_thread(context.thread_id()) {
                 context.files.prepare_buffered_write(inode, context.thread_id()).await?;
             }
@@ -613,7 +620,11 @@ impl Filesystem for Adapter {
         let lock = to_posix_lock(owner, first_byte, last_byte, lock_type);
         self.respond(Ordinary, request, reply, send_conflict, |context| async move {
             let lock = Box::pin(context.files.resolve_lock(&context.caller, handle, lock)).await?;
-            context.files.get_file(&context.caller, handle)?.test_lock(lock).await
+            let file = context.files.get_file(&context.caller, handle)?;
+            match lock_type {
+                LockType::Unlock => file.find_own_lock(lock).await,
+                _ => file.test_lock(lock).await,
+            }
         });
     }
 

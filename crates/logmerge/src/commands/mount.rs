@@ -1,6 +1,5 @@
 //! `logmerge mount`
 
-use std::fs::File;
 use std::io;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -82,10 +81,6 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Resul
     ensure!(mount_point.is_dir(), "the mount point is not a directory (mount_point={path})");
     check_fuse_access()?;
     let reservation = reserve_mount_point(&mount_point)?;
-    // `logmerge umount` waits for this lock on the covered directory, and thus for the last commit and the exit of this process.
-    File::open(&mount_point)
-        .and_then(|directory| directory.lock_shared().map(|()| std::mem::forget(directory)))
-        .with_context(|| format!("lock mount point failed (mount_point={path})"))?;
 
     let name = format_node_name(&path);
     tracing::info!(name, "connecting");

@@ -10,6 +10,7 @@ use anyhow::{Context, bail};
 use rustix::fs::inotify;
 use rustix::io::Errno;
 use rustix::mount::UnmountFlags;
+use tokio::io::unix::AsyncFd;
 
 use crate::mount_table::{check_topmost_mount, resolve_mount_point, unmount_file_system};
 
@@ -79,6 +80,7 @@ async fn unmount_and_wait(mount_point: &Path, timeout: Duration) -> anyhow::Resu
         Err(errno) if is_deleted(&errno.into()) => None,
         result => Some(result.with_context(|| format!("inotify watch failed (mount_point={path})"))?),
     };
+    let process = logmerge_fuse::open_mount_process(mount_point);
     unmount_when_idle(mount_point).await?;
     if shutdown_events.map(rustix::io::ioctl_fionread).transpose()? == Some(0) {
         eprintln!(
@@ -86,10 +88,18 @@ async fn unmount_and_wait(mount_point: &Path, timeout: Duration) -> anyhow::Resu
         );
         return Ok(());
     }
-    // The daemon holds a shared lock on the uncovered directory until it exits.
-    call_with_timeout(mount_point, File::lock, timeout)
-        .await
-        .with_context(|| format!("wait for the mount's process failed (mount_point={path})"))
+    match process {
+        Some(process) => run_with_timeout(wait_for_exit(process), timeout).await,
+        // A process of version 0.2.0 or older holds a shared lock on the uncovered directory until it exits.
+        None => call_with_timeout(mount_point, File::lock, timeout).await,
+    }
+    .with_context(|| format!("wait for the mount's process failed (mount_point={path})"))
+}
+
+/// `process` is a pidfd.
+async fn wait_for_exit(process: OwnedFd) -> io::Result<()> {
+    // SAFETY: an `OwnedFd` stays open and keeps its number until it is dropped.
+    unsafe { AsyncFd::register(process) }?.readable().await.map(drop)
 }
 
 async fn unmount_when_idle(mount_point: &Path) -> anyhow::Result<()> {
@@ -114,8 +124,12 @@ async fn call_with_timeout(
 ) -> io::Result<()> {
     let path = path.to_owned();
     let call = tokio::task::spawn_blocking(move || function(&File::open(path)?));
+    run_with_timeout(async { call.await? }, timeout).await
+}
+
+async fn run_with_timeout(call: impl Future<Output = io::Result<()>>, timeout: Duration) -> io::Result<()> {
     let create_error = |_| io::Error::new(ErrorKind::TimedOut, format!("timed out (timeout={timeout:?})"));
-    tokio::time::timeout(timeout, call).await.map_err(create_error)??
+    tokio::time::timeout(timeout, call).await.map_err(create_error)?
 }
 
 /// Returns a descriptor that has an `IN_UNMOUNT` event once the last mount of the file system has been unmounted.
