@@ -10,7 +10,7 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use logmerge_runtime::{ClusterId, ConfigError};
+use logmerge_runtime::{ClusterId, ConfigError, Settings};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair, PKCS_ED25519};
 use rustls::client::{Resumption, verify_server_name};
 use rustls::crypto::{CryptoProvider, ring};
@@ -56,6 +56,11 @@ impl fmt::Display for Role {
             Self::Admin => "admin",
         })
     }
+}
+
+/// How long a refused handshake is retried. A running node loads rotated credentials only after up to a tenth of a lease.
+pub fn compute_refusal_timeout(settings: &Settings) -> std::time::Duration {
+    settings.lease / 4
 }
 
 fn format_subject_name(attribute: &str, value: impl fmt::Display) -> ServerName<'static> {

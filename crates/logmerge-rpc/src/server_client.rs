@@ -5,8 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use tokio::time::Instant;
+
 use crate::messages::{ServerError, ServerRequest, ServerResponse};
-use crate::{Backoff, RpcClient, RpcError, Service, Transport};
+use crate::{Backoff, RpcClient, RpcError, Service, Transport, compute_refusal_timeout};
 
 /// A fifth of the lease: about as long as the other servers take to elect a new leader.
 const MAX_SILENT_INTERVALS: u32 = 4;
@@ -18,6 +20,12 @@ pub struct ServerClient(Arc<ServerSet>);
 struct ServerSet {
     transport: Transport,
     servers: Vec<RpcClient<ServerRequest, Result<ServerResponse, ServerError>>>,
+}
+
+/// Fails if the last error of every server is `Refused`.
+fn check_not_refused(errors: &[Option<RpcError>]) -> Result<(), RpcError> {
+    let is_refused = errors.iter().all(|error| matches!(error, Some(RpcError::Refused(_))));
+    errors.last().cloned().flatten().filter(|_| is_refused).map_or(Ok(()), Err)
 }
 
 impl ServerClient {
@@ -35,7 +43,7 @@ impl ServerClient {
     }
 
     /// Repeats `request` until the leader answers, waiting up to one lease for each answer. Fails only with
-    /// `Rejected`, with `InvalidMessage`, or with `Refused` if every server refuses this node.
+    /// `Rejected`, with `InvalidMessage`, or with `Refused` if every server refuses this node for a quarter of a lease.
     pub async fn call(&self, request: ServerRequest) -> Result<ServerResponse, RpcError> {
         self.call_leader(|| &request, &mut Vec::new()).await
     }
@@ -57,6 +65,7 @@ impl ServerClient {
         let mut errors = Vec::new();
         let result = tokio::time::timeout(timeout, self.call_leader(|| &request, &mut errors)).await;
         result.unwrap_or_else(|_| {
+            check_not_refused(&errors)?;
             let details: String = (errors.iter().enumerate())
                 .filter_map(|(index, error)| Some(format!("; server {index}: {}", error.as_ref()?)))
                 .collect();
@@ -77,6 +86,7 @@ impl ServerClient {
         let mut index = leader_index.load(Ordering::Relaxed);
         // The servers tried since the last backoff. Each round reaches every server, whatever the hints say.
         let mut tried_indexes = Vec::new();
+        let mut first_refusal_time = None;
         loop {
             let request = get_request();
             let (error, leader_hint) =
@@ -93,8 +103,11 @@ impl ServerClient {
                     Err(error) => (error, None),
                 };
             errors.resize(servers.len(), None);
-            errors[index] = Some(error.clone());
-            if errors.iter().all(|error| matches!(error, Some(RpcError::Refused(_)))) {
+            errors[index] = Some(error);
+            if let Err(error) = check_not_refused(errors)
+                && first_refusal_time.get_or_insert_with(Instant::now).elapsed()
+                    >= compute_refusal_timeout(&environment.settings)
+            {
                 return Err(error);
             }
 

@@ -10,7 +10,7 @@ pub(crate) mod stream;
 mod unreachable_leader;
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::future::{self, BoxFuture, FutureExt, OptionFuture};
@@ -70,12 +70,13 @@ async fn connect_session(
 
 /// Connects to one server repeatedly until it is the leader. Fails only if it refuses the handshake.
 async fn probe_server(shared: &Shared, server_index: usize) -> Result<LeaderConnection, RpcError> {
+    let refusal_deadline = Instant::now() + logmerge_rpc::compute_refusal_timeout(shared.settings());
     let mut failure_count = 0;
     loop {
         match connect_session(shared, server_index, Service::Session).await {
             Ok(Some(connection)) => return Ok(connection),
             Ok(None) => {}
-            Err(error @ RpcError::Refused(_)) => return Err(error),
+            Err(error @ RpcError::Refused(_)) if Instant::now() >= refusal_deadline => return Err(error),
             Err(error) => tracing::debug!(server_index, %error, "connect to server failed"),
         }
         failure_count += 1;
@@ -136,9 +137,20 @@ async fn choose_route(shared: &Shared, direct: LeaderConnection) -> LeaderConnec
 
 /// Fails if every server refuses the handshake.
 pub(crate) async fn find_first_leader(shared: &Shared) -> Result<LeaderConnection, RpcError> {
-    let indexes = 0..shared.transport.server_addresses().len();
-    let search = future::select_ok(indexes.map(|index| probe_server(shared, index).boxed()));
-    Ok(report_during_search(&shared.transport, search).await?.0)
+    let server_count = shared.transport.server_addresses().len();
+    let refusal_count = &AtomicUsize::new(0);
+    let probe = |index| async move {
+        let mut result = probe_server(shared, index).await;
+        // This may be the leader, which accepts the client once it has loaded rotated credentials.
+        if result.is_err() && refusal_count.fetch_add(1, Ordering::Relaxed) + 1 < server_count {
+            while result.is_err() {
+                result = probe_server(shared, index).await;
+            }
+        }
+        result
+    };
+    let search = future::select_all((0..server_count).map(|index| probe(index).boxed()));
+    report_during_search(&shared.transport, search).await.0
 }
 
 /// Probes every server, each after the delay that `get_delay` returns for its index.

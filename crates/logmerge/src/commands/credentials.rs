@@ -1,5 +1,7 @@
 //! `logmerge credentials`
 
+use std::io::ErrorKind;
+
 use anyhow::Context;
 use logmerge_rpc::ClusterCredentials;
 
@@ -29,9 +31,16 @@ enum Action {
 pub fn run(Arguments { action: Action::Rotate }: Arguments, options: &GlobalOptions) -> anyhow::Result<()> {
     let config = options.load_config(&SettingOverrides::default())?;
     let path = config.credentials_directory.display();
-    ClusterCredentials::generate(config.cluster_id)
-        .replace_files(&config.credentials_directory)
-        .with_context(|| format!("replace credentials failed; repeat the command (path={path})"))?;
+    let credentials = ClusterCredentials::generate(config.cluster_id);
+    let result = match credentials.save(&config.credentials_directory) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => {
+            credentials.replace_files(&config.credentials_directory)
+        }
+        result => result,
+    };
+    result.with_context(|| {
+        format!("replace credentials failed; correct the cause and repeat the command (path={path})")
+    })?;
     print_line(format!(
         "replaced the files in {path}; now copy each ROLE.pem to every machine with that role"
     ))

@@ -14,3 +14,12 @@ fn rotation_on_a_running_cluster_refuses_the_old_credentials_and_keeps_the_data(
     assert_eq!(cluster.run_script(script), "before\nafter\n");
     wait_until(|| cluster.get_status()["healthy"] == true);
 }
+
+#[test]
+fn rotation_replaces_a_lost_directory_and_the_next_command_waits_for_the_servers() {
+    let cluster = Cluster::start("");
+    cluster.run_script("rm -r credentials");
+    cluster.run_command("credentials rotate");
+    cluster.run_command("status --wait --timeout 1min");
+    assert_eq!(cluster.run_script("stat -c %a credentials credentials/admin.pem"), "700\n600\n");
+}
