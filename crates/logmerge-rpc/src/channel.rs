@@ -286,8 +286,16 @@ pub struct Receiver<T> {
 impl<T: DeserializeOwned> Receiver<T> {
     /// Cancel-safe. Every error is final, and closes the [`Sender`] too.
     pub async fn receive(&mut self) -> Result<T, RpcError> {
+        self.receive_with_progress(|| {}).await
+    }
+
+    /// Calls `report_progress` while a message has partly arrived. Cancel-safe.
+    pub(crate) async fn receive_with_progress(
+        &mut self,
+        report_progress: impl FnMut(),
+    ) -> Result<T, RpcError> {
         let read_count = self.decoder.get_read_count();
-        let message = self.decoder.read_message(&mut self.stream);
+        let message = self.decoder.read_message_with_progress(&mut self.stream, report_progress);
         let result = self.state.receiving_stopped.run_until_cancelled(message).await;
         if self.decoder.get_read_count() != read_count {
             self.batch_count.inc();

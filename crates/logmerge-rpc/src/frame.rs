@@ -88,11 +88,23 @@ impl FrameDecoder {
         &mut self,
         stream: &mut (impl AsyncRead + Unpin),
     ) -> Result<T, RpcError> {
+        self.read_message_with_progress(stream, || {}).await
+    }
+
+    /// Calls `report_progress` before each further read of an incomplete frame. Cancel-safe.
+    pub(crate) async fn read_message_with_progress<T: DeserializeOwned>(
+        &mut self,
+        stream: &mut (impl AsyncRead + Unpin),
+        mut report_progress: impl FnMut(),
+    ) -> Result<T, RpcError> {
         loop {
             if let Some(message) = self.decode_message()? {
                 return Ok(message);
             }
             self.resize_buffer()?;
+            if !self.buffer.is_empty() {
+                report_progress();
+            }
             if stream.read_buf(&mut self.buffer).await? == 0 {
                 return Err(io::Error::from(io::ErrorKind::UnexpectedEof).into());
             }

@@ -3,6 +3,7 @@
 use futures::stream::{FuturesUnordered, StreamExt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use crate::Incoming;
 
@@ -31,14 +32,22 @@ impl Incoming {
         Reply: Future<Output = Response>,
     {
         assert!(max_concurrency > 0, "max_concurrency must be positive");
+        let (ping_interval, mut ping_time) = (self.peer_lease / 8, Instant::now());
         let (sender, mut receiver) = self.into_channel::<Envelope<Response>, Envelope<Request>>();
         let sender = &sender;
+        // The client's ping waits behind its request, which a slow link may not deliver within the timeout.
+        let mut report_progress = || {
+            if ping_time.elapsed() >= ping_interval {
+                ping_time = Instant::now();
+                _ = sender.send(&Envelope::Ping);
+            }
+        };
         let mut replies = FuturesUnordered::new();
         let error = loop {
             let result = tokio::select! {
                 biased;
                 Some(result) = replies.next() => result,
-                received = receiver.receive(), if replies.len() < max_concurrency => match received {
+                received = receiver.receive_with_progress(&mut report_progress), if replies.len() < max_concurrency => match received {
                     Ok(Envelope::Ping) => sender.send(&Envelope::Ping),
                     Ok(Envelope::Call { request_id, body }) => {
                         let reply = handler(body);

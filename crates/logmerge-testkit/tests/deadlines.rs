@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use logmerge_fs::{FileSystem, Options};
 use logmerge_rpc::Role;
 use logmerge_runtime::{ByteSize, Disk, Settings};
@@ -69,4 +70,21 @@ async fn store_without_a_capacity_file_exits_if_its_capacity_was_lowered_too_far
         assert_eq!(failure.is_some_and(|error| error.to_string().contains("minimum_bytes")), expected);
     }
     cluster.wait_until_healthy().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn client_whose_writes_are_queued_for_over_30_leases_is_not_fenced() {
+    let options =
+        ClusterOptions { server_count: 1, store_count: 1, worker_count: 0, ..ClusterOptions::default() };
+    let cluster = TestCluster::start_with_options(options).await;
+    let reader = connect_client(&cluster, "reader").await;
+    cluster.network().set_bandwidth(&STORES[0].to_host(), 20_000);
+    let commit_file = async |name| {
+        let writer = connect_client(&cluster, name).await;
+        writer.write(name, vec![1; 4 * MIB]).await.unwrap();
+        let (result, attributes) = tokio::join!(writer.commit(), reader.metadata(name));
+        result.and(attributes).unwrap();
+    };
+    timeout(60 * LEASE, join_all(["first", "second"].map(commit_file))).await.unwrap();
+    assert_eq!(cluster.sum_counters()["client_fences"], 0);
 }
