@@ -43,12 +43,17 @@ async fn several_unreachable_hosts_delay_a_lock_request_no_longer_than_one() {
     for phase_index in 0..4 {
         let options = ClusterOptions { shard_server_count: 3, ..ClusterOptions::default() };
         let cluster = TestCluster::start_with_options(options).await;
-        let client = connect_client(&cluster, "client").await;
+        let (writer, client) =
+            (connect_client(&cluster, "writer").await, connect_client(&cluster, "client").await);
+        writer.write("file", vec![1]).await.unwrap();
+        writer.close().await.unwrap();
         sleep(2 * LEASE + LEASE / 80 + LEASE / 40 * phase_index).await;
         (0..3).for_each(|index| {
             cluster.network().partition_hosts("client", &NodeId::ShardServer(index).to_host())
         });
-        timeout(LEASE / 2, client.metadata("absent")).await.unwrap().unwrap_err();
+        let mut lookup = std::pin::pin!(client.metadata("file"));
+        timeout(LEASE / 4, &mut lookup).await.unwrap_err();
+        timeout(LEASE / 4, lookup).await.unwrap().unwrap();
     }
 }
 

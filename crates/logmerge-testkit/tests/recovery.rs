@@ -653,10 +653,16 @@ async fn shard_server_discards_the_commands_that_a_restore_lost() {
         |status: &ClusterStatus| status.shard_servers.iter().any(|server| server.load.shards > 0);
     cluster.wait_for_status(has_shards).await;
     let backup = copy_disks(&cluster, &[STORES, SERVERS].concat());
+    // The abandoned history reaches a later generation than the restored one.
+    for _ in 0..2 {
+        stop_nodes(&cluster, &SERVERS).await;
+        start_servers(&cluster, &[0, 1, 2]).await;
+        cluster.wait_for_status(has_shards).await;
+    }
     commit_file(&connect_client(&cluster).await, "lost").await;
     restart_on_disks(&cluster, &backup).await;
 
-    let client = connect_client(&cluster).await;
+    let client = timeout(3 * LEASE, connect_client(&cluster)).await.unwrap();
     timeout(LEASE, assert_files(&client, &["kept"])).await.unwrap();
     cluster.wait_for_status(has_shards).await;
     commit_file(&client, "new").await;

@@ -177,6 +177,8 @@ impl Reconciler {
                 return Ok(false);
             };
             if self.has_dead_blocks(&changes.segments) && !self.record_frees(generation_nonce).await {
+                // The full pass may time out too, and the store would then count as down.
+                self.report_progress().await?;
                 return Ok(false);
             }
             self.apply_segment_states(map, &changes.segments);
