@@ -44,6 +44,9 @@ impl State {
     pub fn record_slow_load(&mut self, operation_id: Option<OperationId>) {
         let (now, timeouts) = (self.get_monotonic_time(), self.environment.settings.compute_lock_timeouts());
         self.revocation_delays.slow_load_time = Some(now);
+        if let Some(context) = operation_id.and_then(|id| self.operations.get_mut(&id)) {
+            context.activity_time = now;
+        }
         if self.has_recent_load_failure() {
             // Otherwise each retry of a client that is cut off from the stores would delay others until its failure.
             self.unpin_operation(operation_id);
@@ -62,8 +65,22 @@ impl State {
         });
     }
 
+    /// Ends the pins of futures that a program keeps without polling them. Such an operation obtains its locks again when it resumes.
+    fn unpin_suspended_operations(&mut self) {
+        let (now, timeouts) = (self.get_monotonic_time(), self.environment.settings.compute_lock_timeouts());
+        let mut has_unpinned = false;
+        for context in self.operations.values_mut() {
+            has_unpinned |=
+                now > context.activity_time + timeouts.stall_timeout && context.pinned_tick.take().is_some();
+        }
+        if has_unpinned {
+            self.answer_revocations();
+        }
+    }
+
     /// Called before each lease renewal. A load, a commit or the writeback of a mapping can outlast a revocation's deadline.
     pub fn extend_revocations(&mut self, has_write_progress: bool) {
+        self.unpin_suspended_operations();
         let (now, lease) = (self.get_monotonic_time(), self.environment.settings.lease);
         let commit_start_time = self.items.frozen.front().and_then(|frozen| frozen.contents.first_write_time);
         let can_commit = has_write_progress || commit_start_time.is_none_or(|time| now < time + lease);

@@ -100,12 +100,13 @@ impl State {
             self.resume_satisfied_operations(|_, _| true);
         }
 
+        let grant_time = self.get_monotonic_time();
         if let Some(part) = part
             && let Some(context) = self.operations.get_mut(&part.operation_id)
         {
             if part.completion.is_some() {
                 context.grant_count += 1;
-                context.pinned_tick = Some(tick);
+                (context.pinned_tick, context.activity_time) = (Some(tick), grant_time);
             }
             for directory in grant.unlocked_times {
                 context

@@ -63,6 +63,8 @@ pub(crate) struct OperationContext {
     pub new_locks: HashSet<(KeyRange, LockMode)>,
     /// The tick since which `locks` are pinned.
     pub pinned_tick: Option<u64>,
+    /// The monotonic time of the last grant, or of the last sign that the operation's future is being polled.
+    pub activity_time: std::time::Duration,
     pub requests: RequestHistory,
     pub grant_count: usize,
     /// The credit that a revocation leaves to the operation.
@@ -159,6 +161,7 @@ impl<'a> Runner<'a> {
                 let pinned_tick = context.pinned_tick.take().unwrap_or(start_tick);
                 let wait = self.start_wait(state, operation_id, &mut context, blocker);
                 context.pinned_tick = matches!(wait, Some(Wait::Loads(..))).then_some(pinned_tick);
+                context.activity_time = state.get_monotonic_time();
                 state.operations.insert(operation_id, context);
                 Some(wait.unwrap_or_else(|| Wait::StateChange(self.shared.signals.state_changed.notified())))
             }

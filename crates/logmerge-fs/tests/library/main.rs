@@ -11,6 +11,7 @@ mod partial_chunks;
 mod paths;
 mod permissions;
 mod read_costs;
+mod suspended_futures;
 mod threads;
 
 use std::fmt::Debug;

@@ -110,17 +110,28 @@ fn mapping_shows_a_write_that_races_a_page_fault() {
 /// A thread that drops a page flushes TLBs last, and a concurrent invalidation does not wait for that.
 #[test]
 fn stat_open_and_read_after_a_write_drop_no_mapped_page() {
-    run_in_each_kernel_mode("", |_, [mount, ..]| {
+    // A periodic writeback that times out drops the pages by itself.
+    run_in_each_kernel_mode("--set commit_interval=1h", |_, [mount, ..]| {
         fs::write(mount.join("file"), [0; 8192]).unwrap();
         let file = open_read_write(mount.join("file"));
         let (mapping, page_map) = (Mapping::new(&file), File::open("/proc/self/pagemap").unwrap());
         for round in 0..20 {
+            let assert_mapped = |call: &str| {
+                let mut bytes = [0; 8];
+                page_map.read_exact_at(&mut bytes, mapping.0.as_ptr() as u64 / 4096 * 8).unwrap();
+                let entry = u64::from_ne_bytes(bytes);
+                assert_ne!(
+                    entry >> 63,
+                    0,
+                    "the page is unmapped (round={round}, call={call}, entry={entry:#x})"
+                );
+            };
             mapping.read_byte(0);
+            assert_mapped("fault");
             file.write_all_at(&[round], 4096).unwrap();
+            assert_mapped("write");
             assert_eq!(fs::read(mount.join("file")).unwrap()[4096], round);
-            let mut entry = [0; 8];
-            page_map.read_exact_at(&mut entry, mapping.0.as_ptr() as u64 / 4096 * 8).unwrap();
-            assert_eq!(u64::from_ne_bytes(entry) >> 63, 1, "the page is not present (round={round})");
+            assert_mapped("read");
         }
     });
 }
