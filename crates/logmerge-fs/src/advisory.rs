@@ -13,8 +13,8 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::error::ensure;
 use crate::file::FileDescription;
-use crate::losses::{HandleStatus, LossTracker};
-use crate::{File, MAX_FILE_BYTES, Result};
+use crate::losses::{HandleStatus, LossTracker, build_lost_lock_error};
+use crate::{File, FileSystem, MAX_FILE_BYTES, Result};
 
 /// Locks of one owner replace each other and never conflict. The number is unique within a client. The two
 /// families do not conflict with each other.
@@ -84,8 +84,8 @@ impl LockRelease {
 /// Entries end with their open file at the latest.
 pub(crate) struct LockHolders {
     by_inode: RwLock<HashMap<InodeNumber, Vec<LockHolder>>>,
-    /// The inodes that may have a handle that lost a `flock` lock. Locked after `by_inode`.
-    lost_flock_inodes: Mutex<HashSet<InodeNumber>>,
+    /// The inodes that may have a handle that lost a lock. Locked after `by_inode`.
+    lost_lock_inodes: Mutex<HashSet<InodeNumber>>,
     /// Each is cancelled when its [`LockRelease`] ends.
     release_tokens: Mutex<Vec<CancellationToken>>,
     release_tasks: Mutex<JoinSet<()>>,
@@ -96,7 +96,7 @@ impl LockHolders {
     pub fn new() -> Self {
         Self {
             by_inode: RwLock::default(),
-            lost_flock_inodes: Mutex::default(),
+            lost_lock_inodes: Mutex::default(),
             release_tokens: Mutex::default(),
             release_tasks: Mutex::default(),
             runtime: Handle::current(),
@@ -111,20 +111,17 @@ impl LockHolders {
             holders
                 .filter(|holder| holder.owner == owner)
                 .for_each(|holder| losses.record_lost_lock(&holder.handle));
-            self.lost_flock_inodes.lock().extend(lock.is_flock.then_some(lock.inode));
+            self.lost_lock_inodes.lock().insert(lock.inode);
         }
     }
 
-    /// Returns each inode with an open handle that lost a `flock` lock, and all handles that have requested a lock on it.
-    pub fn list_files_with_lost_flock(&self) -> Vec<(InodeNumber, Vec<Arc<HandleStatus>>)> {
-        let (by_inode, mut files) = (self.by_inode.read(), Vec::new());
-        self.lost_flock_inodes.lock().retain(|inode| {
-            let handles = by_inode.get(inode).into_iter().flatten().map(|holder| &holder.handle);
-            let has_lost_lock = handles.clone().any(|handle| handle.has_lost_lock());
-            files.extend(has_lost_lock.then(|| (*inode, handles.cloned().collect())));
-            has_lost_lock
+    /// The inodes with an open handle that lost a lock.
+    pub fn list_inodes_with_lost_lock(&self) -> Vec<InodeNumber> {
+        let (by_inode, mut inodes) = (self.by_inode.read(), self.lost_lock_inodes.lock());
+        inodes.retain(|inode| {
+            by_inode.get(inode).into_iter().flatten().any(|holder| holder.handle.has_lost_lock())
         });
-        files
+        inodes.iter().copied().collect()
     }
 
     pub fn has_closed_descriptor(&self, inodes: &[InodeNumber]) -> bool {
@@ -217,6 +214,25 @@ impl FileDescription {
     }
 }
 
+impl FileSystem {
+    /// Fails if the process that is changing `inodes` has a descriptor that lost a lock.
+    pub(crate) async fn check_no_lost_descriptor(&self, inodes: &[InodeNumber]) -> Result<()> {
+        let Some(kernel) = self.shared.get_kernel() else { return Ok(()) };
+        let caller_ids = match self.caller.id {
+            // A writeback has no caller.
+            0 => self.shared.page_writers.list_process_ids(inodes),
+            id => [id].into(),
+        };
+        for caller_id in caller_ids {
+            let locked_inodes = self.shared.lock_holders.list_inodes_with_lost_lock();
+            if kernel.clone().may_have_lost_descriptor(caller_id, locked_inodes).await {
+                return Err(build_lost_lock_error(caller_id));
+            }
+        }
+        Ok(())
+    }
+}
+
 /// Registers a lock holder when it is dropped.
 struct RegistrationGuard<'a>(&'a FileDescription, LockOwner);
 
@@ -227,22 +243,14 @@ impl Drop for RegistrationGuard<'_> {
 }
 
 impl File {
-    /// Records that the caller has opened this handle. If a fence ends its `flock` lock, that process has lost the lock too.
-    pub fn record_opener(&self) {
-        self.description.status.record_opener(self.to_file_system().caller.id);
+    /// Whether a fence has ended a lock that was acquired through this handle.
+    pub fn has_lost_lock(&self) -> bool {
+        self.description.status.has_lost_lock()
     }
 
     fn build_lock_request(&self, lock: FileLock) -> Result<AdvisoryLock> {
         if let Some(process) = self.to_file_system().get_caller_process() {
             self.description.status.record_locking_process(process.id);
-        }
-        // In `exec 9>lock; flock 9`, the opener makes no lock request.
-        if matches!(lock.owner, LockOwner::Flock(_))
-            && let Some(kernel) = self.description.shared.get_kernel()
-            && let Some(process_id) =
-                self.description.status.get_opener_id().and_then(|id| kernel.get_process_id(id))
-        {
-            self.description.status.record_owner_process(process_id);
         }
         self.check_usable()?;
         ensure(lock.first_byte <= lock.last_byte && lock.last_byte <= MAX_FILE_BYTES, libc::EINVAL)?;

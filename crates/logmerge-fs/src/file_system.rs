@@ -1,6 +1,7 @@
 //! The client's life cycle: connect, commit, close, and the callbacks of the layer below.
 
 use std::collections::BTreeSet;
+use std::ops::ControlFlow;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
@@ -89,13 +90,8 @@ pub trait Kernel: Send + Sync {
         self.get_process_id(caller_id)
     }
 
-    /// The parent of the process `process_id`.
-    fn read_parent_id(&self, _process_id: u32) -> Option<u32> {
-        None
-    }
-
-    /// Whether the thread `caller_id`, which is making a change, may have a descriptor of `inode`. Must not call the client.
-    fn may_have_descriptor(&self, _caller_id: u32, _inode: InodeNumber) -> bool {
+    /// Whether the thread `caller_id` may have a descriptor of one of `inodes` that [lost a lock](crate::File::has_lost_lock).
+    async fn may_have_lost_descriptor(self: Arc<Self>, _caller_id: u32, _inodes: Vec<InodeNumber>) -> bool {
         false
     }
 
@@ -316,11 +312,25 @@ impl FileSystem {
         inodes: &[InodeNumber],
         mut body: impl FnMut(&mut Operation<'_>) -> Result<T>,
     ) -> Result<T> {
-        let checked_body = |operation: &mut Operation<'_>| {
-            self.shared.losses.check_no_lost_lock(self)?;
-            Ok((body(operation)?, operation.get_transaction()))
+        let mut checked_fence_count = 0;
+        let (output, transaction) = loop {
+            let checked_body = |operation: &mut Operation<'_>| {
+                self.shared.losses.check_no_lost_lock(self)?;
+                let fence_count = self.fence_count();
+                if fence_count > checked_fence_count
+                    && !self.shared.lock_holders.list_inodes_with_lost_lock().is_empty()
+                {
+                    return Ok(ControlFlow::Continue(fence_count));
+                }
+                Ok(ControlFlow::Break((body(operation)?, operation.get_transaction())))
+            };
+            match self.run(checked_body).await? {
+                ControlFlow::Break(change) => break change,
+                ControlFlow::Continue(fence_count) => checked_fence_count = fence_count,
+            }
+            Box::pin(self.check_no_lost_descriptor(inodes)).await?;
         };
-        let (output, transaction) = self.run(checked_body).await?;
+        crate::call_commits::record_tracked_change(&transaction);
         self.shared.losses.record_change(transaction, self.caller.id, || self.get_caller_process(), inodes);
         Ok(output)
     }

@@ -10,7 +10,7 @@
 //! processes of its session (`setsid(2)`). They fail for a while instead of once, since `rm -r` continues after an error.
 //!
 //! An advisory lock can protect other files too, as SQLite's protects its journal. So a process that lost one can change nothing
-//! until it closes that handle. A `flock` lock also belongs to the processes that have inherited its descriptor.
+//! until it closes that handle. The same holds for every other process that has a descriptor of it.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -34,9 +34,6 @@ const REMOVAL_GUARD_DURATION: Duration = Duration::from_secs(60);
 
 /// The processes remembered for one handle (I12).
 const MAX_LOCKING_PROCESS_COUNT: usize = 256;
-
-/// Ends the search for an inherited descriptor even if reused process ids form a cycle.
-const MAX_ANCESTOR_COUNT: usize = 256;
 
 /// The process of a caller.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -140,27 +137,13 @@ fn is_committed(transaction: &TransactionHandle) -> bool {
     matches!(transaction.get_status(), TransactionStatus::Committed(_))
 }
 
-fn fail_if_lost(has_loss: bool) -> Result<()> {
+pub(crate) fn fail_if_lost(has_loss: bool) -> Result<()> {
     if has_loss { Err(ClientError::Fenced.into()) } else { Ok(()) }
 }
 
-/// Whether `process` has a descriptor of a handle that lost a `flock` lock. The kernel shows only the inode of a descriptor, so it
-/// is attributed to the handles of the nearest ancestor that owns one, starting with `process` itself.
-fn has_lost_flock_descriptor(caller: &FileSystem, process: CallerProcess) -> bool {
-    let Some(kernel) = caller.shared.get_kernel() else { return false };
-    caller.shared.lock_holders.list_files_with_lost_flock().into_iter().any(|(inode, handles)| {
-        let ancestor_ids = std::iter::successors(Some(process.id), |id| kernel.read_parent_id(*id));
-        let is_lost = ancestor_ids
-            .take(MAX_ANCESTOR_COUNT)
-            .find_map(|id| handles.iter().filter_map(|handle| handle.is_lock_lost_for(process.id, id)).max());
-        is_lost == Some(true) && kernel.may_have_descriptor(caller.caller.id, inode)
-    })
-}
-
-fn record_process(process_ids: &mut Vec<u32>, process_id: u32) {
-    process_ids.retain(|other| *other != process_id);
-    process_ids.insert(0, process_id);
-    process_ids.truncate(MAX_LOCKING_PROCESS_COUNT);
+pub(crate) fn build_lost_lock_error(caller_id: u32) -> Error {
+    let message = format!("process lost a file lock in a fence; close that file (caller_id={caller_id})");
+    Error::with_kind(ErrorKind::Fenced, message)
 }
 
 /// An operation may be rerun and must have no side effects, so it returns a guard for its caller to report.
@@ -254,7 +237,7 @@ impl LossTracker {
 
     /// Called when `caller` closes a descriptor of `handle`. The handle itself is dropped later.
     pub fn record_close(&self, caller: &FileSystem, handle: &Arc<HandleStatus>) {
-        let has_locking_process = !handle.0.lock().owner_process_ids.is_empty();
+        let has_locking_process = !handle.0.lock().locking_process_ids.is_empty();
         if has_locking_process && let Some(process) = caller.get_caller_process() {
             handle.record_close(process.id);
             let mut holders = self.lost_lock_holders.lock();
@@ -268,13 +251,11 @@ impl LossTracker {
         holders.iter().any(|(id, _)| *id == process.id)
     }
 
-    /// Fails if the process of `caller` has an open handle that lost an advisory lock.
+    /// Fails if the process of `caller` has requested an advisory lock through an open handle that lost one.
     pub fn check_no_lost_lock(&self, caller: &FileSystem) -> Result<()> {
         let Some(process) = self.identify_after_loss(caller) else { return Ok(()) };
-        if self.has_lost_lock(process) || has_lost_flock_descriptor(caller, process) {
-            let message =
-                format!("process lost a file lock in a fence; close that file (process_id={})", process.id);
-            return Err(Error::with_kind(ErrorKind::Fenced, message));
+        if self.has_lost_lock(process) {
+            return Err(build_lost_lock_error(caller.caller.id));
         }
         Ok(())
     }
@@ -467,12 +448,6 @@ struct HandleChanges {
     has_lost_lock: bool,
     /// The processes that have made lock requests through the handle, the latest first.
     locking_process_ids: Vec<u32>,
-    /// The processes that are known to have had a descriptor of the locked handle, which their descendants may have inherited.
-    owner_process_ids: Vec<u32>,
-    /// The id of the caller that opened the handle.
-    opener_id: Option<u32>,
-    /// The processes that have closed a descriptor since the lock was lost.
-    closing_process_ids: Vec<u32>,
     /// Of a writeback that failed for another reason than a fence. Reported once.
     writeback_error: Option<Error>,
     uncommitted: Vec<TransactionHandle>,
@@ -485,6 +460,11 @@ impl HandleStatus {
             uncommitted.retain(|earlier| !is_committed(earlier));
             uncommitted.push(transaction);
         }
+    }
+
+    /// The transactions with a change through this handle, except some that are committed.
+    pub fn list_transactions(&self) -> Vec<TransactionHandle> {
+        self.0.lock().uncommitted.clone()
     }
 
     pub fn mark_failed(&self) {
@@ -500,36 +480,14 @@ impl HandleStatus {
     }
 
     pub fn record_locking_process(&self, process_id: u32) {
-        record_process(&mut self.0.lock().locking_process_ids, process_id);
-        self.record_owner_process(process_id);
-    }
-
-    pub fn record_opener(&self, caller_id: u32) {
-        self.0.lock().opener_id = Some(caller_id);
-    }
-
-    pub fn get_opener_id(&self) -> Option<u32> {
-        self.0.lock().opener_id
-    }
-
-    pub fn record_owner_process(&self, process_id: u32) {
-        record_process(&mut self.0.lock().owner_process_ids, process_id);
+        let process_ids = &mut self.0.lock().locking_process_ids;
+        process_ids.retain(|id| *id != process_id);
+        process_ids.insert(0, process_id);
+        process_ids.truncate(MAX_LOCKING_PROCESS_COUNT);
     }
 
     fn record_close(&self, process_id: u32) {
-        let mut changes = self.0.lock();
-        changes.locking_process_ids.retain(|id| *id != process_id);
-        if changes.has_lost_lock {
-            record_process(&mut changes.closing_process_ids, process_id);
-        }
-    }
-
-    /// Whether a descriptor that `process_id` has from `ancestor_id` lost its lock. `None` if it is not one of this handle.
-    fn is_lock_lost_for(&self, process_id: u32, ancestor_id: u32) -> Option<bool> {
-        let changes = self.0.lock();
-        (changes.owner_process_ids.contains(&ancestor_id)
-            && !changes.closing_process_ids.contains(&process_id))
-        .then_some(changes.has_lost_lock)
+        self.0.lock().locking_process_ids.retain(|id| *id != process_id);
     }
 
     pub fn has_lost_lock(&self) -> bool {

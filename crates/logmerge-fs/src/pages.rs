@@ -1,6 +1,6 @@
 //! Files whose size and pages the [`Kernel`](crate::Kernel) caches.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -86,6 +86,14 @@ impl PageWriters {
             table.inodes.remove(&inode);
             table.recent_inodes.retain(|other| *other != inode);
         }
+    }
+
+    /// The processes that may have modified pages of `inodes`.
+    pub fn list_process_ids(&self, inodes: &[InodeNumber]) -> BTreeSet<u32> {
+        let table = self.table.lock();
+        let writers =
+            inodes.iter().filter_map(|inode| table.inodes.get(inode)).flat_map(|entry| &entry.writers);
+        writers.flat_map(|writer| &writer.users).filter_map(|user| Some(user.1?.id)).collect()
     }
 
     /// A writeback is refused if its page must be from a failed handle, or may be from a handle or process that lost an advisory lock.

@@ -25,7 +25,7 @@ use crate::linux::request_buffer::REQUEST_BUFFER_BYTES;
 use crate::options::MountOptions;
 use crate::own_mount::call_without_descriptors;
 use crate::own_mount::mount_paths::{get_mount_id, unmount_path};
-use crate::session::block_mount::{FILE_SYSTEM_NAME, may_mount_block_devices, mount_on_loop_device};
+use crate::session::block_mount::{FILE_SYSTEM_NAME, mount_on_loop_device};
 
 /// A mounted file system. Dropping it unmounts, which blocks the thread.
 pub struct Mount {
@@ -124,7 +124,7 @@ fn start_session(
     let mut config = Config::default();
     config.n_threads = Some(options.get_thread_count()?);
     config.acl = if rustix::process::geteuid().is_root() { SessionACL::All } else { SessionACL::Owner };
-    if !options.no_loop_device && may_mount_block_devices()? {
+    if options.uses_loop_device()? {
         let flags = if options.read_only { MountFlags::RDONLY } else { MountFlags::empty() };
         return Session::from_fd(adapter, mount_on_loop_device(mount_point, flags)?, config.acl, config);
     }

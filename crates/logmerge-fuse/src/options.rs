@@ -18,8 +18,11 @@ pub struct MountOptions {
     /// Leaves the placement of FUSE threads to the scheduler. Off by default because a busy caller's requests then
     /// wake other cores; turn it on if another tool sets their affinity. See `journal/fuse-thread-placement.md`.
     pub no_thread_placement: bool,
-    /// Makes root mount as other users do, without a loop device. Off by default because `umount` and `syncfs` then return
-    /// before the commit; turn it on in a container that has no loop devices. See `journal/unmount.md`.
+    /// Lets `close` and changes return before their commit. Off by default because a crash or fence then loses calls that have
+    /// succeeded; turn it on for small-file throughput if programs sync their outputs. See `journal/synchronous-commits.md`.
+    pub defer_commits: bool,
+    /// Makes root mount as other users do, without a loop device. Off by default because the kernel then forwards no `syncfs`, so
+    /// each write must commit; turn it on in a container that has no loop devices. See `journal/unmount.md`.
     pub no_loop_device: bool,
     /// Makes every change fail with `EROFS`.
     pub read_only: bool,
@@ -28,6 +31,10 @@ pub struct MountOptions {
 }
 
 impl MountOptions {
+    pub(crate) fn uses_loop_device(&self) -> io::Result<bool> {
+        Ok(!self.no_loop_device && crate::session::block_mount::may_mount_block_devices()?)
+    }
+
     pub(crate) fn get_thread_count(&self) -> io::Result<usize> {
         match self.thread_count {
             Some(0) => Err(io::Error::new(io::ErrorKind::InvalidInput, "thread_count must be at least 1")),

@@ -6,8 +6,6 @@ use async_trait::async_trait;
 use logmerge_fs::{Attributes, Caller, CheckedItem, Credentials, InodeEvent, InodeNumber, Kernel, LockMode};
 
 use crate::dispatch::MountState;
-use crate::linux::process::ThreadStatus;
-use crate::own_mount::identify_file;
 
 #[async_trait]
 impl Kernel for MountState {
@@ -45,18 +43,8 @@ impl Kernel for MountState {
         self.process_ids.get_membership(caller_id).process_id
     }
 
-    fn read_parent_id(&self, process_id: u32) -> Option<u32> {
-        ThreadStatus::read(process_id).get_parent_id()
-    }
-
-    fn may_have_descriptor(&self, caller_id: u32, inode: InodeNumber) -> bool {
-        let identity = Some((self.watchdog.memory.get_device(), inode));
-        match std::fs::read_dir(format!("/proc/{caller_id}/fd")) {
-            Ok(entries) => {
-                entries.flatten().any(|entry| identify_file(rustix::fs::CWD, entry.path()) == identity)
-            }
-            Err(error) => error.kind() != std::io::ErrorKind::NotFound,
-        }
+    async fn may_have_lost_descriptor(self: Arc<Self>, caller_id: u32, inodes: Vec<InodeNumber>) -> bool {
+        self.find_lost_descriptor(caller_id, inodes).await
     }
 
     fn get_session_id(&self, caller_id: u32) -> Option<u32> {

@@ -6,11 +6,11 @@
 
 mod future_slots;
 mod kernel;
+mod lost_locks;
 mod modified_pages;
 mod replies;
 mod requests;
 mod state;
-mod sync_commands;
 mod xattrs;
 
 use std::ops::Deref;
@@ -18,6 +18,7 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, Once};
 
 use fuser::{Errno, INodeNo, Request, RequestId};
+use futures::future::Either;
 use logmerge_fs::{Caller, Error, FileSystem, InodeNumber, Result};
 use logmerge_runtime::{Counter, HashMap, poll_woken_futures, spawn_when_woken};
 use tokio::runtime::Handle;
@@ -29,6 +30,7 @@ use crate::file_cache::run_until_aborted;
 use crate::linux::convert::from_node_id;
 use crate::linux::process::ThreadStatus;
 use crate::linux::request_buffer::populate_request_buffer;
+use crate::session::request_commits::{CommitPolicy, run_and_commit};
 use crate::sharded::Sharded;
 
 pub trait ErrorReply: Send + 'static {
@@ -59,6 +61,10 @@ pub enum RequestKind {
     Mutation,
     /// Like `Mutation`, but removes a name. After `EINTR`, the kernel would unhash its dentries and detach the mounts below them.
     Removal,
+    /// Like `Mutation`, but its reply opens a handle, whose `close` may commit the change instead.
+    Opening,
+    /// Like `Mutation`, but the `close` of its handle may commit the change instead.
+    Write,
     /// Like `Ordinary`, but no caller is refused.
     Unrestricted,
     /// Like `Unrestricted`, but its thread may not be waiting for it.
@@ -67,6 +73,20 @@ pub enum RequestKind {
     Interruptible(CancellationToken),
     /// Like `Background`, and no signal drops it.
     Uninterruptible,
+}
+
+impl RequestKind {
+    fn is_mutation(&self) -> bool {
+        matches!(self, Self::Mutation | Self::Removal | Self::Opening | Self::Write)
+    }
+
+    fn must_commit(&self, policy: CommitPolicy) -> bool {
+        match policy {
+            CommitPolicy::Deferred => false,
+            CommitPolicy::WritesAtClose => matches!(self, Self::Mutation | Self::Removal),
+            CommitPolicy::EveryChange => self.is_mutation(),
+        }
+    }
 }
 
 struct PendingRequest {
@@ -124,6 +144,7 @@ pub struct Adapter {
     pending_requests: Arc<Sharded<HashMap<RequestId, PendingRequest>>>,
     runtime: Handle,
     deferred_counter: Counter,
+    commit_policy: CommitPolicy,
 }
 
 impl Adapter {
@@ -131,7 +152,13 @@ impl Adapter {
         let metrics = &state.file_system.environment().metrics;
         let deferred_counter =
             metrics.register_metric("fuse_deferred_requests", "FUSE requests that had to wait");
-        Self { state, pending_requests: Arc::default(), runtime: Handle::current(), deferred_counter }
+        Self {
+            state,
+            pending_requests: Arc::default(),
+            runtime: Handle::current(),
+            deferred_counter,
+            commit_policy: CommitPolicy::EveryChange,
+        }
     }
 
     fn to_inode(&self, node_id: INodeNo) -> InodeNumber {
@@ -178,12 +205,12 @@ impl Adapter {
         send: fn(ReplyContext<'_>, R, T),
         operation: impl FnOnce(Context) -> F,
     ) {
-        if matches!(kind, RequestKind::Ordinary | RequestKind::Mutation | RequestKind::Removal)
+        let is_mutation = kind.is_mutation();
+        if (is_mutation || matches!(kind, RequestKind::Ordinary))
             && let Err(errno) = self.check_caller(request.pid())
         {
             return reply.send_error(errno);
         }
-        let is_mutation = matches!(kind, RequestKind::Mutation | RequestKind::Removal);
         // The mount's own threads send SETATTR to correct the kernel's cached size.
         if is_mutation && self.state.options.read_only && !self.state.own_mount.is_own_thread(request.pid()) {
             return reply.send_error(Errno::EROFS);
@@ -207,9 +234,22 @@ impl Adapter {
             state.file_system.with_caller(Caller { id: thread_id, uid: request.uid().unwrap_or(u32::MAX) });
         let (context, _runtime_guard) =
             (Context { state: state.clone(), caller, request_id }, self.runtime.enter());
-        match poll_woken_futures(|| poll_once(|| operation(context))) {
+        let abort_token = kind.must_commit(self.commit_policy).then(CancellationToken::new);
+        let start_operation = || match abort_token.clone() {
+            Some(token) => {
+                let (caller, opens_handle) = (context.caller.clone(), matches!(kind, RequestKind::Opening));
+                Either::Left(Box::pin(run_and_commit(
+                    caller,
+                    token,
+                    opens_handle,
+                    Box::pin(operation(context)),
+                )))
+            }
+            None => Either::Right(operation(context)),
+        };
+        match poll_woken_futures(|| poll_once(start_operation)) {
             Ok(result) => finish(state, result),
-            Err(future) => self.defer_request(kind, request, future, finish),
+            Err(future) => self.defer_request(kind, request, abort_token.unwrap_or_default(), future, finish),
         }
         state.threads.finish_request(running_request);
     }
@@ -218,11 +258,12 @@ impl Adapter {
         &self,
         kind: RequestKind,
         request: &Request,
+        abort_token: CancellationToken,
         future: impl Future<Output = Result<T>> + Send + 'static,
         finish: impl FnOnce(&MountState, Result<T>) + Send + 'static,
     ) {
         self.deferred_counter.inc();
-        let (request_id, abort_token) = (request.request_id(), CancellationToken::new());
+        let request_id = request.request_id();
         let (state, pending_requests) = (self.state.clone(), self.pending_requests.clone());
         let pending_request =
             PendingRequest { thread_id: request.pid(), kind, abort_token: abort_token.clone() };

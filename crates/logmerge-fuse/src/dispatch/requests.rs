@@ -11,8 +11,9 @@ use logmerge_fs::{Bytes, Error, FileLock, InodeNumber, RenameMode, XattrMode};
 use tokio_util::sync::CancellationToken;
 
 use super::RequestKind::{
-    Background, Interruptible, Mutation, Ordinary, Removal, Uninterruptible, Unrestricted,
+    Background, Interruptible, Mutation, Opening, Ordinary, Removal, Uninterruptible, Unrestricted, Write,
 };
+use super::lost_locks::CHECK_LOCK_COMMAND;
 use super::replies::*;
 use super::{Adapter, Context};
 use crate::file_cache::WaitingChange;
@@ -23,6 +24,7 @@ use crate::linux::convert::{
 use crate::mount_process::{PROCESS_XATTR_NAME, describe_own_process};
 use crate::own_mount::send_alias_directory;
 use crate::session::negotiate::negotiate_features;
+use crate::session::request_commits::CommitPolicy;
 
 impl Adapter {
     /// Called for a request other than a WRITE, whose sender holds the kernel's lock of the inode. Keep the second part while it waits.
@@ -81,6 +83,7 @@ impl Filesystem for Adapter {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
         // Linux 6.16 has this version.
         self.state.waits_for_writebacks.store(config.kernel_abi() >= Version(7, 44), Ordering::Relaxed);
+        self.commit_policy = CommitPolicy::for_mount(&self.state.options, config.kernel_abi())?;
         let features = negotiate_features(&self.state.options, config)?;
         self.state.files.set_direct_io_mmap(features.contains(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP));
         Ok(())
@@ -123,15 +126,18 @@ impl Filesystem for Adapter {
     /// Every `isatty` arrives here.
     fn ioctl(
         &self,
-        _: &Request,
+        request: &Request,
         _: INodeNo,
-        _: FileHandle,
+        handle: FileHandle,
         _: IoctlFlags,
-        _command: u32,
+        command: u32,
         _input: &[u8],
         _output_bytes: u32,
         reply: ReplyIoctl,
     ) {
+        if command == CHECK_LOCK_COMMAND && self.state.own_mount.is_own_thread(request.pid()) {
+            return self.state.answer_lock_check(handle, reply);
+        }
         reply.error(Errno::ENOTTY);
     }
 
@@ -297,12 +303,11 @@ impl Filesystem for Adapter {
     ) {
         let inode = self.to_inode(inode);
         let is_mutation = flags.acc_mode() != OpenAccMode::O_RDONLY || flags.0 & libc::O_TRUNC != 0;
-        let kind = if is_mutation { Mutation } else { Ordinary };
+        let kind = if is_mutation { Opening } else { Ordinary };
         self.respond(kind, request, reply, send_opened, |context| async move {
             if flags.acc_mode() != OpenAccMode::O_RDONLY {
                 context.write_back_own_files(&context.caller).await;
             }
-            context.commit_for_sync_command(flags).await;
             context.names.open_file(&context.caller, inode, flags).await
         });
     }
@@ -322,7 +327,7 @@ impl Filesystem for Adapter {
     ) {
         let (parent, name) = (self.to_inode(parent), name.to_owned());
         let options = to_create_options(mode, umask, owner);
-        self.respond(Mutation, request, reply, send_created, |context| async move {
+        self.respond(Opening, request, reply, send_created, |context| async move {
             context.write_back_own_files(&context.caller).await;
             context.names.create_file(&context.caller, (parent, &name), options, flags, clear_setid).await
         });
@@ -341,7 +346,7 @@ impl Filesystem for Adapter {
         reply: ReplyCreate,
     ) {
         let (parent, options) = (self.to_inode(parent), to_create_options(mode, umask, owner));
-        self.respond(Mutation, request, reply, send_unnamed_file, |context| async move {
+        self.respond(Opening, request, reply, send_unnamed_file, |context| async move {
             context.names.create_unnamed_file(&context.caller, parent, options, flags).await
         });
     }
@@ -397,16 +402,18 @@ impl Filesystem for Adapter {
             });
         }
         let inode = self.to_inode(inode);
-        self.respond(Mutation, request, reply, send_written, |context| async move {
+        self.respond(Write, request, reply, send_written, |context| async move {
             context.attributes.wait_for_refresh(inode).await;
             Ok((length, context.files.write_file(&context.caller, write).await?))
         });
     }
 
     fn flush(&self, request: &Request, _: INodeNo, handle: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
+        let (owner, must_commit) =
+            (logmerge_fs::LockOwner::Posix(owner.0), self.commit_policy != CommitPolicy::Deferred);
         // The locks of a killed process must be released too.
         self.respond(Uninterruptible, request, reply, send_empty, |context| async move {
-            context.files.flush_file(&context.caller, handle, logmerge_fs::LockOwner::Posix(owner.0)).await
+            context.files.flush_file(&context.caller, handle, owner, must_commit).await
         });
     }
 
@@ -506,10 +513,9 @@ impl Filesystem for Adapter {
         });
     }
 
-    fn opendir(&self, request: &Request, inode: INodeNo, flags: OpenFlags, reply: ReplyOpen) {
+    fn opendir(&self, request: &Request, inode: INodeNo, _: OpenFlags, reply: ReplyOpen) {
         let inode = self.to_inode(inode);
         self.respond(Ordinary, request, reply, send_opened, |context| async move {
-            context.commit_for_sync_command(flags).await;
             Ok((context.names.open_directory(&context.caller, inode).await?, FopenFlags::empty()))
         });
     }
@@ -533,7 +539,6 @@ impl Filesystem for Adapter {
             return reply.error(Errno::EAGAIN);
         }
         self.respond(Ordinary, request, reply, send_usage, |context| async move {
-            context.commit_for_program("umount").await;
             let usage = context.caller.get_usage().await;
             context.directories.pause_events_for_unmount(context.thread_id()).await;
             usage

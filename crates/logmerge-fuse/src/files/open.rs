@@ -97,7 +97,6 @@ impl OpenFiles {
         reply_flags.set(FopenFlags::FOPEN_NOFLUSH, !is_writable);
         reply_flags.set(FopenFlags::FOPEN_KEEP_CACHE, keeps_pages);
         let is_executing = has_flag(flags, EXECUTION_FLAG);
-        file.record_opener();
         Ok((OpenFile { cache, file, uses_page_cache, is_appending, is_executing, opener_id }, reply_flags))
     }
 
@@ -150,8 +149,10 @@ impl OpenFiles {
         flags: OpenFlags,
         records_assignment: bool,
     ) -> Result<CreateReply> {
-        let (open_file, reply_flags) =
+        let (open_file, mut reply_flags) =
             self.prepare_handle(file_system, (file, &attributes), cached_file, flags).await?;
+        // The FLUSH commits the creation.
+        reply_flags.remove(FopenFlags::FOPEN_NOFLUSH);
         let mut change = None;
         if records_assignment {
             let assignment = self.prepare_assignment(file_system, attributes, ChangeKind::Creation, 0);
@@ -215,17 +216,21 @@ impl OpenFiles {
         Ok(())
     }
 
-    /// Releases the `fcntl` locks of `owner`. If that is slow and the caller has been killed, it finishes in the background.
+    /// Commits the handle's changes if `must_commit`, and releases the `fcntl` locks of `owner`.
+    /// If that is slow and the caller has been killed, it finishes in the background.
     pub async fn flush_file(
         &self,
         file_system: &FileSystem,
         handle: FileHandle,
         owner: LockOwner,
+        must_commit: bool,
     ) -> Result<()> {
         let (file, writebacks) = (self.get_file(file_system, handle)?, self.writebacks.clone());
         let mut release = Box::pin(async move {
             writebacks.wait_for_deferred_writes(file.inode()).await;
-            file.close_descriptor(owner).await.and(file.check_usable()).and(file.report_writeback_error())
+            let commit_result = if must_commit { file.commit_own_changes().await } else { Ok(()) };
+            let close_result = file.close_descriptor(owner).await;
+            close_result.and(commit_result).and(file.check_usable()).and(file.report_writeback_error())
         });
         let probe_interval = file_system.environment().settings.lease / 20;
         tokio::select! {

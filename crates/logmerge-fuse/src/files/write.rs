@@ -15,6 +15,7 @@ use super::OpenFiles;
 use super::senders::{Sender, WriteOrigin};
 use super::writebacks::Writeback;
 use crate::file_cache::{ChangeKind, FileChange, is_unbounded_offset, may_be_split_write};
+use crate::session::request_commits::commit_request_changes;
 
 pub struct WriteRequest {
     pub handle: FileHandle,
@@ -122,6 +123,7 @@ impl OpenFiles {
         if is_synchronous {
             self.report_process_loss(file_system, Box::pin(file.sync()).await)?;
         }
+        commit_request_changes(file_system).await?;
         change.finish_write(bytes, true_offset, request.has_flag(libc::O_APPEND)).await;
         Ok(change)
     }

@@ -1,5 +1,6 @@
-//! The FUSE connection: its start, its features and its last commit.
+//! The FUSE connection: its start, its features and its commits.
 
 pub mod block_mount;
 pub mod commits;
 pub mod negotiate;
+pub mod request_commits;

@@ -176,10 +176,6 @@ impl ThreadStatus {
         Some(self.0.as_ref()?.tgid as u32)
     }
 
-    pub fn get_parent_id(&self) -> Option<u32> {
-        Some(self.0.as_ref()?.ppid as u32).filter(|id| *id != 0)
-    }
-
     /// 0 if the session's leader is outside this PID namespace.
     fn get_session_id(&self) -> Option<u32> {
         Some(*self.0.as_ref()?.nssid.as_ref()?.first()? as u32)

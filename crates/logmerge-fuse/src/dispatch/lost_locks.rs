@@ -1,0 +1,76 @@
+//! Finds out whether a process has a descriptor that lost a file lock, however it got that descriptor.
+//!
+//! `/proc` shows a descriptor's file, but not its open file description. So a thread of this process duplicates each descriptor of
+//! the file, and calls `ioctl` on it. That request names the handle.
+
+use std::io;
+use std::os::fd::{IntoRawFd, RawFd};
+
+use fuser::{Errno, FileHandle, ReplyIoctl};
+use logmerge_fs::InodeNumber;
+use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
+
+use super::MountState;
+use crate::linux::process::ThreadStatus;
+use crate::own_mount::OwnMount;
+
+/// `_IO('L', 0xF0)`. It succeeds unless the handle has lost a lock, and only this process may send it.
+pub(super) const CHECK_LOCK_COMMAND: u32 = 0x4CF0;
+
+impl MountState {
+    /// Whether the thread has a descriptor of one of `inodes` that lost a lock, or one that this process cannot examine.
+    pub(super) async fn find_lost_descriptor(&self, thread_id: u32, inodes: Vec<InodeNumber>) -> bool {
+        let check = move |own_mount: &OwnMount, _| check_descriptors(own_mount, thread_id, &inodes);
+        let task = tokio::spawn(self.own_mount.clone().run_own_thread(check));
+        // The check waits for an `execve` of that process, which can wait for a writeback that needs the check.
+        let result = tokio::time::timeout(self.file_system.environment().settings.lease, task).await;
+        !matches!(result, Ok(Ok(Ok(()))))
+    }
+
+    pub(super) fn answer_lock_check(&self, handle: FileHandle, reply: ReplyIoctl) {
+        match self.files.get_file(&self.file_system, handle) {
+            Ok(file) if !file.has_lost_lock() => reply.ioctl(0, &[]),
+            _ => reply.error(Errno::EIO),
+        }
+    }
+}
+
+fn check_descriptors(own_mount: &OwnMount, thread_id: u32, inodes: &[InodeNumber]) -> io::Result<()> {
+    let is_listed = |inode: Option<InodeNumber>| inode.is_some_and(|inode| inodes.contains(&inode));
+    let entries = match std::fs::read_dir(format!("/proc/{thread_id}/fd")) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        entries => entries?.flatten(),
+    };
+    for entry in
+        entries.filter(|entry| is_listed(own_mount.identify_own_inode(rustix::fs::CWD, entry.path())))
+    {
+        let number: RawFd = entry.file_name().to_string_lossy().parse().map_err(io::Error::other)?;
+        let duplicate = match pidfd_getfd(open_thread(thread_id)?, number, PidfdGetfdFlags::empty()) {
+            Err(rustix::io::Errno::BADF) => continue,
+            duplicate => duplicate?,
+        };
+        // The process may have reused the number.
+        let inode = own_mount.identify_own_inode(&duplicate, "");
+        // The exit of this thread closes it. A `close` would wait for the kernel's lock of the inode, which `thread_id` may hold.
+        let duplicate = duplicate.into_raw_fd();
+        // SAFETY: the command has no argument.
+        if is_listed(inode) && unsafe { libc::ioctl(duplicate, CHECK_LOCK_COMMAND as _, 0) } != 0 {
+            let error = io::Error::last_os_error();
+            // That is the error of an `O_PATH` descriptor.
+            if error.raw_os_error() != Some(libc::EBADF) {
+                return Err(error);
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Before Linux 6.9, a pidfd can refer only to the first thread of a process.
+fn open_thread(thread_id: u32) -> io::Result<std::os::fd::OwnedFd> {
+    let open = |id: Option<u32>, flags| {
+        let id = id.and_then(|id| Pid::from_raw(id as i32)).ok_or(io::ErrorKind::NotFound)?;
+        io::Result::Ok(pidfd_open(id, flags)?)
+    };
+    open(Some(thread_id), PidfdFlags::from_bits_retain(libc::PIDFD_THREAD))
+        .or_else(|_| open(ThreadStatus::read(thread_id).get_process_id(), PidfdFlags::empty()))
+}

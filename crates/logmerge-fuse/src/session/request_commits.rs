@@ -1,0 +1,67 @@
+//! Commits a request's changes before its reply, so that no later fence or crash can undo a call that has succeeded.
+//!
+//! See `journal/bugs/known-k13-other-session-removes-input.md`.
+
+use fuser::Version;
+use logmerge_fs::{FileSystem, Result, track_changes};
+use tokio_util::sync::CancellationToken;
+
+use crate::file_cache::delay_abort;
+use crate::options::MountOptions;
+
+/// Which calls, besides `fsync` and its relatives, wait for the commit of their changes.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum CommitPolicy {
+    /// None.
+    Deferred,
+    /// `close` waits for its handle's creation and writes. Every other call waits for its own changes.
+    WritesAtClose,
+    /// Every call waits for its own changes, because `syncfs` sends no request.
+    EveryChange,
+}
+
+impl CommitPolicy {
+    pub fn for_mount(options: &MountOptions, kernel_version: Version) -> std::io::Result<Self> {
+        // Linux 6.18 has this version.
+        let receives_syncfs =
+            options.uses_loop_device()? && !options.legacy_kernel && kernel_version >= Version(7, 45);
+        Ok(match (options.defer_commits, receives_syncfs) {
+            (true, _) => Self::Deferred,
+            (false, true) => Self::WritesAtClose,
+            (false, false) => Self::EveryChange,
+        })
+    }
+}
+
+tokio::task_local! {
+    static ABORT_TOKEN: CancellationToken;
+}
+
+/// Runs `request`, and then [`commit_request_changes`]. `abort_token` is cancelled if the caller gets a fatal signal.
+/// If `opens_handle`, the request succeeds even if its change is lost: the kernel must release the handle, which reports the loss.
+pub async fn run_and_commit<T>(
+    caller: FileSystem,
+    abort_token: CancellationToken,
+    opens_handle: bool,
+    request: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let run = async {
+        let output = request.await?;
+        match commit_request_changes(&caller).await {
+            Err(error) if !opens_handle => Err(error),
+            _ => Ok(output),
+        }
+    };
+    ABORT_TOKEN.scope(abort_token, track_changes(run)).await
+}
+
+/// A request calls this itself before it records or writes a reply that changes the kernel's size.
+/// It has no effect outside [`run_and_commit`].
+///
+/// A fatal signal ends the wait without an error: the kernel must apply the change to its caches, and no program sees the result.
+pub async fn commit_request_changes(caller: &FileSystem) -> Result<()> {
+    let Ok(abort_token) = ABORT_TOKEN.try_with(CancellationToken::clone) else { return Ok(()) };
+    Box::pin(delay_abort(abort_token.run_until_cancelled(caller.commit_tracked_changes())))
+        .await
+        .unwrap_or(Ok(()))
+}
