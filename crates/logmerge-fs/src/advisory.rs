@@ -248,6 +248,14 @@ impl File {
         self.description.status.has_lost_lock()
     }
 
+    /// Makes the changes of the caller's process fail until it calls [`close_descriptor`](Self::close_descriptor), because it has a
+    /// descriptor of this handle, which lost a lock.
+    pub fn record_lost_lock_holder(&self) {
+        if let Some(process) = self.to_file_system().get_caller_process() {
+            self.description.shared.losses.record_lost_lock_holder(process, &self.description.status);
+        }
+    }
+
     fn build_lock_request(&self, lock: FileLock) -> Result<AdvisoryLock> {
         if let Some(process) = self.to_file_system().get_caller_process() {
             self.description.status.record_locking_process(process.id);

@@ -144,6 +144,9 @@ impl Inode {
 
         if let Some(size_bytes) = changes.size_bytes {
             self.check_regular()?;
+            if size_bytes < self.value.size_bytes {
+                caller.shared.losses.check_overwrite(caller, self.number)?;
+            }
             if size_bytes <= self.value.size_bytes {
                 operation.use_delete_credit();
             }

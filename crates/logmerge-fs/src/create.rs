@@ -22,7 +22,10 @@ impl File {
         creation: Option<logmerge_client::TransactionHandle>,
     ) -> Self {
         let file = Self::new(file_system, inode);
-        creation.into_iter().for_each(|transaction| file.description.status.record_change(transaction));
+        if let Some(transaction) = creation {
+            file.description.status.record_change(transaction);
+            file_system.shared.losses.record_new_file(inode);
+        }
         file
     }
 }

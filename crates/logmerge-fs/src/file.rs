@@ -137,6 +137,9 @@ impl Inode {
         caller: &FileSystem,
         clear_setid: bool,
     ) -> Result<()> {
+        if offset < self.value.size_bytes {
+            caller.shared.losses.check_overwrite(caller, self.number)?;
+        }
         self.write_range(operation, offset, data)?;
         self.remove_privileges(operation, caller, clear_setid)?;
         self.update_mtime_and_ctime(operation);
@@ -362,6 +365,7 @@ impl File {
                 inode.update_mtime_and_ctime(operation);
                 let caller = self.to_file_system();
                 inode.remove_privileges(operation, &caller, caller.must_allocation_clear_setid(inode))?;
+                caller.shared.losses.check_overwrite(&caller, inode.number)?;
                 inode.zero_range(operation, start..end)
             };
             resume_offset = run_step(start > offset, || self.modify_inode(zero_batch)).await?;

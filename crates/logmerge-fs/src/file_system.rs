@@ -85,7 +85,7 @@ pub trait Kernel: Send + Sync {
     /// The process of the thread `caller_id`, which is making a change.
     fn get_process_id(&self, caller_id: u32) -> Option<u32>;
 
-    /// The session (`setsid(2)`) of that process. If it loses a change, renames and removals fail in the whole session.
+    /// The session (`setsid(2)`) of that process. A `syncfs` there reports its lost changes.
     fn get_session_id(&self, caller_id: u32) -> Option<u32> {
         self.get_process_id(caller_id)
     }

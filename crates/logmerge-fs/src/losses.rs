@@ -6,8 +6,8 @@
 //! Unlike a crash, a fence leaves programs running. One that then renames or removes something would publish an
 //! output that is incomplete, or delete the input of one that is gone. So that call fails once as well.
 //!
-//! In `cp a b && rm a`, the process that lost the change has exited by then. So renames and removals also fail for the other
-//! processes of its session (`setsid(2)`). They fail for a while instead of once, since `rm -r` continues after an error.
+//! In `cp a b && rm a`, the process that lost the change has exited by then. Any other may have learned of its success, so
+//! their renames, removals and overwrites fail too. They fail for a while instead of once, since `rm -r` continues after an error.
 //!
 //! An advisory lock can protect other files too, as SQLite's protects its journal. So a process that lost one can change nothing
 //! until it closes that handle. The same holds for every other process that has a descriptor of it.
@@ -28,9 +28,12 @@ use crate::{Error, ErrorKind, FileSystem, Result};
 
 /// Callers and inodes remembered for lost transactions. Past it, the oldest transaction is forgotten (I12).
 const MAX_SUBJECT_COUNT: usize = 1 << 20;
-/// Caller ids are reused, so a removal fails only this long after the first change that follows the fence. A session's
+/// Caller ids are reused, so a removal fails only this long after the first change that follows the fence. Other processes'
 /// removals fail for this long after the first of them.
 const REMOVAL_GUARD_DURATION: Duration = Duration::from_secs(60);
+
+/// The new files remembered for one lost transaction (I12). Further ones are guarded like older files.
+const MAX_LATER_FILE_COUNT: usize = 1 << 16;
 
 /// The processes remembered for one handle (I12).
 const MAX_LOCKING_PROCESS_COUNT: usize = 256;
@@ -42,23 +45,21 @@ pub(crate) struct CallerProcess {
     pub session_id: u32,
 }
 
-/// Makes removals fail in the session of a process that lost a change, until a commit reports that loss to it.
+/// Makes removals and overwrites fail on the mount of a process that lost a change, until a commit reports that loss to it.
 #[derive(Default)]
-struct SessionGuard {
+struct MountGuard {
     /// The process itself is refused only once.
     has_refused_owner: bool,
     first_refusal_time: Option<Instant>,
 }
 
-impl SessionGuard {
+impl MountGuard {
     fn is_expired(&self) -> bool {
         self.first_refusal_time.is_some_and(|time| time.elapsed() > REMOVAL_GUARD_DURATION)
     }
 
     fn refuses_removal(&self, owner: CallerProcess, remover: CallerProcess) -> bool {
-        owner.session_id == remover.session_id
-            && !(owner == remover && self.has_refused_owner)
-            && !self.is_expired()
+        !(owner.id == remover.id && self.has_refused_owner) && !self.is_expired()
     }
 }
 
@@ -73,7 +74,9 @@ struct TransactionChanges {
     /// Callers whose next rename or removal fails if the transaction is lost.
     guarded_caller_ids: HashSet<u32>,
     guard_start_time: Option<Instant>,
-    session_guards: HashMap<CallerProcess, SessionGuard>,
+    mount_guards: HashMap<CallerProcess, MountGuard>,
+    /// Files that were created after the loss, and so were no input of these changes.
+    later_files: HashSet<InodeNumber>,
     is_reported_by_syncfs: bool,
     /// The file and the error of a writeback, if that has caused the loss instead of a fence.
     failed_writeback: Option<(InodeNumber, Error)>,
@@ -89,7 +92,7 @@ impl TransactionChanges {
             + self.process_ids.len()
             + self.inodes.len()
             + self.guarded_caller_ids.len()
-            + self.session_guards.len()
+            + self.mount_guards.len()
             + self.renamed_inodes.len()
     }
 
@@ -98,7 +101,7 @@ impl TransactionChanges {
             && self.guard_start_time.get_or_insert_with(Instant::now).elapsed() > REMOVAL_GUARD_DURATION
         {
             self.guarded_caller_ids = HashSet::default();
-            self.session_guards.retain(|_, guard| !guard.is_expired());
+            self.mount_guards.retain(|_, guard| !guard.is_expired());
         }
     }
 }
@@ -124,7 +127,8 @@ fn find_or_add_transaction(
             guarded_caller_ids,
             guard_start_time,
             renamed_inodes: HashSet::default(),
-            session_guards: HashMap::default(),
+            mount_guards: HashMap::default(),
+            later_files: HashSet::default(),
             is_reported_by_syncfs: false,
             failed_writeback: None,
         });
@@ -235,10 +239,16 @@ impl LossTracker {
         }
     }
 
+    pub fn record_lost_lock_holder(&self, process: CallerProcess, handle: &Arc<HandleStatus>) {
+        self.lost_lock_holders.lock().push((process.id, Arc::downgrade(handle)));
+    }
+
     /// Called when `caller` closes a descriptor of `handle`. The handle itself is dropped later.
     pub fn record_close(&self, caller: &FileSystem, handle: &Arc<HandleStatus>) {
         let has_locking_process = !handle.0.lock().locking_process_ids.is_empty();
-        if has_locking_process && let Some(process) = caller.get_caller_process() {
+        if (has_locking_process || handle.has_lost_lock())
+            && let Some(process) = caller.get_caller_process()
+        {
             handle.record_close(process.id);
             let mut holders = self.lost_lock_holders.lock();
             holders.retain(|(id, other)| (*id, other.as_ptr()) != (process.id, Arc::as_ptr(handle)));
@@ -299,7 +309,7 @@ impl LossTracker {
         let changes = find_or_add_transaction(&mut history, transaction);
         (changes.failed_writeback, changes.is_reported_by_syncfs) = (Some((inode, error.clone())), false);
         changes.inodes.insert(inode);
-        changes.session_guards.extend(processes.map(|process| (process, SessionGuard::default())));
+        changes.mount_guards.extend(processes.map(|process| (process, MountGuard::default())));
         self.may_have_losses.store(true, Ordering::Release);
     }
 
@@ -316,7 +326,7 @@ impl LossTracker {
             && let Some(process) = get_process()
         {
             changes.process_ids.insert(process.id);
-            changes.session_guards.insert(process, SessionGuard::default());
+            changes.mount_guards.insert(process, MountGuard::default());
         }
         changes.guarded_caller_ids.insert(caller_id);
         changes.inodes.extend(inodes);
@@ -333,7 +343,7 @@ impl LossTracker {
             if changes.failed_writeback.is_some() {
                 continue;
             }
-            process.map(|process| changes.session_guards.remove(&process));
+            process.map(|process| changes.mount_guards.remove(&process));
             changes.guarded_caller_ids.remove(&caller_id);
             has_loss |= changes.caller_ids.remove(&caller_id);
             has_loss |= inode
@@ -342,14 +352,14 @@ impl LossTracker {
         fail_if_lost(has_loss).and(inode.map_or(Ok(()), |inode| self.report_failed_writeback(caller, inode)))
     }
 
-    /// Fails if a writeback of `inode` has failed without a fence, and nobody has been told. Ends that guard of the caller's session.
+    /// Fails if a writeback of `inode` has failed without a fence, and nobody has been told. Ends that guard of the caller's process.
     pub fn report_failed_writeback(&self, caller: &FileSystem, inode: InodeNumber) -> Result<()> {
         let (process, mut result) = (self.identify_after_loss(caller), Ok(()));
         for changes in self.history.lock().iter_mut() {
             if let Some((failed_inode, error)) = &changes.failed_writeback
                 && *failed_inode == inode
             {
-                process.map(|process| changes.session_guards.remove(&process));
+                process.map(|process| changes.mount_guards.remove(&process));
                 if changes.inodes.remove(&inode) {
                     result = Err(error.clone());
                 }
@@ -363,7 +373,7 @@ impl LossTracker {
         let session_id = self.identify_after_loss(caller).map(|process| process.session_id);
         let mut has_loss = false;
         for changes in self.lock_history().iter_mut().filter(|changes| changes.is_lost()) {
-            let guards = changes.session_guards.extract_if(|owner, _| Some(owner.session_id) == session_id);
+            let guards = changes.mount_guards.extract_if(|owner, _| Some(owner.session_id) == session_id);
             has_loss |= guards.filter(|(_, guard)| !guard.is_expired()).count() > 0;
             has_loss |=
                 !changes.inodes.is_empty() && !std::mem::replace(&mut changes.is_reported_by_syncfs, true);
@@ -391,11 +401,48 @@ impl LossTracker {
                     || source.is_some_and(|inode| changes.inodes.contains(&inode))
                     || process.is_some_and(|process| {
                         changes
-                            .session_guards
+                            .mount_guards
                             .iter()
                             .any(|(owner, guard)| guard.refuses_removal(*owner, process))
                     })
             })
+    }
+
+    /// Fails if another process has lost a change, whose input may be the data that the caller is about to overwrite or truncate.
+    pub fn check_overwrite(&self, caller: &FileSystem, inode: InodeNumber) -> Result<()> {
+        let Some(process) = self.identify_after_loss(caller) else { return Ok(()) };
+        let mut is_refused = false;
+        let is_fenced =
+            |changes: &&mut TransactionChanges| changes.is_lost() && changes.failed_writeback.is_none();
+        for changes in self.history.lock().iter_mut().filter(is_fenced) {
+            for (owner, guard) in &mut changes.mount_guards {
+                if owner.id != process.id && !guard.is_expired() && !changes.later_files.contains(&inode) {
+                    guard.first_refusal_time.get_or_insert_with(Instant::now);
+                    is_refused = true;
+                }
+            }
+        }
+        if is_refused {
+            let message = format!(
+                "a fence discarded changes that precede this overwrite (process_id={}, inode={inode})",
+                process.id
+            );
+            return Err(Error::with_kind(ErrorKind::Fenced, message));
+        }
+        Ok(())
+    }
+
+    /// Call it after a file has been created.
+    pub fn record_new_file(&self, inode: InodeNumber) {
+        if self.may_have_losses.load(Ordering::Acquire) {
+            for changes in self.history.lock().iter_mut().filter(|changes| changes.is_lost()) {
+                if changes.mount_guards.is_empty() {
+                    changes.later_files = HashSet::default();
+                } else if changes.later_files.len() < MAX_LATER_FILE_COUNT {
+                    changes.later_files.insert(inode);
+                }
+            }
+        }
     }
 
     /// Returns the error of a guarded removal, and counts that as a report.
@@ -405,9 +452,9 @@ impl LossTracker {
         for changes in self.lock_history().iter_mut().filter(|changes| changes.is_lost()) {
             changes.guarded_caller_ids.remove(&caller_id);
             let mut is_cause = source.is_some_and(|inode| changes.inodes.remove(&inode));
-            for (owner, guard) in &mut changes.session_guards {
+            for (owner, guard) in &mut changes.mount_guards {
                 if process.is_some_and(|process| guard.refuses_removal(*owner, process)) {
-                    guard.has_refused_owner |= process == Some(*owner);
+                    guard.has_refused_owner |= process.is_some_and(|process| process.id == owner.id);
                     guard.first_refusal_time.get_or_insert_with(Instant::now);
                     is_cause = true;
                 }

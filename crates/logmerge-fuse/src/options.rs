@@ -18,11 +18,8 @@ pub struct MountOptions {
     /// Leaves the placement of FUSE threads to the scheduler. Off by default because a busy caller's requests then
     /// wake other cores; turn it on if another tool sets their affinity. See `journal/fuse-thread-placement.md`.
     pub no_thread_placement: bool,
-    /// Lets `close` and changes return before their commit. Off by default because a crash or fence then loses calls that have
-    /// succeeded; turn it on for small-file throughput if programs sync their outputs. See `journal/synchronous-commits.md`.
-    pub defer_commits: bool,
-    /// Makes root mount as other users do, without a loop device. Off by default because the kernel then forwards no `syncfs`, so
-    /// each write must commit; turn it on in a container that has no loop devices. See `journal/unmount.md`.
+    /// Makes root mount as other users do, without a loop device. Off by default because the kernel then forwards no `syncfs` or `umount`, so
+    /// each change must commit; turn it on in a container that has no loop devices. See `journal/unmount.md`.
     pub no_loop_device: bool,
     /// Makes every change fail with `EROFS`.
     pub read_only: bool,

@@ -220,6 +220,35 @@ async fn write_that_reaches_the_backlog_limit_after_its_first_part_waits_for_adm
 }
 
 #[tokio::test(start_paused = true)]
+async fn write_that_is_refused_at_the_backlog_limit_leaves_an_existing_file_complete() {
+    let settings = Settings { backlog_soft_trees: 2, backlog_hard_trees: 2, ..Settings::default() };
+    let cluster = TestCluster::start(settings).await;
+    let client = FileSystem::connect(cluster.create_client_transport(), Options::default()).await.unwrap();
+    cluster.set_merge_paused(true).await;
+    let build_contents = |round| vec![round; 3 * MAX_ATOMIC_BYTES];
+    for round in 1..100 {
+        let contents = build_contents(round);
+        let mut write = std::pin::pin!(client.write("file", &contents));
+        match tokio::time::timeout(Duration::from_secs(30), &mut write).await {
+            Ok(Ok(())) => _ = (client.commit().await.unwrap(), cluster.finalize_trees().await),
+            Ok(Err(error)) => {
+                assert!(error.is_retryable(), "error={error}");
+                assert!(client.read("file").await.unwrap() == build_contents(round - 1), "round={round}");
+                return;
+            }
+            // It has truncated the file, and so must wait.
+            Err(_) => {
+                cluster.set_merge_paused(false).await;
+                write.await.unwrap();
+                assert!(client.read("file").await.unwrap() == contents, "round={round}");
+                return;
+            }
+        }
+    }
+    panic!("no write reached the backlog limit");
+}
+
+#[tokio::test(start_paused = true)]
 async fn writeback_to_a_full_file_system_fails_the_next_sync_of_each_page_writer() {
     let options =
         logmerge_testkit::ClusterOptions { store_capacity: "64MiB".parse().unwrap(), ..Default::default() };

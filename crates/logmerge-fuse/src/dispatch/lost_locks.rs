@@ -10,8 +10,8 @@ use fuser::{Errno, FileHandle, ReplyIoctl};
 use logmerge_fs::InodeNumber;
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
-use super::MountState;
-use crate::linux::process::ThreadStatus;
+use super::{Context, MountState};
+use crate::linux::process::{ThreadStatus, wait_until_exiting};
 use crate::own_mount::OwnMount;
 
 /// `_IO('L', 0xF0)`. It succeeds unless the handle has lost a lock, and only this process may send it.
@@ -32,6 +32,28 @@ impl MountState {
             Ok(file) if !file.has_lost_lock() => reply.ioctl(0, &[]),
             _ => reply.error(Errno::EIO),
         }
+    }
+}
+
+impl Context {
+    /// Called for a FLUSH. If `handle` has lost a lock, the caller's earlier stores through mappings must fail before its guard ends.
+    pub(super) async fn discard_stores_under_lost_lock(&self, handle: FileHandle) -> logmerge_fs::Result<()> {
+        if self.caller.fence_count() == 0 || !self.caller.has_mapped_inodes() {
+            return Ok(());
+        }
+        let file = self.files.get_file(&self.caller, handle)?;
+        // This process closes the duplicates of `check_descriptors`.
+        if file.has_lost_lock()
+            && ThreadStatus::read(self.thread_id()).get_process_id() != Some(std::process::id())
+        {
+            file.record_lost_lock_holder();
+            let probe_interval = self.file_system.environment().settings.lease / 20;
+            tokio::select! {
+                _ = Box::pin(self.write_back_all_files()) => {}
+                () = Box::pin(wait_until_exiting(self.thread_id(), probe_interval)) => {}
+            }
+        }
+        Ok(())
     }
 }
 

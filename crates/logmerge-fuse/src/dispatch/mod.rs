@@ -11,6 +11,7 @@ mod modified_pages;
 mod replies;
 mod requests;
 mod state;
+mod sync_commands;
 mod xattrs;
 
 use std::ops::Deref;
@@ -61,10 +62,8 @@ pub enum RequestKind {
     Mutation,
     /// Like `Mutation`, but removes a name. After `EINTR`, the kernel would unhash its dentries and detach the mounts below them.
     Removal,
-    /// Like `Mutation`, but its reply opens a handle, whose `close` may commit the change instead.
+    /// Like `Mutation`, but its reply opens a handle.
     Opening,
-    /// Like `Mutation`, but the `close` of its handle may commit the change instead.
-    Write,
     /// Like `Ordinary`, but no caller is refused.
     Unrestricted,
     /// Like `Unrestricted`, but its thread may not be waiting for it.
@@ -73,20 +72,6 @@ pub enum RequestKind {
     Interruptible(CancellationToken),
     /// Like `Background`, and no signal drops it.
     Uninterruptible,
-}
-
-impl RequestKind {
-    fn is_mutation(&self) -> bool {
-        matches!(self, Self::Mutation | Self::Removal | Self::Opening | Self::Write)
-    }
-
-    fn must_commit(&self, policy: CommitPolicy) -> bool {
-        match policy {
-            CommitPolicy::Deferred => false,
-            CommitPolicy::WritesAtClose => matches!(self, Self::Mutation | Self::Removal),
-            CommitPolicy::EveryChange => self.is_mutation(),
-        }
-    }
 }
 
 struct PendingRequest {
@@ -205,7 +190,7 @@ impl Adapter {
         send: fn(ReplyContext<'_>, R, T),
         operation: impl FnOnce(Context) -> F,
     ) {
-        let is_mutation = kind.is_mutation();
+        let is_mutation = matches!(kind, RequestKind::Mutation | RequestKind::Removal | RequestKind::Opening);
         if (is_mutation || matches!(kind, RequestKind::Ordinary))
             && let Err(errno) = self.check_caller(request.pid())
         {
@@ -234,7 +219,8 @@ impl Adapter {
             state.file_system.with_caller(Caller { id: thread_id, uid: request.uid().unwrap_or(u32::MAX) });
         let (context, _runtime_guard) =
             (Context { state: state.clone(), caller, request_id }, self.runtime.enter());
-        let abort_token = kind.must_commit(self.commit_policy).then(CancellationToken::new);
+        let abort_token =
+            (is_mutation && self.commit_policy == CommitPolicy::EveryChange).then(CancellationToken::new);
         let start_operation = || match abort_token.clone() {
             Some(token) => {
                 let (caller, opens_handle) = (context.caller.clone(), matches!(kind, RequestKind::Opening));

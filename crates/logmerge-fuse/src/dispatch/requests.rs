@@ -11,7 +11,7 @@ use logmerge_fs::{Bytes, Error, FileLock, InodeNumber, RenameMode, XattrMode};
 use tokio_util::sync::CancellationToken;
 
 use super::RequestKind::{
-    Background, Interruptible, Mutation, Opening, Ordinary, Removal, Uninterruptible, Unrestricted, Write,
+    Background, Interruptible, Mutation, Opening, Ordinary, Removal, Uninterruptible, Unrestricted,
 };
 use super::lost_locks::CHECK_LOCK_COMMAND;
 use super::replies::*;
@@ -301,13 +301,14 @@ impl Filesystem for Adapter {
         _clear_setid: bool,
         reply: ReplyOpen,
     ) {
-        let inode = self.to_inode(inode);
+        let (inode, policy) = (self.to_inode(inode), self.commit_policy);
         let is_mutation = flags.acc_mode() != OpenAccMode::O_RDONLY || flags.0 & libc::O_TRUNC != 0;
         let kind = if is_mutation { Opening } else { Ordinary };
         self.respond(kind, request, reply, send_opened, |context| async move {
             if flags.acc_mode() != OpenAccMode::O_RDONLY {
                 context.write_back_own_files(&context.caller).await;
             }
+            context.commit_for_sync_command(policy, flags).await;
             context.names.open_file(&context.caller, inode, flags).await
         });
     }
@@ -402,7 +403,7 @@ impl Filesystem for Adapter {
             });
         }
         let inode = self.to_inode(inode);
-        self.respond(Write, request, reply, send_written, |context| async move {
+        self.respond(Mutation, request, reply, send_written, |context| async move {
             context.attributes.wait_for_refresh(inode).await;
             Ok((length, context.files.write_file(&context.caller, write).await?))
         });
@@ -410,9 +411,10 @@ impl Filesystem for Adapter {
 
     fn flush(&self, request: &Request, _: INodeNo, handle: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
         let (owner, must_commit) =
-            (logmerge_fs::LockOwner::Posix(owner.0), self.commit_policy != CommitPolicy::Deferred);
+            (logmerge_fs::LockOwner::Posix(owner.0), self.commit_policy == CommitPolicy::EveryChange);
         // The locks of a killed process must be released too.
         self.respond(Uninterruptible, request, reply, send_empty, |context| async move {
+            context.discard_stores_under_lost_lock(handle).await?;
             context.files.flush_file(&context.caller, handle, owner, must_commit).await
         });
     }
@@ -513,9 +515,10 @@ impl Filesystem for Adapter {
         });
     }
 
-    fn opendir(&self, request: &Request, inode: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        let inode = self.to_inode(inode);
+    fn opendir(&self, request: &Request, inode: INodeNo, flags: OpenFlags, reply: ReplyOpen) {
+        let (inode, policy) = (self.to_inode(inode), self.commit_policy);
         self.respond(Ordinary, request, reply, send_opened, |context| async move {
+            context.commit_for_sync_command(policy, flags).await;
             Ok((context.names.open_directory(&context.caller, inode).await?, FopenFlags::empty()))
         });
     }

@@ -149,10 +149,8 @@ impl OpenFiles {
         flags: OpenFlags,
         records_assignment: bool,
     ) -> Result<CreateReply> {
-        let (open_file, mut reply_flags) =
+        let (open_file, reply_flags) =
             self.prepare_handle(file_system, (file, &attributes), cached_file, flags).await?;
-        // The FLUSH commits the creation.
-        reply_flags.remove(FopenFlags::FOPEN_NOFLUSH);
         let mut change = None;
         if records_assignment {
             let assignment = self.prepare_assignment(file_system, attributes, ChangeKind::Creation, 0);

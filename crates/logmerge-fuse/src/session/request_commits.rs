@@ -1,6 +1,6 @@
-//! Commits a request's changes before its reply, so that no later fence or crash can undo a call that has succeeded.
+//! Commits a request's changes before its reply, on a mount that gets no request for `syncfs` or `umount`.
 //!
-//! See `journal/bugs/known-k13-other-session-removes-input.md`.
+//! See `journal/synchronous-commits.md`.
 
 use fuser::Version;
 use logmerge_fs::{FileSystem, Result, track_changes};
@@ -9,26 +9,24 @@ use tokio_util::sync::CancellationToken;
 use crate::file_cache::delay_abort;
 use crate::options::MountOptions;
 
-/// Which calls, besides `fsync` and its relatives, wait for the commit of their changes.
+/// How `syncfs` and `umount` come to find the mount's changes committed.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum CommitPolicy {
-    /// None.
-    Deferred,
-    /// `close` waits for its handle's creation and writes. Every other call waits for its own changes.
-    WritesAtClose,
-    /// Every call waits for its own changes, because `syncfs` sends no request.
+    /// The kernel forwards both, and their requests commit.
+    OnRequest,
+    /// The kernel forwards only `umount`. The mount also commits for the `sync` command.
+    OnSyncCommand,
+    /// The kernel forwards neither, so each change commits before its reply.
     EveryChange,
 }
 
 impl CommitPolicy {
     pub fn for_mount(options: &MountOptions, kernel_version: Version) -> std::io::Result<Self> {
         // Linux 6.18 has this version.
-        let receives_syncfs =
-            options.uses_loop_device()? && !options.legacy_kernel && kernel_version >= Version(7, 45);
-        Ok(match (options.defer_commits, receives_syncfs) {
-            (true, _) => Self::Deferred,
-            (false, true) => Self::WritesAtClose,
-            (false, false) => Self::EveryChange,
+        Ok(match (options.uses_loop_device()?, kernel_version >= Version(7, 45)) {
+            (true, true) => Self::OnRequest,
+            (true, false) => Self::OnSyncCommand,
+            (false, _) => Self::EveryChange,
         })
     }
 }

@@ -47,10 +47,7 @@ pub struct Arguments {
     /// Do not move a FUSE thread to the core of a busy caller
     #[arg(long)]
     no_thread_placement: bool,
-    /// Let close and changes return before their commit. Faster, but a crash or fence loses what was not synced
-    #[arg(long, env = "LOGMERGE_DEFER_COMMITS")]
-    defer_commits: bool,
-    /// As root, mount without a loop device. Each write then waits for its commit
+    /// As root, mount without a loop device. Each change then waits for its commit
     #[arg(long)]
     no_loop_device: bool,
     /// How long to wait for a leader before mounting
@@ -70,7 +67,6 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Resul
         local_posix_locks,
         legacy_kernel,
         no_thread_placement,
-        defer_commits,
         no_loop_device,
         read_only,
         subdirectory,
@@ -97,7 +93,6 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Resul
         legacy_kernel,
         local_posix_locks,
         no_thread_placement,
-        defer_commits,
         no_loop_device,
         read_only,
         subdirectory,

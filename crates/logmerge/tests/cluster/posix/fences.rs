@@ -121,14 +121,30 @@ fn fence_first_mount(cluster: &Cluster, path: &str) {
 }
 
 #[test]
-fn recursive_removal_after_a_lost_copy_removes_nothing_in_that_session() {
+fn recursive_removal_after_a_lost_copy_removes_nothing_in_any_session() {
     run_in_each_kernel_mode("--set lease=3s --set commit_interval=1h", |cluster, _| {
-        cluster
-            .run_script("cd mnt/0; mkdir input; touch input/{a,b,c} unrelated; sync .; cp -r input output");
+        cluster.run_script("cd mnt/0; mkdir input; touch input/{a,b,c}; sync .; cp -r input output");
         fence_first_mount(cluster, "output");
-        let script =
-            "cd mnt/0; rm -r input 2> /dev/null || echo refused; setsid --wait rm unrelated; ls -A . input";
+        let script = "cd mnt/0; rm -r input || setsid --wait rm -r input || echo refused; ls -A . input";
         assert_eq!(cluster.run_script(script), "refused\n.:\ninput\n\ninput:\na\nb\nc\n");
+    });
+}
+
+#[test]
+fn input_of_a_lost_copy_cannot_be_overwritten_but_a_new_file_can() {
+    run_in_each_kernel_mode("--set lease=3s --set commit_interval=1h", |cluster, _| {
+        cluster.run_script("cd mnt/0; echo data > input; sync .; cp input output");
+        fence_first_mount(cluster, "output");
+        let script = "cd mnt/0; echo data > new
+            for name in input new; do
+                echo appended >> $name
+                printf x | dd of=$name conv=notrunc || echo write $name
+                fallocate --punch-hole --length 2 $name || echo punch $name
+                echo replaced > $name || echo truncate $name
+            done
+            cat ../1/{input,new}";
+        let expected = "write input\npunch input\ntruncate input\ndata\nappended\nreplaced\n";
+        assert_eq!(cluster.run_script(script), expected);
     });
 }
 
