@@ -12,3 +12,5 @@ Still unguarded: an orphaned descendant, the receiver of a descriptor over a soc
 
 Cost (not measured): while such a handle is open, each change reads `/proc` for its caller's ancestors. A descendant that has opened the file itself without locking it, or whose descriptors the mount
 may not list, is refused too.
+
+[An exact check](clients-lost-flock-other-holders-overwrite.md) has since replaced this one.

@@ -1,9 +1,8 @@
-# One mapping slows every direct read of its mount
+# One mapping slowed every direct read of its mount
 
 Found by a tester (a model) with `clients/one-mapping-slows-all-direct-reads`, which is also the test.
 
-**Open.** A small read took 841 to 2,588 µs instead of 13 to 16, on a loaded host. That is the cost of [the fix for reads into a mapping](pages-read_into_mapping_lost.md), which starts a thread
-for each READ. It was kept, since that bug lost data. Reusing the threads was not tried.
+A small read took 841 to 2,588 µs instead of 13 to 16, on a loaded host. [The fix for reads into a mapping](pages-read_into_mapping_lost.md) started a thread for each READ.
 
-Two fixes were rejected from reading, without a measurement. Reused threads would still read `syscall`, `fdinfo`, `stat` and `pagemap` in `/proc`, at 10 to 30 µs each, which probably exceeds the
-test's limit. Skipping processes that did not open the mapped file would lose data again in one that has inherited the mapping or received the descriptor.
+The mount now compares the buffer with [the caller's cached mappings](pages-read_from_another_mount_into_mapping_lost.md), and starts that thread only if they overlap, or for
+a `readv` by a process that has such a mapping. On a loaded host, a read took 29 µs without a mapping and 40 µs with one.

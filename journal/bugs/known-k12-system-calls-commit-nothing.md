@@ -1,9 +1,14 @@
 # `syncfs(2)` and `umount2(2)` succeed without a commit on some mounts
 
-Script: `known/k12-system-calls-commit-nothing`. Found while fixing the original bug.
+Scripts: `known/k12-system-calls-without-loop-device`, which passes, and `known/k12-system-calls-commit-nothing`, an expected failure. Found while fixing
+[known/k12-syncfs-and-umount-commit-nothing](known-k12-syncfs-and-umount-commit-nothing.md). The kernel sends no request for those calls.
 
-This is what remains of [known/k12-syncfs-and-umount-commit-nothing](known-k12-syncfs-and-umount-commit-nothing.md), which has the cause and the attempts.
+**Fixed on mounts that are not `fuseblk`.** [Each change commits before its reply](../synchronous-commits.md), and no program is recognized by its name.
 
-**Open.** The kernel sends no request for them there. The only complete fix is to commit at every `close` and change of a name, which has not been built.
+**Open on `fuseblk` mounts,** for `syncfs` before Linux 6.18, and for `umount2` while a bind mount remains. Synchronous commits fixed those too, and were withdrawn for their cost.
 
-**Test.** The script, as an expected failure.
+Those mounts still recognize the two commands. So root's `umount` waits for a commit despite a bind mount, which 0.2.0 promised that it would not. That promise and
+the script's third case exclude each other, and lost data comes first.
+
+The scripts wrote all files while the stores were paused, which would now wait forever. They pause them before the last write instead, keep that descriptor open across
+`syncfs`, and check the contents too. Before this fix, the system calls failed all three cases.

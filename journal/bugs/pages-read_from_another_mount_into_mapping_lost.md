@@ -1,9 +1,12 @@
-# A direct read from another mount into a shared mapping is lost
+# A direct read from another mount into a shared mapping was lost
 
-Script: `pages/read_from_another_mount_into_mapping_lost`. Found while fixing the original bug.
+Script and test: `pages/read_from_another_mount_into_mapping_lost`. Found while fixing [pages/read_into_mapping_lost](pages-read_into_mapping_lost.md), which has the mechanism.
 
-This is what remains of [pages/read_into_mapping_lost](pages-read_into_mapping_lost.md), which has the cause and the attempts.
+**Cause.** A mount examined a read's buffer only while one of its own files was mapped.
 
-**Open.** The other mount fills pinned pages, which this mount may drop meanwhile, and this mount does not learn of that read. No fix has been built.
+**Fix.** It now goes by the mappings of the caller (`files/shared_mappings.rs`). It keeps those until the caller's process has another page fault or changes its size, since no page of
+a new mapping can be pinned without a fault. An `mremap` that only moves a populated mapping is missed until the next fault.
 
-**Test.** The script, as an expected failure.
+**Cost.** Each direct READ reads `/proc/TID/stat`, and after a fault also `maps`, on a pooled thread.
+
+**Still open:** `pages/aio_read_into_mapping_lost`, an expected failure. The mount cannot find such a buffer, and gets no request for another file system's direct read.

@@ -21,4 +21,4 @@ Cost: while a file of the mount is open `O_RDWR` and has had pages read, each di
 **Still open.** The mount cannot find the buffer of a process that it may not trace, of a 32-bit program, of AIO and `io_uring`, or of a read through overlayfs. It gets no
 request at all for a direct read of another file system into one of its mappings. Each of these still loses data if the mapped file is invalidated meanwhile.
 
-`pages/read_from_another_mount_into_mapping_lost` shows what remains.
+[A later fix](pages-read_from_another_mount_into_mapping_lost.md) covers other mounts, and has removed most of that cost.

@@ -215,6 +215,18 @@ impl FileDescription {
 }
 
 impl FileSystem {
+    /// Whether the caller's process has requested an `fcntl` lock on a file that it has not closed since.
+    pub fn is_posix_lock_user(&self) -> bool {
+        let by_inode = &self.shared.lock_holders.by_inode;
+        if by_inode.read().is_empty() {
+            return false;
+        }
+        let Some(process) = self.get_caller_process() else { return false };
+        by_inode.read().values().flatten().any(|holder| {
+            matches!(holder.owner, LockOwner::Posix(_)) && holder.handle.has_locking_process(process.id)
+        })
+    }
+
     /// Fails if the process that is changing `inodes` has a descriptor that lost a lock.
     pub(crate) async fn check_no_lost_descriptor(&self, inodes: &[InodeNumber]) -> Result<()> {
         let Some(kernel) = self.shared.get_kernel() else { return Ok(()) };

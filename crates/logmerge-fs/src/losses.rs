@@ -533,6 +533,10 @@ impl HandleStatus {
         process_ids.truncate(MAX_LOCKING_PROCESS_COUNT);
     }
 
+    pub fn has_locking_process(&self, process_id: u32) -> bool {
+        self.0.lock().locking_process_ids.contains(&process_id)
+    }
+
     fn record_close(&self, process_id: u32) {
         self.0.lock().locking_process_ids.retain(|id| *id != process_id);
     }

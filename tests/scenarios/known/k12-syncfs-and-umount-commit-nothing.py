@@ -26,7 +26,9 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
     bind_point.mkdir()
     cluster.kill_nodes(["mount-0"], signal.SIGTERM)
     results = []
-    for case_index, (command, options, has_bind_mount) in enumerate(CASES):
+    for case_index, (command, options, has_bind_mount) in enumerate(
+        CASES[:2] if "--no-loop-device" in sys.argv else CASES
+    ):
         options, has_bind_mount = ([], False) if is_control else (options, has_bind_mount)
         cluster.start_nodes(["mount-0"], options)
         require(wait_until(lambda: cluster.is_mounted("mount-0"), 60), "mount-0 did not start")
@@ -35,12 +37,16 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
         name = f"case-{case_index}"
         (local / name).mkdir()
         run_command("sync", local / name)
+        for index in range(1, FILE_COUNT):
+            (local / name / str(index)).write_text("data")
+        last_descriptor = os.open(local / name / "0", os.O_WRONLY | os.O_CREAT)
         # The stores pause for 3 s, so that no background commit hides the result.
         cluster.signal_nodes(cluster.stores, signal.SIGSTOP)
-        for index in range(FILE_COUNT):
-            (local / name / str(index)).write_text("data")
         timer = threading.Timer(3, cluster.signal_nodes, (cluster.stores, signal.SIGCONT))
         timer.start()
+        os.write(last_descriptor, b"data")
+        if command == "umount":
+            os.close(last_descriptor)
         if "--system-calls" not in sys.argv:
             run_command(*(["sync", "-f"] if command == "sync" else ["umount"]), local)
         elif command == "sync":
@@ -51,7 +57,8 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
         cluster.kill_nodes(["mount-0"])
         timer.join()
         run_command("umount", "-c", "-l", bind_point, check=False)
-        results.append((command, options, f"{has_bind_mount=}", len(os.listdir(remote / name))))
+        complete_count = sum(path.read_text() == "data" for path in (remote / name).iterdir())
+        results.append((command, options, f"{has_bind_mount=}", complete_count))
     print(f"expected: each command exits 0 only after the commit, so {FILE_COUNT} files survive")
     for result in results:
         print("actual:   {} {} {}: exit status 0, {} files survive".format(*result))

@@ -1,5 +1,43 @@
-"""After a fence, another login session removes the input of a lost copy."""
+"""After a fence, another login session removes the input of a lost copy.
 
-from fixture.isolation import run_variant
+Usage: SCRIPT LOGMERGE_BINARY [--control] [--other-node] [--same-process]
+  --control       the copy is synced
+  --other-node    the input is removed through another mount
+  --same-process  the copying process truncates the input instead
+"""
 
-run_variant("known/k13-copy-then-remove-loses-both", "--new-session")
+import sys
+
+from fixture.files import get_result, write_synced_file
+from fixture.isolation import run_scenario
+from fixture.network_cluster import NetworkCluster
+from fixture.processes import require, run_command, wait_until
+
+
+def run_test(binary, directory, is_control):
+    cluster = NetworkCluster(binary, directory, mount_count=2, settings=["commit_interval=1h"])
+    local, remote = cluster.mount_points
+    write_synced_file(local / "a", b"the only copy")
+    if "--same-process" in sys.argv:
+        (local / "b").write_bytes((local / "a").read_bytes())
+    else:
+        run_command("cp", local / "a", local / "b")
+    if is_control:
+        run_command("sync", local / "b")
+    cluster.block_traffic(["mount-0"], cluster.servers + cluster.stores)
+    # This waits for the fence.
+    has_output = (remote / "b").exists()
+    cluster.unblock_traffic()
+    require(wait_until(lambda: cluster.count_fences("mount-0"), 60), "mount-0 was not fenced")
+    if "--same-process" in sys.argv:
+        get_result((local / "a").write_bytes, b"")
+    else:
+        run_command(
+            "setsid", "--wait", "rm", (remote if "--other-node" in sys.argv else local) / "a", check=False
+        )
+    has_input = (remote / "a").exists() and (remote / "a").read_bytes() == b"the only copy"
+    print(f"expected: the input or the output exists\nactual:   {has_input=}, {has_output=}")
+    return not (has_input or has_output)
+
+
+run_scenario(run_test)

@@ -8,13 +8,14 @@ Usage: read_into_mapping_lost.py LOGMERGE [--control] [--local] [--legacy-kernel
   --local    instead of the stat, a second process on mount 0 maps and unmaps the destination
 """
 
+import ctypes
 import mmap
 import multiprocessing
 import os
 import sys
 import time
 
-from fixture.files import write_synced_file
+from fixture.files import check_result, libc, write_synced_file
 from fixture.isolation import IS_CONTROL, KERNEL_OPTIONS, run_scenario
 from fixture.network_cluster import NetworkCluster
 
@@ -29,6 +30,28 @@ def poll_destination(paths, stop_event):
         elif not IS_CONTROL:
             os.stat(paths[1])
         time.sleep(0.02)
+
+
+def read_into_buffer(descriptor, buffer, offset):
+    address = ctypes.addressof(ctypes.c_char.from_buffer(buffer))
+    if "--aio" in sys.argv:
+        return read_with_aio(descriptor, address, offset)
+    if "--remote-source" in sys.argv and offset // READ_BYTES % 2:
+        return libc.read(descriptor, ctypes.c_void_p(address), ctypes.c_size_t(READ_BYTES))
+    return os.readv(descriptor, [buffer])
+
+
+def read_with_aio(descriptor, address, offset):
+    numbers = {"x86_64": (206, 209, 208, 207), "aarch64": (0, 2, 4, 1)}[os.uname().machine]
+    setup, submit, get_events, destroy = map(ctypes.c_long, numbers)
+    context, count, event = ctypes.c_ulong(), ctypes.c_long(1), (ctypes.c_int64 * 4)()
+    # A `struct iocb` with IOCB_CMD_PREAD.
+    request = (ctypes.c_uint64 * 8)(0, 0, descriptor << 32, address, READ_BYTES, offset)
+    check_result(libc.syscall(setup, count, ctypes.byref(context)))
+    check_result(libc.syscall(submit, context, count, ctypes.byref(ctypes.pointer(request))))
+    check_result(libc.syscall(get_events, context, count, count, event, None))
+    check_result(libc.syscall(destroy, context))
+    return event[2]
 
 
 def test_copy(binary, directory, is_control):
@@ -50,7 +73,7 @@ def test_copy(binary, directory, is_control):
         source = os.open(mounts[int("--remote-source" in sys.argv)] / f"source-{index}", flags)
         with mmap.mmap(destination, FILE_BYTES) as mapping, memoryview(mapping) as view:
             for offset in range(0, FILE_BYTES, READ_BYTES):
-                assert os.readv(source, [view[offset : offset + READ_BYTES]]) == READ_BYTES
+                assert read_into_buffer(source, view[offset : offset + READ_BYTES], offset) == READ_BYTES
             mapping.flush()
         os.fsync(destination)
         os.close(destination)

@@ -219,8 +219,10 @@ impl Adapter {
             state.file_system.with_caller(Caller { id: thread_id, uid: request.uid().unwrap_or(u32::MAX) });
         let (context, _runtime_guard) =
             (Context { state: state.clone(), caller, request_id }, self.runtime.enter());
-        let abort_token =
-            (is_mutation && self.commit_policy == CommitPolicy::EveryChange).then(CancellationToken::new);
+        // SQLite commits a transaction by removing its journal under an `fcntl` lock, and by default does not sync that.
+        let must_commit = is_mutation && self.commit_policy == CommitPolicy::EveryChange
+            || is_removal && context.caller.is_posix_lock_user();
+        let abort_token = must_commit.then(CancellationToken::new);
         let start_operation = || match abort_token.clone() {
             Some(token) => {
                 let (caller, opens_handle) = (context.caller.clone(), matches!(kind, RequestKind::Opening));

@@ -541,7 +541,9 @@ impl Filesystem for Adapter {
         if self.state.threads.barrier.block_thread(request.pid(), timeout) {
             return reply.error(Errno::EAGAIN);
         }
+        let policy = self.commit_policy;
         self.respond(Ordinary, request, reply, send_usage, |context| async move {
+            context.commit_for_umount_command(policy).await;
             let usage = context.caller.get_usage().await;
             context.directories.pause_events_for_unmount(context.thread_id()).await;
             usage

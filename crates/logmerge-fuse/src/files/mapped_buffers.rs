@@ -16,6 +16,7 @@ use procfs::process::{MemoryPageFlags, PageInfo, Process};
 
 use super::OpenFiles;
 use super::senders::Sender;
+use crate::linux::process::SystemCall;
 use crate::own_mount::run_without_descriptors;
 
 /// An attempt fails only if an invalidation overlaps its copy of one page.
@@ -30,20 +31,34 @@ impl OpenFiles {
         offset: u64,
         slices: &[Bytes],
     ) -> Result<()> {
-        if slices.is_empty() || !file_system.has_mapped_inodes() {
-            return Ok(());
-        }
         let sender = Sender::new(file_system, &self.watchdog, self.get_file(file_system, handle)?.inode());
-        let slices = Arc::new(slices.to_vec());
-        let pending_slices = Arc::downgrade(&slices);
-        let thread = run_without_descriptors(move || store_slices(sender, offset, &pending_slices));
-        let result = tokio::spawn(thread).await.ok().flatten();
-        result.unwrap_or_else(|| Err(io::Error::other("start thread failed"))).map_err(|error| {
+        let store = async {
+            if slices.is_empty() || !self.may_have_mapped_buffer(sender.thread_id).await? {
+                return Ok(());
+            }
+            let slices = Arc::new(slices.to_vec());
+            let pending_slices = Arc::downgrade(&slices);
+            let thread = run_without_descriptors(move || store_slices(sender, offset, &pending_slices));
+            tokio::spawn(thread).await?.unwrap_or_else(|| Err(io::Error::other("start thread failed")))
+        };
+        Box::pin(store).await.map_err(|error| {
             Error::new(
                 libc::EIO,
                 format!("copy to a mapped buffer failed: {error} (thread_id={})", sender.thread_id),
             )
         })
+    }
+
+    /// Whether the thread may be reading into a mapping of this or another mount.
+    async fn may_have_mapped_buffer(&self, thread_id: u32) -> io::Result<bool> {
+        let mappings = self.shared_mappings.list_ranges(thread_id).await?;
+        if mappings.is_empty() {
+            return Ok(false);
+        }
+        let Ok(SystemCall::Read(read)) = SystemCall::read(thread_id).await else { return Ok(false) };
+        Ok(read.get_single_buffer().is_none_or(|buffer| {
+            mappings.iter().any(|mapping| mapping.start < buffer.end && buffer.start < mapping.end)
+        }))
     }
 }
 

@@ -5,6 +5,7 @@ mod open;
 mod read;
 mod resize;
 mod senders;
+mod shared_mappings;
 mod size_checks;
 mod write;
 mod writebacks;
@@ -53,6 +54,7 @@ pub struct OpenFiles {
     /// Whether the kernel can map a file that is open for direct I/O.
     has_direct_io_mmap: AtomicBool,
     may_trace_every_caller: bool,
+    shared_mappings: shared_mappings::SharedMappings,
     reply_device: OnceLock<OwnedFd>,
     watchdog: Arc<Watchdog>,
 }
@@ -68,6 +70,7 @@ impl OpenFiles {
             has_direct_io_mmap: AtomicBool::new(false),
             may_trace_every_caller: rustix::thread::capabilities(None)
                 .is_ok_and(|sets| sets.effective.contains(CapabilitySet::SYS_PTRACE)),
+            shared_mappings: Default::default(),
             reply_device: OnceLock::new(),
             watchdog,
         }

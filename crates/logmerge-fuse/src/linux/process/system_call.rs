@@ -200,6 +200,11 @@ fn read_words(memory: &File, address: u64, word_count: u64, word_bytes: u64) -> 
 }
 
 impl ReadArguments {
+    /// The addresses of the buffer, unless the call is vectored.
+    pub fn get_single_buffer(self) -> Option<std::ops::Range<u64>> {
+        (!self.is_vectored).then(|| self.address..self.address.saturating_add(self.count))
+    }
+
     /// Returns the address and length of each buffer. Reads the thread's memory, like [`AioRequests::list_writes`].
     pub fn list_buffers(self, thread_id: u32) -> Option<Vec<[u64; 2]>> {
         if !self.is_vectored {
