@@ -22,6 +22,7 @@ the [manual](../README.md#documentation) describes today's. "Record" marks runs 
 | [leader-capacity](leader-capacity.md) | Own threads for Raft, applying and locks | No more elections under load; little more capacity | Partly. Locks left that thread |
 | [lock-partitions](lock-partitions.md) | A mutex for each partition of the lock table | Perhaps twice the capacity; three times was not shown | Yes, within each shard |
 | [lock-shards](lock-shards.md) | Lock tables on many servers, rebuilt from clients' reports | More capacity, for some latency. Frequent moves caused a collapse, and are now rare | Yes |
+| [synchronous-commits](synchronous-commits.md) | Commit each change before its reply | No completed call is lost, at several commits for each file | Only on mounts that are not `fuseblk` |
 | [client-deadlines](client-deadlines.md) | One deadline for every request to a client | A client that reaches no store is fenced within two leases | Yes |
 | [client-operations](client-operations.md) | An operation is a closure that restarts after a miss | Atomicity and cancellation need no further code | Yes, without its single mutex |
 | [parallel-operations](parallel-operations.md) | Shared state and 256 item shards | 16 threads reach 2.3 to 3.2x of one; the target was 4x | Yes |

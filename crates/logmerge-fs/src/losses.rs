@@ -59,7 +59,7 @@ impl MountGuard {
     }
 
     fn refuses_removal(&self, owner: CallerProcess, remover: CallerProcess) -> bool {
-        !(owner.id == remover.id && self.has_refused_owner) && !self.is_expired()
+        !(self.is_expired() || owner.id == remover.id && self.has_refused_owner)
     }
 }
 
