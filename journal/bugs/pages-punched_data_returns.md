@@ -9,3 +9,5 @@ A related lead had no script. If the lease expires during such an invalidation, 
 it. Both now wait for the deferred writes after their invalidation.
 
 Test: the script. Cost: one invalidation for a punch of cached pages.
+
+No test shows that race. Two scenarios that alternated stores and `pwrite` through repeated expiries, with one page and with 64, passed on b1c06c7 as well, in two runs each. They were not kept.

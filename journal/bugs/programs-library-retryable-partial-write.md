@@ -10,5 +10,6 @@ and leaves the empty file.
 
 The script keeps merging paused until it sees the error, so it cannot run against a call that waits. Its replacement is
 `write_that_reaches_the_backlog_limit_after_its_first_part_waits_for_admission`.
+`write_that_is_refused_at_the_backlog_limit_leaves_an_existing_file_complete` covers a `write` over an existing file.
 
 Cost: such a call waits even without `wait_for_admission`.

@@ -48,8 +48,10 @@ pub(crate) struct CallerProcess {
 /// Makes removals and overwrites fail on the mount of a process that lost a change, until a commit reports that loss to it.
 #[derive(Default)]
 struct MountGuard {
-    /// The process itself is refused only once.
+    /// The process itself is refused only one removal.
     has_refused_owner: bool,
+    /// Programs ignore a failed removal of a temporary file, so their first rename is refused even after one.
+    has_refused_owner_rename: bool,
     first_refusal_time: Option<Instant>,
 }
 
@@ -58,8 +60,10 @@ impl MountGuard {
         self.first_refusal_time.is_some_and(|time| time.elapsed() > REMOVAL_GUARD_DURATION)
     }
 
-    fn refuses_removal(&self, owner: CallerProcess, remover: CallerProcess) -> bool {
-        !(self.is_expired() || owner.id == remover.id && self.has_refused_owner)
+    fn refuses_removal(&self, owner: CallerProcess, remover: CallerProcess, is_rename: bool) -> bool {
+        let has_refused_owner =
+            if is_rename { self.has_refused_owner_rename } else { self.has_refused_owner };
+        !(self.is_expired() || owner.id == remover.id && has_refused_owner)
     }
 }
 
@@ -403,7 +407,7 @@ impl LossTracker {
                         changes
                             .mount_guards
                             .iter()
-                            .any(|(owner, guard)| guard.refuses_removal(*owner, process))
+                            .any(|(owner, guard)| guard.refuses_removal(*owner, process, source.is_some()))
                     })
             })
     }
@@ -453,8 +457,10 @@ impl LossTracker {
             changes.guarded_caller_ids.remove(&caller_id);
             let mut is_cause = source.is_some_and(|inode| changes.inodes.remove(&inode));
             for (owner, guard) in &mut changes.mount_guards {
-                if process.is_some_and(|process| guard.refuses_removal(*owner, process)) {
-                    guard.has_refused_owner |= process.is_some_and(|process| process.id == owner.id);
+                if process.is_some_and(|process| guard.refuses_removal(*owner, process, source.is_some())) {
+                    let is_owner = process.is_some_and(|process| process.id == owner.id);
+                    guard.has_refused_owner |= is_owner;
+                    guard.has_refused_owner_rename |= is_owner && source.is_some();
                     guard.first_refusal_time.get_or_insert_with(Instant::now);
                     is_cause = true;
                 }

@@ -8,7 +8,8 @@
 //! | `EIO` from a change of a name | A fence since the thread's previous commit or change of a name; or one since the client changed the directory that it renames |
 //! | `EIO`, `ENOENT`, `ESTALE`, `ENODATA` | A fence during the request, which discards what its first system calls made |
 //!
-//! A refusal, or a fence before the request, explains one error of each row for each thread or directory.
+//! A refusal, or a fence before the request, explains one error of each row for each thread or directory. On a mount it explains one
+//! more failed change of a name for the process, whose first rename is refused even after a refused removal.
 
 use std::collections::BTreeMap;
 
@@ -75,6 +76,7 @@ struct ErrorChecker<'a> {
     threads: BTreeMap<ThreadId, ThreadCauses>,
     /// For each directory that the process has changed.
     directory_fences: BTreeMap<Object, CauseCursor>,
+    rename_fences: CauseCursor,
 }
 
 impl ErrorChecker<'_> {
@@ -119,7 +121,9 @@ impl ErrorChecker<'_> {
             }
             (libc::EIO, Request::Change(object, change)) if object.is_name() => {
                 let directory = self.directory_fences.get_mut(&object).filter(|_| change == Change::Remove);
-                take_loss(&mut thread.name_change_fences) || directory.is_some_and(take_loss)
+                take_loss(&mut thread.name_change_fences)
+                    || directory.is_some_and(take_loss)
+                    || process.waits_for_admission && take_loss(&mut self.rename_fences)
             }
             _ => false,
         }
@@ -157,8 +161,9 @@ pub(super) fn check_errors(
     max_clock_skew: u64,
     report: &mut HistoryReport,
 ) {
-    let (threads, directory_fences) = Default::default();
-    let mut checker = ErrorChecker { process, events, max_clock_skew, threads, directory_fences };
+    let (threads, directory_fences, rename_fences) = Default::default();
+    let mut checker =
+        ErrorChecker { process, events, max_clock_skew, threads, directory_fences, rename_fences };
     for operation in &process.operations {
         match operation.response {
             Some(Response::Corrupt(_)) => {
