@@ -17,3 +17,13 @@ And where the kernel forwards no `syncfs` or `umount2`, [those calls cannot clos
 - The commit is not inside the library's operation. A fatal signal would drop it there, and the error reply would leave the kernel with an old size or name. Instead the signal ends
   the wait, and the request succeeds.
 - A CREATE whose commit is lost succeeds, since the kernel would not release its handle otherwise. Every later call on that descriptor fails.
+
+## Cost
+
+One thread created, wrote, renamed and removed files of 1 KiB, in three alternating runs of 3 s. It used the first of those commits, in a test build, on a 32-core host with a load average of 215.
+
+| Commits | Files a second |
+|---|---|
+| Periodic | 295, 57, 151 |
+| At `close`, and at each change of a name | 25, 15, 31 |
+| At each change | 20, 19, 25 |
