@@ -21,4 +21,4 @@ Cost: unrelated removals in that session fail during that minute.
 
 **Not covered:** a removal from another session or node, as with two `ssh` commands, and an input that is overwritten or truncated instead of removed.
 
-`known/k13-other-session-removes-input` shows what remains.
+[A later fix](known-k13-other-session-removes-input.md) extends the guard to the whole mount, and to overwrites.

@@ -6,7 +6,6 @@ Mount 0 is cut off until it is fenced. With --control the partition ends after 3
 
 import os
 import subprocess
-import sys
 import time
 from pathlib import Path
 
@@ -22,7 +21,7 @@ def sync_path(path: Path) -> None:
 
 
 def run_test(binary: str, directory: Path, is_control: bool) -> bool:
-    cluster = NetworkCluster(binary, directory, mount_count=2)
+    cluster = NetworkCluster(binary, directory, mount_count=2, settings=["commit_interval=1h"])
     local, remote = cluster.get_mount_point(0), cluster.get_mount_point(1)
     (remote / "input").mkdir()
     (remote / "input/a").write_text("the only copy")
@@ -32,13 +31,13 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
     subprocess.check_call(
         "cp input/a output/first && sync output/first && cat input/a > /dev/null", shell=True, cwd=local
     )
-    cluster.block_traffic(["mount-0"], cluster.servers + cluster.stores)
     marker = directory / "copied"
-    launcher = "setsid --wait" if "--new-session" in sys.argv else ""
-    shell = subprocess.Popen(
-        f"cp input/a output/b && touch {marker} && {launcher} rm input/a", shell=True, cwd=local
-    )
-    require(wait_until(marker.exists, 3), "cp did not finish from the cached locks")
+    # `cp` precedes the partition, during whose slow start the mount could release its idle locks.
+    script = f"cp input/a output/b && touch {marker} && read line && rm input/a"
+    shell = subprocess.Popen(script, shell=True, cwd=local, stdin=subprocess.PIPE, bufsize=0)
+    require(wait_until(marker.exists, 30), "cp did not finish")
+    cluster.block_traffic(["mount-0"], cluster.servers + cluster.stores)
+    shell.stdin.write(b"\n")
     if is_control:
         time.sleep(3)
     else:
