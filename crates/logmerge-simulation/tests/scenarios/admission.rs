@@ -134,6 +134,28 @@ fn unevenly_filled_stores_give_enospc_and_refuse_no_write() {
     });
 }
 
+/// The client's configuration has only three stores, so its segments are as large as a store.
+#[test]
+fn large_segments_on_added_stores_give_enospc_and_refuse_no_write() {
+    let mut options = ClusterOptions { spare_store_count: 5, ..create_options_with_capacity(64) };
+    options.settings.dirty_limit = ByteSize::mib(2);
+    run_scenario(options, async |Simulation { cluster, .. }| {
+        for index in 3..8 {
+            cluster.start_node(NodeId::Store(index)).await;
+        }
+        cluster
+            .wait_for_status(|status| {
+                status.healthy
+                    && status.moving_groups == 0
+                    && status.stores.iter().filter(|store| store.groups == 96).count() == 8
+            })
+            .await;
+        cluster.network().set_latency(Duration::from_millis(10)..=Duration::from_millis(10));
+        assert!(fill_file_system(&connect_client(cluster).await, "file", 1 << 20).await > 32 << 20);
+        assert_no_write_refused(cluster);
+    });
+}
+
 #[test]
 fn first_commit_after_a_restart_succeeds_at_every_fill_level() {
     run_scenario(create_options_with_capacity(40), async |Simulation { cluster, .. }| {

@@ -8,7 +8,8 @@ use futures::TryFutureExt;
 use logmerge_format::{
     BlockError, BlockId, BlockRef, BlockWriter, MAX_BLOCK_BYTES, MAX_SEGMENT_BLOCKS, SegmentId,
 };
-use logmerge_rpc::messages::SegmentWrite;
+use logmerge_rpc::messages::{REPLICA_COUNT, SegmentWrite};
+use logmerge_runtime::StoreConfig;
 use tokio::task::JoinSet;
 
 use super::BlockClient;
@@ -16,10 +17,21 @@ use crate::protocol::Block;
 
 /// The size at which a writer starts a new segment, which spreads a large file over placement groups.
 const MAX_SEGMENT_BYTES: usize = 64 << 20;
+const MIN_SEGMENT_BYTES: usize = BATCH_BYTES;
+const MIN_SEGMENTS_PER_STORE: usize = 128;
 /// The size at which a batch is sent without waiting for a flush.
 const BATCH_BYTES: usize = 512 << 10;
 /// Bounds a writer's buffers to about `MAX_CONCURRENT_BATCHES * BATCH_BYTES` = 4 MiB.
 const MAX_CONCURRENT_BATCHES: usize = 8;
+
+/// A segment cannot be divided between stores. So it must be much smaller than each, unless all of them hold every segment.
+fn compute_segment_limit(stores: &[StoreConfig]) -> usize {
+    let min_capacity =
+        stores.iter().map(|store| store.capacity).min().filter(|_| stores.len() > REPLICA_COUNT);
+    min_capacity.map_or(MAX_SEGMENT_BYTES, |capacity| {
+        (capacity.as_u64() as usize / MIN_SEGMENTS_PER_STORE).clamp(MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES)
+    })
+}
 
 #[async_trait]
 pub trait SegmentAllocator: Send + Sync {
@@ -98,6 +110,7 @@ pub struct SegmentWriter {
     /// `None` if the next block starts a segment.
     next_id: Option<BlockId>,
     segment_bytes: usize,
+    max_segment_bytes: usize,
     unflushed: UnflushedWrites,
     finished_segments: Vec<SegmentId>,
     /// Set during each call, and so still set after one that failed or was cancelled.
@@ -109,6 +122,7 @@ impl SegmentWriter {
     /// Allocates nothing until the first block.
     pub fn new(client: BlockClient, allocator: Arc<dyn SegmentAllocator>) -> Self {
         Self {
+            max_segment_bytes: compute_segment_limit(&client.0.transport.config().stores),
             client,
             allocator,
             next_id: None,
@@ -181,7 +195,7 @@ impl BlockWriter for SegmentWriter {
         };
         self.next_id = Some(BlockId { block_index: id.block_index + 1, ..id });
         self.segment_bytes += contents.len();
-        if self.segment_bytes >= MAX_SEGMENT_BYTES || id.block_index + 1 == MAX_SEGMENT_BLOCKS {
+        if self.segment_bytes >= self.max_segment_bytes || id.block_index + 1 == MAX_SEGMENT_BLOCKS {
             self.finish_segment();
         }
         let block = Block::new(id, contents);
