@@ -15,6 +15,7 @@ from pathlib import Path
 from fixture.isolation import run_scenario
 from fixture.network_cluster import NetworkCluster
 from fixture.processes import start_process
+from fixture.scheduling import occupy_core, reserve_core
 
 ATTEMPT_COUNT = 8
 LINE = b"x" * 100
@@ -26,17 +27,8 @@ def seek_to_end(descriptor: int, core: int) -> None:
     results[0] = os.lseek(descriptor, 0, os.SEEK_END)
 
 
-def occupy_core(core: int, duration: float) -> None:
-    os.sched_setaffinity(0, {core})
-    os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
-    deadline = time.monotonic() + duration
-    while time.monotonic() < deadline:
-        pass
-
-
 def run_test(binary: str, directory: Path, is_control: bool) -> bool:
-    core, *other_cores = sorted(os.sched_getaffinity(0), reverse=True)
-    os.sched_setaffinity(0, other_cores)
+    core = reserve_core()
     cluster = NetworkCluster(binary, directory, mount_count=2, settings=["lease=2s"])
     max_seconds = 0.0
     for attempt in range(1, ATTEMPT_COUNT + 1):

@@ -160,9 +160,16 @@ impl CachedFile {
                 }
                 _ => ProgressProbe::for_resize(reply.thread_id),
             };
+            // Until the caller has lowered the size, the padding of a page would be read as data.
+            let is_waiting_to_lower_size = || {
+                let is_lowering =
+                    |state: &FileState| state.size.get_max_bytes() > state.size.value().get_max_bytes();
+                ProgressProbe::new(reply.thread_id).is_runnable() && is_lowering(&self.lock_state())
+            };
             let is_unapplied = || {
                 self.lock_state().size.unapplied_reply() == Some(reply)
-                    && reply.time.elapsed() < self.kernel().get_caller_timeout()
+                    && (reply.time.elapsed() < self.kernel().get_caller_timeout()
+                        || is_waiting_to_lower_size())
             };
             tokio::task::yield_now().await;
             probe.wait_while(POLL_INTERVAL, is_unapplied).await;

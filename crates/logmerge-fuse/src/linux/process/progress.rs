@@ -82,6 +82,10 @@ impl ProgressProbe {
         }
     }
 
+    pub fn is_runnable(&self) -> bool {
+        ThreadStatus::read(self.thread_id).is_runnable()
+    }
+
     fn has_exited_or_used_cpu(&mut self, statistics: &ThreadStatistics) -> bool {
         match statistics.get_cpu_ticks() {
             Some(cpu_ticks) => {
