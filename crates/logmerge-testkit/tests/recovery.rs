@@ -651,7 +651,7 @@ async fn shard_server_discards_the_commands_that_a_restore_lost() {
     client.close().await.unwrap();
     let has_shards =
         |status: &ClusterStatus| status.shard_servers.iter().any(|server| server.load.shards > 0);
-    cluster.wait_for_status(has_shards).await;
+    let old_id = cluster.wait_for_status(has_shards).await.shard_servers[0].id;
     let backup = copy_disks(&cluster, &[STORES, SERVERS].concat());
     // The abandoned history reaches a later generation than the restored one.
     for _ in 0..2 {
@@ -664,7 +664,8 @@ async fn shard_server_discards_the_commands_that_a_restore_lost() {
 
     let client = timeout(3 * LEASE, connect_client(&cluster)).await.unwrap();
     timeout(LEASE, assert_files(&client, &["kept"])).await.unwrap();
-    cluster.wait_for_status(has_shards).await;
+    let status = cluster.wait_for_status(has_shards).await;
+    assert!(status.shard_servers[0].id > old_id);
     commit_file(&client, "new").await;
     assert_consistent(&cluster, &["kept", "new"]).await;
 }

@@ -23,9 +23,15 @@ def main(binary: str, directory: Path, is_control: bool) -> bool:
     def start_fault() -> None:
         if not is_control:
             cluster.block_traffic(cluster.mounts, [successor])
-        cluster.stop_nodes(leader)
-        cluster.start_nodes([leader])
-        require(cluster.get_leader() == successor, f"successor={successor} is not the leader")
+        # If a transfer is lost, the third server may win the election.
+        current_leader = leader
+        for _ in range(6):
+            cluster.stop_nodes(current_leader)
+            cluster.start_nodes([current_leader])
+            if (current_leader := cluster.get_leader()) == successor:
+                break
+            cluster.wait_for_health()
+        require(current_leader == successor, f"successor={successor} is not the leader")
         if is_control:
             time.sleep(2 * LEASE_SECONDS)
             cluster.block_traffic(cluster.mounts, [successor])
