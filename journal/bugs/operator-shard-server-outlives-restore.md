@@ -2,4 +2,4 @@
 
 A tester (a model) found it with `operator/shard-server-outlives-restore`. A mount listed 1 of 3,001 synced files, a synced append was lost, and calls hung.
 
-**Cause, fix and cost.** See [the account of all such nodes](nodes-outlive-restore.md). **Tests.** The deterministic one named there, and the script, shortened from eight restores to two.
+**Cause, fix and cost.** See [the account of all such nodes](nodes-outlive-restore.md). **Tests.** The script, shortened from eight restores to two, fails in 2 of 3 runs without the fix. The simulated test asserts a new registration, and did not reproduce the wrong answers.
