@@ -7,7 +7,7 @@
 use std::ffi::OsStr;
 use std::ops::Range;
 
-use logmerge_client::Operation;
+use logmerge_client::{LockMode, Operation};
 use logmerge_format::{InodeNumber, InodeValue};
 
 use crate::error::ensure;
@@ -114,6 +114,15 @@ impl FileSystem {
             || self.is_checked_by_kernel(item, inode)
             || self.has_access(operation, inode, access, self.read_credentials())?;
         ensure(is_permitted, libc::EACCES)
+    }
+
+    /// Fails with `EACCES` unless a mount's caller has `access`, a union of `R_OK`, `W_OK` and `X_OK`, to `inode`. Root passes.
+    pub async fn check_caller_access(&self, inode: InodeNumber, access: u32) -> Result<()> {
+        self.run(|operation| {
+            let inode = Inode::load(operation, inode, LockMode::Shared)?;
+            ensure(self.has_access(operation, &inode, access, self.read_credentials())?, libc::EACCES)
+        })
+        .await
     }
 
     /// For an open that no kernel has checked, not even for root's capabilities.

@@ -80,6 +80,9 @@ impl KernelAttributes {
             if self.own_mount.is_own_thread(caller.caller().id) {
                 return Box::pin(files.run_assignment(caller, caller.get_attributes(inode))).await;
             }
+            if changes.size_bytes.is_some() && handle.is_none() {
+                self.recheck_access(caller, inode, libc::W_OK).await?;
+            }
             if changes == AttributeChanges::default() {
                 changes.clear_setid = Box::pin(must_empty_request_clear_setid(caller, inode)).await?;
             }

@@ -3,7 +3,7 @@
 //! The kernel discards the attributes of a reply if a write or an invalidation of that inode overlapped the request,
 //! and then checks permissions against its old copy. So a LOOKUP or GETATTR that finds changed permissions first waits
 //! for a **refresh**: a thread of this process repeats `statx` until the kernel's copy is current, while writes to the
-//! inode wait. The kernel then discards every older reply.
+//! inode wait. The kernel then discards every older reply. If that fails, this process repeats the check in the requests that follow it.
 //!
 //! See `journal/permission-refresh.md`.
 
@@ -26,6 +26,9 @@ const SHARD_INODE_COUNT: usize = 1792;
 /// The kernel sends one write of a file at a time, and a refresh needs one GETATTR between two of them.
 const MAX_WRITE_DELAY: Duration = Duration::from_millis(10);
 
+/// One stall of this process can use up an attempt's time.
+const REFRESH_ATTEMPT_COUNT: usize = 2;
+
 /// The mode bits, uid and gid.
 type Permissions = [u32; 3];
 /// Locked during a refresh. The value is whether the refresh has run.
@@ -40,6 +43,8 @@ struct TrackedInode {
     permissions: Option<Permissions>,
     /// Set while the kernel may have other permissions.
     refresh: Option<Refresh>,
+    /// The last refresh has left the kernel's permissions unknown.
+    has_failed_refresh: bool,
     /// A lower bound of the kernel's link count (see `link_counts`).
     min_link_count: u32,
 }
@@ -60,6 +65,7 @@ impl KernelPermissions {
         update(self.inodes.lock_shard(inode).get_or_insert_with(inode, || TrackedInode {
             permissions: attributes.and_then(get_permissions),
             refresh: None,
+            has_failed_refresh: false,
             min_link_count: attributes.map_or(0, |attributes| attributes.link_count),
         }))
     }
@@ -78,11 +84,13 @@ impl KernelPermissions {
 
     /// After a timeout the kernel may still have the old permissions, so the next reply starts another refresh.
     fn finish_refresh(&self, inode: InodeNumber, refresh: &Refresh, result: io::Result<()>) {
-        let has_timed_out = result.is_err_and(|error| error.kind() == io::ErrorKind::TimedOut);
+        let has_timed_out = result.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::TimedOut);
         self.update_inode(inode, None, |tracked| {
             if tracked.refresh.as_ref().is_some_and(|pending| Arc::ptr_eq(pending, refresh)) {
                 tracked.refresh = has_timed_out.then(Refresh::default);
+                tracked.has_failed_refresh = false;
             }
+            tracked.has_failed_refresh |= result.is_err();
         });
     }
 
@@ -136,6 +144,23 @@ impl KernelAttributes {
         }
     }
 
+    /// Whether the kernel's checks of `inode` may use an old mode or owner.
+    pub fn has_failed_refresh(&self, inode: InodeNumber) -> bool {
+        self.permissions
+            .inodes
+            .lock_shard(inode)
+            .get(&inode)
+            .is_some_and(|tracked| tracked.has_failed_refresh)
+    }
+
+    /// Call it in a request for which the kernel has checked `access`, a union of `R_OK`, `W_OK` and `X_OK`.
+    pub async fn recheck_access(&self, caller: &FileSystem, inode: InodeNumber, access: i32) -> Result<()> {
+        if caller.caller().uid != 0 && self.has_failed_refresh(inode) {
+            Box::pin(caller.check_caller_access(inode, access as u32)).await?;
+        }
+        Ok(())
+    }
+
     /// Call it before each write to `inode`. The wait is limited, because after it has applied new attributes the kernel
     /// may wait for a page that this write has locked.
     pub async fn wait_for_refresh(&self, inode: InodeNumber) {
@@ -185,7 +210,13 @@ impl KernelAttributes {
             return;
         }
         self.wait_for_assignments(inode).await;
-        let result = self.own_mount.refresh_kernel_inode(inode, thread_id, update_permissions).await;
+        let mut result = Ok(());
+        for _ in 0..REFRESH_ATTEMPT_COUNT {
+            result = self.own_mount.refresh_kernel_inode(inode, thread_id, update_permissions).await;
+            if !result.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::TimedOut) {
+                break;
+            }
+        }
         if let Err(error) = &result {
             tracing::warn!(%inode, %error, "permission refresh failed");
         }

@@ -6,7 +6,9 @@
 //!
 //! See `journal/directory-moves.md`.
 
+use std::ffi::OsStr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use fuser::RequestId;
@@ -53,8 +55,10 @@ fn create_restart_error() -> Error {
 #[derive(Default)]
 pub struct MoveRetries {
     phases: Sharded<HashMap<u32, Phase>>,
-    /// Cloned by each rename that waits for its move lock under kernel locks, because it cannot be restarted.
+    /// Cloned by each rename that blocks a dentry move while it waits for its move lock, and can neither fail nor be restarted.
     pub waiting_renames: Arc<()>,
+    /// The notifications that had started when such a rename last found its source.
+    pub checked_notification_count: AtomicU64,
     /// Cloned by each running update of a directory's path.
     pub path_updates: Arc<()>,
 }
@@ -160,21 +164,39 @@ impl KernelDirectories {
     }
 
     /// Call it in a RENAME, whose kernel locks block dentry moves and other renames. With `may_restart`, a wait that delays
-    /// those continues in the retry, before the kernel has locked anything.
+    /// those continues in the retry, before the kernel has locked anything. Without it, the wait ends if the source, `name`, is gone.
     pub async fn wait_for_move_lock(
         &self,
         thread_id: u32,
         lock: &MoveLock,
+        (parent, name): (InodeNumber, &OsStr),
         directories: Vec<InodeNumber>,
         may_restart: bool,
     ) -> Result<()> {
         let lease = self.file_system.environment().settings.lease;
-        let _guard = (!may_restart).then(|| self.move_retries.waiting_renames.clone());
         let blocks_move = || self.locations.has_move_older_than(MAX_DENTRY_MOVE_DELAY);
+        let wait_for_lost_source = async {
+            loop {
+                wait_until(blocks_move).await;
+                let count = self.lookup_barrier.count_notifications();
+                if self
+                    .file_system
+                    .lookup_for_walk(parent, name, false)
+                    .await
+                    .is_err_and(|error| error.is_not_found())
+                {
+                    return;
+                }
+                let _guard = self.move_retries.waiting_renames.clone();
+                self.move_retries.checked_notification_count.fetch_max(count, Ordering::SeqCst);
+                wait_until(|| self.lookup_barrier.count_notifications() != count).await;
+            }
+        };
         tokio::select! {
             biased;
             result = lock.lock_directories(&directories) => return Ok(result?),
             _ = timeout(lease / LOCKED_WAIT_DIVISOR, wait_until(blocks_move)), if may_restart => {}
+            () = wait_for_lost_source, if !may_restart => return Ok(()),
         }
         self.record_failure(
             thread_id,

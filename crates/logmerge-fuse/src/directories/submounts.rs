@@ -15,26 +15,13 @@ use logmerge_runtime::HashSet;
 use super::KernelDirectories;
 use super::dentry_paths::RootPath;
 use super::moved_directories::{CachedDirectory, Dentry};
-use crate::linux::notifications::POLL_INTERVAL;
-use crate::linux::process::{KernelFunctions, ThreadStatistics, wait_for_runnable_threads};
+use crate::linux::process::{KernelFunctions, wait_for_runnable_threads};
 
-/// Counts only the polls at which the thread sleeps.
-const STACK_POLL_COUNT: usize = 4;
 const MIN_SCAN_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Whether the thread's LOOKUP is the revalidation of a dentry. Only root can tell.
 async fn is_revalidating(thread_id: u32) -> Option<bool> {
-    rustix::process::geteuid().is_root().then_some(())?;
-    let mut poll_count = 0;
-    while poll_count < STACK_POLL_COUNT {
-        match KernelFunctions::read_request_stack(thread_id) {
-            Some(stack) if stack.contains_any(&["fuse_dentry_revalidate"]) => return Some(true),
-            Some(stack) if stack.contains_any(&["fuse_lookup"]) => return Some(false),
-            _ => tokio::time::sleep(POLL_INTERVAL).await,
-        }
-        poll_count += usize::from(!ThreadStatistics::read(thread_id).is_runnable());
-    }
-    None
+    Some(KernelFunctions::read_lookup_stack(thread_id).await?.contains_any(&["fuse_dentry_revalidate"]))
 }
 
 impl KernelDirectories {

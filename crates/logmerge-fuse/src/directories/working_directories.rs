@@ -4,6 +4,7 @@
 //! See `journal/directory-moves.md`.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use logmerge_fs::InodeNumber;
@@ -51,6 +52,7 @@ impl KernelDirectories {
 
     pub async fn update_directory_paths(self: &Arc<Self>, directories: HashSet<InodeNumber>) {
         let lease = self.file_system.environment().settings.lease;
+        let notification_count = self.lookup_barrier.count_notifications();
         for directory in directories {
             let (state, guard) = (self.clone(), self.move_retries.path_updates.clone());
             let update = tokio::spawn(async move {
@@ -61,7 +63,7 @@ impl KernelDirectories {
             });
             // Such a rename may hold a kernel lock that the move needs, and wait for the node that waits for this update.
             let may_be_deadlocked = || {
-                (Arc::strong_count(&self.move_retries.waiting_renames) > 1
+                (Arc::strong_count(&self.move_retries.waiting_renames) > 1 && self.move_retries.checked_notification_count.load(Ordering::SeqCst) >= notification_count
                     || self.file_system.has_unordered_move())
                     && self.locations.has_move_older_than(lease / 100)
             };

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use fuser::{FileAttr, Generation, INodeNo, LockType, Mode, SetAttr, TimeOrNow};
+use fuser::{FileAttr, Generation, INodeNo, LockType, Mode, OpenAccMode, OpenFlags, SetAttr, TimeOrNow};
 use logmerge_fs::{
     AttributeChanges, Attributes, CHUNK_BYTES, CreateOptions, FileLock, FileType, InodeNumber, LockOwner,
     Owner, TimeChange, Timestamp,
@@ -11,6 +11,8 @@ use logmerge_fs::{
 pub const PAGE_BYTES: u32 = 4096;
 /// Inode numbers are never reused (I6).
 pub const GENERATION: Generation = Generation(0);
+/// The kernel's flag for the open of `execve`.
+pub const FMODE_EXEC: i32 = 0x20;
 const SECTOR_BYTES: u64 = 512;
 const NANOSECONDS_PER_SECOND: i128 = 1_000_000_000;
 
@@ -93,6 +95,16 @@ pub fn to_attribute_changes(changes: SetAttr, clear_setid: bool) -> AttributeCha
         mtime: changes.mtime.map(to_time_change),
         clear_setid,
     }
+}
+
+/// The union of `R_OK`, `W_OK` and `X_OK` that an open needs.
+pub fn to_access_mask(flags: OpenFlags) -> i32 {
+    if flags.0 & FMODE_EXEC != 0 {
+        return libc::X_OK;
+    }
+    let reads = flags.acc_mode() != OpenAccMode::O_WRONLY;
+    let writes = flags.acc_mode() != OpenAccMode::O_RDONLY || flags.0 & libc::O_TRUNC != 0;
+    i32::from(reads) * libc::R_OK + i32::from(writes) * libc::W_OK
 }
 
 pub fn to_owner(owner: fuser::Owner) -> Owner {

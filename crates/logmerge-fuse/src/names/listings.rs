@@ -92,6 +92,7 @@ impl KernelNames {
             }
         };
         self.attributes.prepare_open_reply(caller.caller().id, directory.get_walk_attributes().await?).await;
+        self.attributes.recheck_access(caller, inode, libc::R_OK).await?;
         self.directories.retries.finish_retry(caller.caller().id);
         Ok(self.directories.streams.insert(Arc::new(directory)))
     }

@@ -30,11 +30,33 @@ impl KernelNames {
     ) -> Result<LookupReply> {
         let (contents, guard) = match self.own_mount.is_own_thread(caller.caller().id) {
             true => (Box::pin(self.lookup_cached_entry(caller, parent, name)).await?, None),
-            false => (self.lookup_current_entry(caller, parent, name).await)
-                .map_err(|error| self.convert_restart_error(caller.caller().id, error))?,
+            false if name == "." => (Box::pin(self.lookup_file_handle(caller, parent)).await?, None),
+            false => match self.lookup_current_entry(caller, parent, name).await {
+                Ok(reply) => reply,
+                Err(error) => match self.removed_links.get_inode(parent, name) {
+                    Some(inode)
+                        if let Some(reply) = Box::pin(self.confirm_removed_link(caller, inode)).await =>
+                    {
+                        (reply, None)
+                    }
+                    _ => return Err(self.convert_restart_error(caller.caller().id, error)),
+                },
+            },
         };
         let generation = self.directories.locations.get_generation(&contents.attributes);
         Ok(LookupReply { contents, generation, _guard: guard })
+    }
+
+    /// For `open_by_handle_at`, if the kernel has evicted `inode`. It reports `ENOENT` as `ESTALE`. A directory is refused, because
+    /// its dentry would have no path.
+    async fn lookup_file_handle(&self, caller: &FileSystem, inode: InodeNumber) -> Result<AttributeReply> {
+        self.wait_for_creator(caller.caller().id, inode).await;
+        let attributes = caller.get_attributes(inode).await?;
+        if attributes.file_type == FileType::Directory {
+            return Err(Error::from_errno(libc::ENOENT));
+        }
+        self.retained_inodes.retain_if_fifo(caller, &attributes).await;
+        self.attributes.read_attributes(caller, inode, AttributeUse::Lookup).await
     }
 
     /// A LOOKUP restarts its call only if the name exists. The kernel does not restart a call that is about to create the name.
@@ -168,6 +190,11 @@ impl KernelNames {
         let (is_retrying, mut has_waited) = (directories.retries.is_retrying(thread_id), false);
         loop {
             let notification_count = directories.lookup_barrier.count_notifications();
+            if let Err(error) = self.attributes.recheck_access(caller, parent, libc::X_OK).await
+                && error.errno() == libc::EACCES
+            {
+                return (Err(error), None);
+            }
             let result = caller.lookup_for_walk(parent, name, is_retrying).await;
             if let Ok(entry) = &result
                 && self.wait_for_creator(thread_id, entry.attributes.inode).await

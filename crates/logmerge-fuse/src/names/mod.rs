@@ -7,6 +7,7 @@ mod moved_names;
 mod name_changes;
 mod opens;
 mod pending_creations;
+mod removed_links;
 mod resolved_names;
 mod retained_inodes;
 mod thread_replies;
@@ -19,6 +20,7 @@ use self::listings::ListingPolicy;
 pub use self::lookups::LookupReply;
 pub use self::opens::CreationReply;
 use self::pending_creations::PendingCreations;
+use self::removed_links::RemovedLinks;
 use self::resolved_names::ResolvedNames;
 use self::retained_inodes::RetainedInodes;
 use self::thread_replies::ThreadReplies;
@@ -36,6 +38,7 @@ pub struct KernelNames {
     /// FLUSH is the only notice that a `close` must release the process's `fcntl` locks.
     needs_flush: bool,
     listing_policy: ListingPolicy,
+    removed_links: RemovedLinks,
     resolved_names: ResolvedNames,
     retained_inodes: RetainedInodes,
     pub pending_creations: PendingCreations,
@@ -59,6 +62,7 @@ impl KernelNames {
             own_mount,
             needs_flush,
             listing_policy,
+            removed_links: RemovedLinks::default(),
             resolved_names,
             retained_inodes,
             pending_creations,
@@ -81,7 +85,7 @@ impl KernelNames {
         self.thread_replies.record_attributes(
             caller.caller(),
             CheckedItem::Inode(inode),
-            Some(reply.attributes),
+            (!self.attributes.has_failed_refresh(inode)).then_some(reply.attributes),
         );
         self.directories.wait_for_dentry_exchange(inode).await;
         Ok(reply)

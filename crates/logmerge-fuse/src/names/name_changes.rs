@@ -49,6 +49,7 @@ impl KernelNames {
             .retain_if_directory(caller, unlinked, resolved.get_directory(), fence_count)
             .await;
         self.directories.yield_to_dentry_moves(caller.caller().id, [parent; 2]);
+        self.removed_links.record_removal(parent, name, &unlinked.attributes);
         Ok(self.prepare_removal_reply(caller, resolved, Some(unlinked.attributes)).await)
     }
 
@@ -104,6 +105,7 @@ impl KernelNames {
                 Box::pin(self.directories.wait_for_move_lock(
                     caller.caller().id,
                     lock,
+                    request.source,
                     directories,
                     may_restart,
                 ))

@@ -10,6 +10,7 @@ use super::resolved_names::ResolvedName;
 use crate::attributes::AttributeReply;
 use crate::file_cache::FileChange;
 use crate::files::{CreateReply, OpenReply};
+use crate::linux::convert::to_access_mask;
 
 /// The reply to a CREATE or TMPFILE. Must be dropped after it has been written.
 pub struct CreationReply {
@@ -40,6 +41,7 @@ impl KernelNames {
         let file = caller.open(inode).await?;
         let attributes = caller.get_attributes(inode).await?;
         self.attributes.prepare_open_reply(caller.caller().id, attributes).await;
+        self.attributes.recheck_access(caller, inode, to_access_mask(flags)).await?;
         let mut reply = self.files.open_file(caller, file, &attributes, flags).await?;
         self.finish_open(caller, &mut reply);
         Ok(reply)

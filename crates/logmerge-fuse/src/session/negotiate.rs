@@ -17,6 +17,8 @@ pub fn negotiate_features(options: &MountOptions, config: &mut KernelConfig) -> 
     let mut features = InitFlags::FUSE_FLOCK_LOCKS
             | InitFlags::FUSE_PARALLEL_DIROPS
             | InitFlags::FUSE_POSIX_ACL
+            // The kernel issues file handles regardless, but would resolve only those of cached inodes.
+            | InitFlags::FUSE_EXPORT_SUPPORT
             // A default ACL replaces the umask.
             | InitFlags::FUSE_DONT_MASK
             // A target never changes and an inode number is never reused.

@@ -26,6 +26,8 @@ pub use self::system_call::{EndRelativeRange, SystemCall, WriteArguments};
 const USUAL_FILE_BYTES: usize = 4096;
 /// The stack of a thread that is still on a CPU is empty or cut short.
 const STACK_READ_ATTEMPTS: usize = 3;
+/// Counts only the polls at which the thread sleeps.
+const STACK_POLL_COUNT: usize = 4;
 /// Shorter than the kernel takes to cycle through its thread ids.
 const PROCESS_ID_TTL: Duration = Duration::from_millis(250);
 /// `ProcessIds` is cleared at this size (I12).
@@ -68,6 +70,22 @@ impl KernelFunctions {
     pub fn read_request_stack(thread_id: u32) -> Option<Self> {
         let mut stacks = (0..STACK_READ_ATTEMPTS).map(|_| Self(read_thread_file(thread_id, "stack")));
         stacks.find(|stack| stack.contains_any(&["fuse_"]))
+    }
+
+    /// The stack of the sender of a LOOKUP, once it has left its CPU. Only root can read it.
+    pub async fn read_lookup_stack(thread_id: u32) -> Option<Self> {
+        rustix::process::geteuid().is_root().then_some(())?;
+        let mut poll_count = 0;
+        while poll_count < STACK_POLL_COUNT {
+            match Self::read_request_stack(thread_id) {
+                Some(stack) if stack.contains_any(&["fuse_dentry_revalidate", "fuse_lookup"]) => {
+                    return Some(stack);
+                }
+                _ => tokio::time::sleep(super::notifications::POLL_INTERVAL).await,
+            }
+            poll_count += usize::from(!ThreadStatistics::read(thread_id).is_runnable());
+        }
+        None
     }
 
     /// The function in which the thread sleeps.

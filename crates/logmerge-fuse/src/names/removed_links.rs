@@ -1,0 +1,53 @@
+//! The names that this mount has removed from files that have other links.
+//!
+//! overlayfs keeps revalidating the first upper dentry of a file, even without its name, and fails calls on every link if that fails.
+
+use std::ffi::OsStr;
+use std::hash::BuildHasher;
+
+use logmerge_fs::{Attributes, FileSystem, FileType, InodeNumber};
+
+use super::KernelNames;
+use crate::attributes::AttributeReply;
+use crate::file_cache::AttributeUse;
+use crate::linux::process::KernelFunctions;
+use crate::sharded::{RecentMap, Sharded};
+
+const SHARD_LINK_COUNT: usize = 3584;
+
+#[derive(Default)]
+pub struct RemovedLinks {
+    /// By the hash of the parent and the name.
+    inodes: Sharded<RecentMap<u64, InodeNumber, SHARD_LINK_COUNT>>,
+    hasher: std::hash::RandomState,
+}
+
+impl RemovedLinks {
+    /// `attributes` are those after the removal.
+    pub fn record_removal(&self, parent: InodeNumber, name: &OsStr, attributes: &Attributes) {
+        if attributes.link_count > 0 && attributes.file_type != FileType::Directory {
+            let key = self.hasher.hash_one((parent, name));
+            *self.inodes.lock_shard(key).get_or_insert_with(key, || attributes.inode) = attributes.inode;
+        }
+    }
+
+    pub fn get_inode(&self, parent: InodeNumber, name: &OsStr) -> Option<InodeNumber> {
+        let key = self.hasher.hash_one((parent, name));
+        self.inodes.lock_shard(key).get(&key).copied()
+    }
+}
+
+impl KernelNames {
+    /// Returns a LOOKUP reply with `inode` if overlayfs is revalidating a dentry. Such a reply creates none.
+    pub(super) async fn confirm_removed_link(
+        &self,
+        caller: &FileSystem,
+        inode: InodeNumber,
+    ) -> Option<AttributeReply> {
+        let stack = KernelFunctions::read_lookup_stack(caller.caller().id).await?;
+        stack.contains_any(&[" ovl_revalidate_real", " ovl_dentry_revalidate"]).then_some(())?;
+        let reply = self.attributes.read_attributes(caller, inode, AttributeUse::Lookup).await.ok()?;
+        self.retained_inodes.retain_if_fifo(caller, &reply.attributes).await;
+        Some(reply)
+    }
+}
