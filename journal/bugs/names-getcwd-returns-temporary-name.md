@@ -18,6 +18,7 @@ looked up the same two names. The lost mount was too rare to trace. Reading foun
 [Where the kernel refuses](names-exchanged-mount-point-has-temporary-name.md), the temporary name remains.
 
 **Failed attempt.** The added checks in LOOKUP first ran on every mount. `nodes_that_exchange_the_same_directories_always_succeed` then stalled and got `ESTALE` in a third of its runs, at a load average of 400.
-The cause was not established. They now run only if the last scan has found a submount, and that test passed 20 of 20.
+They now run only if the last scan has found a submount, which left 1 failure in 32. Inferred cause: each read of the entry could wait an eighth of a lease for a move that waited for its caller, and two such
+waits reach the timeout of the move locks. A LOOKUP now waits once.
 
 **Cost.** An exchange of directories with submounts takes about twice as long. The grace period ends after an eighth of a lease.

@@ -63,7 +63,9 @@ impl KernelDirectories {
             });
             // Such a rename may hold a kernel lock that the move needs, and wait for the node that waits for this update.
             let may_be_deadlocked = || {
-                (Arc::strong_count(&self.move_retries.waiting_renames) > 1 && self.move_retries.checked_notification_count.load(Ordering::SeqCst) >= notification_count
+                (Arc::strong_count(&self.move_retries.waiting_renames) > 1
+                    && self.move_retries.checked_notification_count.load(Ordering::SeqCst)
+                        >= notification_count
                     || self.file_system.has_unordered_move())
                     && self.locations.has_move_older_than(lease / 100)
             };

@@ -112,7 +112,8 @@ impl KernelNames {
         }
         directories.repeat_ignored_restart(thread_id)?;
         let cached_directory = directories.locations.find_revalidated_directory(parent, name);
-        let (mut result, mut guard) = self.read_current_entry(caller, parent, name).await;
+        let mut has_waited = false;
+        let (mut result, mut guard) = self.read_current_entry(caller, parent, name, &mut has_waited).await;
         // The dentry has moved during this request, or `prepare_directory_reply` would fail its revalidation with `ESTALE`.
         let is_moving = |CachedDirectory { directory, has_name }| {
             has_name && directories.locations.get_directory(parent, name) != Some(directory)
@@ -127,7 +128,7 @@ impl KernelNames {
             if let Some(reply) = Box::pin(self.confirm_old_name(caller, cached, (parent, name))).await {
                 return Ok((reply, None));
             }
-            (result, guard) = Box::pin(self.read_current_entry(caller, parent, name)).await;
+            (result, guard) = Box::pin(self.read_current_entry(caller, parent, name, &mut has_waited)).await;
             if directories.has_found_submounts()
                 && result
                     .as_ref()
@@ -138,7 +139,8 @@ impl KernelNames {
                 if Box::pin(directories.has_submounts(directory)).await {
                     Box::pin(directories.wait_for_revalidations(self.thread_replies.list_threads())).await;
                 }
-                (result, guard) = Box::pin(self.read_current_entry(caller, parent, name)).await;
+                (result, guard) =
+                    Box::pin(self.read_current_entry(caller, parent, name, &mut has_waited)).await;
             }
         }
         let needs_restart = !self.separate_rename_target(caller, (parent, name), &mut result).await;
@@ -179,15 +181,17 @@ impl KernelNames {
         Ok((reply, guard))
     }
 
-    /// Returns a guard if the entry is a directory.
+    /// Returns a guard if the entry is a directory. `has_waited` is whether this LOOKUP's wait for a dentry move has timed out, as it
+    /// does if the move waits for the caller. A second such wait would make the move locks time out.
     async fn read_current_entry(
         &self,
         caller: &FileSystem,
         parent: InodeNumber,
         name: &OsStr,
+        has_waited: &mut bool,
     ) -> (Result<WalkEntry>, Option<LookupGuard>) {
         let (directories, thread_id) = (&self.directories, caller.caller().id);
-        let (is_retrying, mut has_waited) = (directories.retries.is_retrying(thread_id), false);
+        let is_retrying = directories.retries.is_retrying(thread_id);
         loop {
             let notification_count = directories.lookup_barrier.count_notifications();
             if let Err(error) = self.attributes.recheck_access(caller, parent, libc::X_OK).await
@@ -212,14 +216,14 @@ impl KernelNames {
             }
             let is_location_known =
                 || !locations.has_unfinished_attempt(inode) || locations.is_move_thread(thread_id);
-            if (has_waited || is_location_known())
+            if (*has_waited || is_location_known())
                 && let Some(guard) = directories.lookup_barrier.validate_lookup(notification_count).await
             {
                 return (Ok(entry), Some(guard));
             }
             let timeout = caller.environment().settings.lease / 8;
-            has_waited =
-                Box::pin(tokio::time::timeout(timeout, wait_until(is_location_known))).await.is_err();
+            *has_waited = *has_waited
+                || Box::pin(tokio::time::timeout(timeout, wait_until(is_location_known))).await.is_err();
         }
     }
 
