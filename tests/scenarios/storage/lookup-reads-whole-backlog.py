@@ -89,4 +89,5 @@ def run_test(binary, directory, is_control):
     return int(tree_read_count > MAX_EXPECTED_TREE_READS)
 
 
-run_scenario(run_test)
+# On a busy disk, 3,000 sequential commits take minutes.
+run_scenario(run_test, uses_tmpfs=True)
