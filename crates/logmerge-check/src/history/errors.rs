@@ -6,7 +6,11 @@
 //! | `ENOTCONN`, `ECONNABORTED` | The client is gone: it changes or opens nothing afterwards, and is fenced after its last change |
 //! | `EIO` from a commit | A fence since the thread's previous commit, with a change to lose |
 //! | `EIO` from a change of a name | A fence since the thread's previous commit or change of a name; or one since the client changed the directory that it renames |
-//! | `EIO`, `ENOENT`, `ESTALE`, `ENODATA` | A fence during the request, which discards what its first system calls made |
+//! | `EIO` | A fence during the request, which discards what its first system calls made |
+//! | `NotFound` | A directory that the change needs is not known to be durable; or a fence during the request, if that makes a temporary name |
+//! | `ENOENT` | The same, and a fence during the request, which has first created its directories |
+//! | `ENODATA`, the workload's code for a temporary name that it cannot find to remove | A fence during a request that removes one |
+//! | `ESTALE` | None: every call takes a path |
 //!
 //! A refusal, or a fence before the request, explains one error of each row for each thread or directory. On a mount it explains one
 //! more failed change of a name for the process, whose first rename is refused even after a refused removal.
@@ -15,7 +19,9 @@ use std::collections::BTreeMap;
 
 use super::events::ClientEvents;
 use super::operations::{NEVER, Operation, Process};
-use super::{ABSENT, Change, HistoryReport, Object, ObjectKind, Request, Response, ThreadId, ViolationKind};
+use super::{
+    ABSENT, Change, GroupId, HistoryReport, Object, ObjectKind, Request, Response, ThreadId, ViolationKind,
+};
 
 /// The events of one kind that can still explain an error.
 #[derive(Clone, Copy, Default)]
@@ -68,7 +74,34 @@ impl ThreadCauses {
     }
 }
 
+/// For each directory, when the first change in it returned that cannot be lost. The workload removes no such
+/// directory, so it exists from then on (P6). The key `None` is the temporary directory.
+pub(super) struct DurableDirectories(BTreeMap<Option<GroupId>, u64>);
+
+impl DurableDirectories {
+    pub fn new<'a>(operations: impl Iterator<Item = &'a Operation<'a>>) -> Self {
+        let mut times = BTreeMap::new();
+        for operation in operations {
+            if let Request::Change(object, change) = operation.request
+                && operation.is_successful_change()
+                && operation.earliest_loss_time.is_none()
+            {
+                for directory in list_directories(object, change) {
+                    let time = times.entry(directory).or_insert(NEVER);
+                    *time = operation.return_time.min(*time);
+                }
+            }
+        }
+        Self(times)
+    }
+}
+
+fn list_directories(object: Object, change: Change) -> impl Iterator<Item = Option<GroupId>> {
+    change.uses_temporary_directory(object).then_some(None).into_iter().chain([Some(object.group_id)])
+}
+
 struct ErrorChecker<'a> {
+    directories: &'a DurableDirectories,
     process: &'a Process<'a>,
     /// `None` means unknown, so that any event may have occurred.
     events: Option<&'a ClientEvents>,
@@ -80,8 +113,30 @@ struct ErrorChecker<'a> {
 }
 
 impl ErrorChecker<'_> {
+    fn has_fence_during(&self, operation: &Operation) -> bool {
+        let mut cursor = CauseCursor { earliest_time: operation.invoke_time, first_unused_index: 0 };
+        self.events.is_none_or(|events| {
+            cursor.take_cause(&events.fence_times, operation.return_time, self.max_clock_skew).is_some()
+        })
+    }
+
+    /// Whether a path that `operation` needs may have been absent. The other requests report that as a value.
+    fn may_lack_path(&self, operation: &Operation) -> bool {
+        let Request::Change(object, change) = operation.request else { return false };
+        let is_durable = |directory| {
+            self.directories
+                .0
+                .get(&directory)
+                .is_some_and(|time| time + self.max_clock_skew < operation.invoke_time)
+        };
+        change != Change::Remove
+            && (!list_directories(object, change).all(is_durable)
+                || object.is_name() && self.has_fence_during(operation))
+    }
+
     fn has_cause(&mut self, operation: &Operation, errno: i32) -> bool {
         let Self { process, events, max_clock_skew, .. } = *self;
+        let (is_fenced, may_lack_path) = (self.has_fence_during(operation), self.may_lack_path(operation));
         let take_cause = |cursor: &mut CauseCursor, get_times: fn(&ClientEvents) -> &Vec<u64>, end_time| {
             events
                 .is_none_or(|events| cursor.take_cause(get_times(events), end_time, max_clock_skew).is_some())
@@ -114,10 +169,11 @@ impl ErrorChecker<'_> {
             (libc::EAGAIN, Request::Change(..)) if !process.waits_for_admission => {
                 take_cause(&mut thread.backlog_refusals, |events| &events.backlog_refusal_times, end_time)
             }
-            (libc::EIO | libc::ENOENT | libc::ESTALE | libc::ENODATA, _)
-                if has_fence_between(operation.invoke_time, end_time) =>
-            {
-                true
+            (libc::EIO, _) if is_fenced => true,
+            (libc::ENOENT, _) => is_fenced && may_lack_path,
+            (libc::ENODATA, Request::Change(_, Change::Create(_))) => is_fenced,
+            (libc::ENODATA, Request::Change(object, Change::Remove)) => {
+                is_fenced && object.kind() == ObjectKind::Directory
             }
             (libc::EIO, Request::Change(object, change)) if object.is_name() => {
                 let directory = self.directory_fences.get_mut(&object).filter(|_| change == Change::Remove);
@@ -158,16 +214,27 @@ fn has_change_to_lose(operations: &[Operation], fence_time: u64, max_clock_skew:
 pub(super) fn check_errors(
     process: &Process,
     events: Option<&ClientEvents>,
+    directories: &DurableDirectories,
     max_clock_skew: u64,
     report: &mut HistoryReport,
 ) {
     let (threads, directory_fences, rename_fences) = Default::default();
-    let mut checker =
-        ErrorChecker { process, events, max_clock_skew, threads, directory_fences, rename_fences };
+    let mut checker = ErrorChecker {
+        directories,
+        process,
+        events,
+        max_clock_skew,
+        threads,
+        directory_fences,
+        rename_fences,
+    };
     for operation in &process.operations {
         match operation.response {
             Some(Response::Corrupt(_)) => {
                 report.add_violation(ViolationKind::CorruptData, operation.to_string())
+            }
+            Some(Response::NotFound) if !checker.may_lack_path(operation) => {
+                report.add_violation(ViolationKind::UnexpectedError, operation.to_string())
             }
             Some(&Response::Failed { errno }) => {
                 *report.counts_by_errno.entry(errno).or_default() += 1;

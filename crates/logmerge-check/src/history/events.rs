@@ -79,7 +79,10 @@ impl Refusal {
         /// Upper bounds on the reserves of docs/internals/merging.md together, for large and for small clusters.
         const MAX_RESERVE_PERCENT: u64 = 12;
         const MAX_FIXED_RESERVE_BYTES: u64 = 24 << 20;
-        let reserve_bytes = (self.capacity_bytes / 100 * MAX_RESERVE_PERCENT).max(MAX_FIXED_RESERVE_BYTES);
+        // Merging gets at most half of the capacity, deletes a sixteenth, and items 1 MiB.
+        let reserve_bytes = (self.capacity_bytes / 100 * MAX_RESERVE_PERCENT)
+            .max(MAX_FIXED_RESERVE_BYTES)
+            .min(self.capacity_bytes / 2 + self.capacity_bytes / 16 + (1 << 20));
         self.is_retryable && self.is_backlog_full
             || self.demanded_bytes > self.capacity_bytes.saturating_sub(reserve_bytes)
     }

@@ -3,7 +3,7 @@
 //!
 //! 1. `events` checks the life cycle of log trees and merge attempts (P2 to P4), and finds when clients were fenced.
 //! 2. `operations` pairs requests with responses.
-//! 3. `errors` requires a cause for each error, and `losses` decides which changes P6 allows to be lost.
+//! 3. `losses` decides which changes P6 allows to be lost, and `errors` requires a cause for each error.
 //! 4. `linearizability` checks each object against a register that can lose only those changes.
 
 mod errors;
@@ -117,7 +117,6 @@ pub fn check_history(records: &[Record], events: &[Event], max_clock_skew: u64) 
         let events = client_events.get(process.client_name);
         let times = events.map(|events| events.fence_times.as_slice());
         let fences = losses::Fences { times, max_clock_skew };
-        errors::check_errors(process, events, max_clock_skew, &mut report);
         losses::mark_losable_changes(&mut process.operations, fences);
     }
     let observed_values = losses::find_observed_values(&processes);
@@ -126,6 +125,12 @@ pub fn check_history(records: &[Record], events: &[Event], max_clock_skew: u64) 
         let times = events.map(|events| events.fence_times.as_slice());
         let fences = losses::Fences { times, max_clock_skew };
         losses::unmark_committed_prefixes(&mut process.operations, fences, &observed_values);
+    }
+    let directories =
+        errors::DurableDirectories::new(processes.values().flat_map(|process| &process.operations));
+    for process in processes.values() {
+        let events = client_events.get(process.client_name);
+        errors::check_errors(process, events, &directories, max_clock_skew, &mut report);
     }
     let operations: Vec<_> = processes.values().flat_map(|process| &process.operations).collect();
     report.operation_count = operations.len();

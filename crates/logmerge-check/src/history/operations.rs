@@ -36,7 +36,10 @@ impl Operation<'_> {
     pub fn may_have_changed(&self) -> bool {
         matches!(self.request, Request::Change(..))
             && !self.is_refused()
-            && self.response != Some(&Response::Unchanged)
+            && !matches!(
+                self.response,
+                Some(Response::Unchanged | Response::NotFound | Response::Failed { errno: libc::ENOENT })
+            )
     }
 }
 

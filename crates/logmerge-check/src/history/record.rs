@@ -79,6 +79,14 @@ pub enum Change {
     Remove,
 }
 
+impl Change {
+    /// Whether the new contents of `object` are written in the directory that all groups share, and renamed from there.
+    pub fn uses_temporary_directory(self, object: Object) -> bool {
+        object.is_name()
+            && matches!(self, Self::Write(value) | Self::Create(value) if value.is_multiple_of(4))
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
     Read(Object),
@@ -104,6 +112,8 @@ pub enum Response {
     Failed {
         errno: i32,
     },
+    /// A change got `ENOENT` and had no effect. The thread's next request creates the directories and repeats it.
+    NotFound,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

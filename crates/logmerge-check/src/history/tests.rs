@@ -4,7 +4,7 @@ use serde_json::json;
 
 use super::Change::{Append, Create, Remove, Write};
 use super::Request::Commit;
-use super::Response::{Done, Failed, Unchanged, Value};
+use super::Response::{Done, Failed, NotFound, Unchanged, Value};
 use super::ViolationKind::*;
 use super::*;
 
@@ -179,6 +179,55 @@ fn errors_need_a_cause() {
     assert_eq!(check_calls(&calls, Some(5)), [UnexpectedError]);
     assert_eq!(check_calls(&[(1, Commit, Failed { errno: libc::ENOSPC })], Some(10)), [UnexpectedError]);
     assert_eq!(check_calls(&[(1, READ, Response::Corrupt(String::new()))], Some(10)), [CorruptData]);
+}
+
+#[test]
+fn fence_explains_only_the_absence_of_what_it_can_discard() {
+    let [directory, appended] = [6, 9].map(|slot| Object { group_id: 0, slot });
+    let append = Request::Change(appended, Append(1));
+    let append_in_new_group = Request::Change(Object { group_id: 1, ..appended }, Append(1));
+    let [enoent, enodata, estale] = [libc::ENOENT, libc::ENODATA, libc::ESTALE].map(|errno| Failed { errno });
+    // The responses that are valid always, and those that are valid with a fence during the request.
+    for (request, valid_responses, fenced_responses) in [
+        (READ, vec![], vec![]),
+        (Request::ListGroup(0), vec![], vec![]),
+        (append, vec![], vec![]),
+        (append_in_new_group, vec![&NotFound], vec![&enoent]),
+        (change_file(Remove), vec![], vec![]),
+        (Request::Change(directory, Remove), vec![], vec![&enodata]),
+        (change_file(Write(9)), vec![], vec![&NotFound, &enoent]),
+        (change_file(Create(9)), vec![], vec![&NotFound, &enoent, &enodata]),
+        // This value is written in the temporary directory.
+        (change_file(Write(8)), vec![&NotFound], vec![&enoent]),
+    ] {
+        for response in [&NotFound, &enoent, &enodata, &estale] {
+            let calls = [(2, change_file(Write(7)), Done), (1, request, response.clone())];
+            for fence_time in [None, Some(15), Some(20), Some(25)] {
+                let is_valid = valid_responses.contains(&response)
+                    || fence_time == Some(20) && fenced_responses.contains(&response);
+                let expected = Vec::from_iter((!is_valid).then_some(UnexpectedError));
+                assert_eq!(check_calls(&calls, fence_time), expected, "{calls:?}, fence_time={fence_time:?}");
+            }
+        }
+    }
+    let calls = [(1, change_file(Write(7)), Done), (2, append, NotFound)];
+    assert_eq!(check_calls(&calls, Some(15)), []);
+}
+
+#[test]
+fn change_that_got_enoent_has_no_effect() {
+    for response in [NotFound, Failed { errno: libc::ENOENT }] {
+        let calls = [(1, change_file(Write(7)), response), (2, READ, Value(7))];
+        assert_eq!(check_calls(&calls, Some(10)), [NotLinearizable]);
+    }
+}
+
+#[test]
+fn early_refusal_is_detected_on_small_stores() {
+    for (demanded_bytes, expected) in [(8 << 20, vec![EarlyRefusal]), (10 << 20, vec![])] {
+        let refusal = Refusal { demanded_bytes, capacity_bytes: 24 << 20, ..create_refusal(1, libc::ENOSPC) };
+        assert_eq!(check_calls_with_events(&[], [(1, EventKind::CreditRefused(refusal))]), expected);
+    }
 }
 
 #[test]

@@ -85,7 +85,11 @@ impl Backend for LibraryBackend {
     async fn set_permissions(&mut self, path: &str, permissions: u32) -> SystemResult {
         let inode = map_to_errno(self.client.resolve_path(self.root.join(path))).await?;
         let changes = AttributeChanges { permissions: Some(permissions), ..Default::default() };
-        map_to_errno(self.client.set_attributes(inode, changes)).await.map(drop)
+        match map_to_errno(self.client.set_attributes(inode, changes)).await {
+            // A call by inode number reports a deleted inode in this way.
+            Err(libc::ESTALE) => Err(libc::ENOENT),
+            result => result.map(drop),
+        }
     }
 
     async fn commit_changes(&mut self) -> SystemResult {

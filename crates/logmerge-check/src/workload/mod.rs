@@ -179,16 +179,22 @@ impl WorkloadThread {
             max_file_bytes: self.options.max_file_bytes,
             claims_files: self.options.claims_files,
             temporary_id: self.random.random(),
+            creates_directories: false,
         };
-        recorder.append_record(Record::Invoke { thread_id, time: recorder.get_time(), request });
-        let response =
-            executor.execute_request(request).await.unwrap_or_else(|errno| Response::Failed { errno });
-        recorder.append_record(Record::Return {
-            thread_id,
-            time: recorder.get_time(),
-            response: response.clone(),
-        });
-        response
+        loop {
+            recorder.append_record(Record::Invoke { thread_id, time: recorder.get_time(), request });
+            let response =
+                executor.execute_request(request).await.unwrap_or_else(|errno| Response::Failed { errno });
+            recorder.append_record(Record::Return {
+                thread_id,
+                time: recorder.get_time(),
+                response: response.clone(),
+            });
+            if response != Response::NotFound {
+                return response;
+            }
+            executor.creates_directories = true;
+        }
     }
 
     fn choose_shared_group(&mut self) -> GroupId {

@@ -18,6 +18,8 @@ pub(super) struct Executor<'a> {
     pub max_file_bytes: usize,
     pub claims_files: bool,
     pub temporary_id: u64,
+    /// Set after [`Response::NotFound`].
+    pub creates_directories: bool,
 }
 
 impl Executor<'_> {
@@ -36,14 +38,15 @@ impl Executor<'_> {
                 Err(libc::ENOENT) => Ok(Response::Value(ABSENT)),
                 result => result,
             },
+            Request::Change(object, change) if self.creates_directories => {
+                for path in [&object.group_id.to_string(), TEMPORARY_DIRECTORY] {
+                    self.create_directory_if_absent(path).await?;
+                }
+                self.change_object(object, change).await
+            }
             Request::Change(object, change) => match self.change_object(object, change).await {
                 Err(libc::ENOENT) if change == Change::Remove => Ok(Response::Unchanged),
-                Err(libc::ENOENT) => {
-                    for path in [&object.group_id.to_string(), TEMPORARY_DIRECTORY] {
-                        self.create_directory_if_absent(path).await?;
-                    }
-                    self.change_object(object, change).await
-                }
+                Err(libc::ENOENT) => Ok(Response::NotFound),
                 result => result,
             },
         }
@@ -132,8 +135,11 @@ impl Executor<'_> {
         value: Value,
         mode: RenameMode,
     ) -> SystemResult<Response> {
-        let parent =
-            if value.is_multiple_of(4) { TEMPORARY_DIRECTORY.into() } else { object.group_id.to_string() };
+        let parent = if Change::Write(value).uses_temporary_directory(object) {
+            TEMPORARY_DIRECTORY.into()
+        } else {
+            object.group_id.to_string()
+        };
         let temporary_path = format!("{parent}/new-{:x}", self.temporary_id);
         let contents = generate_contents(value, choose_size(value, self.max_file_bytes));
         if object.kind() == ObjectKind::Directory {
