@@ -8,7 +8,9 @@ use logmerge_fs::{FileSystem, FileType, Options};
 use logmerge_rpc::Role;
 use logmerge_rpc::messages::{ClusterStatus, StoreMembership, StoreStatus};
 use logmerge_testkit::{NodeId, TestCluster};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
+
+use crate::LEASE;
 
 /// The root directory's inode and time.
 const EMPTY_FILE_SYSTEM_ITEMS: u64 = 2;
@@ -42,7 +44,8 @@ pub async fn remove_contents(client: &FileSystem, directory: &Path) -> logmerge_
 }
 
 /// One worker with a 1 KiB window reads one block per round trip, so no fixed timeout covers every backlog. Above
-/// `MAX_TIMED_TREES`, the timeout therefore applies to each splice.
+/// `MAX_TIMED_TREES`, the timeout therefore applies to each splice, and the total time is limited in
+/// proportion to the number of trees.
 pub(crate) async fn drain_large_backlog(cluster: &TestCluster) {
     const MAX_TIMED_TREES: u64 = 400;
     let get_progress = |status: &ClusterStatus| {
@@ -52,9 +55,12 @@ pub(crate) async fn drain_large_backlog(cluster: &TestCluster) {
         )
     };
     let mut status = cluster.get_status().await;
+    let tree_count = status.backlog.trees;
+    let deadline = Instant::now() + LEASE * 30 * tree_count as u32 / MAX_TIMED_TREES as u32;
     while status.backlog.trees > MAX_TIMED_TREES {
         let progress = get_progress(&status);
         status = cluster.wait_for_status(|status| get_progress(status) > progress).await;
+        assert!(Instant::now() < deadline, "the backlog drains too slowly (tree_count={tree_count})");
     }
 }
 

@@ -64,7 +64,6 @@ impl Workload {
     async fn run_client(self, transport: Transport, name: String, process_id: ProcessId, thread_count: u32) {
         let _worker =
             transport.config().settings.mount_worker.then(|| Worker::start(transport.clone(), &name));
-        let can_fill = crate::options::can_fill_stores(transport.config());
         let client = self.connect_client(transport, name, process_id).await;
         let run_thread = async |index| {
             self.create_thread(&client, process_id, index)
@@ -78,12 +77,14 @@ impl Workload {
         let [counting_client, resizing_client] =
             [u32::MAX, u32::MAX - 1].map(|id| client.with_caller(Caller { id, ..client.caller() }));
         let increments = self.increment_count.as_ref().map(|count| {
-            repeat_until_stopped(&client, can_fill, &self.is_stopped, || {
+            repeat_until_stopped(&client, &self.history, &self.is_stopped, || {
                 increment_counter(&counting_client, count)
             })
         });
-        let resizes =
-            self.sizes.as_ref().map(|sizes| sizes.run_resizes(&resizing_client, can_fill, &self.is_stopped));
+        let resizes = self
+            .sizes
+            .as_ref()
+            .map(|sizes| sizes.run_resizes(&resizing_client, &self.history, &self.is_stopped));
         futures::join!(
             join_all(increments),
             join_all(resizes),
@@ -98,19 +99,21 @@ impl Workload {
 /// Repeats `operation`, which may fail only by a refusal or a fence.
 pub(crate) async fn repeat_until_stopped<F: Future<Output = logmerge_fs::Result<()>>>(
     client: &FileSystem,
-    can_fill_stores: bool,
+    history: &History,
     is_stopped: &AtomicBool,
     operation: impl Fn() -> F,
 ) {
     while !is_stopped.load(Ordering::Relaxed) {
         let fence_count = client.fence_count();
+        let was_space_short = history.watch_for_shortage();
         let result = operation().await;
+        let lacks_space = was_space_short();
         sleep(LEASE / 4).await;
         if let Err(error) = result {
-            let is_refusal = error.is_retryable() || error.errno() == libc::ENOSPC && can_fill_stores;
+            let is_refusal = error.is_retryable() || error.errno() == libc::ENOSPC && lacks_space;
             assert!(
-                is_refusal || client.fence_count() > fence_count,
-                "an operation failed without a fence: {error}"
+                is_refusal || error.errno() == libc::EIO && client.fence_count() > fence_count,
+                "an operation failed without a cause: {error}"
             );
         }
     }
@@ -204,7 +207,10 @@ impl<'a> Clients<'a> {
             (self.simulation.cluster.create_transport(&host, Role::Client), format!("{host}/{process_id}"));
         if index == 0 {
             let random = Random::seed_from_u64(workload.options.seed ^ process_id);
-            self.start_process(host, run_models(transport, name, random, workload.is_stopped));
+            self.start_process(
+                host,
+                run_models(transport, name, workload.history, random, workload.is_stopped),
+            );
         } else {
             self.start_process(host, workload.run_client(transport, name, process_id, self.thread_count));
         }

@@ -17,6 +17,8 @@ use tracing_subscriber::fmt::time::FormatTime;
 use tracing_subscriber::prelude::*;
 use tracing_subscriber::{EnvFilter, fmt};
 
+use crate::space::SpaceShortages;
+
 #[derive(Clone)]
 pub struct History {
     scheduler: Scheduler,
@@ -24,13 +26,14 @@ pub struct History {
     records: Arc<Mutex<Vec<Record>>>,
     /// The time and the JSON log line of each event.
     events: watch::Sender<Vec<(u64, String)>>,
+    pub(crate) shortages: SpaceShortages,
 }
 
 impl History {
     /// Records the events of this thread until the guard is dropped.
     pub(crate) fn start_recording(scheduler: Scheduler) -> (Self, DefaultGuard) {
-        let (last_time, records, events) = Default::default();
-        let history = Self { scheduler, last_time, records, events };
+        let (last_time, records, events, shortages) = Default::default();
+        let history = Self { scheduler, last_time, records, events, shortages };
         let writer = history.clone();
         let events = fmt::layer()
             .json()
@@ -44,6 +47,12 @@ impl History {
             .with(events.with_filter(Targets::new().with_target(EVENT_TARGET, Level::DEBUG)))
             .with(output.with_filter(EnvFilter::builder().from_env_lossy()));
         (history, tracing::subscriber::set_default(subscriber))
+    }
+
+    /// Returns a function that tells whether `ENOSPC` is a correct result of a call that starts now.
+    pub(crate) fn watch_for_shortage(&self) -> impl Fn() -> bool {
+        let start_time = self.scheduler.get_time();
+        move || self.shortages.has_shortage_between(start_time, self.scheduler.get_time())
     }
 
     pub(crate) fn get_records(&self) -> Vec<Record> {

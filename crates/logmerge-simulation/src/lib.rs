@@ -14,7 +14,9 @@ mod lock_workload;
 mod model_workload;
 mod options;
 mod progress;
+mod requests;
 mod size_workload;
+mod space;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -70,111 +72,98 @@ pub struct SeedReport {
     pub records: Vec<Record>,
 }
 
-/// Without faults, only a lost wake-up or starvation makes a request take several leases.
-fn assert_no_request_stalled(records: &[Record]) {
-    let mut invoke_times = BTreeMap::new();
-    for record in records {
-        match record {
-            Record::Start { .. } => {}
-            Record::Invoke { thread_id, time, .. } => _ = invoke_times.insert(thread_id, time),
-            Record::Return { thread_id, time, .. } => {
-                let latency = Duration::from_nanos(time - invoke_times[thread_id]);
-                assert!(
-                    latency < LEASE * 2,
-                    "request stalled without a fault (latency={latency:?}, record={record:?})"
-                );
-            }
-        }
-    }
-}
-
 /// Panics on any violation.
 pub fn run_seed(seed: u64) -> SeedReport {
     let mut random = Random::seed_from_u64(seed);
     Simulation::run(generate_options(seed, &mut random), async move |simulation| {
         let Simulation { scheduler, cluster, history } = simulation;
-        tracing::info!(config = ?cluster.config(), "cluster started");
-        let max_latency = Duration::from_millis(choose_value(&mut random, &[1, 3, 10]));
-        cluster.network().set_latency(Duration::ZERO..=max_latency);
-        // A low backlog limit or little space delays calls by itself.
-        if !can_fill_stores(cluster.config()) && cluster.config().settings.backlog_hard_trees > 100 {
-            Box::pin(check_progress(
-                simulation,
-                ClientFault::ALL[seed as usize / 4 % ClientFault::ALL.len()],
-            ))
-            .await;
+        tokio::select! {
+            biased;
+            never = history.shortages.sample_forever(scheduler, cluster) => never,
+            report = Box::pin(run_phases(simulation, seed, random)) => report,
         }
-        if seed % 4 == 3 {
-            let (configured, mut random) = (cluster.config().settings.clone(), Random::seed_from_u64(!seed));
-            cluster.override_settings(move || generate_process_settings(&configured, &mut random));
-        }
-
-        let clients = Clients::start(simulation, &mut random).await;
-        let load_duration = LEASE
-            * if random.random_bool(0.01) { 30 } else { choose_value(&mut random, &[1, 1, 1, 2, 2, 4]) };
-        let mut counts = BTreeMap::new();
-        // A fault can end the wait of a stuck operation, so some seeds have none.
-        let has_faults = random.random_bool(0.95);
-        if has_faults {
-            let injector = FaultInjector::new(scheduler, cluster, &clients, history);
-            let fault_counts = injector.inject_faults(load_duration, &mut random).await;
-            counts.extend(fault_counts.into_iter().map(|(kind, count)| (format!("faults.{kind:?}"), count)));
-        } else {
-            sleep(load_duration).await;
-        }
-        tracing::info!(poll_count = scheduler.get_poll_count(), "faults ended");
-        // Scrubbing finds the corrupt blocks that no read has.
-        let scrub_end = sleep(cluster.config().settings.scrub_interval * 3 / 2);
-        cluster.wait_until_healthy().await;
-        // Nothing may depend on a silent minority. A corrupt block may have its only intact copy there.
-        let has_corruption = counts.contains_key("faults.Corruption");
-        let mut silent_hosts = Vec::new();
-        if has_faults && !has_corruption && random.random_bool(0.15) {
-            silent_hosts.extend(
-                [NodeId::Server, NodeId::Store].map(|role| role(random.random_range(0..3)).to_host()),
-            );
-        }
-        silent_hosts.iter().for_each(|host| scheduler.set_paused(host, true));
-        // Clients that were fenced rejoin, and find out what they lost.
-        sleep(LEASE / 3).await;
-        clients.stop_and_read_all().await;
-        if !silent_hosts.is_empty() {
-            let cut_number = cluster.finalize_trees().await;
-            cluster.wait_for_status(|status| status.merge.retired_cut_number >= cut_number).await;
-            silent_hosts.iter().for_each(|host| scheduler.set_paused(host, false));
-        }
-        let report = history.check_promises();
-        assert!(report.is_clean(), "the history breaks a promise:\n{report}");
-        let has_enospc = report.counts_by_errno.contains_key(&libc::ENOSPC);
-        assert!(!has_enospc || can_fill_stores(cluster.config()), "ENOSPC although space is free:\n{report}");
-        // A request may wait for three leases before `ENOSPC`.
-        if !has_faults && !has_enospc {
-            assert_no_request_stalled(&history.get_records());
-        }
-        if has_corruption {
-            scrub_end.await;
-        }
-        checks::drain_large_backlog(cluster).await;
-        assert_clean_and_reclaimable(cluster).await;
-
-        let status = cluster.get_status().await;
-        let totals = [
-            ("operations", report.operation_count as u64),
-            ("losable_changes", report.losable_change_count as u64),
-            ("commits", status.commit_count),
-            ("merge_rounds", status.merge.progress.retired_rounds),
-            ("merge_tasks", status.merge.progress.tasks),
-            ("simulated_milliseconds", scheduler.get_time().as_millis() as u64),
-            ("task_polls", scheduler.get_poll_count()),
-        ];
-        counts.extend(totals.map(|(name, count)| (name.to_owned(), count)));
-        counts.extend(cluster.sum_counters().into_iter().map(|(name, sum)| (format!("metrics.{name}"), sum)));
-        for kind in ["expired", "failed", "intermediate", "stale_epoch", "superseded"] {
-            counts.insert(format!("attempts.{kind}"), history.count_events_containing(kind));
-        }
-        counts.extend(
-            report.counts_by_errno.iter().map(|(errno, count)| (format!("errno.{errno}"), *count as u64)),
-        );
-        SeedReport { counts, records: history.get_records() }
     })
+}
+
+async fn run_phases(simulation: &Simulation, seed: u64, mut random: Random) -> SeedReport {
+    let Simulation { scheduler, cluster, history } = simulation;
+    tracing::info!(config = ?cluster.config(), "cluster started");
+    let max_latency = Duration::from_millis(choose_value(&mut random, &[1, 3, 10]));
+    cluster.network().set_latency(Duration::ZERO..=max_latency);
+    // A low backlog limit or little space delays calls by itself.
+    if !can_fill_stores(cluster.config()) && cluster.config().settings.backlog_hard_trees > 100 {
+        Box::pin(check_progress(simulation, ClientFault::ALL[seed as usize / 4 % ClientFault::ALL.len()]))
+            .await;
+    }
+    if can_fill_stores(cluster.config()) && seed.is_multiple_of(3) {
+        space::fill_stores(simulation, 512 << 10).await;
+    }
+    if seed % 4 == 3 {
+        let (configured, mut random) = (cluster.config().settings.clone(), Random::seed_from_u64(!seed));
+        cluster.override_settings(move || generate_process_settings(&configured, &mut random));
+    }
+
+    let clients = Clients::start(simulation, &mut random).await;
+    let load_duration =
+        LEASE * if random.random_bool(0.01) { 30 } else { choose_value(&mut random, &[1, 1, 1, 2, 2, 4]) };
+    let mut counts = BTreeMap::new();
+    // A fault can end the wait of a stuck operation, so some seeds have none.
+    let has_faults = random.random_bool(0.95);
+    if has_faults {
+        let injector = FaultInjector::new(scheduler, cluster, &clients, history);
+        let fault_counts = injector.inject_faults(load_duration, &mut random).await;
+        counts.extend(fault_counts.into_iter().map(|(kind, count)| (format!("faults.{kind:?}"), count)));
+    } else {
+        sleep(load_duration).await;
+    }
+    tracing::info!(poll_count = scheduler.get_poll_count(), "faults ended");
+    // Scrubbing finds the corrupt blocks that no read has.
+    let scrub_end = sleep(cluster.config().settings.scrub_interval * 3 / 2);
+    cluster.wait_until_healthy().await;
+    // Nothing may depend on a silent minority. A corrupt block may have its only intact copy there.
+    let has_corruption = counts.contains_key("faults.Corruption");
+    let mut silent_hosts = Vec::new();
+    if has_faults && !has_corruption && random.random_bool(0.15) {
+        silent_hosts
+            .extend([NodeId::Server, NodeId::Store].map(|role| role(random.random_range(0..3)).to_host()));
+    }
+    silent_hosts.iter().for_each(|host| scheduler.set_paused(host, true));
+    // Clients that were fenced rejoin, and find out what they lost.
+    sleep(LEASE / 3).await;
+    clients.stop_and_read_all().await;
+    if !silent_hosts.is_empty() {
+        let cut_number = cluster.finalize_trees().await;
+        cluster.wait_for_status(|status| status.merge.retired_cut_number >= cut_number).await;
+        silent_hosts.iter().for_each(|host| scheduler.set_paused(host, false));
+    }
+    let report = history.check_promises();
+    assert!(report.is_clean(), "the history breaks a promise:\n{report}");
+    if let Err(violation) = requests::check_requests(&history.get_records(), &history.shortages, has_faults) {
+        panic!("{violation}");
+    }
+    if has_corruption {
+        scrub_end.await;
+    }
+    checks::drain_large_backlog(cluster).await;
+    assert_clean_and_reclaimable(cluster).await;
+
+    let status = cluster.get_status().await;
+    let totals = [
+        ("operations", report.operation_count as u64),
+        ("losable_changes", report.losable_change_count as u64),
+        ("commits", status.commit_count),
+        ("merge_rounds", status.merge.progress.retired_rounds),
+        ("merge_tasks", status.merge.progress.tasks),
+        ("simulated_milliseconds", scheduler.get_time().as_millis() as u64),
+        ("task_polls", scheduler.get_poll_count()),
+    ];
+    counts.extend(totals.map(|(name, count)| (name.to_owned(), count)));
+    counts.extend(cluster.sum_counters().into_iter().map(|(name, sum)| (format!("metrics.{name}"), sum)));
+    for kind in ["expired", "failed", "intermediate", "stale_epoch", "superseded"] {
+        counts.insert(format!("attempts.{kind}"), history.count_events_containing(kind));
+    }
+    counts.extend(
+        report.counts_by_errno.iter().map(|(errno, count)| (format!("errno.{errno}"), *count as u64)),
+    );
+    SeedReport { counts, records: history.get_records() }
 }

@@ -13,38 +13,43 @@ use logmerge_rpc::Transport;
 use rand::prelude::*;
 use tokio::time::sleep;
 
-use crate::options::can_fill_stores;
-use crate::{LEASE, Random};
+use crate::{History, LEASE, Random};
 
 pub(crate) async fn run_models(
     transport: Transport,
     name: String,
+    history: History,
     mut random: Random,
     is_stopped: Arc<AtomicBool>,
 ) {
     let options = Options { name, wait_for_admission: true, ..Options::default() };
     let connect = |_| FileSystem::connect(transport.clone(), options.clone());
     let clients = try_join_all((0..2).map(connect)).await.expect("connect");
-    let is_expected_refusal = |errno| errno == libc::ENOSPC && can_fill_stores(transport.config());
     let count_fences = || clients.iter().map(FileSystem::fence_count).sum::<u64>();
     while !is_stopped.load(Ordering::Relaxed) {
         let (seed, fence_count) = (random.random(), count_fences());
         let directory = format!("/model-{seed:x}");
+        let mut was_space_short = history.watch_for_shortage();
         if let Err(error) = clients[0].create_dir(&directory).await {
-            assert!(is_expected_refusal(error.errno()), "create the model's directory: {error}");
+            assert!(
+                error.errno() == libc::ENOSPC && was_space_short(),
+                "create the model's directory: {error}"
+            );
             break;
         }
         let (mut run, mut target) = (ModelRun::new(seed), LibraryTarget::new(clients.to_vec(), directory));
         let result = async {
             while !is_stopped.load(Ordering::Relaxed) {
+                was_space_short = history.watch_for_shortage();
                 run.run_steps(&mut target, random.random_range(1..12)).await?;
                 sleep(LEASE / random.random_range(2..10)).await;
             }
             run.verify_tree(&mut target).await
         };
-        if let Err(mismatch) = result.await
-            && !mismatch.actual.as_ref().is_err_and(|errno| is_expected_refusal(*errno))
-        {
+        let Err(mismatch) = result.await else { break };
+        if mismatch.actual.as_ref().is_err_and(|errno| *errno == libc::ENOSPC) {
+            assert!(was_space_short(), "ENOSPC although space is free: {mismatch:?}");
+        } else {
             // A client with uncommitted changes has learned of its fence when its commit returns.
             join_all(clients.iter().map(FileSystem::commit)).await;
             sleep(LEASE / 100).await;

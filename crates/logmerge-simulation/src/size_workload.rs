@@ -11,7 +11,7 @@ use logmerge_runtime::Environment;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use crate::LEASE;
+use crate::{History, LEASE};
 
 pub(crate) const WATCHED_PATH: &str = "/watched";
 const CALLS_PER_OPEN: usize = 8;
@@ -103,14 +103,14 @@ impl SizeWorkload {
         result
     }
 
-    pub async fn run_resizes(&self, client: &FileSystem, can_fill_stores: bool, is_stopped: &AtomicBool) {
+    pub async fn run_resizes(&self, client: &FileSystem, history: &History, is_stopped: &AtomicBool) {
         let kernel =
             Arc::new(SimulatedKernel { environment: client.environment().clone(), state: Mutex::default() });
         self.kernels.lock().push(kernel.clone());
         client.set_kernel(Arc::<SimulatedKernel>::downgrade(&kernel));
         let lease_kernel = kernel.clone();
         client.set_lease_observer(Duration::ZERO, move |expiry| lease_kernel.set_lease_expiry(expiry));
-        crate::clients::repeat_until_stopped(client, can_fill_stores, is_stopped, || {
+        crate::clients::repeat_until_stopped(client, history, is_stopped, || {
             self.open_and_extend(client, &kernel, is_stopped)
         })
         .await

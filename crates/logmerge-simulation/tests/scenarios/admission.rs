@@ -332,6 +332,14 @@ fn free_3000_trees_on_full_stores(trees_per_cut: u64) {
     });
 }
 
+fn is_at_hard_limit(cluster: &TestCluster) -> bool {
+    let backlog = cluster.get_server_state(cluster.find_leader().unwrap()).get_backlog_status();
+    let settings = &cluster.config().settings;
+    backlog.trees >= settings.backlog_hard_trees
+        || backlog.bytes + backlog.active_bytes >= settings.backlog_hard_bytes.as_u64()
+        || backlog.index_bytes >= settings.log_index_limit.as_u64()
+}
+
 #[test]
 fn at_each_hard_limit_mounts_wait_the_library_retries_reads_continue_and_all_resumes() {
     let limit_setters: [fn(&mut Settings); 3] = [
@@ -350,7 +358,7 @@ fn at_each_hard_limit_mounts_wait_the_library_retries_reads_continue_and_all_res
             let mount = connect_client(cluster).await;
             let library =
                 FileSystem::connect(cluster.create_client_transport(), Options::default()).await.unwrap();
-            let mut file_count = 0;
+            let (mut file_count, mut excess_commit_count) = (0, 0);
             let error = loop {
                 match library.write(format!("file-{file_count}"), generate_contents(file_count, 500)).await {
                     Ok(()) => file_count += 1,
@@ -359,10 +367,13 @@ fn at_each_hard_limit_mounts_wait_the_library_retries_reads_continue_and_all_res
                 if file_count % 10 == 0 {
                     library.commit().await.expect("an admitted commit succeeds");
                     sleep(LEASE / 100).await;
+                    excess_commit_count += u32::from(is_at_hard_limit(cluster));
+                    // The leader revokes credit within a 50th of a lease.
+                    assert!(excess_commit_count <= 3, "changes continue at the hard limit");
                 }
                 assert!(file_count < 10_000, "no limit was reached");
             };
-            assert!(error.is_retryable(), "{error}");
+            assert!(error.is_retryable() && is_at_hard_limit(cluster), "{error}");
             library.commit().await.expect("an admitted commit succeeds");
 
             let mut blocked_write = std::pin::pin!(mount.write("blocked", "resumed"));
