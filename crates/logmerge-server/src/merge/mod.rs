@@ -25,6 +25,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 use self::dispatcher::{Dispatcher, DispatcherHandle};
 use self::round_runner::RoundRunner;
+#[cfg(test)]
+pub(crate) use self::round_state::{InputCount, SpliceRecord};
 pub use self::round_state::{MergeCommand, MergeOutput};
 pub(crate) use self::round_state::{RoundState, apply_command};
 use crate::server::Witnesses;

@@ -2,6 +2,7 @@
 
 mod backlog;
 mod commits;
+mod fuzz;
 mod ledger_model;
 mod placement;
 
