@@ -114,6 +114,19 @@ async fn client_with_a_suspended_read_is_fenced_while_its_other_reads_progress()
     assert_eq!(count_fences(&cluster), 1);
 }
 
+#[tokio::test(start_paused = true)]
+async fn suspended_read_under_a_cached_lock_delays_no_other_client() {
+    let cluster = start_cluster(ClusterOptions::default()).await;
+    let (writer, reader) = create_input(&cluster).await;
+    limit_bandwidth(&cluster, &STORES, MIB / 4);
+    let mut suspended_read = std::pin::pin!(reader.read("/input"));
+    timeout(LEASE / 2, &mut suspended_read).await.unwrap_err();
+    timeout(LEASE / 2, link_input(&writer)).await.unwrap();
+    sleep(LEASE * 4).await;
+    assert!(suspended_read.await.unwrap() == vec![1; MIB]);
+    assert_eq!(count_fences(&cluster), 0);
+}
+
 /// Calls `interrupt_commit` while the first write of the commit is queued.
 async fn assert_commit_behind_reads_succeeds(interrupt_commit: impl AsyncFn(&TestCluster)) {
     let cluster = start_cluster(ClusterOptions::default()).await;

@@ -170,8 +170,17 @@ async fn uncommitted_change_survives_the_loss_or_restart_of_its_host() {
 #[tokio::test(start_paused = true)]
 async fn slow_host_loses_its_shards_and_gets_some_back() {
     let (cluster, [_client]) = start_sharded_cluster().await;
+    let start_time = Instant::now();
     cluster.network().set_send_delay(&HOST.to_host(), SECOND / 10);
-    timeout(SECOND * 7, wait_for_move(&cluster, HOST)).await.unwrap();
+    // The host is `SLOW` after 4 s, and keeps its shards for another quarter of the lease.
+    timeout(SECOND * 5, cluster.wait_for_status(|status| !status.healthy)).await.unwrap();
+    let slow_time = Instant::now();
+    wait_for_move(&cluster, HOST).await;
+    let (delay, total_delay) = (slow_time.elapsed(), start_time.elapsed());
+    assert!(
+        delay < SECOND * 11 / 4 && total_delay < SECOND * 7,
+        "delay={delay:?}, total_delay={total_delay:?}"
+    );
     let map = get_map(&cluster).await;
     sleep(SECOND * 30).await;
     assert_eq!(get_map(&cluster).await, map);
@@ -370,6 +379,25 @@ async fn unlocked_directory_time_from_a_lagging_host_includes_every_commit() {
         revocation_count,
         "the time was read without a lock"
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn directory_time_from_a_lagging_host_includes_the_uncommitted_changes_of_idle_writers() {
+    let (cluster, [reader, writers @ ..]) = start_sharded_cluster::<25>().await;
+    let [directory] = find_inodes(&cluster, HOST).await;
+    let touch =
+        |operation: &mut Operation<'_>| operation.touch_directory(directory).map(|()| operation.read_clock());
+    for writer in &writers {
+        run_operation(writer, touch).await;
+    }
+    let read = async {
+        run_operation(&writers[0], touch).await;
+        writers[0].commit().await.unwrap();
+        let times = join_all(writers[1..].iter().map(|writer| run_operation(writer, touch))).await;
+        let time = run_operation(&reader, |operation| operation.get_directory_time(directory)).await;
+        assert_eq!(time.map(|time| time.ctime), times.into_iter().max());
+    };
+    run_with_lagging_host(&cluster, read).await;
 }
 
 #[tokio::test(start_paused = true)]

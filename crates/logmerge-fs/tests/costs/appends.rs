@@ -36,6 +36,9 @@ async fn append_concurrently(workload: &str, reopens_file: bool) {
     );
     // An append waits for at most one hand-off by each client.
     costs.assert_at_most(&[("client_commits", 1.0), ("append", 18.0 * *CLIENT_COUNT as f64)]);
+    // A call that reopens the file spends half of that wait in `open`.
+    let mean_limit_millis = if reopens_file { 9.0 } else { 17.0 } * *CLIENT_COUNT as f64;
+    costs.assert_at_most(&[("mean_append", mean_limit_millis)]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -65,6 +65,15 @@ async fn shared_directory_stays_within_its_costs() {
 
 #[tokio::test(start_paused = true)]
 async fn absent_names_are_released_after_a_listing() {
+    measure_creates_after_listing(10).await.assert_at_most(&[("lock_release_steps", 0.2)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn absent_names_are_released_after_a_listing_by_an_idle_client() {
+    measure_creates_after_listing(1).await.assert_at_most(&[("lock_release_steps", 0.6)]);
+}
+
+async fn measure_creates_after_listing(listing_count: u32) -> harness::Costs {
     const NAME_COUNT: u64 = 50;
     let harness = &Harness::start(["shared".to_owned()]).await;
     let format_path = |seed| format!("shared/{:032x}", StdRng::seed_from_u64(seed).random::<u128>());
@@ -73,17 +82,15 @@ async fn absent_names_are_released_after_a_listing() {
         harness.get_mount(client_index).remove_entry(&format_path(seed), false).await;
     };
     harness.measure_units("absent names", NAME_COUNT, Duration::from_millis(10), 1, create_and_remove).await;
-    // An idle lister would release the directory before the measurement.
-    for _ in 0..10 {
+    for _ in 0..listing_count {
         assert_eq!(harness.get_mount(0).list_directory("shared").await, [""; 0]);
-        sleep(Duration::from_secs(1)).await;
+        sleep(Duration::from_secs(10) / listing_count).await;
     }
     // The lister releases the whole directory, so the leader visits every name that is still held.
     let create_file = async |client_index: usize, seed: u64| {
         harness.get_mount(client_index).write_file(&format_path(!seed), 0).await
     };
-    let costs = harness.measure_units("after a listing", 1, Duration::ZERO, NAME_COUNT, create_file).await;
-    costs.assert_at_most(&[("lock_release_steps", 0.5)]);
+    harness.measure_units("after a listing", 1, Duration::ZERO, NAME_COUNT, create_file).await
 }
 
 #[tokio::test(start_paused = true)]

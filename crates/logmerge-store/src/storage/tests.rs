@@ -301,6 +301,44 @@ async fn start_fails_if_most_of_a_zone_is_unreadable() {
     assert!(open_storage(&fixture.disk, OPTIONS).is_err());
 }
 
+/// Returns the header of zone 0 as it would be after the loss of every unsynced write.
+fn read_durable_header(disk: &SimulatedDisk, geometry: layout::Geometry) -> Option<ZoneHeader> {
+    let copy = SimulatedDisk::new(0);
+    copy.restore_snapshot(&disk.take_snapshot());
+    layout::ZoneFile { file: copy.open_file(BLOCK_FILE_NAME).unwrap(), geometry }.read_header(0).unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn reclaimed_zone_is_durably_free() {
+    let mut fixture = Fixture::new(1, MIN_FILE_BYTES);
+    fixture.write_blocks([10_000; 150]).await.unwrap();
+    fixture.free_random_blocks(0.8);
+    assert!(fixture.storage.compact_zones().unwrap());
+    let header = read_durable_header(&fixture.disk, fixture.storage.file.geometry);
+    assert!(header.unwrap().has_state(ZoneState::Free));
+}
+
+/// Otherwise a restart could issue the generation again, and take the old records for new ones.
+#[tokio::test(start_paused = true)]
+async fn generation_is_durable_before_its_first_record_is_written() {
+    let mut checked_count = 0;
+    for success_count in 0.. {
+        let mut fixture = Fixture::new(1, MIN_FILE_BYTES);
+        let block = fixture.create_block(100);
+        fixture.disk.inject_errors(success_count, u64::MAX);
+        if fixture.storage.write_blocks(vec![block.clone()]).await.is_ok() {
+            break;
+        }
+        fixture.disk.inject_errors(0, 0);
+        if !fixture.disk.find_bytes(BLOCK_FILE_NAME, &block.contents).unwrap().is_empty() {
+            let header = read_durable_header(&fixture.disk, fixture.storage.file.geometry);
+            assert!(header.is_some_and(|header| header.has_state(ZoneState::Open)));
+            checked_count += 1;
+        }
+    }
+    assert!(checked_count > 0, "no write failed between the record and its sync");
+}
+
 #[tokio::test(start_paused = true)]
 async fn full_file_system_fails_writes_until_blocks_are_freed() {
     let mut fixture = Fixture::new(6, MIN_FILE_BYTES);
