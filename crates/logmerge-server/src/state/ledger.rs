@@ -313,7 +313,8 @@ impl Ledger {
     fn remove_segment_if_dead(&mut self, segment_id: SegmentId) {
         let is_empty = self.segments.get(&segment_id).is_some_and(|segment| segment.live_blocks.is_empty());
         if is_empty && self.get_writer(segment_id).is_none() {
-            self.segments.remove(&segment_id);
+            // The length of leaked blocks is not verified, so it may have left bytes.
+            self.live_bytes -= self.segments.remove(&segment_id).map_or(0, |segment| segment.live_bytes);
             self.freed_segments.push(segment_id);
         }
     }

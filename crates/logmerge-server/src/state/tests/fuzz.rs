@@ -194,3 +194,14 @@ fn mutated_log_applies_without_a_panic_and_equally_after_a_snapshot() {
         !has_refusal
     });
 }
+
+#[test]
+fn leak_with_too_small_a_length_leaves_no_used_bytes() {
+    let (mut state, writer) = (ClusterState::with_stores(&[1 << 30; 3]), Writer::Client(CLIENT));
+    let segment_id = SegmentId(state.ledger.allocate_segments(writer, 1).start);
+    state.ledger.publish_writes(SegmentKind::Data, &[state.build_write(segment_id, 0..1)]);
+    state.ledger.seal_writer(writer);
+    let leak = LeakedBlocks { segment_id, block_indexes: [0].into(), length_bytes: 1 };
+    state.apply_next_command(Command::Merge(MergeCommand::FreeLeakedBlocks(vec![leak])));
+    assert_eq!(state.get_used_bytes(), 0);
+}
