@@ -95,8 +95,8 @@ async fn run_phases(simulation: &Simulation, seed: u64, mut random: Random) -> S
         Box::pin(check_progress(simulation, ClientFault::ALL[seed as usize / 4 % ClientFault::ALL.len()]))
             .await;
     }
-    if can_fill_stores(cluster.config()) && seed.is_multiple_of(3) {
-        space::fill_stores(simulation, 512 << 10).await;
+    if can_fill_stores(cluster.config()) && cluster.config().stores.len() == 3 && seed.is_multiple_of(3) {
+        space::fill_stores(cluster, 512 << 10).await;
     }
     if seed % 4 == 3 {
         let (configured, mut random) = (cluster.config().settings.clone(), Random::seed_from_u64(!seed));

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use crate::options::can_fill_stores;
-use crate::{LEASE, Simulation, connect_client};
+use crate::{LEASE, connect_client};
 
 const ITEM_HEADROOM_BYTES: u64 = 1 << 20;
 /// Twice the largest write of a workload, since a refused commit writes its blocks again.
@@ -45,18 +45,14 @@ impl SpaceShortages {
     }
 }
 
-/// Writes a file that leaves about `available_bytes`, so that the workloads reach `ENOSPC`.
-pub(crate) async fn fill_stores(Simulation { cluster, history, .. }: &Simulation, available_bytes: u64) {
+/// Writes a file that leaves about `available_bytes`, so that the workloads reach `ENOSPC`. Of more than three stores, it
+/// would fill only those of its segment.
+pub(crate) async fn fill_stores(cluster: &TestCluster, available_bytes: u64) {
     let size_bytes = cluster.get_status().await.space.available_bytes.saturating_sub(available_bytes);
     let client = connect_client(cluster).await;
     let file = client.create_path("/filler").await.expect("create the filler");
     for _ in 0..size_bytes / CHUNK_BYTES as u64 {
-        let was_space_short = history.watch_for_shortage();
-        // Of more than three stores, those of the file's segment can fill first.
-        if let Err(error) = file.append(&[1; CHUNK_BYTES]).await {
-            assert!(error.errno() == libc::ENOSPC && was_space_short(), "write the filler: {error}");
-            break;
-        }
+        file.append(&[1; CHUNK_BYTES]).await.expect("write within the available space");
     }
     drop(file);
     client.close().await.expect("close");
