@@ -9,7 +9,8 @@
 //! | `EIO` | A fence during the request, which discards what its first system calls made |
 //! | `NotFound` | A directory that the change needs is not known to be durable; or a fence during the request, if that makes a temporary name |
 //! | `ENOENT` | The same, and a fence during the request, which has first created its directories |
-//! | `ENODATA`, the workload's code for a temporary name that it cannot find to remove | A fence during a request that removes one |
+//! | `ENODATA` from a change, the workload's code for a temporary name that it cannot find to remove | A fence during a request that removes one |
+//! | `ENODATA` from a read, its code for a truncated file | A fence during the request, which can discard the client's own writes to the file that it has opened |
 //! | `ESTALE` | None: every call takes a path |
 //!
 //! A refusal, or a fence before the request, explains one error of each row for each thread or directory. On a mount it explains one
@@ -171,6 +172,13 @@ impl ErrorChecker<'_> {
             }
             (libc::EIO, _) if is_fenced => true,
             (libc::ENOENT, _) => is_fenced && may_lack_path,
+            (libc::ENODATA, Request::Read(object)) => {
+                let is_lost_write = |other: &Operation| {
+                    matches!(other.request, Request::Change(changed, Change::Write(_) | Change::Create(_)) if changed == object)
+                        && other.earliest_loss_time.is_some_and(|time| time <= end_time)
+                };
+                is_fenced && object.is_name() && process.operations.iter().any(is_lost_write)
+            }
             (libc::ENODATA, Request::Change(_, Change::Create(_))) => is_fenced,
             (libc::ENODATA, Request::Change(object, Change::Remove)) => {
                 is_fenced && object.kind() == ObjectKind::Directory

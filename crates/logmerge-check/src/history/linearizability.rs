@@ -128,6 +128,9 @@ fn group_by_object<'a>(operations: &[&'a Operation], max_clock_skew: u64) -> BTr
             |object, access| objects.entry(object).or_default().push(create_step(operation, access));
         match (operation.request, operation.response) {
             (Request::Read(object), Some(Response::Value(value))) => add_step(object, Access::Value(*value)),
+            (Request::Read(object), Some(Response::PageValues(values))) => {
+                values.iter().for_each(|value| add_step(object, Access::Value(*value)))
+            }
             (Request::Change(object, change), Some(Response::Done)) => {
                 add_step(object, Access::Change(change))
             }

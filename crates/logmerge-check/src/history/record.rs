@@ -114,6 +114,8 @@ pub enum Response {
     },
     /// A change got `ENOENT` and had no effect. The thread's next request creates the directories and repeats it.
     NotFound,
+    /// The pages of one read, which is atomic only within a page, had these different values.
+    PageValues(Vec<Value>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -215,6 +215,23 @@ fn fence_explains_only_the_absence_of_what_it_can_discard() {
 }
 
 #[test]
+fn file_is_truncated_only_for_a_client_that_loses_its_write_during_the_read() {
+    for (writer, fence_time, expected_count) in [(1, 20, 0), (1, 15, 1), (2, 20, 1)] {
+        let calls = [(writer, change_file(Write(7)), Done), (1, READ, Failed { errno: libc::ENODATA })];
+        assert_eq!(check_calls(&calls, Some(fence_time)), vec![UnexpectedError; expected_count]);
+    }
+}
+
+#[test]
+fn pages_of_one_read_differ_only_if_it_overlaps_a_write() {
+    let read = (2, READ, Response::PageValues(vec![7, 8]));
+    let records = create_records(&[(1, change_file(Write(7)), Done), (1, change_file(Write(8)), Done), read]);
+    // The skew makes the read overlap the second write.
+    assert_eq!(list_violations(&records, &[], 9), []);
+    assert_eq!(list_violations(&records, &[], 0), [NotLinearizable]);
+}
+
+#[test]
 fn change_that_got_enoent_has_no_effect() {
     for response in [NotFound, Failed { errno: libc::ENOENT }] {
         let calls = [(1, change_file(Write(7)), response), (2, READ, Value(7))];

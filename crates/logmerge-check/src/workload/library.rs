@@ -49,6 +49,10 @@ impl Backend for LibraryBackend {
         map_to_errno(self.client.read(self.root.join(path))).await
     }
 
+    fn has_atomic_reads(&self) -> bool {
+        true
+    }
+
     async fn remove_file(&mut self, path: &str) -> SystemResult {
         map_to_errno(self.client.remove_file(self.root.join(path))).await
     }

@@ -38,6 +38,8 @@ pub trait Backend: Send {
     /// Opens the file, creating it if it is absent, and writes once.
     async fn write_file(&mut self, path: &str, contents: &[u8], position: WritePosition) -> SystemResult;
     async fn read_file(&mut self, path: &str) -> SystemResult<Vec<u8>>;
+    /// Whether `read_file` is atomic beyond one page.
+    fn has_atomic_reads(&self) -> bool;
     async fn remove_file(&mut self, path: &str) -> SystemResult;
     async fn rename_path(&mut self, path: &str, new_path: &str, mode: RenameMode) -> SystemResult;
     async fn create_directory(&mut self, path: &str, permissions: u32) -> SystemResult;

@@ -53,6 +53,10 @@ impl Backend for PosixBackend {
         }
     }
 
+    fn has_atomic_reads(&self) -> bool {
+        false
+    }
+
     async fn remove_file(&mut self, path: &str) -> SystemResult {
         fs::unlinkat(&self.root, path, AtFlags::empty()).map_err(Errno::raw_os_error)
     }

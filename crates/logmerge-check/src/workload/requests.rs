@@ -90,7 +90,9 @@ impl Executor<'_> {
         Ok(match object.kind() {
             ObjectKind::Appended => sum_records(&contents),
             ObjectKind::Overwritten if contents.is_empty() => Response::Value(ABSENT),
-            _ => parse_contents(&contents),
+            kind => {
+                parse_contents(&contents, kind != ObjectKind::Overwritten || self.backend.has_atomic_reads())
+            }
         })
     }
 
