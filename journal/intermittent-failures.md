@@ -152,3 +152,14 @@ Wrong guess: that the grace period covered a write through the page cache. It go
 In the same stress run, one round's calls returned after 0.7, 1.4, 2.9, 5.6 and 11.1 s. A first guess was the leader's `stall_timeout`. But the intervals are those of the delay of a fill
 during an invalidation, which doubles with each pass. It was a 5,000th of the lease, so its limit was 10.24 s in tests with a lease of 200 s. It may also explain the earlier rounds of 10 to 11 s.
 The delay now starts at 2 ms at most, its value at the default lease.
+
+## The inferred causes, tested
+
+A model that had written none of the fixes planted each cause again, on Linux 7.3 at load averages of 200 to 500.
+
+| Failure | Experiment | Result |
+|---|---|---|
+| `EIO` from a killed mount | The request buffers are not mapped | **Confirmed.** 2 of 3 runs failed, the first with `EIO`, and 0 of 3 with the mapping |
+| A commit for each walk | Start `true` while a descriptor of a stopped mount is open for writing | **Confirmed.** That took until the mount resumed, 5 s, and 17 ms without the descriptor |
+| `ESTALE` for a moved directory | A shorter timeout for the dentry's move | **The mechanism is confirmed.** 0.1 ms gave `ESTALE`. The original hundredth of a lease passed its one run |
+| Both calls of `fsync` succeeded after a fence | Close a duplicate descriptor after the servers have stopped | **Not reproduced** in 8 runs of the test, half of them at b1c06c7, or in 3 by hand with one server. There the `close` itself failed with `EIO`. The cause is still unknown |

@@ -101,4 +101,4 @@ busy, mostly encrypting and sending three copies.
 
 The tests caught: no sync of records, no sync at start, accepting a torn record, the newer copy winning, dropping under a stale
 map, accepting a stale epoch, and acknowledging at one replica. They did not catch removing the sync after a zone's header is marked
-free, or the one after it is marked open.
+free, or the one after it is marked open. [Two later tests](bugs/checks-loosened-tests.md#missing-tests) do.
