@@ -94,7 +94,9 @@ pub(super) fn unmark_committed_prefixes(
         .iter()
         .filter(|operation| {
             operation.is_successful_commit()
-                || get_unique_value(operation.request).is_some_and(|value| observed_values.contains(&value))
+                || operation.may_have_changed()
+                    && get_unique_value(operation.request)
+                        .is_some_and(|value| observed_values.contains(&value))
         })
         .map(|operation| operation.invoke_time..operation.return_time)
         .collect();

@@ -232,6 +232,20 @@ fn pages_of_one_read_differ_only_if_it_overlaps_a_write() {
 }
 
 #[test]
+fn attempt_without_effect_does_not_show_that_earlier_changes_are_committed() {
+    let write = Request::Change(Object { group_id: 1, slot: 0 }, Write(9));
+    let calls = [
+        (1, change_file(Write(7)), Done),
+        (1, write, NotFound),
+        (1, write, Done),
+        (2, Request::Read(Object { group_id: 1, slot: 0 }), Value(9)),
+        (2, READ, Value(ABSENT)),
+    ];
+    assert_eq!(check_calls(&calls, Some(25)), []);
+    assert_eq!(check_calls(&calls, Some(35)), [NotLinearizable]);
+}
+
+#[test]
 fn change_that_got_enoent_has_no_effect() {
     for response in [NotFound, Failed { errno: libc::ENOENT }] {
         let calls = [(1, change_file(Write(7)), response), (2, READ, Value(7))];
