@@ -14,6 +14,10 @@ And its bound on the reserves, 24 MiB, was about the whole capacity of a simulat
 
 A first version rejected every truncated read. That is wrong: a descriptor that has written nothing stays usable when its client loses the file's last writes.
 
+It also took an attempt without effect for a committed change, since its repetition writes the same value. Changes that a fence between the two had discarded then counted as durable.
+One run of `promises_hold_under_network_faults` reported such a loss, of one thread's last 0.6 s before a partition's fence. Its history was not kept, so **it is not shown that this was the cause**.
+An `fsync` that succeeded after the loss would look the same.
+
 ## Simulation
 
 Half of the seeds accepted any `ENOSPC`, and then checked no stall. But none of 100 seeds had one in its history.

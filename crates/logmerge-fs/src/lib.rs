@@ -17,7 +17,7 @@
 //! ```
 //!
 //! Operations address files by inode number, starting from [`InodeNumber::ROOT`], or by path. The library stores
-//! owners and permissions but does not enforce them: a client's credentials give access to all file data.
+//! owners and permissions but enforces only what [`Caller::uid`] describes: a client's credentials give access to all file data.
 
 #![warn(missing_docs)]
 
