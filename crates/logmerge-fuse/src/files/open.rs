@@ -14,14 +14,12 @@ use parking_lot::MutexGuard;
 
 use super::{OPENER_SHARD_COUNT, OpenFile, OpenFiles};
 use crate::file_cache::{CacheHandle, CachedFile, ChangeKind, FileChange, HandleKind};
+use crate::linux::convert::{FMODE_EXEC, to_access_mask};
 use crate::linux::process::wait_until_exiting;
 
 pub type OpenReply = (FileHandle, FopenFlags);
 /// The last part must be dropped after the reply has been written.
 pub type CreateReply = (Attributes, OpenReply, Option<FileChange>);
-
-/// `__FMODE_EXEC`, which the kernel adds to the flags of the OPEN of an `execve`.
-const EXECUTION_FLAG: i32 = 0x20;
 
 fn has_flag(flags: OpenFlags, flag: i32) -> bool {
     flags.0 & flag != 0
@@ -96,7 +94,7 @@ impl OpenFiles {
         // The FLUSH of a writable handle reports its lost writes.
         reply_flags.set(FopenFlags::FOPEN_NOFLUSH, !is_writable);
         reply_flags.set(FopenFlags::FOPEN_KEEP_CACHE, keeps_pages);
-        let is_executing = has_flag(flags, EXECUTION_FLAG);
+        let is_executing = has_flag(flags, FMODE_EXEC);
         Ok((OpenFile { cache, file, uses_page_cache, is_appending, is_executing, opener_id }, reply_flags))
     }
 
@@ -169,9 +167,7 @@ impl OpenFiles {
         flags: OpenFlags,
         clear_setid: bool,
     ) -> Result<CreateReply> {
-        let reads = flags.acc_mode() != OpenAccMode::O_WRONLY;
-        let writes = flags.acc_mode() != OpenAccMode::O_RDONLY || has_flag(flags, libc::O_TRUNC);
-        let access = (i32::from(reads) * libc::R_OK + i32::from(writes) * libc::W_OK) as u32;
+        let access = to_access_mask(flags) as u32;
         let (file, mut attributes, is_created) =
             file_system.open_or_create_with_access(parent, name, options, access).await?;
         if is_created {
