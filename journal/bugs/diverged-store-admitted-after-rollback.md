@@ -9,6 +9,6 @@ looks for a served generation that continues an earlier entry than that record a
 
 **Rejected.** Keeping only the nonces on the servers: an abandoned history with more restarts than the restored one looks like a lost continuation.
 
-**Limits.** A record of format version 2 has no nonce, and is accepted. A store is refused needlessly if it was down for a whole generation, which one rollback dropped and a second brought back.
+**Limits.** A record of format version 2 has no nonce, so [only its generation is checked](operator-store-missed-restore-before-upgrade.md). A store is refused needlessly if it was down for a whole generation, which one rollback dropped and a second brought back.
 
 **Tests.** `store_that_was_down_during_a_rollback_exits_only_if_it_missed_a_restore`, `store_that_saw_a_rolled_back_generation_rejoins`. **Cost.** A file of 4 KiB on each store, and a list in the snapshot.

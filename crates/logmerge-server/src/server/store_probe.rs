@@ -5,15 +5,17 @@
 //! stores it can connect to, and steps down only if another one can write to more placement groups. Stores
 //! that are down for all servers cause no election.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use logmerge_format::StoreId;
 use logmerge_raft::NotLeader;
 use logmerge_rpc::messages::{ClusterMap, ServerRequest, ServerResponse};
 use logmerge_rpc::{Service, Transport};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::leader::call_voters;
 use super::{Leader, Node, Witnesses};
@@ -39,27 +41,47 @@ pub(super) fn count_writable_groups(map: &ClusterMap, store_ids: &[StoreId]) -> 
 }
 
 impl Leader {
+    /// A probe that times out must not delay those of other stores, which would then seem to accept no connection either.
     pub(super) async fn probe_reporting_stores(&self) -> Result<(), NotLeader> {
+        let (mut probes, mut pending_ids) = (FuturesUnordered::new(), BTreeSet::new());
+        let probe_store = |store_id: StoreId, address: String, probe_timeout: Duration| async move {
+            let addresses = BTreeMap::from([(store_id, address)]);
+            (store_id, !probe_stores(&self.transport, &addresses, probe_timeout).await.is_empty())
+        };
         loop {
-            sleep(self.lease() / 50).await;
-            // A store outage has to be known before any client's fence is due.
-            let shortest_lease = self.sessions.get_shortest_lease();
-            let mut addresses = self.leadership.read(Clone::clone).cluster_map().store_addresses.clone();
-            addresses.retain(|store_id, _| {
-                self.store_health
-                    .lock()
-                    .get(store_id)
-                    .is_some_and(|health| health.needs_probe(shortest_lease))
-            });
-            let connected_ids = probe_stores(&self.transport, &addresses, shortest_lease / 2).await;
-            for store_id in addresses.into_keys() {
-                let is_connected = connected_ids.contains(&store_id);
+            let round_time = Instant::now() + self.lease() / 50;
+            while let Ok(Some((store_id, is_connected))) = timeout_at(round_time, probes.next()).await {
+                pending_ids.remove(&store_id);
                 self.store_health
                     .lock()
                     .entry(store_id)
                     .and_modify(|health| health.record_probe(is_connected));
             }
+            sleep_until(round_time).await;
+            // A store outage has to be known before any client's fence is due.
+            let shortest_lease = self.sessions.get_shortest_lease();
+            for (store_id, address) in
+                self.leadership.read(|state| state.cluster_map().store_addresses.clone())
+            {
+                if self
+                    .store_health
+                    .lock()
+                    .get(&store_id)
+                    .is_some_and(|health| health.needs_probe(shortest_lease))
+                    && pending_ids.insert(store_id)
+                {
+                    probes.push(probe_store(store_id, address, shortest_lease / 2));
+                }
+            }
         }
+    }
+
+    /// Each term restarts the leases, so it has to last until the dead clients are fenced.
+    fn has_term_outlasted_leases(&self) -> bool {
+        let longest_lease = self.leadership.read(|state| {
+            state.get_client_leases().map(|(_, lease)| lease).fold(self.lease(), Duration::max)
+        });
+        self.start_time.elapsed() > longest_lease * 2
     }
 }
 
@@ -87,12 +109,15 @@ impl Node {
                 }
                 _ => (0, server_index),
             });
-            let (peer_group_count, successor_index) = group_counts.max().unwrap_or_default();
+            // Of equal peers the next in cyclic order, so that repeated transfers reach every server.
+            let get_rank = |&(count, index): &(usize, u32)| {
+                (count, std::cmp::Reverse(index.wrapping_sub(self.server_index)))
+            };
+            let (peer_group_count, successor_index) = group_counts.max_by_key(get_rank).unwrap_or_default();
             connected_ids = probe_stores(&self.transport, &map.store_addresses, lease / 10).await;
             let mut usable_ids = connected_ids.clone();
-            // A store that has run for two rounds without a report cannot connect to this server, and so frees nothing. The term
-            // lasts until the dead clients are fenced.
-            if let Some(leader) = self.get_leader().filter(|leader| leader.start_time.elapsed() > lease * 2) {
+            // A store that has run for two rounds without a report cannot connect to this server, and so frees nothing.
+            if let Some(leader) = self.get_leader().filter(|leader| leader.has_term_outlasted_leases()) {
                 usable_ids
                     .retain(|store_id| leader.is_store_up(*store_id) || !previous_ids.contains(store_id));
             }

@@ -41,11 +41,15 @@ impl KnownNonces {
         record: WitnessRecord,
         generations: &[ServedGeneration],
     ) -> Option<u32> {
-        // Format version 2 stored no nonce.
-        let nonce = Some(record.generation_nonce).filter(|nonce| *nonce != 0)?;
+        let (nonce, generation) =
+            (record.generation_nonce, (record.position.term >> GENERATION_SHIFT) as u32);
+        if nonce == 0 {
+            // Format version 2 stored no nonce, and verified no generation. So its records precede every verified one.
+            let first_verified = generations.iter().find(|served| served.base_position.is_some())?;
+            return Some(first_verified.generation).filter(|first| *first <= generation);
+        }
         let may_be_ancestor = |served: &ServedGeneration| {
-            u64::from(served.generation) < record.position.term >> GENERATION_SHIFT
-                && (self.0.contains(&served.nonce) || !self.0.contains(&nonce))
+            served.generation < generation && (self.0.contains(&served.nonce) || !self.0.contains(&nonce))
         };
         let mut candidates = generations.iter().rev().take_while(|served| served.nonce != nonce);
         let diverged = candidates.find(|served| {
@@ -53,5 +57,27 @@ impl KnownNonces {
                 && !may_be_ancestor(served)
         });
         diverged.map(|served| served.generation)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use logmerge_rpc::messages::RaftPosition;
+
+    use super::*;
+
+    #[test]
+    fn record_without_a_nonce_has_diverged_if_its_generation_was_verified() {
+        let generations =
+            [ServedGeneration { generation: 2, nonce: 7, base_position: Some(RaftPosition::default()) }];
+        for (generation, expected) in [(1u64, None), (2, Some(2)), (3, Some(2))] {
+            let position = RaftPosition { term: generation << GENERATION_SHIFT, index: 9 };
+            let record =
+                WitnessRecord { position, generation_nonce: 0, time: std::time::UNIX_EPOCH, store_count: 3 };
+            assert_eq!(
+                KnownNonces([0; NONCE_COUNT]).find_diverged_generation(record, &generations),
+                expected
+            );
+        }
     }
 }
