@@ -3,14 +3,16 @@
 use logmerge_format::{InodeNumber, InodeValue};
 
 use crate::chunks::CHUNK_SIZE;
-use crate::{FileSystem, MAX_FILE_BYTES, Result};
+use crate::{ErrorKind, FileSystem, MAX_FILE_BYTES, Result};
 
 impl FileSystem {
     /// Deletes the bytes that are stored past the size of the regular file `inode`, and counts the others again.
-    /// If the chunk that contains the size is unreadable, all of it becomes a hole.
+    /// If the chunk that contains the size is corrupt or missing on every replica, all of it becomes a hole.
     pub async fn repair_stored_length(&self, inode: InodeNumber) -> Result<()> {
         match self.delete_excess_bytes(inode, 1).await {
-            Err(error) if error.errno() == libc::EIO => self.delete_excess_bytes(inode, CHUNK_SIZE).await,
+            Err(error) if error.kind() == ErrorKind::Corruption => {
+                self.delete_excess_bytes(inode, CHUNK_SIZE).await
+            }
             result => result,
         }
     }
