@@ -8,7 +8,7 @@ use super::KernelAttributes;
 use crate::files::Assignment;
 use crate::linux::convert::GENERATION;
 use crate::linux::encoded_reply::EncodedReply;
-use crate::linux::process::{ThreadStatus, has_own_user_ids, read_call_registers};
+use crate::linux::process::{ThreadStatus, has_own_user_ids, is_copying_up, read_call_registers};
 
 /// The attributes to reply with, unless the request has been answered, and a guard to drop afterward.
 pub type AssignmentReply = Option<(Attributes, Assignment)>;
@@ -74,6 +74,10 @@ impl KernelAttributes {
         mut changes: AttributeChanges,
     ) -> Result<AssignmentReply> {
         changes.clear_setid |= changes.uid.or(changes.gid).is_some();
+        // overlayfs sets the mode of a copy before its owner, and FUSE sends the same request as for a `chown`.
+        if changes.uid.and(changes.gid).is_some() && Box::pin(is_copying_up(caller.caller().id)).await {
+            changes.clear_setid = false;
+        }
         let files = &self.files;
         let change = async {
             // Such a request only has the size assigned, and must not change the ctime.

@@ -127,14 +127,16 @@ impl OpenFiles {
     /// case without `FUSE_HANDLE_KILLPRIV_V2`, and on overlayfs, whose requests reflect the capabilities of its mounter.
     async fn must_clear_setid(&self, file_system: &FileSystem, inode: InodeNumber) -> Result<bool> {
         let thread_id = file_system.caller().id;
+        // A capability held in another user namespace does not count.
+        let lacks_capability = |status: ThreadStatus| {
+            !status.has_capability(CapabilitySet::FSETID) || !has_own_user_ids(thread_id)
+        };
         if self.has_direct_io_mmap() {
             let status = ThreadStatus::read(thread_id);
-            return Ok(status.get_process_id().is_some() && !status.has_capability(CapabilitySet::FSETID));
+            return Ok(status.get_process_id().is_some() && lacks_capability(status));
         }
-        // A capability held in another user namespace does not count.
         Ok(file_system.get_attributes(inode).await?.permissions & (libc::S_ISUID | libc::S_ISGID) == 0
-            || !ThreadStatus::read(thread_id).has_capability(CapabilitySet::FSETID)
-            || !has_own_user_ids(thread_id))
+            || lacks_capability(ThreadStatus::read(thread_id)))
     }
 
     pub async fn sync_file(&self, file_system: &FileSystem, handle: FileHandle) -> Result<()> {

@@ -42,9 +42,11 @@ impl KernelNames {
         let _move_lock = self.directories.finish_move_retry(caller.caller().id);
         let remove = caller.remove_entry(parent, name, is_directory, resolved.get_directory());
         let fence_count = caller.fence_count();
+        let copy_pin = self.retained_inodes.pin_overlay_copy(caller, resolved).await;
         let unlinked = self
             .run_removal(caller, pin!(remove), ([None; 2], resolved.get_directory()), may_restart)
             .await?;
+        self.retained_inodes.retain_overlay_copy(copy_pin, &unlinked.attributes);
         self.retained_inodes
             .retain_if_directory(caller, unlinked, resolved.get_directory(), fence_count)
             .await;
@@ -113,6 +115,7 @@ impl KernelNames {
             }
         };
         let fence_count = caller.fence_count();
+        let copy_pin = self.retained_inodes.pin_overlay_copy(caller, removed).await;
         let mut abort_guard = AbortedRenameGuard { kernel: &self.directories, directories };
         let result =
             self.run_removal(caller, pin!(rename), (directories, removed.get_directory()), may_restart).await;
@@ -125,11 +128,19 @@ impl KernelNames {
             .locations
             .record_rename([(source.get_directory(), to), (exchanged.get_directory(), from)]);
         if let Some(unlinked) = replaced {
+            self.retained_inodes.retain_overlay_copy(copy_pin, &unlinked.attributes);
             self.retained_inodes
                 .retain_if_directory(caller, unlinked, removed.get_directory(), fence_count)
                 .await;
         }
         Ok(self.prepare_removal_reply(caller, removed, replaced.map(|unlinked| unlinked.attributes)).await)
+    }
+
+    /// overlayfs marks each file that it copies up.
+    pub fn record_xattr_name(&self, inode: InodeNumber, name: &OsStr) {
+        if name == "trusted.overlay.origin" || name == "user.overlay.origin" {
+            self.retained_inodes.record_overlay_copy(inode);
+        }
     }
 
     pub async fn link_inode(

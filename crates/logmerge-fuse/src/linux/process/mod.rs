@@ -110,6 +110,13 @@ pub fn is_running_program(thread_id: u32, program: &str) -> bool {
     read_thread_file(thread_id, "comm").trim_end() == program
 }
 
+/// Whether the thread, which is waiting for a reply, is known to be copying a file to the upper layer of overlayfs.
+pub async fn is_copying_up(thread_id: u32) -> bool {
+    // Returns when the thread has left the CPU, and so has a readable stack.
+    let _ = SystemCall::read(thread_id).await;
+    KernelFunctions::read_request_stack(thread_id).is_some_and(|stack| stack.contains_any(&[" ovl_copy_up"]))
+}
+
 /// Whether the thread, which is waiting for a LOOKUP reply, is known to be about to create that name: in `mkdir`, `mknod`, `symlink` or `link`.
 pub fn is_creating_name(thread_id: u32) -> bool {
     KernelFunctions::read_request_stack(thread_id).is_some_and(|stack| {

@@ -1,0 +1,7 @@
+# On overlayfs, a truncation from a user namespace kept the set-id bits
+
+Script: `names/overlay-namespace-truncate-keeps-setid`. Found by a tester (a model).
+
+**Cause.** [The first fix](names-overlay-truncate-keeps-setid.md) accepted `CAP_FSETID` of any user namespace, on the wrong guess that such a thread always has an unprivileged mounter.
+
+**Fix.** Both kernel modes use one check. **Test.** The script. **Cost.** Two more reads of `/proc` for each truncation by root.
