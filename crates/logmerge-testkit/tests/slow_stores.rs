@@ -92,7 +92,7 @@ async fn client_whose_read_pins_a_lock_for_several_leases_is_not_fenced() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn client_with_a_suspended_read_is_fenced_while_its_other_reads_progress() {
+async fn suspended_read_releases_its_lock_while_other_reads_of_its_client_progress() {
     let cluster = start_cluster(ClusterOptions::default()).await;
     let (writer, reader) = create_input(&cluster).await;
     let other_writer = connect_client(&cluster, "other-writer").await;
@@ -108,10 +108,10 @@ async fn client_with_a_suspended_read_is_fenced_while_its_other_reads_progress()
     tokio::select! {
         biased;
         _ = reader.read("/other") => panic!("the link waited for the read of another file"),
-        result = timeout(LEASE * 4, link_input(&writer)) => result.unwrap(),
+        result = timeout(LEASE / 2, link_input(&writer)) => result.unwrap(),
     };
-    sleep(LEASE).await;
-    assert_eq!(count_fences(&cluster), 1);
+    sleep(LEASE * 4).await;
+    assert_eq!(count_fences(&cluster), 0);
 }
 
 #[tokio::test(start_paused = true)]
