@@ -185,9 +185,17 @@ impl ErrorChecker<'_> {
             }
             (libc::EIO, Request::Change(object, change)) if object.is_name() => {
                 let directory = self.directory_fences.get_mut(&object).filter(|_| change == Change::Remove);
+                let is_earlier_refusal = |other: &Operation| {
+                    !std::ptr::eq(other, operation)
+                        && other.invoke_time < end_time
+                        && matches!(other.response, Some(Response::Failed { errno: libc::EIO }))
+                        && matches!(other.request, Request::Change(changed, Change::Create(_) | Change::Remove) if changed.is_name())
+                };
                 take_loss(&mut thread.name_change_fences)
                     || directory.is_some_and(take_loss)
-                    || process.waits_for_admission && take_loss(&mut self.rename_fences)
+                    || process.waits_for_admission
+                        && process.operations.iter().any(is_earlier_refusal)
+                        && take_loss(&mut self.rename_fences)
             }
             _ => false,
         }
