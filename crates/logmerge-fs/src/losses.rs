@@ -45,6 +45,24 @@ pub(crate) struct CallerProcess {
     pub session_id: u32,
 }
 
+/// The calls that a [`MountGuard`] refuses. Each class expires separately, since one program's error tells no other of the loss.
+#[derive(Clone, Copy)]
+enum CallClass {
+    SessionRemoval,
+    SessionOverwrite,
+    OtherSession,
+}
+
+impl CallClass {
+    fn for_removal(owner: CallerProcess, caller: CallerProcess) -> Self {
+        if owner.session_id == caller.session_id { Self::SessionRemoval } else { Self::OtherSession }
+    }
+
+    fn for_overwrite(owner: CallerProcess, caller: CallerProcess) -> Self {
+        if owner.session_id == caller.session_id { Self::SessionOverwrite } else { Self::OtherSession }
+    }
+}
+
 /// Makes removals and overwrites fail on the mount of a process that lost a change, until a commit reports that loss to it.
 #[derive(Default)]
 struct MountGuard {
@@ -52,18 +70,32 @@ struct MountGuard {
     has_refused_owner: bool,
     /// Programs ignore a failed removal of a temporary file, so their first rename is refused even after one.
     has_refused_owner_rename: bool,
-    first_refusal_time: Option<Instant>,
+    /// Indexed by [`CallClass`].
+    first_refusal_times: [Option<Instant>; 3],
 }
 
 impl MountGuard {
     fn is_expired(&self) -> bool {
-        self.first_refusal_time.is_some_and(|time| time.elapsed() > REMOVAL_GUARD_DURATION)
+        self.is_expired_for(CallClass::SessionRemoval)
+    }
+
+    /// A refused removal in the owner's session starts the timeout of every class.
+    fn is_expired_for(&self, class: CallClass) -> bool {
+        [class, CallClass::SessionRemoval]
+            .into_iter()
+            .filter_map(|class| self.first_refusal_times[class as usize])
+            .any(|time| time.elapsed() > REMOVAL_GUARD_DURATION)
+    }
+
+    fn record_refusal(&mut self, class: CallClass) {
+        self.first_refusal_times[class as usize].get_or_insert_with(Instant::now);
     }
 
     fn refuses_removal(&self, owner: CallerProcess, remover: CallerProcess, is_rename: bool) -> bool {
         let has_refused_owner =
             if is_rename { self.has_refused_owner_rename } else { self.has_refused_owner };
-        !(self.is_expired() || owner.id == remover.id && has_refused_owner)
+        !(self.is_expired_for(CallClass::for_removal(owner, remover))
+            || owner.id == remover.id && has_refused_owner)
     }
 }
 
@@ -420,8 +452,12 @@ impl LossTracker {
             |changes: &&mut TransactionChanges| changes.is_lost() && changes.failed_writeback.is_none();
         for changes in self.history.lock().iter_mut().filter(is_fenced) {
             for (owner, guard) in &mut changes.mount_guards {
-                if owner.id != process.id && !guard.is_expired() && !changes.later_files.contains(&inode) {
-                    guard.first_refusal_time.get_or_insert_with(Instant::now);
+                let class = CallClass::for_overwrite(*owner, process);
+                if owner.id != process.id
+                    && !guard.is_expired_for(class)
+                    && !changes.later_files.contains(&inode)
+                {
+                    guard.record_refusal(class);
                     is_refused = true;
                 }
             }
@@ -457,11 +493,13 @@ impl LossTracker {
             changes.guarded_caller_ids.remove(&caller_id);
             let mut is_cause = source.is_some_and(|inode| changes.inodes.remove(&inode));
             for (owner, guard) in &mut changes.mount_guards {
-                if process.is_some_and(|process| guard.refuses_removal(*owner, process, source.is_some())) {
-                    let is_owner = process.is_some_and(|process| process.id == owner.id);
+                if let Some(process) = process
+                    && guard.refuses_removal(*owner, process, source.is_some())
+                {
+                    let is_owner = process.id == owner.id;
                     guard.has_refused_owner |= is_owner;
                     guard.has_refused_owner_rename |= is_owner && source.is_some();
-                    guard.first_refusal_time.get_or_insert_with(Instant::now);
+                    guard.record_refusal(CallClass::for_removal(*owner, process));
                     is_cause = true;
                 }
             }
