@@ -273,6 +273,10 @@ impl File {
             self.description.status.record_locking_process(process.id);
         }
         self.check_usable()?;
+        self.validate_lock(lock)
+    }
+
+    fn validate_lock(&self, lock: FileLock) -> Result<AdvisoryLock> {
         ensure(lock.first_byte <= lock.last_byte && lock.last_byte <= MAX_FILE_BYTES, libc::EINVAL)?;
         Ok(lock.to_message(self.inode()))
     }
@@ -340,7 +344,11 @@ impl File {
 
     /// `F_UNLCK`: releases the byte range of `lock`.
     pub async fn unlock(&self, lock: FileLock) -> Result<()> {
-        self.description.shared.client.release_advisory_lock(self.build_lock_request(lock)?).await?;
+        // A handle that has failed in a refused writeback still has its locks.
+        let may_have_valid_lock = self.check_usable().is_err() && !self.has_lost_lock();
+        let request =
+            if may_have_valid_lock { self.validate_lock(lock) } else { self.build_lock_request(lock) };
+        self.description.shared.client.release_advisory_lock(request?).await?;
         self.check_usable()
     }
 

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 
 use crate::inode::Inode;
 use crate::losses::{CallerProcess, HandleStatus, LossTracker};
-use crate::{Attributes, Error, File, FileSystem, Result, WriteMode};
+use crate::{Attributes, Error, ErrorKind, File, FileSystem, Result, WriteMode};
 
 /// The threads remembered for one handle (I12). Past it, only the threads of further processes are added, up to twice as many.
 const MAX_USER_COUNT: usize = 128;
@@ -222,6 +222,10 @@ impl File {
         let writers = Vec::from_iter(table.iter_writers(inode, fence_count));
         if fence_count == self.to_file_system().fence_count() {
             writers.iter().for_each(|writer| writer.status.record_writeback_error(error.clone()));
+            // The pages are about to revert, and a program that uses them as shared memory checks neither `msync` nor `close`.
+            if error.kind() == ErrorKind::Fenced {
+                writers.iter().for_each(|writer| writer.status.mark_failed());
+            }
             let processes = writers.iter().flat_map(|writer| &writer.users).filter_map(|user| user.1);
             return shared.losses.record_failed_writeback(inode, error, processes);
         }
@@ -257,6 +261,6 @@ impl File {
             return Ok(());
         }
         let message = format!("a fence has invalidated the modified pages (inode={})", self.inode());
-        Err(Error::with_kind(crate::ErrorKind::Fenced, message))
+        Err(Error::with_kind(ErrorKind::Fenced, message))
     }
 }
