@@ -3,7 +3,7 @@
 use std::{fmt, io};
 
 use logmerge_client::{Blocked, ClientError};
-use logmerge_format::FormatError;
+use logmerge_format::{FormatError, InodeNumber};
 
 /// The result of a file system operation.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -39,6 +39,7 @@ pub enum ErrorKind {
 pub struct Error {
     kind: ErrorKind,
     message: Option<Box<str>>,
+    deleted_inode: Option<InodeNumber>,
 }
 
 impl Error {
@@ -49,12 +50,22 @@ impl Error {
 
     /// Returns an error that displays as `message`.
     pub fn with_kind(kind: ErrorKind, message: impl fmt::Display) -> Self {
-        Self { kind, message: Some(format!("{message:#}").into()) }
+        Self { kind, message: Some(format!("{message:#}").into()), deleted_inode: None }
+    }
+
+    pub(crate) fn for_deleted_inode(inode: InodeNumber) -> Self {
+        let error = Self::new(libc::ESTALE, format!("inode was deleted (inode={inode})"));
+        Self { deleted_inode: Some(inode), ..error }
+    }
+
+    /// The inode whose deletion has caused this `ESTALE`.
+    pub fn deleted_inode(&self) -> Option<InodeNumber> {
+        self.deleted_inode
     }
 
     /// Returns an error that displays as the system's description of `errno`.
     pub const fn from_errno(errno: i32) -> Self {
-        Self { kind: ErrorKind::Posix(errno), message: None }
+        Self { kind: ErrorKind::Posix(errno), message: None, deleted_inode: None }
     }
 
     /// The cause.
@@ -86,7 +97,7 @@ impl Error {
 
 impl From<ErrorKind> for Error {
     fn from(kind: ErrorKind) -> Self {
-        Self { kind, message: None }
+        Self { kind, message: None, deleted_inode: None }
     }
 }
 

@@ -66,7 +66,7 @@ impl Inode {
     pub fn load(operation: &mut Operation<'_>, number: InodeNumber, mode: LockMode) -> Result<Self> {
         Self::find(operation, number, mode)?
             .filter(|inode| !inode.has_flag(InodeValue::DELETION_PENDING))
-            .ok_or_else(|| Error::new(libc::ESTALE, format!("inode was deleted (inode={number})")))
+            .ok_or_else(|| Error::for_deleted_inode(number))
     }
 
     /// Fails with `ENOENT` if the directory has been removed. The shared lock excludes `rmdir`, so an entry is

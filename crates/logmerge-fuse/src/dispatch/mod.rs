@@ -109,9 +109,22 @@ pub struct ReplyContext<'a> {
 }
 
 impl ReplyContext<'_> {
+    /// Whether `error` is due to an open file or directory that a fence has lost. Calls such as `fstat` send no handle.
+    fn is_open_inode_lost(&self, error: &Error) -> bool {
+        let MountState { file_system, files, names, .. } = self.state;
+        file_system.fence_count() > 0
+            && error
+                .deleted_inode()
+                .is_some_and(|inode| files.is_file_open(inode) || names.is_directory_open(inode))
+    }
+
     fn convert_error(&self, error: &Error) -> Errno {
         let (thread_id, timeout) = (self.thread_id, self.state.file_system.environment().settings.lease);
         match error.errno() {
+            libc::ESTALE if self.is_open_inode_lost(error) => {
+                tracing::warn!(%error, thread_id, "open inode was lost in a fence");
+                return Errno::EIO;
+            }
             libc::ESTALE => {
                 return Errno::from_i32(
                     self.state.directories.retries.handle_stale_error(thread_id, error, timeout),

@@ -460,14 +460,15 @@ impl Filesystem for Adapter {
         &self,
         request: &Request,
         inode: INodeNo,
-        _: FileHandle,
+        handle: FileHandle,
         _data_only: bool,
         reply: ReplyEmpty,
     ) {
         let inode = self.to_inode(inode);
         self.respond(Ordinary, request, reply, send_empty, |context| async move {
             context.write_back_all_files().await;
-            context.commits.sync_directory(&context.caller, inode).await
+            context.commits.sync_directory(&context.caller, inode).await?;
+            context.names.check_directory_handle(&context.caller, handle).await
         });
     }
 

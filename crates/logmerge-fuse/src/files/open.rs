@@ -126,6 +126,10 @@ impl OpenFiles {
         (file.inode() == inode && file.check_usable().is_ok()).then_some(file)
     }
 
+    pub fn is_file_open(&self, inode: InodeNumber) -> bool {
+        self.handles.filter_map(|open_file| Some(open_file.file.inode())).contains(&inode)
+    }
+
     /// Registers the file of a CREATE or TMPFILE, whose reply assigns the kernel's size.
     pub async fn open_created_file(
         &self,

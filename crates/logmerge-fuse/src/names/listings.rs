@@ -97,6 +97,19 @@ impl KernelNames {
         Ok(self.directories.streams.insert(Arc::new(directory)))
     }
 
+    pub fn is_directory_open(&self, inode: InodeNumber) -> bool {
+        self.directories.streams.filter_map(|stream| Some(stream.inode())).contains(&inode)
+    }
+
+    /// Fails if a fence has lost the directory of `handle`.
+    pub async fn check_directory_handle(&self, caller: &FileSystem, handle: FileHandle) -> Result<()> {
+        if caller.fence_count() > 0 && handle != DELETED_DIRECTORY_HANDLE {
+            let stream = self.directories.streams.inspect(handle, Arc::clone)?;
+            Box::pin(stream.get_walk_attributes()).await?;
+        }
+        Ok(())
+    }
+
     /// Returns the entries from `offset` that fit in `capacity_bytes`, each with the offset that follows it.
     pub async fn read_directory(
         &self,
@@ -109,7 +122,12 @@ impl KernelNames {
             return Err(Error::from_errno(libc::ENOENT));
         }
         let stream = self.directories.streams.inspect(handle, Arc::clone)?;
-        let mut entries = stream.read_entries(offset, capacity_bytes / compute_entry_bytes(1)).await?;
+        let result = stream.read_entries(offset, capacity_bytes / compute_entry_bytes(1)).await;
+        // `readdir(3)` reports `ENOENT` as the end of the directory.
+        if result.as_ref().is_err_and(Error::is_not_found) {
+            self.check_directory_handle(caller, handle).await?;
+        }
+        let mut entries = result?;
         let mut total_bytes = 0;
         entries.retain(|(entry, _)| {
             total_bytes += compute_entry_bytes(entry.name.len());
