@@ -78,6 +78,7 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
         idle_process.communicate(b"\n")
     acknowledged = set(log_path.read_text().split())
     print(f"acknowledged_count={len(acknowledged)}, {exit_statuses=}")
+    require(len(acknowledged) > 0 or not is_control, "the control inserted no row")
     with contextlib.closing(sqlite3.connect(path)) as connection:
         try:
             integrity = connection.execute("PRAGMA integrity_check").fetchone()[0]
