@@ -1,18 +1,24 @@
 """Reading the start of a file that many commits appended to searches every log tree of the backlog, one at a time.
 
-Usage: lookup-reads-whole-backlog.py LOGMERGE_BINARY [--control]
+Usage: lookup-reads-whole-backlog.py LOGMERGE_BINARY [--control] [--both-ends]
 With --control, the same backlog comes from appends to another file.
+With --both-ends, each commit also overwrites the first byte, and the read is of the middle of the file.
 """
 
 import http.client
 import os
 import subprocess
+import sys
 import time
 
 from fixture.isolation import run_scenario
 from fixture.local_cluster import LocalCluster
 
-TREE_COUNTS = (0, 300, 3000)
+CHANGES_BOTH_ENDS = "--both-ends" in sys.argv
+TREE_COUNTS = (0, 200) if CHANGES_BOTH_ENDS else (0, 300, 3000)
+READ_OFFSET = 1 << 19 if CHANGES_BOTH_ENDS else 0
+# The lookup counter stays 0 for the read of the middle. Each tree that it searches costs at least one block read.
+COUNTER_NAME = "logmerge_block_reads_total" if CHANGES_BOTH_ENDS else "logmerge_client_lookup_log_trees_total"
 MAX_EXPECTED_TREE_READS = 10
 
 
@@ -24,7 +30,7 @@ def read_counter(port, name):
 
 
 def measure_cold_read(cluster, directory, file_name, port):
-    """Return the seconds and the log trees that a new mount needs for the first 100 bytes of file_name."""
+    """Return the seconds and the log trees that a new mount needs for 100 bytes at READ_OFFSET of file_name."""
     mount_point = f"{directory}/reader-{port}"
     os.mkdir(mount_point)
     process = subprocess.Popen(
@@ -42,12 +48,13 @@ def measure_cold_read(cluster, directory, file_name, port):
     while not os.path.ismount(mount_point):
         time.sleep(0.1)
     os.stat(f"{mount_point}/{file_name}")
-    initial_count = read_counter(port, "logmerge_client_lookup_log_trees_total")
+    initial_count = read_counter(port, COUNTER_NAME)
     start_time = time.monotonic()
     with open(f"{mount_point}/{file_name}", "rb", buffering=0) as file:
+        file.seek(READ_OFFSET)
         file.read(100)
     duration = time.monotonic() - start_time
-    tree_read_count = read_counter(port, "logmerge_client_lookup_log_trees_total") - initial_count
+    tree_read_count = read_counter(port, COUNTER_NAME) - initial_count
     process.terminate()
     process.wait()
     return duration, tree_read_count
@@ -68,11 +75,15 @@ def run_test(binary, directory, is_control):
     subprocess.run([binary, "cluster", "down", cluster.directory], check=True, stdout=subprocess.DEVNULL)
     cluster.start_nodes()
 
-    descriptor = os.open(f"{mount_point}/{'other' if is_control else 'log'}", os.O_WRONLY | os.O_APPEND)
+    changed_path = f"{mount_point}/{'other' if is_control else 'log'}"
+    descriptor = os.open(changed_path, os.O_WRONLY | os.O_APPEND)
     commit_count, results = 0, []
     for port, tree_count in enumerate(TREE_COUNTS, 9000):
         while commit_count < tree_count:
             os.write(descriptor, b"one line of a job log\n")
+            if CHANGES_BOTH_ENDS:
+                with open(changed_path, "r+b") as file:
+                    file.write(b"x")
             with open(f"{mount_point}/output-{commit_count}", "wb") as file:
                 file.write(os.urandom(1100))
             os.fsync(descriptor)
@@ -80,10 +91,10 @@ def run_test(binary, directory, is_control):
         duration, tree_read_count = measure_cold_read(cluster, directory, "log", port)
         results.append(
             f"backlog_trees={cluster.get_status()['backlog']['trees']}: "
-            f"{tree_read_count} trees read in {duration * 1000:.0f} ms"
+            f"{COUNTER_NAME}={tree_read_count} in {duration * 1000:.0f} ms"
         )
     print(
-        f"expected: at most {MAX_EXPECTED_TREE_READS} log trees are read at any backlog, since none holds the first chunk"
+        f"expected: at most {MAX_EXPECTED_TREE_READS} log trees are read at any backlog, since none holds that chunk"
     )
     print(f"actual:   {'; '.join(results)}")
     return int(tree_read_count > MAX_EXPECTED_TREE_READS)
