@@ -5,27 +5,44 @@ The [known issues](../../README.md#known-issues) say which are open.
 
 | Entry | Scenario |
 |---|---|
+| [Segment allocations, and commits that a fence confirmed, were not witnessed](allocations-and-fences-not-witnessed.md) |  |
+| [The history checker required more atomicity of a cached read than is promised](checks-cached-read-reported-as-corrupt.md) |  |
+| [The checkers accepted false `ENOENT`, `ESTALE`, `ENODATA` and `ENOSPC`](checks-errors-accepted-without-cause.md) |  |
+| [Tests had been loosened, some after a failure](checks-loosened-tests.md) |  |
+| [The fuzzers never applied a Raft command](checks-raft-commands-never-applied.md) |  |
+| [Hangs, growth and errors that were seen once](checks-unconfirmed-leads.md) |  |
 | [An AIO `fsync` failed with `EACCES` on a mount in a container](clients-aio-fsync-refused-in-container.md) | `clients/aio-fsync-refused-in-container` |
 | [With `--local-posix-locks`, `close` did not report a lost write](clients-close-hides-loss-with-local-locks.md) | `clients/close-hides-loss-with-local-locks` |
 | [Closing a duplicate descriptor disabled the guard for a lost lock](clients-closed-duplicate-disables-lock-guard.md) | `clients/closed-duplicate-disables-lock-guard` |
 | [Every change failed for a process that had closed its lock descriptor](clients-closed-lock-descriptor-blocks-process.md) | `clients/closed-lock-descriptor-blocks-process` |
 | [`F_SETLEASE` excludes no other node](clients-file-lease-ignores-other-nodes.md) | `clients/file-lease-ignores-other-nodes` |
 | [`flock` and `close` succeeded on a file whose creation was lost](clients-flock-succeeds-on-lost-file.md) | `clients/flock-succeeds-on-lost-file` |
+| [After a fence, `git commit` exited 0 and corrupted its repository](clients-git-corrupt-after-fence.md) | `clients/git-corrupt-after-fence` |
+| [After a fence, an idle process made new SQLite WAL connections lose transactions](clients-idle-connection-corrupts-sqlite-wal.md) | `clients/idle-connection-corrupts-sqlite-wal` |
+| [An idle descriptor that had lost a lock made other processes' mappings revert silently](clients-idle-lost-lock-reverts-other-mappings.md) | `clients/idle-lost-lock-reverts-other-mappings` |
 | [A thread that had lost an `io_uring` write could remove its input](clients-io-uring-unlink-after-lost-write.md) | `clients/io-uring-unlink-after-lost-write` |
 | [A direct read on the writer's node sees part of a `writev`](clients-local-read-sees-partial-writev.md) | `clients/local-read-sees-partial-writev` |
 | [`F_GETLK` got a lock's holder fenced](clients-lock-query-fences-holder.md) | `clients/lock-query-fences-holder` |
 | [A waiting lock upgrade succeeded after a fence had ended its read lock](clients-lock-upgrade-succeeds-after-fence.md) | `clients/lock-upgrade-succeeds-after-fence` |
+| [An open directory that a fence had discarded gave `ESTALE` or `ENOENT`, not `EIO`](clients-lost-directory-reports-wrong-error.md) | `clients/lost-directory-reports-wrong-error` |
 | [After a fence, the command of `flock` overwrites the new holder's data](clients-lost-flock-command-overwrites.md) | `clients/lost-flock-command-overwrites` |
+| [After a fence, an orphan wrote on under a lost `flock` lock](clients-lost-flock-other-holders-overwrite.md) | `clients/lost-flock-other-holders-overwrite` |
 | [A process that had lost its lock overwrote synced data through a mapping](clients-lost-lock-mapped-store-overwrites.md) | `clients/lost-lock-mapped-store-overwrites` |
 | [A lost `fcntl` lock failed only one of its process's descriptors](clients-lost-lock-other-descriptor-writes.md) | `clients/lost-lock-other-descriptor-writes` |
-| [One mapping slows every direct read of its mount](clients-one-mapping-slows-all-direct-reads.md) | `clients/one-mapping-slows-all-direct-reads` |
+| [One mapping slowed every direct read of its mount](clients-one-mapping-slows-all-direct-reads.md) | `clients/one-mapping-slows-all-direct-reads` |
+| [The overwrite guard refuses files that another node created after the fence](clients-overwrite-guard-refuses-newer-files.md) | `clients/overwrite-guard-refuses-newer-files` |
 | [The periodic writeback killed the holder of a write lease](clients-periodic-writeback-breaks-file-lease.md) | `clients/periodic-writeback-breaks-file-lease` |
 | [A remount made a `--read-only` mount writable](clients-read-only-mount-remounts-writable.md) | `clients/read-only-mount-remounts-writable` |
 | [A permission refresh unhashed a renamed working directory](clients-remote-chmod-unhashes-moved-directory.md) | `clients/remote-chmod-unhashes-moved-directory` |
+| [A slow commit lets a read see a part of a `writev`](clients-slow-commit-exposes-partial-writev.md) | `clients/slow-commit-exposes-partial-writev` |
 | [A paused mount corrupted a SQLite database that two nodes shared](clients-sqlite-corrupt-after-lost-lock.md) | `clients/sqlite-corrupt-after-lost-lock` |
+| [A fence undid an acknowledged SQLite transaction](clients-sqlite-loses-transaction-in-fence.md) | `clients/sqlite-loses-transaction-in-fence` |
 | [`logmerge umount` failed if the mounted subdirectory had been deleted](clients-umount-fails-for-removed-subdirectory.md) | `clients/umount-fails-for-removed-subdirectory` |
+| [A library future that was not polled blocked other clients for 18 s, and got its client fenced](clients-unpolled-future-fences-client.md) |  |
 | [Two nodes that wrote from mappings of each other's file waited for a timeout](clients-writes-from-mappings-stall.md) | `clients/writes-from-mappings-stall` |
 | [An append that failed with `ENOSPC` took effect later](consensus-enospc-append-applies-later.md) | `consensus/enospc-append-applies-later` |
+| [A leadership transfer that could not succeed fenced every mount](consensus-failed-transfer-fences-idle-mounts.md) | `consensus/failed-transfer-fences-idle-mounts` |
+| [A leader change restarts the wait for a dead client](consensus-failover-extends-wait-for-dead-client.md) | `consensus/failover-extends-wait-for-dead-client` |
 | [One hung disk on the leader stopped the cluster](consensus-hung-log-disk-stops-cluster.md) | `consensus/hung-log-disk-stops-cluster` |
 | [A commit record over 128 MiB would end the term of every leader](consensus-large-commit-ends-term.md) |  |
 | [A late MKNOD reply discarded a synced store](consensus-late-mknod-reply-resets-size.md) | `consensus/late-mknod-reply-resets-size` |
@@ -34,12 +51,21 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [A leader whose port is blocked for every node keeps leading](consensus-leader-with-blocked-port-keeps-leading.md) | `consensus/leader-with-blocked-port-keeps-leading` |
 | [A leader that no client reached kept leading, and fenced every mount](consensus-leader-without-clients-keeps-leading.md) | `consensus/leader-without-clients-keeps-leading` |
 | [A leader that could not replicate entries kept leading](consensus-leader-without-commits-keeps-leading.md) | `consensus/leader-without-commits-keeps-leading` |
+| [A leader to which no store could connect kept leading](consensus-leader-without-store-reports-keeps-leading.md) | `consensus/leader-without-store-reports-keeps-leading` |
+| [Two servers without store reports passed the leadership back and forth](consensus-leadership-alternates-without-store-reports.md) | `consensus/leadership-alternates-without-store-reports` |
 | [A mount that outlives the restore of a snapshot returns other files' bytes](consensus-mount-outlives-snapshot-restore.md) | `consensus/mount-outlives-snapshot-restore` |
+| [After a restart of all servers, stores that cannot connect to them refuse every write](consensus-new-generation-blocks-stores-without-reports.md) | `consensus/new-generation-blocks-stores-without-reports` |
+| [A new leader fences a mount that reaches only the other servers](consensus-new-leader-fences-partitioned-mount.md) | `consensus/new-leader-fences-partitioned-mount` |
+| [A new leader that no client reached fenced every mount](consensus-new-leader-without-clients-fences-mounts.md) | `consensus/new-leader-without-clients-fences-mounts` |
 | [A server on a copy that lacked only a merge served an unreadable file system](consensus-old-disk-lacks-only-merge.md) | `consensus/old-disk-lacks-only-merge` |
 | [One follower's overwritten Raft segment destroyed committed data on every store](consensus-raft-log-hole-loses-commits.md) | `consensus/raft-log-hole-loses-commits` |
 | [A handover during the start of a reservation aborted the shard's host](consensus-reservation-assertion-aborts-shard-server.md) | `consensus/reservation-assertion-aborts-shard-server` |
+| [One flipped bit hid a whole zone whose header was lost](damaged-checksum-voids-headerless-zone.md) |  |
+| [A store that missed a restore was admitted after a later rollback](diverged-store-admitted-after-rollback.md) |  |
+| [An emptied store confirmed the log of servers on old disks](empty-witness-verifies-old-disks.md) |  |
 | [After a lost reply, a write lock and a read lock covered the same bytes](faults-interrupted-downgrade-duplicates-lock.md) | `faults/interrupted-downgrade-duplicates-lock` |
 | [After a fence, a directory stream listed deleted files and omitted synced ones](faults-readdir-uses-old-view-after-fence.md) | `faults/readdir-uses-old-view-after-fence` |
+| [Stores that accepted no connection got a mount with a short lease fenced](faults-short-lease-fenced-by-unreachable-stores.md) | `faults/short-lease-fenced-by-unreachable-stores` |
 | [A mount with a short lease was fenced in a store outage](faults-short-lease-fenced-in-store-outage.md) | `faults/short-lease-fenced-in-store-outage` |
 | [Short Raft stalls kept a stuck client from being fenced](faults-short-raft-stalls-postpone-fence.md) | `faults/short-raft-stalls-postpone-fence` |
 | [Stalled Raft disks got healthy mounts fenced](faults-stalled-raft-disks-fence-mounts.md) | `faults/stalled-raft-disks-fence-mounts` |
@@ -47,39 +73,55 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [Stores that reported but accepted no connection got healthy mounts fenced](faults-unreachable-stores-fence-mounts.md) | `faults/unreachable-stores-fence-mounts` |
 | [fgetxattr returned an old ACL after a remote change and its commit](history-fgetxattr-returns-old-acl.md) | `history/fgetxattr-returns-old-acl` |
 | [After `umount -f`, mappings and `sendfile` return old data](history-forced-umount-keeps-old-data.md) | `history/forced-umount-keeps-old-data` |
+| [After `umount -f`, a page that is mapped twice keeps old data](history-forced-umount-keeps-shared-page.md) | `history/forced-umount-keeps-shared-page` |
+| [After `umount -f`, a mapping without a descriptor returns old data](history-forced-umount-keeps-unfaulted-pages.md) | `history/forced-umount-keeps-unfaulted-pages` |
 | [`open` took three leases after a truncation and the last close](history-open-stalls-three-leases.md) | `history/open-stalls-three-leases` |
 | [Two racing renames of one file both succeeded](history-racing-renames-both-succeed.md) | `history/racing-renames-both-succeed` |
 | [`sendfile` missed a running change that `pread` had returned](history-sendfile-misses-running-change.md) | `history/sendfile-misses-running-change` |
+| [A store with a hung disk was briefly shown as down](hung-disk-shown-as-down.md) |  |
 | [After a clock jump, all file times stayed in the future](known-k10-file-times-stay-in-future.md) | `known/k10-file-times-stay-in-future` |
 | [`sync -f` and `umount` succeeded without a commit](known-k12-syncfs-and-umount-commit-nothing.md) | `known/k12-syncfs-and-umount-commit-nothing` |
 | [`syncfs(2)` and `umount2(2)` succeed without a commit on some mounts](known-k12-system-calls-commit-nothing.md) | `known/k12-system-calls-commit-nothing` |
 | [After a fence, `cp a b && rm a` lost both files](known-k13-copy-then-remove-loses-both.md) | `known/k13-copy-then-remove-loses-both` |
-| [After a fence, another login session removes the input of a lost copy](known-k13-other-session-removes-input.md) | `known/k13-other-session-removes-input` |
+| [After a fence, another node removes the input of a lost copy](known-k13-other-node-removes-input.md) | `known/k13-other-node-removes-input` |
+| [After a fence, another login session removed the input of a lost copy](known-k13-other-session-removes-input.md) | `known/k13-other-session-removes-input` |
 | [Servers on old disk copies served old data while the stores were down](known-k14-old-servers-serve-without-stores.md) | `known/k14-old-servers-serve-without-stores` |
 | [A second recovery asked for no confirmation and lost a synced file](known-k14-two-recoveries-lose-commits.md) | `known/k14-two-recoveries-lose-commits` |
 | [Servers on a recent disk copy lost acknowledged commits and reported health](known-k14-young-disk-copy-undetected.md) | `known/k14-young-disk-copy-undetected` |
 | [After a rollback on a slow clock, a running mount could never commit](known-k15-rollback-with-slow-clock.md) | `known/k15-rollback-with-slow-clock` |
 | [Writes after a rollback destroyed files that were still recoverable](known-k15-write-after-rollback-destroys-files.md) | `known/k15-write-after-rollback-destroys-files` |
-| [The item count is not checked for a replanned round with intermediate trees](known-k17-replanned-round-is-not-counted.md) |  |
+| [A client was fenced if a store request was queued for 30 leases](known-k16-queued-store-request-fences-client.md) |  |
+| [A mount that gets its new credentials late is fenced](known-k16-slow-rotation-fences-mount.md) | `known/k16-slow-rotation-fences-mount` |
+| [The watchdog kills a mount that a debugger or a cgroup freezer has stopped](known-k16-watchdog-kills-traced-mount.md) | `known/k16-watchdog-kills-traced-mount` |
+| [The item count was not checked for a replanned round with intermediate trees](known-k17-replanned-round-is-not-counted.md) |  |
 | [A replaced ACL granted access after a delayed GETATTR](known-k19-old-acl-after-delayed-getattr.md) | `known/k19-old-acl-after-delayed-getattr` |
 | [A cached read through a passed descriptor returned zeros past the old end](known-k2-passed-descriptor-reads-zeros.md) | `known/k2-passed-descriptor-reads-zeros` |
+| [`sendfile` through a passed descriptor can return zeros past the old end](known-k2-passed-descriptor-sends-zeros.md) | `known/k2-passed-descriptor-sends-zeros` |
 | [A permission refresh that timed out was never repeated](known-k20-permission-refresh-gives-up.md) |  |
 | [A client that could not reach a shard host waited without limit](known-k22-one-client-cannot-reach-shard-host.md) | `known/k22-one-client-cannot-reach-shard-host` |
 | [A client that was cut off from the stores had no deadline](known-k23-stuck-client-blocks-during-partial-outage.md) | `known/k23-stuck-client-blocks-during-partial-outage` |
+| [Calls can hang after all processes of a mount were killed](known-k24-all-mount-processes-killed.md) | `known/k24-all-mount-processes-killed` |
 | [Calls hung after a mount was killed together with its watchdog](known-k24-killed-mount-and-watchdog-hang.md) | `known/k24-killed-mount-and-watchdog-hang` |
 | [`FALLOC_FL_ZERO_RANGE` and a cached read waited three leases](known-k26-zero-range-stalls-cached-read.md) | `known/k26-zero-range-stalls-cached-read` |
 | [A block with a bad sector on every replica blocked its reader](known-k27-unreadable-block-blocks-reader.md) | `known/k27-unreadable-block-blocks-reader` |
 | [With only library clients, nothing merged](known-k29-library-clients-never-merge.md) | `known/k29-library-clients-never-merge` |
 | [A delayed `lseek(SEEK_END)` returned a size near 2^63](known-k3-delayed-lseek-returns-unbounded-size.md) | `known/k3-delayed-lseek-returns-unbounded-size` |
 | [A read of the last page fails once after the mount was paused](known-k33-last-page-read-fails-after-pause.md) | `known/k33-last-page-read-fails-after-pause` |
+| [A mapping on a covered or detached mount raised `SIGBUS` after another node's write](known-k36-detached-mount-raises-sigbus.md) | `known/k36-detached-mount-raises-sigbus` |
+| [The last page of a mapping on a covered or detached mount raises `SIGBUS`](known-k36-last-page-raises-sigbus.md) | `known/k36-last-page-raises-sigbus` |
+| [A write through `io_uring` at the old end of a file fails with `EINTR`](known-k37-io-uring-write-fails-with-eintr.md) | `known/k37-io-uring-write-fails-with-eintr` |
 | [`fflush` failed with `EINTR` and dropped a line](known-k37-stdio-write-fails-with-eintr.md) | `known/k37-stdio-write-fails-with-eintr` |
 | [An append under a finite `RLIMIT_FSIZE` gets `SIGXFSZ` in an outage](known-k38-append-gets-sigxfsz.md) | `known/k38-append-gets-sigxfsz` |
+| [One segment filled a small store, and caused an early `ENOSPC`](known-k39-small-store-causes-early-enospc.md) | `known/k39-small-store-causes-early-enospc` |
 | [The append of a killed process followed a rewrite of its file](known-k4-killed-append-follows-rewrite.md) | `known/k4-killed-append-follows-rewrite` |
+| [`status` does not show a client that cannot reach one store](known-k40-status-misses-client-without-store.md) | `known/k40-status-misses-client-without-store` |
 | [`getcwd` and `..` missed a rename on a covered mount, and after a fence](known-k5-getcwd-and-parent-are-old.md) | `known/k5-getcwd-and-parent-are-old` |
 | [With many open files, the watchdog finished after the fence](known-k9-late-watchdog-false-end-of-file.md) | `known/k9-late-watchdog-false-end-of-file` |
 | [The library's `commit` succeeded after `close`](library-commit-after-close.md) |  |
 | [The library's `remove_file("g/.")` deleted the file `g`](library-path-suffix-ignored.md) |  |
+| [Repeated non-blocking lock attempts fenced a holder that was cut off from the stores](lock-polling-fences-holder.md) |  |
 | [An append never returned after a fence](locks-append-hangs-after-fence.md) | `locks/append-hangs-after-fence` |
+| [While one store's port was blocked, a lock holder without stores was never fenced](locks-blocked-store-port-prevents-fence.md) | `locks/blocked-store-port-prevents-fence` |
 | [The mount that applied forwarded appends missed them, and overwrote them](locks-delegate-reads-stale-log.md) | `locks/delegate-reads-stale-log` |
 | [A holder of a file lock that reached no store was never fenced](locks-flock-holder-without-stores.md) | `locks/flock-holder-without-stores` |
 | [`F_GETLK` reported part of a lock](locks-getlk-reports-unmerged-range.md) | `locks/getlk-reports-unmerged-range` |
@@ -87,58 +129,99 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [An unlink deleted a file that a rejoined library client had open](locks-library-open-file-deleted-after-rejoin.md) | `locks/library-open-file-deleted-after-rejoin` |
 | [A descriptor that had lost its lock read the new version without an error](locks-lost-lock-reads-from-cache.md) | `locks/lost-lock-reads-from-cache` |
 | [One process's byte-range locks stalled every client at a failover](locks-many-range-locks-stall-cluster.md) | `locks/many-range-locks-stall-cluster` |
+| [`F_GETLK` gives the lock of an open file description a process id](locks-ofd-lock-has-process-id.md) | `locks/ofd-lock-has-process-id` |
+| [`F_OFD_GETLK` with `F_UNLCK` reported the locks of others](locks-ofd-lock-queries-are-wrong.md) | `locks/ofd-lock-queries-are-wrong` |
 | [Open file description locks stalled a whole mount for 2.5 s](locks-ofd-locks-stall-mount.md) | `locks/ofd-locks-stall-mount` |
 | [An append that failed with `BacklogFull` took effect later](locks-refused-append-applies-later.md) | `locks/refused-append-applies-later` |
 | [A stuck client has no deadline during a store outage](locks-stuck-client-has-no-deadline-during-outage.md) | `locks/stuck-client-has-no-deadline-during-outage` |
 | [Shards stayed on an unreachable host once a third of the hosts were excluded](locks-two-unreachable-hosts-block-forever.md) | `locks/two-unreachable-hosts-block-forever` |
 | [An unreachable host kept its shards for three leases while most clients were idle](locks-unreachable-host-with-idle-clients.md) | `locks/unreachable-host-with-idle-clients` |
+| [`access` uses an old mode on an inode that its mount cannot refresh](names-access-uses-old-mode.md) | `names/access-uses-old-mode` |
 | [A remote `chmod` unhashed a directory if a local thread was blocked elsewhere](names-blocked-thread-unhashes-directory.md) | `names/blocked-thread-unhashes-directory` |
 | [An open with O_CREAT that lost a race ignored the ACL](names-create-race-ignores-acl.md) | `names/create-race-ignores-acl` |
+| [`open_by_handle_at` gives `ESTALE` for an evicted directory](names-directory-handle-stale-after-rename.md) | `names/directory-handle-stale-after-rename` |
 | [One user exhausted a mount's memory and `/var/tmp`](names-directory-streams-exhaust-mount.md) | `names/directory-streams-exhaust-mount` |
 | [Racing exchanges of a file with a directory fail with `ESTALE`](names-exchange-of-file-and-directory-estale.md) | `names/exchange-of-file-and-directory-estale` |
+| [`getcwd` returns a temporary name while another node exchanges two mount points](names-exchanged-mount-point-has-temporary-name.md) | `names/exchanged-mount-point-has-temporary-name` |
 | [An open that failed with ETXTBSY emptied the running program](names-failed-open-empties-running-program.md) | `names/failed-open-empties-running-program` |
 | [A rename that failed with `ENOENT` broke `getcwd` in its target](names-failed-rename-unhashes-directory.md) | `names/failed-rename-unhashes-directory` |
-| [`getcwd` returns a temporary name during another node's exchange](names-getcwd-returns-temporary-name.md) | `names/getcwd-returns-temporary-name` |
+| [`open_by_handle_at` gave `ESTALE` for a file that exists](names-file-handle-stale-after-rename.md) | `names/file-handle-stale-after-rename` |
+| [`getcwd` was old after a rename that had won a race](names-getcwd-old-after-lost-rename-race.md) | `names/getcwd-old-after-lost-rename-race` |
+| [`getcwd` is old on a fenced mount](names-getcwd-old-during-fence.md) | `names/getcwd-old-during-fence` |
+| [Another node's exchange gave `getcwd` a temporary name, and could detach a mount](names-getcwd-returns-temporary-name.md) | `names/getcwd-returns-temporary-name` |
 | [fgetxattr returned a replaced ACL without a time limit](names-getxattr-returns-old-acl.md) | `names/getxattr-returns-old-acl` |
 | [A mount answered with a name after another mount had shown its removal](names-k1-changing-mount-answers-from-cache.md) | `names/k1-changing-mount-answers-from-cache` |
 | [Killing a waiting `rmdir` or `rename` broke `getcwd` and detached mounts](names-killed-rmdir-unhashes-directory.md) | `names/killed-rmdir-unhashes-directory` |
 | [A late `mkdir` reply undid another node's rename for `getcwd` and `..`](names-late-mkdir-reply-moves-directory-back.md) | `names/late-mkdir-reply-moves-directory-back` |
 | [`..` stayed old after a remote move to a path longer than `PATH_MAX`](names-long-path-keeps-old-parent.md) | `names/long-path-keeps-old-parent` |
 | [mkdir failed with ESTALE when another node moved a directory to its name](names-mkdir-race-estale.md) | `names/mkdir-race-estale` |
+| [The old name of a directory with submounts is found during its rename](names-old-name-found-during-rename.md) | `names/old-name-found-during-rename` |
 | [A previous owner took a file back after a remote chown](names-old-owner-sets-acl.md) | `names/old-owner-sets-acl` |
+| [`open` passed the check of a mode that another node had replaced](names-open-uses-old-mode.md) | `names/open-uses-old-mode` |
+| [On overlayfs, removing a file's first name broke its other links](names-overlay-closed-link-unusable.md) | `names/overlay-closed-link-unusable` |
+| [An overlayfs copy-up cleared the set-id bits](names-overlay-copy-up-clears-setid.md) | `names/overlay-copy-up-clears-setid` |
 | [overlayfs ignored the mode that an ACL had set](names-overlay-ignores-acl-mode.md) | `names/overlay-ignores-acl-mode` |
+| [On overlayfs, a link is unusable once another file has its first name](names-overlay-link-unusable-after-name-reuse.md) | `names/overlay-link-unusable-after-name-reuse` |
+| [On overlayfs, `ln a b; rm a` of a lower file makes `b` unusable](names-overlay-link-unusable-after-whiteout.md) | `names/overlay-link-unusable-after-whiteout` |
 | [On overlayfs, a link is unusable while the file is open without its first name](names-overlay-link-unusable.md) | `names/overlay-link-unusable` |
+| [On overlayfs, a truncation from a user namespace kept the set-id bits](names-overlay-namespace-truncate-keeps-setid.md) | `names/overlay-namespace-truncate-keeps-setid` |
+| [On overlayfs, a file that was opened before its copy-up was deleted while open](names-overlay-open-file-deleted-after-copy-up.md) | `names/overlay-open-file-deleted-after-copy-up` |
 | [On overlayfs, a user could not recreate a name in a sticky directory](names-overlay-sticky-directory-eperm.md) | `names/overlay-sticky-directory-eperm` |
+| [On overlayfs, another user's truncation kept the set-id bits](names-overlay-truncate-keeps-setid.md) | `names/overlay-truncate-keeps-setid` |
+| [On overlayfs, setgid without group execute permission survives a non-member's write](names-overlay-write-keeps-setgid.md) | `names/overlay-write-keeps-setgid` |
 | [Another node's rename of a directory detached the mounts below it](names-remote-rename-detaches-mounts.md) | `names/remote-rename-detaches-mounts` |
 | [A race let a user move a directory without write access to it](names-rename-race-moves-forbidden-directory.md) | `names/rename-race-moves-forbidden-directory` |
 | [rename(x, x) left a live directory empty on one mount](names-rename-to-same-name-hides-entries.md) | `names/rename-to-same-name-hides-entries` |
+| [`link` gives `EPERM`, and `inotify_add_watch` `ESTALE`, on a name that another node replaces](names-replaced-file-false-errors.md) | `names/replaced-file-false-errors` |
 | [`fallocate` by root cleared setuid if the file had capabilities](names-root-fallocate-clears-setuid.md) | `names/root-fallocate-clears-setuid` |
+| [A user in a rootless container could not change its own files on overlayfs](names-rootless-overlay-eperm.md) | `names/rootless-overlay-eperm` |
 | [`fallocate` ignored `CAP_FSETID`, and a non-owner's `chown(-1, -1)` of a set-id file succeeded](names-setid-bits-ignore-capabilities.md) | `names/setid-bits-ignore-capabilities` |
 | [Five calls kept a set-id bit that ext4 clears](names-setid-bits-kept.md) | `names/setid-bits-kept` |
 | [setxattr left the ctime, so an incremental backup omitted the file](names-setxattr-keeps-ctime.md) | `names/setxattr-keeps-ctime` |
 | [A user removed another user's file from a sticky directory](names-sticky-race-user-namespace.md) | `names/sticky-race-user-namespace` |
+| [Busy readers inside submounts delay a remote exchange](names-submount-readers-delay-exchange.md) | `names/submount-readers-delay-exchange` |
 | [An O_TMPFILE file lost its inherited ACL](names-tmpfile-loses-default-acl.md) | `names/tmpfile-loses-default-acl` |
+| [`umount(2)` gives `EBUSY` during another node's rename or `chown`](names-umount-busy-during-remote-rename.md) | `names/umount-busy-during-remote-rename` |
+| [An open file gives `EIO` after a remote `chmod`, if its mount cannot reach it](names-unreachable-open-file-gives-eio.md) | `names/unreachable-open-file-gives-eio` |
+| [A new leader granted space that a client still held as credit](new-leader-ignores-unreported-credit.md) |  |
+| [Workers, shard servers and writers that ran through a restore acted on the restored cluster](nodes-outlive-restore.md) |  |
+| [A capacity lowered at the upgrade was accepted without room for writes](operator-capacity-lowered-at-upgrade.md) |  |
+| [A store refuses a capacity equal to the size of its `blocks` file](operator-capacity-of-block-file-is-refused.md) | `operator/capacity-of-block-file-is-refused` |
 | [A capacity that was lowered at the upgrade was not checked, and blocked every commit](operator-capacity-unchecked-at-upgrade.md) | `operator/capacity-unchecked-at-upgrade` |
 | [A node whose clock showed 1970 refused every peer](operator-clock-before-1975-refuses-peers.md) | `operator/clock-before-1975-refuses-peers` |
 | [A store that `cluster up` added gave no capacity](operator-cluster-up-added-store-adds-no-capacity.md) | `operator/cluster-up-added-store-adds-no-capacity` |
 | [`cluster up` did not restart a node that was still stopping](operator-cluster-up-misses-stopping-node.md) | `operator/cluster-up-misses-stopping-node` |
+| [`status --wait` and a new mount failed right after `credentials rotate`](operator-commands-fail-after-rotation.md) | `operator/commands-fail-after-rotation` |
+| [A discard left files unrepaired, and named only the first](operator-discard-names-one-unrepaired-file.md) | `operator/discard-names-one-unrepaired-file` |
 | [`discard-lost-metadata --confirm` fenced the clients of a healthy cluster](operator-discard-wrong-code-fences-clients.md) | `operator/discard-wrong-code-fences-clients` |
+| [After a discard of the root inode, every running mount failed](operator-discarded-root-needs-new-mount.md) | `operator/discarded-root-needs-new-mount` |
 | [After a rollback past the replacement of three stores, no drain ended](operator-drain-hangs-after-rollback.md) | `operator/drain-hangs-after-rollback` |
+| [A repeated `discard-lost-metadata` skipped its fence](operator-interrupted-discard-skips-fence.md) | `operator/interrupted-discard-skips-fence` |
+| [With `lease=1h`, `cluster up` takes tens of seconds](operator-long-lease-delays-cluster-up.md) | `operator/long-lease-delays-cluster-up` |
+| [A capacity below the size of `blocks` was refused without the minimum](operator-low-capacity-prints-no-minimum.md) | `operator/low-capacity-prints-no-minimum` |
 | [`merge wait` hung when a tree node was lost](operator-merge-wait-hangs-on-lost-node.md) | `operator/merge-wait-hangs-on-lost-node` |
 | [A mount from `mount -t logmerge` kept its caller's directory and descriptors](operator-mount-helper-keeps-caller-state.md) | `operator/mount-helper-keeps-caller-state` |
 | [After a server had moved, every store was down](operator-moved-server-keeps-old-connections.md) | `operator/moved-server-keeps-old-connections` |
 | [The cluster never became healthy after `discard-lost-metadata`](operator-never-healthy-after-discard.md) | `operator/never-healthy-after-discard` |
 | [An election hid that the servers ran on old disk copies](operator-old-server-disks-undetected-after-election.md) | `operator/old-server-disks-undetected-after-election` |
 | [`recover` did not see stores that had been added](operator-recover-ignores-added-stores.md) | `operator/recover-ignores-added-stores` |
+| [A remount failed because the previous process still had the metrics address](operator-remount-finds-metrics-address-in-use.md) | `operator/remount-finds-metrics-address-in-use` |
 | [A restored sparse file had old data in its holes](operator-restored-file-has-old-bytes-after-discard.md) | `operator/restored-file-has-old-bytes-after-discard` |
 | [Files that were restored after a discard vanished](operator-restored-files-vanish-after-discard.md) | `operator/restored-files-vanish-after-discard` |
+| [A second rollback stops a store that missed no restore](operator-second-rollback-stops-intact-store.md) | `operator/second-rollback-stops-intact-store` |
 | [Nodes that missed a restore from a cold backup brought back the abandoned history](operator-server-missed-restore-replaces-log.md) | `operator/server-missed-restore-replaces-log` |
 | [A shard server exited during `credentials rotate`](operator-shard-server-exits-on-rotation.md) | `operator/shard-server-exits-on-rotation` |
+| [A shard server that ran through a restore served the abandoned state](operator-shard-server-outlives-restore.md) | `operator/shard-server-outlives-restore` |
 | [Stores at the documented minimum blocked deletes](operator-store-at-minimum-capacity-blocks-deletes.md) | `operator/store-at-minimum-capacity-blocks-deletes` |
+| [A store of format version 2 that had missed a restore counted as a replica](operator-store-missed-restore-before-upgrade.md) |  |
 | [A store that missed a restore spread wrong blocks](operator-store-missed-restore-loses-new-files.md) | `operator/store-missed-restore-loses-new-files` |
 | [`umount` failed with `EBUSY` because the mount was using itself](operator-umount-fails-on-idle-mount.md) | `operator/umount-fails-on-idle-mount` |
 | [`logmerge umount` unmounted the file system that covered the mount](operator-umount-removes-covering-mount.md) | `operator/umount-removes-covering-mount` |
+| [After `umount`, the mount's process still held the mount point's directory](operator-umount-returns-before-process-exit.md) | `operator/umount-returns-before-process-exit` |
+| [`logmerge umount` waited for an earlier mount's process, and then failed](operator-umount-waits-for-earlier-process.md) | `operator/umount-waits-for-earlier-process` |
+| [A worker that ran through a restore stopped merging, or made the stores reload](operator-worker-outlives-restore.md) | `operator/worker-outlives-restore` |
 | [A writeback replaced durable appends with zeros](pages-append_overwritten_with_zeros.md) | `pages/append_overwritten_with_zeros` |
+| [Readers got zeros past the end while another thread's `futimens` had no CPU time](pages-delayed-futimens-exposes-zeros.md) | `pages/delayed-futimens-exposes-zeros` |
 | [Page faults in 1,000 files hung a mount after an outage](pages-faults_after_outage_hang_mount.md) | `pages/faults_after_outage_hang_mount` |
 | [On a full file system, `msync` gave `EIO` and blamed a fence](pages-full-msync-reports-fence.md) | `pages/full-msync-reports-fence` |
 | [On a full file system, `stat` waited until space was freed](pages-full_file_system_stalls_release.md) | `pages/full_file_system_stalls_release` |
@@ -147,14 +230,18 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [A write that a fence had discarded stayed readable](pages-lost_write_stays_cached.md) | `pages/lost_write_stays_cached` |
 | [`msync` succeeded although a fence had discarded the caller's store](pages-msync_succeeds_after_lost_store.md) | `pages/msync_succeeds_after_lost_store` |
 | [Punched bytes came back](pages-punched_data_returns.md) | `pages/punched_data_returns` |
-| [A direct read from another mount into a shared mapping is lost](pages-read_from_another_mount_into_mapping_lost.md) | `pages/read_from_another_mount_into_mapping_lost` |
+| [A direct read from another mount into a shared mapping was lost](pages-read_from_another_mount_into_mapping_lost.md) | `pages/read_from_another_mount_into_mapping_lost` |
 | [A `read` into a shared mapping lost its data](pages-read_into_mapping_lost.md) | `pages/read_into_mapping_lost` |
 | [Readahead of 3,000 changed files hung a mount](pages-readahead_of_many_files_hangs_mount.md) | `pages/readahead_of_many_files_hangs_mount` |
 | [A durable rename lacked the stores that preceded it](pages-renamed_file_lacks_mapped_stores.md) | `pages/renamed_file_lacks_mapped_stores` |
 | [Readers of a mapping got `SIGBUS` after a server outage](pages-sigbus_after_server_outage.md) | `pages/sigbus_after_server_outage` |
 | [SIGTERM discarded modified pages, and the mount exited with 0](pages-sigterm_drops_mapped_stores.md) | `pages/sigterm_drops_mapped_stores` |
+| [On a starved host, a writeback drops a mapping's pages](pages-slow-writeback-drops-pages.md) |  |
+| [A reader without CPU time delays writers without a bound](pages-starved-reader-delays-writer.md) | `pages/starved-reader-delays-writer` |
 | [A store past the end of a file became data in a hole](pages-store_past_end_becomes_data.md) | `pages/store_past_end_becomes_data` |
+| [A `syncfs` that the kernel does not forward commits no store through a mapping](pages-syncfs_skips_mapped_stores.md) | `pages/syncfs_skips_mapped_stores` |
 | [The TLB barrier deadlocked the mount process](pages-tlb_barrier_deadlocks_mount.md) | `pages/tlb_barrier_deadlocks_mount` |
+| [A truncation after a store through a mapping could take an eighth of a lease](pages-truncation-stalls-during-release.md) |  |
 | [The thread that lost a store through a mapping could remove its input](pages-unlink_succeeds_after_lost_store.md) | `pages/unlink_succeeds_after_lost_store` |
 | [A prefetch through a write-only descriptor made the mount spin](pages-write_hangs_after_fadvise.md) | `pages/write_hangs_after_fadvise` |
 | [`sendfile` returned zeros after an append raced a remote truncation](pages-write_reads_as_zeros_after_truncation.md) | `pages/write_reads_as_zeros_after_truncation` |
@@ -166,21 +253,32 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [Another node's rename unmounted a job's tmpfs](programs-remote-rename-detaches-submount.md) | `programs/remote-rename-detaches-submount` |
 | [Two nodes got one `fcntl` write lock that was relative to `SEEK_END`](programs-seek-end-lock-excludes-nobody.md) | `programs/seek-end-lock-excludes-nobody` |
 | [`stat` and `open` took three leases if the last descriptor was closed meanwhile](programs-stat-stalls-after-last-close.md) | `programs/stat-stalls-after-last-close` |
+| [`statx` without a basic field in its mask reports a size near 2^63](programs-statx-returns-unbounded-size.md) | `programs/statx-returns-unbounded-size` |
 | [The unbounded size reached the kernel's checks of `ftruncate` and `copy_file_range`](programs-unbounded-size-breaks-range-checks.md) | `programs/unbounded-size-breaks-range-checks` |
 | [The orphan sweep killed a job that appended to its unlinked file](programs-unlinked-file-append-gets-sigxfsz.md) | `programs/unlinked-file-append-gets-sigxfsz` |
 | [Another node's append could land inside a `writev`](programs-vectored-append-tears-lines.md) | `programs/vectored-append-tears-lines` |
+| [Several large commit records together ended a term](queued-commands-end-term.md) |  |
+| [A client that started before small stores were added gets an early `ENOSPC`](storage-added-small-stores-cause-early-enospc.md) | `storage/added-small-stores-cause-early-enospc` |
+| [One unreadable sector failed every write of a store](storage-bad-sector-at-append-offset-stops-store.md) | `storage/bad-sector-at-append-offset-stops-store` |
 | [A bad sector in the emptiest zone failed every write of a store](storage-bad-sector-blocks-compaction.md) |  |
 | [With large nodes, a full file system never freed space](storage-large-parent-stops-merging.md) | `storage/large-parent-stops-merging` |
-| [A read of an often appended file searches the whole backlog](storage-lookup-reads-whole-backlog.md) | `storage/lookup-reads-whole-backlog` |
+| [A read of an often appended file searched the whole backlog](storage-lookup-reads-whole-backlog.md) | `storage/lookup-reads-whole-backlog` |
+| [A cold read of a file's middle searches every tree that changed both of its ends](storage-middle-chunk-lookup-reads-whole-backlog.md) | `storage/middle-chunk-lookup-reads-whole-backlog` |
 | [Stores of the documented minimum size could not be mounted](storage-minimum-capacity-cannot-mount.md) | `storage/minimum-capacity-cannot-mount` |
 | [Mapped writes past the free space stopped the cluster](storage-mmap-writeback-fills-reserves.md) | `storage/mmap-writeback-fills-reserves` |
+| [A store with 9 unreadable sectors did not start, although the limit is 64](storage-nine-bad-sectors-prevent-start.md) | `storage/nine-bad-sectors-prevent-start` |
 | [Punching holes filled the file system](storage-punch-hole-fills-reserves.md) | `storage/punch-hole-fills-reserves` |
 | [A repaired sector made a store drop every later block of its zone](storage-repaired-sector-hides-later-blocks.md) | `storage/repaired-sector-hides-later-blocks` |
 | [A store that restarted during every scrub never verified its newest blocks](storage-restarts-prevent-scrub.md) |  |
+| [A small store that returned to a nearly full cluster stayed `CANNOT WRITE`](storage-returning-store-stays-full.md) | `storage/returning-store-stays-full` |
+| [The scrub could not rewrite an unreadable zone header](storage-scrub-leaves-unreadable-zone-headers.md) | `storage/scrub-leaves-unreadable-zone-headers` |
 | [One flipped bit in a zone header voided the zone](storage-scrub-skips-zone-headers.md) | `storage/scrub-skips-zone-headers` |
 | [A store that was shrunk to its file size could never write](storage-shrunk-store-cannot-write.md) | `storage/shrunk-store-cannot-write` |
 | [Adjacent small holes became data](storage-small-holes-fill-reserves.md) | `storage/small-holes-fill-reserves` |
+| [With a small store and a high `dirty_limit`, a commit was retried without end](storage-small-segments-block-large-commit.md) | `storage/small-segments-block-large-commit` |
 | [A store panicked when its disk returned old zones](storage-stale-zone-panics-store.md) | `storage/stale-zone-panics-store` |
+| [Commits that waited for the witnesses' disks got their mount fenced](storage-stalled-witness-disks-fence-mount.md) | `storage/stalled-witness-disks-fence-mount` |
+| [A store never rewrote an unreadable `log-position`, and counted as healthy](storage-unreadable-log-position-blocks-commits.md) | `storage/unreadable-log-position-blocks-commits` |
 | [Prefetches kept the kernel from sending a writeback](stress-background-queue-deadlock.md) | `stress/background-queue-deadlock` |
 | [Over 512 size restorations deadlocked the mount](stress-blocking-pool-deadlock.md) | `stress/blocking-pool-deadlock` |
 | [A burst of closes got a healthy mount fenced](stress-close-burst-fences-mount.md) | `stress/close-burst-fences-mount` |
@@ -188,5 +286,7 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [Idle connections without credentials ended the servers](stress-idle-connections-end-servers.md) | `stress/idle-connections-end-servers` |
 | [A report of many file locks delayed a failover](stress-lock-report-stalls-failover.md) | `stress/lock-report-stalls-failover` |
 | [An idle mount held 1.5 GiB for 28 MiB of data](stress-truncated-writes-pin-buffers.md) | `stress/truncated-writes-pin-buffers` |
+| [A test of mapped pages failed on a busy host](tests-periodic-writeback-unmaps-page.md) |  |
 | [A directory's times changed after its last writer had returned](times-directory-time-changes-after-last-write.md) | `times/directory-time-changes-after-last-write` |
 | [Reading a mapped file changed its times](times-mapped-file-time-changes-without-store.md) | `times/mapped-file-time-changes-without-store` |
+| [Unreachable shard hosts delayed locks and fences for too long](unreachable-hosts-delay-locks.md) |  |

@@ -9,7 +9,7 @@ use logmerge_format::{
     BlockError, BlockId, BlockRef, BlockWriter, MAX_BLOCK_BYTES, MAX_SEGMENT_BLOCKS, SegmentId,
 };
 use logmerge_rpc::messages::{REPLICA_COUNT, SegmentWrite};
-use logmerge_runtime::StoreConfig;
+use logmerge_runtime::ClusterConfig;
 use tokio::task::JoinSet;
 
 use super::BlockClient;
@@ -19,17 +19,21 @@ use crate::protocol::Block;
 const MAX_SEGMENT_BYTES: usize = 64 << 20;
 const MIN_SEGMENT_BYTES: usize = BATCH_BYTES;
 const MIN_SEGMENTS_PER_STORE: usize = 128;
+/// A commit must stay far below the limits of the client and the leader on unsealed segments.
+const MAX_SEGMENTS_PER_DIRTY_LIMIT: usize = 64;
 /// The size at which a batch is sent without waiting for a flush.
 const BATCH_BYTES: usize = 512 << 10;
 /// Bounds a writer's buffers to about `MAX_CONCURRENT_BATCHES * BATCH_BYTES` = 4 MiB.
 const MAX_CONCURRENT_BATCHES: usize = 8;
 
 /// A segment cannot be divided between stores. So it must be much smaller than each, unless all of them hold every segment.
-fn compute_segment_limit(stores: &[StoreConfig]) -> usize {
+fn compute_segment_limit(ClusterConfig { stores, settings, .. }: &ClusterConfig) -> usize {
     let min_capacity =
         stores.iter().map(|store| store.capacity).min().filter(|_| stores.len() > REPLICA_COUNT);
     min_capacity.map_or(MAX_SEGMENT_BYTES, |capacity| {
-        (capacity.as_u64() as usize / MIN_SEGMENTS_PER_STORE).clamp(MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES)
+        (capacity.as_u64() as usize / MIN_SEGMENTS_PER_STORE)
+            .max(settings.dirty_limit.as_u64() as usize / MAX_SEGMENTS_PER_DIRTY_LIMIT)
+            .clamp(MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES)
     })
 }
 
@@ -122,7 +126,7 @@ impl SegmentWriter {
     /// Allocates nothing until the first block.
     pub fn new(client: BlockClient, allocator: Arc<dyn SegmentAllocator>) -> Self {
         Self {
-            max_segment_bytes: compute_segment_limit(&client.0.transport.config().stores),
+            max_segment_bytes: compute_segment_limit(&client.0.transport.config()),
             client,
             allocator,
             next_id: None,

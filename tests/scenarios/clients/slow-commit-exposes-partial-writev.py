@@ -1,0 +1,45 @@
+"""On a mount without a loop device, a direct read sees a part of a writev if the cluster stalls for 3 s.
+
+Usage: SCRIPT LOGMERGE_BINARY [--control]
+--control uses a fuseblk mount.
+"""
+
+import os
+import signal
+import time
+from collections import Counter
+from pathlib import Path
+
+from fixture.files import write_synced_file
+from fixture.isolation import run_scenario
+from fixture.local_cluster import start_mount, start_small_cluster
+from fixture.processes import start_child
+
+BUFFER_COUNT, BUFFER_BYTES = 300, 8
+FILE_BYTES = BUFFER_COUNT * BUFFER_BYTES
+STALL_SECONDS = 3
+
+
+def run_test(binary: str, directory: Path, is_control: bool) -> bool:
+    cluster = start_small_cluster(binary, directory, mount_count=1)
+    root = cluster.mounts[0] if is_control else Path(start_mount(directory, "plain", ["--no-loop-device"]))
+    write_synced_file(root / "file", b"a" * FILE_BYTES)
+    descriptor = os.open(root / "file", os.O_RDWR)
+
+    def read_after_delay() -> bytes:
+        time.sleep(0.3)
+        return os.pread(descriptor, FILE_BYTES, 0)
+
+    for node in ("store-0", "store-1"):
+        cluster.signal_node(node, signal.SIGSTOP)
+    get_length = start_child(lambda: os.pwritev(descriptor, [b"b" * BUFFER_BYTES] * BUFFER_COUNT, 0))
+    get_contents = start_child(read_after_delay)
+    time.sleep(STALL_SECONDS)
+    for node in ("store-0", "store-1"):
+        cluster.signal_node(node, signal.SIGCONT)
+    counts = Counter(get_contents().decode())
+    print(f"expected: only 'a' or only 'b'\nactual:   {dict(counts)}, written_bytes={get_length()}")
+    return len(counts) > 1
+
+
+run_scenario(run_test, timeout=60)
