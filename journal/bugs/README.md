@@ -30,6 +30,7 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [A process that had lost its lock overwrote synced data through a mapping](clients-lost-lock-mapped-store-overwrites.md) | `clients/lost-lock-mapped-store-overwrites` |
 | [A lost `fcntl` lock failed only one of its process's descriptors](clients-lost-lock-other-descriptor-writes.md) | `clients/lost-lock-other-descriptor-writes` |
 | [One mapping slowed every direct read of its mount](clients-one-mapping-slows-all-direct-reads.md) | `clients/one-mapping-slows-all-direct-reads` |
+| [A reader's `open` on the writer's node exposes a part of a `writev`](clients-open-exposes-partial-writev.md) | `clients/open-exposes-partial-writev` |
 | [The overwrite guard refuses files that another node created after the fence](clients-overwrite-guard-refuses-newer-files.md) | `clients/overwrite-guard-refuses-newer-files` |
 | [The periodic writeback killed the holder of a write lease](clients-periodic-writeback-breaks-file-lease.md) | `clients/periodic-writeback-breaks-file-lease` |
 | [A remount made a `--read-only` mount writable](clients-read-only-mount-remounts-writable.md) | `clients/read-only-mount-remounts-writable` |
@@ -39,6 +40,7 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [A fence undid an acknowledged SQLite transaction](clients-sqlite-loses-transaction-in-fence.md) | `clients/sqlite-loses-transaction-in-fence` |
 | [`logmerge umount` failed if the mounted subdirectory had been deleted](clients-umount-fails-for-removed-subdirectory.md) | `clients/umount-fails-for-removed-subdirectory` |
 | [A library future that was not polled blocked other clients for 18 s, and got its client fenced](clients-unpolled-future-fences-client.md) |  |
+| [An unrelated process ended the removal guard, and `cp a b && JOB && rm a` lost both files](clients-unrelated-process-expires-removal-guard.md) | `clients/unrelated-process-expires-removal-guard` |
 | [Two nodes that wrote from mappings of each other's file waited for a timeout](clients-writes-from-mappings-stall.md) | `clients/writes-from-mappings-stall` |
 | [An append that failed with `ENOSPC` took effect later](consensus-enospc-append-applies-later.md) | `consensus/enospc-append-applies-later` |
 | [A leadership transfer that could not succeed fenced every mount](consensus-failed-transfer-fences-idle-mounts.md) | `consensus/failed-transfer-fences-idle-mounts` |
@@ -147,6 +149,7 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [A rename that failed with `ENOENT` broke `getcwd` in its target](names-failed-rename-unhashes-directory.md) | `names/failed-rename-unhashes-directory` |
 | [`open_by_handle_at` gave `ESTALE` for a file that exists](names-file-handle-stale-after-rename.md) | `names/file-handle-stale-after-rename` |
 | [`getcwd` was old after a rename that had won a race](names-getcwd-old-after-lost-rename-race.md) | `names/getcwd-old-after-lost-rename-race` |
+| [`getcwd` returns the old name after another node has listed the new one](names-getcwd-old-after-other-node-saw-rename.md) | `names/getcwd-old-after-other-node-saw-rename` |
 | [`getcwd` is old on a fenced mount](names-getcwd-old-during-fence.md) | `names/getcwd-old-during-fence` |
 | [Another node's exchange gave `getcwd` a temporary name, and could detach a mount](names-getcwd-returns-temporary-name.md) | `names/getcwd-returns-temporary-name` |
 | [fgetxattr returned a replaced ACL without a time limit](names-getxattr-returns-old-acl.md) | `names/getxattr-returns-old-acl` |

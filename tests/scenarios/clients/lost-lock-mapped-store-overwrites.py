@@ -14,6 +14,14 @@ from fixture.network_cluster import NetworkCluster
 from fixture.processes import require, run_shell, wait_until
 
 
+def store_and_sync(mapping, data):
+    """A writeback between the page fault and the store fails the handle. A pipe's read then gets EFAULT instead of SIGBUS."""
+    read_end, write_end = os.pipe()
+    os.write(write_end, data)
+    os.readv(read_end, [mapping])
+    mapping.flush()
+
+
 def run_test(binary, directory, is_control):
     cluster = NetworkCluster(binary, directory, mount_count=2, store_capacity="256MiB", settings=["lease=3s"])
     local, remote = cluster.mount_points
@@ -31,8 +39,7 @@ def run_test(binary, directory, is_control):
     if is_control:
         result = get_result(os.pwrite, descriptor, b"OLD", 0)
     else:
-        mapping[:] = b"OLD"
-        result = get_result(mapping.flush)
+        result = get_result(store_and_sync, mapping, b"OLD")
     contents = read_file(remote / "data")
     print(f"expected: an error, contents=b'NEW'\nactual:   result={result}, contents={contents}")
     return contents != b"NEW"
