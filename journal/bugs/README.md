@@ -12,6 +12,7 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [The fuzzers never applied a Raft command](checks-raft-commands-never-applied.md) |  |
 | [Hangs, growth and errors that were seen once](checks-unconfirmed-leads.md) |  |
 | [An AIO `fsync` failed with `EACCES` on a mount in a container](clients-aio-fsync-refused-in-container.md) | `clients/aio-fsync-refused-in-container` |
+| [On a mount without `fuseblk`, calls succeeded that nothing could commit](clients-calls-succeed-before-fence.md) | `clients/calls-succeed-before-fence` |
 | [With `--local-posix-locks`, `close` did not report a lost write](clients-close-hides-loss-with-local-locks.md) | `clients/close-hides-loss-with-local-locks` |
 | [Closing a duplicate descriptor disabled the guard for a lost lock](clients-closed-duplicate-disables-lock-guard.md) | `clients/closed-duplicate-disables-lock-guard` |
 | [Every change failed for a process that had closed its lock descriptor](clients-closed-lock-descriptor-blocks-process.md) | `clients/closed-lock-descriptor-blocks-process` |
@@ -26,9 +27,11 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [A waiting lock upgrade succeeded after a fence had ended its read lock](clients-lock-upgrade-succeeds-after-fence.md) | `clients/lock-upgrade-succeeds-after-fence` |
 | [An open directory that a fence had discarded gave `ESTALE` or `ENOENT`, not `EIO`](clients-lost-directory-reports-wrong-error.md) | `clients/lost-directory-reports-wrong-error` |
 | [After a fence, the command of `flock` overwrites the new holder's data](clients-lost-flock-command-overwrites.md) | `clients/lost-flock-command-overwrites` |
+| [After a fence, stores through a mapping overwrote the next lock holder's data](clients-lost-flock-mapped-store-overwrites.md) | `clients/lost-flock-mapped-store-overwrites` |
 | [After a fence, an orphan wrote on under a lost `flock` lock](clients-lost-flock-other-holders-overwrite.md) | `clients/lost-flock-other-holders-overwrite` |
 | [A process that had lost its lock overwrote synced data through a mapping](clients-lost-lock-mapped-store-overwrites.md) | `clients/lost-lock-mapped-store-overwrites` |
 | [A lost `fcntl` lock failed only one of its process's descriptors](clients-lost-lock-other-descriptor-writes.md) | `clients/lost-lock-other-descriptor-writes` |
+| [After a fence, a child with an inherited `F_OFD_SETLK` lock overwrote the next holder's data](clients-lost-ofd-lock-overwrites.md) | `clients/lost-ofd-lock-overwrites` |
 | [One mapping slowed every direct read of its mount](clients-one-mapping-slows-all-direct-reads.md) | `clients/one-mapping-slows-all-direct-reads` |
 | [A reader's `open` on the writer's node exposes a part of a `writev`](clients-open-exposes-partial-writev.md) | `clients/open-exposes-partial-writev` |
 | [The overwrite guard refuses files that another node created after the fence](clients-overwrite-guard-refuses-newer-files.md) | `clients/overwrite-guard-refuses-newer-files` |
