@@ -1,7 +1,60 @@
 # What the correctness fixes cost
 
 This is every run behind [Current build](../docs/performance.md#current-build), which has the commands. None was discarded. b1c06c7 precedes the fixes in `bugs/`.
-The fixes after 868b5c9 were not measured.
+The manual has the series of e3a899d, which replaced that of 868b5c9. The fixes after e3a899d were not measured.
+
+## Series of e3a899d
+
+The method and the type of machine are those of [the earlier series](#series-of-868b5c9), with one more workload, which ran last in each round. A build's round took 100 to 106 s.
+**Other tenants disturbed every round.** Steal time, summed over the cores, was 133, 486 and 405 s for b1c06c7, and 399, 338 and 213 s for e3a899d: 4 to 15% of the CPU time.
+
+Every run of both builds finished, with no wrong answer and no error. The six Snakemake replays exited with 0, but their rates were lost: the script that summarized the reports read a JSON key that a replay lacks.
+
+| 24 mounts, runs 1; 2; 3 | e3a899d | b1c06c7 |
+|---|---|---|
+| `private`, files/s | 4,942; 5,203; 4,995 | 20,641; 16,247; 18,919 |
+| `private` with `--no-loop-device`, files/s | 699; 741; 946 | 26,594; 10,344; 9,265 |
+| `churn`, files/s | 2,668; 2,594; 2,900 | 6,321; 4,560; 4,888 |
+| `shared-directory`, files/s | 1,751; 1,545; 1,933 | 3,419; 2,429; 2,779 |
+| `pipeline`, files/s | 1,891; 2,132; 2,198 | 4,779; 3,051; 4,070 |
+| `fsync`, files/s | 1,632; 2,150; 1,899 | 4,355; 2,775; 3,413 |
+| `append`, records/s | 231; 260; 241 | 10,926; 10,359; 10,372 |
+| First lookup p99 in `churn`, ms | 18.9; 20.6; 18.7 | 14.9; 22.5; 19.7 |
+| First lookup p99 in `shared-directory`, ms | 15.9; 16.0; 12.2 | 8.0; 12.0; 10.6 |
+| First lookup p99 in `pipeline`, ms | 36.4; 31.7; 37.5 | 29.0; 33.8; 28.8 |
+
+| One mount, runs 1; 2; 3 | e3a899d | b1c06c7 |
+|---|---|---|
+| Repeated `stat` of a path of five components, µs | 339.62; 342.41; 391.62 | 3.65; 4.33; 3.86 |
+| Cached sequential 4 KiB read, µs | 26.58; 35.37; 33.27 | 1.41; 1.49; 1.53 |
+| Cached random 4 KiB read, µs | 27.74; 36.33; 36.17 | 1.58; 1.72; 1.71 |
+| Cached sequential 128 KiB reads, MiB/s | 3,038; 2,605; 2,347 | 5,648; 5,373; 5,464 |
+| Sequential write of 256 MiB with `fsync`, MiB/s | 378; 377; 376 | 394; 388; 357 |
+
+| `churn --observers` on 100 mounts, runs 1; 2; 3 | e3a899d | b1c06c7 |
+|---|---|---|
+| Files/s | 7,154; 7,696; 8,960 | 15,568; 13,233; 12,607 |
+| First lookup p99, ms | 246.4; 222.3; 186.6 | 149.9; 183.5; 188.7 |
+| Longest operation, ms | 1,250; 805; 604 | 684; 960; 1,116 |
+
+| Largest `max_ms` in `latencies`, runs 1; 2; 3 | e3a899d | b1c06c7 |
+|---|---|---|
+| `private` | 33; 32; 26 | 71; 69; 84 |
+| `private` with `--no-loop-device` | 43; 45; 31 | 100; 55; 51 |
+| `churn` | 131; 166; 194 | 52; 61; 63 |
+| `shared-directory` | 115; 99; 101 | 58; 70; 78 |
+| `pipeline` | 1,283; 847; 1,267 | 281; 380; 268 |
+| `fsync` | 31; 27; 25 | 12; 23; 15 |
+| `append` | 294; 302; 300 | 61; 59; 51 |
+| `churn --observers` | 1,460; 1,267; 604 | 1,015; 1,191; 1,703 |
+
+"Longest operation" omits `first_lookup_queued`. It was a `walk` in the third run of e3a899d, and a `publish` in the other five.
+
+- Default rates on 24 mounts are 37 to 74% below those of b1c06c7, and that of `append` 98%.
+- With `--no-loop-device`, which now commits every change, `private` runs at 15% of the default rate. Its ratio to b1c06c7 is uncertain, since that build's runs differ by 2.9x.
+- The two series do not show what the fixes between 868b5c9 and e3a899d cost. The rates on several mounts are 20 to 36% lower here, but those of the unchanged b1c06c7 are 22 to 33% lower too.
+
+## Series of 868b5c9
 
 A new virtual machine ran nothing else: 32 AMD EPYC cores, 128 GiB, Linux 6.18.44, one ext4 disk. Builds are `cargo build --release -p logmerge`, with default settings and the same source of the load generator.
 Each of three rounds ran b1c06c7 and then 868b5c9, with no untimed round. Each workload had a new cluster, under `timeout` and `unshare -n -m -p -f --mount-proc --kill-child`.
@@ -9,7 +62,7 @@ A build's round took 87 to 93 s. Steal time, summed over the cores, was 13.4, 6.
 
 **Every run of both builds finished, with no wrong answer and no error.**
 
-## Runs
+### Runs
 
 | 24 mounts, runs 1; 2; 3 | 868b5c9 | b1c06c7 |
 |---|---|---|
@@ -52,7 +105,7 @@ of the load generator. The next table includes it, and it is the maximum in ever
 | Snakemake replay | 32; 36; 91 | 42; 41; 36 |
 | `churn --observers` | 524; 497; 497 | 960; 847; 1,044 |
 
-## Conclusions
+### Conclusions
 
 - Rates on 24 mounts fell by 34 to 71%, and that of `append` by 97%. The ranges of the sequential write overlap.
 - No fix was measured alone, and nothing was profiled or tuned. The probable causes are the removal of [the kernel's name and attribute cache](bugs/names-k1-changing-mount-answers-from-cache.md)
