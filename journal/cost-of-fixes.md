@@ -9,6 +9,13 @@ The method and the type of machine are those of [the earlier series](#series-of-
 **Other tenants disturbed every round.** Steal time, summed over the cores, was 133, 486 and 405 s for b1c06c7, and 399, 338 and 213 s for e3a899d: 4 to 15% of the CPU time.
 
 Every run of both builds finished, with no wrong answer and no error. The six Snakemake replays exited with 0, but their rates were lost: the script that summarized the reports read a JSON key that a replay lacks.
+So the replay ran again by itself on a second machine, with no wrong answer and no error.
+
+| Snakemake replay on 24 mounts, runs 1; 2; 3 | e3a899d | b1c06c7 |
+|---|---|---|
+| Calls/s | 50,439; 49,297; 47,380 | 107,763; 119,486; 119,662 |
+| Largest `max_ms` in `latencies` | 51; 45; 50 | 55; 42; 46 |
+| Steal time in a run of 7 to 8 s, summed over the cores, s | 0.6; 0.8; 0.4 | 2.7; 0.5; 0.4 |
 
 | 24 mounts, runs 1; 2; 3 | e3a899d | b1c06c7 |
 |---|---|---|
