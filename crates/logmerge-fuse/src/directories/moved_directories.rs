@@ -108,6 +108,8 @@ struct Dentries {
     has_evicted: bool,
     /// The locations that directories have left, with the time of each move.
     former_directories: HashMap<Location, (InodeNumber, Instant)>,
+    /// The locations at which a reply has not put a directory's dentry, with the time. Another thread's reply may have.
+    failed_splices: HashMap<Location, (InodeNumber, Instant)>,
     /// The directory that each thread's last LOOKUP may unhash. The kernel then always sends another for that location.
     unhashed_by_thread: HashMap<u32, (InodeNumber, Location)>,
     /// Distinct, and the latest is first.
@@ -165,11 +167,17 @@ impl Dentries {
 
     /// The directories whose dentries may be at `location`, the likeliest first.
     fn list_possible_directories(&self, location: &Location) -> impl Iterator<Item = InodeNumber> + use<> {
-        let former = self
-            .former_directories
-            .get(location)
-            .filter(|(directory, time)| self.is_recent_move(*directory, *time));
-        self.directories.get(location).copied().into_iter().chain(former.map(|(directory, _)| *directory))
+        let [spliced, former] = [&self.failed_splices, &self.former_directories].map(|table| {
+            let &(directory, time) = table.get(location)?;
+            self.is_recent_move(directory, time).then_some(directory)
+        });
+        [self.directories.get(location).copied(), spliced, former].into_iter().flatten()
+    }
+
+    fn record_failed_splice(&mut self, location: Location) {
+        if let Some(directory) = self.directories.remove(&location) {
+            insert_transient(&mut self.failed_splices, location, (directory, Instant::now()));
+        }
     }
 
     fn record_child(&mut self, parent: InodeNumber, inode: InodeNumber) {
@@ -210,8 +218,8 @@ impl Dentries {
         let Some(directory) = self.spliced_by_thread.remove(&thread_id) else { return };
         if is_successful {
             self.references.entry(directory).and_modify(|references| references.old_parent = None);
-        } else {
-            self.unhash_directory(directory);
+        } else if self.is_hashed(directory) {
+            self.record_failed_splice(self.locations[&directory].clone());
         }
     }
 
@@ -234,6 +242,7 @@ impl Dentries {
 
     /// Another directory at `location` keeps its entry in `locations`, because an unhashed dentry keeps its parent.
     fn insert_directory(&mut self, directory: InodeNumber, location: Location) {
+        self.failed_splices.remove(&location);
         self.directories.insert(location.clone(), directory);
         self.locations.insert(directory, location);
     }
@@ -302,7 +311,7 @@ impl DirectoryLocations {
 
     /// Records that the kernel has no dentry at `name`, because the reply fails its revalidation.
     pub fn record_discarded_reply(&self, parent: InodeNumber, name: &OsStr) {
-        self.0.lock().directories.remove(&(parent, name.to_owned()));
+        self.0.lock().record_failed_splice((parent, name.to_owned()));
     }
 
     /// The directories whose dentries have last moved or been unhashed. A late revalidation can outdate their entries here.
@@ -690,6 +699,24 @@ mod tests {
             assert!(locations.may_traverse(root, &Path::new(name).join("scratch"), moved));
         }
         assert!(!locations.may_traverse(root, Path::new("other/scratch"), moved));
+    }
+
+    #[test]
+    fn directory_of_a_failed_splice_precedes_the_former_directory() {
+        let (locations, name) = (DirectoryLocations::default(), OsStr::new("name"));
+        let [root, former, moved] = [1, 3, 4].map(InodeNumber);
+        locations.record_lookup(1, former, root, name, None);
+        locations.revalidate_name(1, root, name, Some(moved));
+        for thread_id in [1, 2] {
+            locations.record_lookup(thread_id, moved, root, name, None);
+            locations.start_splice(thread_id, moved);
+        }
+        locations.0.lock().finish_splice(1, false);
+        locations.0.lock().finish_splice(2, true);
+        assert_eq!(
+            locations.find_revalidated_directory(root, name).map(|cached| cached.directory),
+            Some(moved)
+        );
     }
 
     #[test]

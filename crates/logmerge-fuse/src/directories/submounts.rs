@@ -45,6 +45,13 @@ impl KernelDirectories {
         true
     }
 
+    /// Whether the thread's LOOKUP is known to revalidate a dentry with submounts, which an error reply would detach.
+    pub async fn is_revalidating_submounts(self: &Arc<Self>, thread_id: u32, directory: InodeNumber) -> bool {
+        self.has_found_submounts()
+            && is_revalidating(thread_id).await == Some(true)
+            && self.has_submounts(directory).await
+    }
+
     pub fn has_found_submounts(&self) -> bool {
         self.has_found_submounts.load(Ordering::SeqCst)
     }

@@ -64,9 +64,13 @@ impl KernelNames {
         if error.errno() != libc::ESTALE || !is_creating_name(thread_id) {
             return error;
         }
+        self.cancel_restart(thread_id);
+        Error::from_errno(libc::EEXIST)
+    }
+
+    fn cancel_restart(&self, thread_id: u32) {
         self.directories.finish_move_retry(thread_id);
         self.directories.retries.finish_retry(thread_id);
-        Error::from_errno(libc::EEXIST)
     }
 
     /// The kernel looks up the two names of a rename in turn, and reports success without a request if they have one inode. Another
@@ -107,11 +111,21 @@ impl KernelNames {
     ) -> Result<(AttributeReply, Option<LookupGuard>)> {
         let (directories, thread_id) = (&self.directories, caller.caller().id);
         let unhashed_directory = directories.locations.take_unhashed_directory(thread_id, parent, name);
+        let cached_directory = directories.locations.find_revalidated_directory(parent, name);
         if let Some(directory) = unhashed_directory {
             Box::pin(directories.restore_dentry(directory)).await;
         }
-        directories.repeat_ignored_restart(thread_id)?;
-        let cached_directory = directories.locations.find_revalidated_directory(parent, name);
+        if let Err(error) = directories.repeat_ignored_restart(thread_id) {
+            // Since the ignored error, another thread may have moved a dentry to `name`.
+            match cached_directory {
+                Some(CachedDirectory { directory, .. })
+                    if Box::pin(directories.is_revalidating_submounts(thread_id, directory)).await =>
+                {
+                    self.cancel_restart(thread_id)
+                }
+                _ => return Err(error),
+            }
+        }
         let mut has_waited = false;
         let (mut result, mut guard) = self.read_current_entry(caller, parent, name, &mut has_waited).await;
         // The dentry has moved during this request, or `prepare_directory_reply` would fail its revalidation with `ESTALE`.
