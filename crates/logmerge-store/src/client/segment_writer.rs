@@ -126,7 +126,7 @@ impl SegmentWriter {
     /// Allocates nothing until the first block.
     pub fn new(client: BlockClient, allocator: Arc<dyn SegmentAllocator>) -> Self {
         Self {
-            max_segment_bytes: compute_segment_limit(&client.0.transport.config()),
+            max_segment_bytes: compute_segment_limit(client.0.transport.config()),
             client,
             allocator,
             next_id: None,
