@@ -16,6 +16,7 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [With `--local-posix-locks`, `close` did not report a lost write](clients-close-hides-loss-with-local-locks.md) | `clients/close-hides-loss-with-local-locks` |
 | [Closing a duplicate descriptor disabled the guard for a lost lock](clients-closed-duplicate-disables-lock-guard.md) | `clients/closed-duplicate-disables-lock-guard` |
 | [Every change failed for a process that had closed its lock descriptor](clients-closed-lock-descriptor-blocks-process.md) | `clients/closed-lock-descriptor-blocks-process` |
+| [SQLite in WAL mode still lost acknowledged transactions after a refused writeback](clients-failed-connection-keeps-old-wal-index.md) | `clients/failed-connection-keeps-old-wal-index` |
 | [`F_SETLEASE` excludes no other node](clients-file-lease-ignores-other-nodes.md) | `clients/file-lease-ignores-other-nodes` |
 | [`flock` and `close` succeeded on a file whose creation was lost](clients-flock-succeeds-on-lost-file.md) | `clients/flock-succeeds-on-lost-file` |
 | [After a fence, `git commit` exited 0 and corrupted its repository](clients-git-corrupt-after-fence.md) | `clients/git-corrupt-after-fence` |
@@ -34,6 +35,7 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [After a fence, a child with an inherited `F_OFD_SETLK` lock overwrote the next holder's data](clients-lost-ofd-lock-overwrites.md) | `clients/lost-ofd-lock-overwrites` |
 | [One mapping slowed every direct read of its mount](clients-one-mapping-slows-all-direct-reads.md) | `clients/one-mapping-slows-all-direct-reads` |
 | [A reader's `open` on the writer's node exposes a part of a `writev`](clients-open-exposes-partial-writev.md) | `clients/open-exposes-partial-writev` |
+| [An unrelated call ends the removal guard if `cp` and `rm` are in different sessions](clients-other-session-expires-removal-guard.md) | `clients/other-session-expires-removal-guard` |
 | [The overwrite guard refuses files that another node created after the fence](clients-overwrite-guard-refuses-newer-files.md) | `clients/overwrite-guard-refuses-newer-files` |
 | [The periodic writeback killed the holder of a write lease](clients-periodic-writeback-breaks-file-lease.md) | `clients/periodic-writeback-breaks-file-lease` |
 | [A remount made a `--read-only` mount writable](clients-read-only-mount-remounts-writable.md) | `clients/read-only-mount-remounts-writable` |
@@ -166,15 +168,18 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [`open` passed the check of a mode that another node had replaced](names-open-uses-old-mode.md) | `names/open-uses-old-mode` |
 | [On overlayfs, removing a file's first name broke its other links](names-overlay-closed-link-unusable.md) | `names/overlay-closed-link-unusable` |
 | [An overlayfs copy-up cleared the set-id bits](names-overlay-copy-up-clears-setid.md) | `names/overlay-copy-up-clears-setid` |
+| [An overlayfs copy-up removes file capabilities](names-overlay-copy-up-removes-capabilities.md) | `names/overlay-copy-up-removes-capabilities` |
 | [overlayfs ignored the mode that an ACL had set](names-overlay-ignores-acl-mode.md) | `names/overlay-ignores-acl-mode` |
 | [On overlayfs, a link is unusable once another file has its first name](names-overlay-link-unusable-after-name-reuse.md) | `names/overlay-link-unusable-after-name-reuse` |
 | [On overlayfs, `ln a b; rm a` of a lower file makes `b` unusable](names-overlay-link-unusable-after-whiteout.md) | `names/overlay-link-unusable-after-whiteout` |
 | [On overlayfs, a link is unusable while the file is open without its first name](names-overlay-link-unusable.md) | `names/overlay-link-unusable` |
+| [An open lower file with two links is deleted after its copy-up](names-overlay-linked-open-file-deleted-after-copy-up.md) | `names/overlay-linked-open-file-deleted-after-copy-up` |
 | [On overlayfs, a truncation from a user namespace kept the set-id bits](names-overlay-namespace-truncate-keeps-setid.md) | `names/overlay-namespace-truncate-keeps-setid` |
 | [On overlayfs, a file that was opened before its copy-up was deleted while open](names-overlay-open-file-deleted-after-copy-up.md) | `names/overlay-open-file-deleted-after-copy-up` |
 | [On overlayfs, a user could not recreate a name in a sticky directory](names-overlay-sticky-directory-eperm.md) | `names/overlay-sticky-directory-eperm` |
 | [On overlayfs, another user's truncation kept the set-id bits](names-overlay-truncate-keeps-setid.md) | `names/overlay-truncate-keeps-setid` |
 | [On overlayfs, setgid without group execute permission survives a non-member's write](names-overlay-write-keeps-setgid.md) | `names/overlay-write-keeps-setgid` |
+| [Another node's exchange with a directory without submounts detached a submount](names-remote-exchange-detaches-submount.md) | `names/remote-exchange-detaches-submount` |
 | [Another node's rename of a directory detached the mounts below it](names-remote-rename-detaches-mounts.md) | `names/remote-rename-detaches-mounts` |
 | [A race let a user move a directory without write access to it](names-rename-race-moves-forbidden-directory.md) | `names/rename-race-moves-forbidden-directory` |
 | [rename(x, x) left a live directory empty on one mount](names-rename-to-same-name-hides-entries.md) | `names/rename-to-same-name-hides-entries` |

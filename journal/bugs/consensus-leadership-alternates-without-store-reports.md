@@ -5,3 +5,5 @@ A tester (a model) found it with `consensus/leadership-alternates-without-store-
 **Cause.** Of equal peers the highest index won, and a term lasted two of the leader's own leases.
 
 **Fix.** The next peer in cyclic order wins, and the term lasts two of the longest lease of any client. **Test.** The script. **Cost.** Such a transfer can take eight leases.
+
+A tester (a model) found that the script sees no transfer with the fix. So it shows only that the alternation is gone, and not that the working server comes to lead.

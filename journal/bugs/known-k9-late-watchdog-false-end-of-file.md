@@ -8,3 +8,6 @@ One thread raised all sizes. Up to 65 now do, and the script passes on 32 cores.
 open files, and the margin does not.
 
 A bound needs the mount to make sizes unbounded in advance, or the leader to delay the fence by the number of open files. Neither was built, and neither helps if the watchdog does not run.
+
+A busy host has the same effect. At a load average of 200, `cached_page_among_32768_locked_pages_is_dropped` and `mount_under_a_debugger_is_killed_if_it_has_modified_pages` each failed 1 of 3 runs.
+The watchdog now runs at nice -20 where that is permitted, and each then passed 10 of 10 at a higher load.

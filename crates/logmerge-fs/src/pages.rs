@@ -27,6 +27,8 @@ struct PageWriter {
     users: Vec<(u32, Option<CallerProcess>)>,
     /// The last transaction in which `users` have been recorded.
     recorded_transaction: Option<TransactionHandle>,
+    /// A refused writeback has reverted its pages. Its locks would make a new handle's process trust them.
+    has_reverted_pages: bool,
 }
 
 impl PageWriter {
@@ -171,9 +173,14 @@ impl File {
                 fence_count: file_system.fence_count(),
                 users: vec![(file_system.caller.id, file_system.get_caller_process())],
                 recorded_transaction: None,
+                has_reverted_pages: false,
             };
             let mut table = file_system.shared.page_writers.table.lock();
-            table.inodes.entry(self.inode()).or_default().writers.push(writer);
+            let writers = &mut table.inodes.entry(self.inode()).or_default().writers;
+            if writers.iter().any(|other| other.has_reverted_pages) {
+                writer.status.mark_failed();
+            }
+            writers.push(writer);
         }
     }
 
@@ -219,12 +226,15 @@ impl File {
     pub(crate) fn record_failed_writeback(&self, fence_count: u64, error: &Error) {
         let (shared, inode) = (&self.description.shared, self.inode());
         let mut table = shared.page_writers.table.lock();
-        let writers = Vec::from_iter(table.iter_writers(inode, fence_count));
+        let mut writers = Vec::from_iter(table.iter_writers(inode, fence_count));
         if fence_count == self.to_file_system().fence_count() {
             writers.iter().for_each(|writer| writer.status.record_writeback_error(error.clone()));
             // The pages are about to revert, and a program that uses them as shared memory checks neither `msync` nor `close`.
             if error.kind() == ErrorKind::Fenced {
-                writers.iter().for_each(|writer| writer.status.mark_failed());
+                for writer in &mut writers {
+                    writer.status.mark_failed();
+                    writer.has_reverted_pages = !writer.status.has_lost_lock();
+                }
             }
             let processes = writers.iter().flat_map(|writer| &writer.users).filter_map(|user| user.1);
             return shared.losses.record_failed_writeback(inode, error, processes);

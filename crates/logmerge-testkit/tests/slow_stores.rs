@@ -111,6 +111,7 @@ async fn suspended_read_releases_its_lock_while_other_reads_of_its_client_progre
         result = timeout(LEASE / 2, link_input(&writer)) => result.unwrap(),
     };
     sleep(LEASE * 4).await;
+    assert!(suspended_read.await.unwrap() == vec![1; MIB]);
     assert_eq!(count_fences(&cluster), 0);
 }
 

@@ -14,7 +14,7 @@ from fixture.loopback_cluster import LoopbackCluster
 from fixture.processes import log_message, run_shell, wait_until
 
 # The bug depends on the order of two random Raft ids, and on the host of each shard.
-ROUND_COUNT = 2
+ROUND_COUNT = 8
 CLIENT_COUNT = 40
 SHARD_SERVERS = ["shard-0", "shard-1", "shard-2", "shard-3"]
 MOUNTS = ["mount-0", "mount-1"]
@@ -76,4 +76,4 @@ def main(binary: str, directory: Path, is_control: bool) -> bool:
     return False
 
 
-run_scenario(main, uses_tmpfs=True)
+run_scenario(main, timeout=900, uses_tmpfs=True)

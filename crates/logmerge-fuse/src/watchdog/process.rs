@@ -59,6 +59,7 @@ pub fn run_watchdog() -> io::Result<()> {
     }
     rustix::thread::set_name(c"mount-watchdog")?;
     crate::linux::core_dumps::disable_core_dumps();
+    raise_priority();
     let state: &SharedState = Box::leak(Box::new(SharedMemory::map_file(&io::stdin())?));
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let mount_process = open_mount_process(state);
@@ -83,6 +84,14 @@ pub fn run_watchdog() -> io::Result<()> {
     // `fail_requests` ends the blocked notifications.
     runtime.block_on(wait_for_workers());
     Ok(())
+}
+
+/// The watchdog has a quarter of a lease, however busy the host is. This has no effect without `CAP_SYS_NICE`.
+fn raise_priority() {
+    const NICE_VALUE: i32 = -20;
+    let _ = rustix::process::setpriority_process(None, NICE_VALUE);
+    // With autogroups, the value above counts only within this process's own session.
+    let _ = std::fs::write("/proc/self/autogroup", NICE_VALUE.to_string());
 }
 
 /// Returns whether every thread of `process`, a pidfd, has exited within `timeout`.
