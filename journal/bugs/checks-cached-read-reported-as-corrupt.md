@@ -9,4 +9,7 @@ A stale, zeroed, misplaced or torn page still fails, and the message names it. L
 
 **Tests.** `only_whole_pages_of_a_read_that_is_not_atomic_may_differ` and `pages_of_one_read_differ_only_if_it_overlaps_a_write`.
 
+**Two gaps that it left.** A value that another client had read in only some pages did not count as committed; now it does (`page_that_another_client_has_read_shows_that_earlier_changes_are_committed`).
+No test then read a mount atomically across pages; `history/direct-read-is-atomic-across-pages` does, and fails if each write is split.
+
 **Cost.** A workload directory that an earlier build has written reads as corrupt.

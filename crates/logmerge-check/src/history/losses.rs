@@ -77,9 +77,15 @@ pub(super) fn find_observed_values(processes: &BTreeMap<ProcessId, Process>) -> 
         .filter_map(|operation| Some((get_unique_value(operation.request)?, operation.thread_id.process_id)))
         .collect();
     operations
-        .filter_map(|operation| match operation.response? {
-            Response::Value(value) if *writers.get(value)? != operation.thread_id.process_id => Some(*value),
-            _ => None,
+        .flat_map(|operation| {
+            let values = match operation.response {
+                Some(Response::Value(value)) => std::slice::from_ref(value),
+                Some(Response::PageValues(values)) => values,
+                _ => &[],
+            };
+            values.iter().copied().filter(|value| {
+                writers.get(value).is_some_and(|writer| *writer != operation.thread_id.process_id)
+            })
         })
         .collect()
 }

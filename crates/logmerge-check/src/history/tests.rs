@@ -232,6 +232,20 @@ fn pages_of_one_read_differ_only_if_it_overlaps_a_write() {
 }
 
 #[test]
+fn page_that_another_client_has_read_shows_that_earlier_changes_are_committed() {
+    let create_calls = |reader| {
+        [
+            (1, Request::Change(OTHER_FILE, Write(7)), Done),
+            (1, change_file(Write(8)), Done),
+            (reader, READ, Response::PageValues(vec![8])),
+            (2, Request::Read(OTHER_FILE), Value(ABSENT)),
+        ]
+    };
+    assert_eq!(check_calls(&create_calls(1), Some(35)), []);
+    assert_eq!(check_calls(&create_calls(2), Some(35)), [NotLinearizable]);
+}
+
+#[test]
 fn attempt_without_effect_does_not_show_that_earlier_changes_are_committed() {
     let write = Request::Change(Object { group_id: 1, slot: 0 }, Write(9));
     let calls = [
