@@ -1,9 +1,11 @@
-# An overlayfs copy-up removes file capabilities
+# An overlayfs copy-up removed file capabilities
 
-Script: `names/overlay-copy-up-removes-capabilities`. Found by a tester (a model).
+Script: `names/overlay-copy-up-removes-capabilities`. Found by a tester (a model). A `chown` or `truncate` that caused the copy also failed with `ENODATA`.
 
-**Probable cause.** overlayfs copies the xattrs before it sets the other attributes, and a change of owner or size deletes `security.capability`.
+**Cause.** `ovl_copy_up_metadata` copies the xattrs and then calls `ovl_set_size` and `ovl_set_attr`. The mount deleted `security.capability` at each change of the size or owner.
 
-**Failed attempt.** Keeping the xattr at the copy-up's change of owner alone left the result unchanged. The change of size has not been tried.
+**Fix.** On a mount with an upper layer, a SETATTR without a handle keeps the xattr if the file has no name, or the caller's stack shows a copy-up. A real `chown` or `truncate` still loses it, because `setattr_prepare` removes it first.
 
-**Open.** **Test.** The script, as an expected failure.
+**Failed attempt.** Keeping the xattr at the change of the owner alone.
+
+**Test.** The script. **Cost.** On a mount with an upper layer, two reads of `/proc` for each `chown` or `truncate`.

@@ -1,7 +1,9 @@
-# On overlayfs, `ln a b; rm a` of a lower file makes `b` unusable
+# On overlayfs, `ln a b; rm a` of a lower file made `b` unusable
 
 Script: `names/overlay-link-unusable-after-whiteout`. Found by a tester (a model).
 
-**Cause, from the code.** overlayfs removes the name by renaming a whiteout over it. The revalidation of the file's first dentry then finds that whiteout, as after [a reuse of the name](names-overlay-link-unusable-after-name-reuse.md).
+**Cause.** overlayfs removes the name by renaming a whiteout over it. The revalidation of the file's first dentry then found that whiteout.
 
-**Open.** No fix has been built. **Test.** The script, as an expected failure.
+**Fix.** The mount also [remembers](names-overlay-link-unusable.md) the names that a rename has replaced. overlayfs never revalidates a whiteout, so one counts as a missing name.
+
+**Test.** The script. **Cost.** A lookup that finds a whiteout under such a name reads `/proc`.

@@ -1,7 +1,10 @@
-# An open lower file with two links is deleted after its copy-up
+# An open lower file with two links was deleted after its copy-up
 
-Script: `names/overlay-linked-open-file-deleted-after-copy-up`. Found by a tester (a model).
+Script: `names/overlay-linked-open-file-deleted-after-copy-up`. Found by a tester (a model). Reads of the earlier descriptor failed with `ESTALE`.
 
-**Probable cause.** [The fix for one link](names-overlay-open-file-deleted-after-copy-up.md) recognizes a copy by its `origin` xattr, which such a copy does not get.
+**Cause.** [The fix for one link](names-overlay-open-file-deleted-after-copy-up.md) recognized a copy by its `origin` xattr, which `ovl_do_copy_up` omits when it breaks a link. Its table also ignored every copy after the 65,536th.
 
-**Open.** No fix has been built. One to try is to record the inode when the copy-up sets its owner. **Test.** The script, as an expected failure.
+**Fix.** Copies are no longer recognized. `ovl_make_workdir` sets an overlay xattr before it accepts an upper layer. From then on the mount pins every file that it removes, until the kernel forgets it.
+Recognizing a copy by the caller's stack was rejected, since only root can read that.
+
+**Test.** The script. **Cost.** Once a mount has had an upper layer, each removal of a file takes a second operation, which deletes the orphan.

@@ -4,7 +4,7 @@ Script: `names/overlay-open-file-deleted-after-copy-up`. Found by a tester (a mo
 
 **Cause.** overlayfs opens the copy only at the descriptor's next use. Until then the mount has no handle, so the removal of the last name deleted the inode.
 
-**Fix.** The mount records the inodes that get overlayfs's `origin` xattr. If it removes one, it pins it until the kernel forgets it. Pinning every removed file was rejected, since each `unlink` would become two operations.
+**Fix.** The mount pins the removed file until the kernel forgets it. It first did so only for inodes with overlayfs's `origin` xattr, which [missed some copies](names-overlay-linked-open-file-deleted-after-copy-up.md).
 A removal by another node is outside overlayfs's own rules, which forbid changes to a mounted layer.
 
-**Test.** The script. **Cost.** A table lookup in each removal. The table holds at most 65,536 inodes.
+**Test.** The script.

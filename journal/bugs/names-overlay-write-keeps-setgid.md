@@ -1,8 +1,9 @@
-# On overlayfs, setgid without group execute permission survives a non-member's write
+# On overlayfs, setgid without group execute permission survived a non-member's write
 
-Open, found by a model. In `names/overlay-write-keeps-setgid`, a user outside the group writes to a file of mode 2767. With the upper directory on ext4, the mode becomes 767. On a mount it stays 2767, also with `--legacy-kernel`.
-The bit is cleared without overlayfs, or if the group may execute the file.
+Script: `names/overlay-write-keeps-setgid`. Found by a model. After a write by a user outside the group, a file of mode 2767 kept that mode, where ext4 gives 767.
 
-**Probable cause,** not traced. overlayfs writes with its mounter's credentials, so the request does not show that the writer is outside the group.
+**Cause.** overlayfs sends the request with its mounter's uid, and root may keep the bit.
 
-No fix was attempted.
+**Fix.** If the thread's own uid differs from the request's, its credentials must permit the bit too. That applies to every request that clears set-id bits: writes, truncations and changes of the owner.
+
+**Test.** The script. **Cost.** More reads of `/proc`, only for a file with such a mode.

@@ -46,6 +46,12 @@ async fn must_empty_request_clear_setid(caller: &FileSystem, inode: InodeNumber)
     Ok(true)
 }
 
+/// overlayfs sets the xattrs of a copy before its size and owner. The copy is an `O_TMPFILE` file from Linux 6.1 on. A false
+/// positive is harmless: before a `truncate` or `chown`, the kernel removes the capabilities with a REMOVEXATTR.
+async fn may_be_overlay_copy(caller: &FileSystem, inode: InodeNumber) -> Result<bool> {
+    Ok(caller.get_attributes(inode).await?.link_count == 0 || is_copying_up(caller.caller().id).await)
+}
+
 impl KernelAttributes {
     /// Runs a SETXATTR of an ACL.
     pub async fn set_acl(
@@ -86,6 +92,12 @@ impl KernelAttributes {
             }
             if changes.size_bytes.is_some() && handle.is_none() {
                 self.recheck_access(caller, inode, libc::W_OK).await?;
+            }
+            if self.has_upper_layer()
+                && handle.is_none()
+                && (changes.size_bytes.is_some() || changes.uid.is_some())
+            {
+                changes.keep_capabilities = Box::pin(may_be_overlay_copy(caller, inode)).await?;
             }
             if changes == AttributeChanges::default() {
                 changes.clear_setid = Box::pin(must_empty_request_clear_setid(caller, inode)).await?;

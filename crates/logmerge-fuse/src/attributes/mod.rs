@@ -7,6 +7,7 @@ mod permission_refresh;
 
 use std::os::fd::AsFd;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use fuser::{FileHandle, RequestId};
 use logmerge_fs::{Attributes, FileSystem, InodeNumber, Result};
@@ -44,12 +45,30 @@ pub struct KernelAttributes {
     directory_time_policy: DirectoryTimePolicy,
     permissions: KernelPermissions,
     pending_removals: Arc<PendingRemovals>,
+    has_upper_layer: AtomicBool,
 }
 
 impl KernelAttributes {
     pub fn new(files: Arc<OpenFiles>, own_mount: Arc<OwnMount>, watchdog: Arc<Watchdog>) -> Self {
-        let (directory_time_policy, permissions, pending_removals) = Default::default();
-        Self { files, own_mount, watchdog, directory_time_policy, permissions, pending_removals }
+        let (directory_time_policy, permissions, pending_removals, has_upper_layer) = Default::default();
+        Self {
+            files,
+            own_mount,
+            watchdog,
+            directory_time_policy,
+            permissions,
+            pending_removals,
+            has_upper_layer,
+        }
+    }
+
+    pub fn record_upper_layer(&self) {
+        self.has_upper_layer.store(true, Ordering::SeqCst);
+    }
+
+    /// Whether an overlayfs may have its upper layer on this mount.
+    pub fn has_upper_layer(&self) -> bool {
+        self.has_upper_layer.load(Ordering::SeqCst)
     }
 
     /// Makes the kernel forget the ACLs of `inode`, and discard the attributes and ACLs in the replies to earlier requests.

@@ -6,6 +6,7 @@ use fuser::Generation;
 use logmerge_fs::{CheckedItem, Error, FileSystem, FileType, InodeNumber, InodeUse, Result, WalkEntry};
 
 use super::KernelNames;
+use super::removed_links::is_whiteout;
 use crate::attributes::AttributeReply;
 use crate::directories::lookup_barrier::LookupGuard;
 use crate::directories::move_retries::wait_until;
@@ -31,17 +32,19 @@ impl KernelNames {
         let (contents, guard) = match self.own_mount.is_own_thread(caller.caller().id) {
             true => (Box::pin(self.lookup_cached_entry(caller, parent, name)).await?, None),
             false if name == "." => (Box::pin(self.lookup_file_handle(caller, parent)).await?, None),
-            false => match self.lookup_current_entry(caller, parent, name).await {
-                Ok(reply) => reply,
-                Err(error) => match self.removed_links.get_inode(parent, name) {
-                    Some(inode)
-                        if let Some(reply) = Box::pin(self.confirm_removed_link(caller, inode)).await =>
-                    {
-                        (reply, None)
-                    }
-                    _ => return Err(self.convert_restart_error(caller.caller().id, error)),
-                },
-            },
+            false => {
+                let result = self.lookup_current_entry(caller, parent, name).await;
+                // overlayfs revalidates no whiteout.
+                let is_absent = result.as_ref().ok().is_none_or(|(reply, _)| is_whiteout(&reply.attributes));
+                if is_absent
+                    && let Some(inode) = self.removed_links.get_inode(parent, name)
+                    && let Some(reply) = Box::pin(self.confirm_removed_link(caller, inode)).await
+                {
+                    (reply, None)
+                } else {
+                    result.map_err(|error| self.convert_restart_error(caller.caller().id, error))?
+                }
+            }
         };
         let generation = self.directories.locations.get_generation(&contents.attributes);
         Ok(LookupReply { contents, generation, _guard: guard })

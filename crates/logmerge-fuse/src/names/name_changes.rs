@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use fuser::RequestId;
 use logmerge_fs::{
-    Attributes, Error, ErrorKind, FileSystem, FileType, InodeNumber, Owner, RenameMode, RenameOutcome,
-    RenameRequest, Result,
+    Attributes, Error, ErrorKind, FileSystem, FileType, InodeNumber, InodePin, Owner, RenameMode,
+    RenameOutcome, RenameRequest, Result,
 };
 
 use super::KernelNames;
@@ -42,11 +42,11 @@ impl KernelNames {
         let _move_lock = self.directories.finish_move_retry(caller.caller().id);
         let remove = caller.remove_entry(parent, name, is_directory, resolved.get_directory());
         let fence_count = caller.fence_count();
-        let copy_pin = self.retained_inodes.pin_overlay_copy(caller, resolved).await;
+        let copy_pin = self.pin_overlay_file(caller, resolved).await;
         let unlinked = self
             .run_removal(caller, pin!(remove), ([None; 2], resolved.get_directory()), may_restart)
             .await?;
-        self.retained_inodes.retain_overlay_copy(copy_pin, &unlinked.attributes);
+        self.retained_inodes.retain_removed_file(copy_pin, &unlinked.attributes);
         self.retained_inodes
             .retain_if_directory(caller, unlinked, resolved.get_directory(), fence_count)
             .await;
@@ -115,7 +115,7 @@ impl KernelNames {
             }
         };
         let fence_count = caller.fence_count();
-        let copy_pin = self.retained_inodes.pin_overlay_copy(caller, removed).await;
+        let copy_pin = self.pin_overlay_file(caller, removed).await;
         let mut abort_guard = AbortedRenameGuard { kernel: &self.directories, directories };
         let result =
             self.run_removal(caller, pin!(rename), (directories, removed.get_directory()), may_restart).await;
@@ -126,9 +126,10 @@ impl KernelNames {
         names.record_cached_name((*new_parent, new_name), source);
         self.directories
             .locations
-            .record_rename([(source.get_directory(), to), (exchanged.get_directory(), from)]);
+            .record_rename([(source.get_directory(), to.clone()), (exchanged.get_directory(), from)]);
         if let Some(unlinked) = replaced {
-            self.retained_inodes.retain_overlay_copy(copy_pin, &unlinked.attributes);
+            self.removed_links.record_removal(to.0, &to.1, &unlinked.attributes);
+            self.retained_inodes.retain_removed_file(copy_pin, &unlinked.attributes);
             self.retained_inodes
                 .retain_if_directory(caller, unlinked, removed.get_directory(), fence_count)
                 .await;
@@ -136,11 +137,21 @@ impl KernelNames {
         Ok(self.prepare_removal_reply(caller, removed, replaced.map(|unlinked| unlinked.attributes)).await)
     }
 
-    /// overlayfs marks each file that it copies up.
-    pub fn record_xattr_name(&self, inode: InodeNumber, name: &OsStr) {
-        if name == "trusted.overlay.origin" || name == "user.overlay.origin" {
-            self.retained_inodes.record_overlay_copy(inode);
+    /// Before overlayfs accepts an upper layer, it sets one of its xattrs there.
+    pub fn record_xattr_name(&self, _: InodeNumber, name: &OsStr) {
+        if [&b"trusted.overlay."[..], b"user.overlay."]
+            .iter()
+            .any(|prefix| name.as_encoded_bytes().starts_with(prefix))
+        {
+            self.attributes.record_upper_layer();
         }
+    }
+
+    /// Called before the removal of a name under which the kernel has `resolved`.
+    async fn pin_overlay_file(&self, caller: &FileSystem, resolved: ResolvedName) -> Option<InodePin> {
+        let ResolvedName::File(inode) = resolved else { return None };
+        self.attributes.has_upper_layer().then_some(())?;
+        Box::pin(caller.pin_inode(inode)).await.ok()
     }
 
     pub async fn link_inode(

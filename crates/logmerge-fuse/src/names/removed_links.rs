@@ -22,10 +22,17 @@ pub struct RemovedLinks {
     hasher: std::hash::RandomState,
 }
 
+pub fn is_whiteout(attributes: &Attributes) -> bool {
+    attributes.file_type == FileType::CharacterDevice && attributes.device == 0
+}
+
 impl RemovedLinks {
     /// `attributes` are those after the removal.
     pub fn record_removal(&self, parent: InodeNumber, name: &OsStr, attributes: &Attributes) {
-        if attributes.link_count > 0 && attributes.file_type != FileType::Directory {
+        if attributes.link_count > 0
+            && attributes.file_type != FileType::Directory
+            && !is_whiteout(attributes)
+        {
             let key = self.hasher.hash_one((parent, name));
             *self.inodes.lock_shard(key).get_or_insert_with(key, || attributes.inode) = attributes.inode;
         }

@@ -3,8 +3,8 @@
 //! - A FIFO is pinned from its lookup until the kernel forgets it.
 //! - A directory that this mount removes may be a working directory. If the removal deletes it, its attributes are final
 //!   and are kept here. Otherwise they can still change, so it is pinned.
-//! - overlayfs opens a file that it has copied up only at an earlier descriptor's next use. If this mount removes the copy, it
-//!   is pinned until the kernel forgets it.
+//! - overlayfs opens a file that it has copied up only at an earlier descriptor's next use. So on a mount with an upper layer,
+//!   each file that the mount removes is pinned until the kernel forgets it.
 
 use std::sync::Arc;
 
@@ -12,7 +12,6 @@ use logmerge_fs::{Attributes, Error, FileSystem, FileType, InodeNumber, InodePin
 use logmerge_runtime::HashMap;
 use parking_lot::Mutex;
 
-use super::resolved_names::ResolvedName;
 use crate::own_mount::OwnMount;
 
 /// Limits each table (I12).
@@ -41,8 +40,7 @@ enum RemovedDirectory {
 struct Tables {
     fifos: HashMap<InodeNumber, Fifo>,
     directories: HashMap<InodeNumber, RemovedDirectory>,
-    /// With a pin after the removal of the last name.
-    overlay_copies: HashMap<InodeNumber, Option<InodePin>>,
+    removed_files: HashMap<InodeNumber, InodePin>,
 }
 
 #[derive(Default)]
@@ -60,8 +58,8 @@ impl RetainedInodes {
     }
 
     pub fn forget_inode(&self, inode: InodeNumber, forgotten_count: u64) {
-        let Tables { fifos, directories, overlay_copies } = &mut *self.0.lock();
-        overlay_copies.remove(&inode);
+        let Tables { fifos, directories, removed_files } = &mut *self.0.lock();
+        removed_files.remove(&inode);
         directories.remove(&inode);
         match fifos.get_mut(&inode) {
             Some(fifo) if fifo.lookup_count > forgotten_count => fifo.lookup_count -= forgotten_count,
@@ -121,30 +119,13 @@ impl RetainedInodes {
         }
     }
 
-    pub fn record_overlay_copy(&self, inode: InodeNumber) {
-        let copies = &mut self.0.lock().overlay_copies;
-        if copies.len() < MAX_INODE_COUNT {
-            copies.entry(inode).or_default();
-        }
-    }
-
-    /// Called before the removal of a name under which the kernel has `resolved`.
-    pub async fn pin_overlay_copy(
-        &self,
-        file_system: &FileSystem,
-        resolved: ResolvedName,
-    ) -> Option<InodePin> {
-        let ResolvedName::File(inode) = resolved else { return None };
-        self.0.lock().overlay_copies.get(&inode)?;
-        Box::pin(file_system.pin_inode(inode)).await.ok()
-    }
-
-    /// Called after that removal.
-    pub fn retain_overlay_copy(&self, pin: Option<InodePin>, removed: &Attributes) {
-        if removed.link_count == 0
-            && let Some(retained) = self.0.lock().overlay_copies.get_mut(&removed.inode)
-        {
-            *retained = pin.filter(|pin| pin.inode() == removed.inode);
+    /// Called after a removal. `pin` precedes it, and has the file that the kernel had under the name.
+    pub fn retain_removed_file(&self, pin: Option<InodePin>, removed: &Attributes) {
+        if let Some(pin) = pin.filter(|pin| pin.inode() == removed.inode && removed.link_count == 0) {
+            let files = &mut self.0.lock().removed_files;
+            if files.len() < MAX_INODE_COUNT {
+                files.insert(removed.inode, pin);
+            }
         }
     }
 

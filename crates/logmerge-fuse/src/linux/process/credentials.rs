@@ -37,8 +37,10 @@ fn read_namespace_owner(thread_id: u32) -> Option<u32> {
 /// Returns no groups or capabilities if the kernel has overridden the thread's uid for the request, as overlayfs does. `/proc`
 /// does not show those credentials.
 pub fn read_credentials(caller: Caller) -> Credentials {
-    let status = ThreadStatus::read(caller.id).0.filter(|status| status.fuid == caller.uid);
+    let status = ThreadStatus::read(caller.id).0;
+    let overridden_uid = status.as_ref().map(|status| status.fuid).filter(|uid| *uid != caller.uid);
     let (gids, capabilities) = status
+        .filter(|_| overridden_uid.is_none())
         .map(|status| (status.groups.into_iter().chain([status.fgid]).collect(), status.capeff))
         .unwrap_or_default();
     let id_maps = ["uid_map", "gid_map"].map(|file_name| read_id_map(caller.id, file_name));
@@ -46,5 +48,5 @@ pub fn read_credentials(caller: Caller) -> Credentials {
         id_maps[0].iter().any(|(first_id, uids)| (*first_id, uids.start) == (0, caller.uid.into()))
             || read_namespace_owner(caller.id) == Some(caller.uid);
     let [mapped_uids, mapped_gids] = id_maps.map(|map| map.into_iter().map(|(_, ids)| ids).collect());
-    Credentials { gids, capabilities, mapped_uids, mapped_gids, is_namespace_administrator }
+    Credentials { gids, capabilities, mapped_uids, mapped_gids, is_namespace_administrator, overridden_uid }
 }
