@@ -12,7 +12,7 @@ use logmerge_merge::check_task_output;
 use logmerge_raft::{Leadership, NotLeader};
 use logmerge_rpc::messages::{Assignment, AttemptReport, AttemptResult, MergeTarget, WorkerResponse};
 use logmerge_runtime::{Counter, Environment};
-use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval, sleep_until, timeout};
 
 use super::policy::{MAX_TASK_FAILURES, Timeouts, compute_space_budget};
@@ -27,7 +27,8 @@ const CHANNEL_CAPACITY: usize = 64;
 /// Attempts are opened ahead, so that most assignments wait for no Raft commit.
 const MAX_SPARE_ATTEMPTS: usize = 64;
 
-/// A server's worker gets tasks only after this many leases without a poll by another worker.
+/// A server's worker gets tasks after this many leases without a poll by another worker, and for this many after an attempt
+/// has failed or expired: a worker that polls may be unable to work.
 const FALLBACK_DELAY_LEASES: u32 = 3;
 
 type Reply = oneshot::Sender<WorkerResponse>;
@@ -54,6 +55,7 @@ pub(super) struct DispatcherHandle {
     timeouts: Timeouts,
     /// Of a worker that is not a fallback.
     last_poll_time: parking_lot::Mutex<Instant>,
+    last_failure_time: watch::Receiver<Option<Instant>>,
     dedicated_polls: mpsc::Sender<TaskPoll>,
     mount_polls: mpsc::Sender<TaskPoll>,
     reports: mpsc::Sender<Report>,
@@ -78,9 +80,12 @@ impl DispatcherHandle {
         worker_lease: Duration,
     ) -> Result<WorkerResponse, NotLeader> {
         let poll_timeout = self.timeouts.get_poll_timeout(worker_lease);
+        let is_recent = |time: Instant| time.elapsed() < self.timeouts.lease * FALLBACK_DELAY_LEASES;
         if !is_fallback {
             *self.last_poll_time.lock() = Instant::now();
-        } else if self.last_poll_time.lock().elapsed() < self.timeouts.lease * FALLBACK_DELAY_LEASES {
+        } else if is_recent(*self.last_poll_time.lock())
+            && !self.last_failure_time.borrow().is_some_and(is_recent)
+        {
             tokio::time::sleep(poll_timeout).await;
             return Ok(WorkerResponse::NoTask);
         }
@@ -113,6 +118,7 @@ pub(super) struct Dispatcher {
     mount_polls: mpsc::Receiver<TaskPoll>,
     reports: mpsc::Receiver<Report>,
     spare_attempts: std::vec::IntoIter<(AttemptId, SegmentId)>,
+    last_failure_time: watch::Sender<Option<Instant>>,
     started_count: Counter,
     abandoned_count: Counter,
 }
@@ -143,6 +149,7 @@ impl Dispatcher {
             mount_polls,
             reports,
             spare_attempts: Default::default(),
+            last_failure_time: watch::Sender::default(),
             started_count: metrics
                 .register_metric("merge_started_attempts", "Task attempts given to workers"),
             abandoned_count: metrics
@@ -151,6 +158,7 @@ impl Dispatcher {
         let handle = DispatcherHandle {
             timeouts,
             last_poll_time: Instant::now().into(),
+            last_failure_time: dispatcher.last_failure_time.subscribe(),
             dedicated_polls: dedicated_sender,
             mount_polls: mount_sender,
             reports: report_sender,
@@ -252,6 +260,9 @@ impl Dispatcher {
         for (attempt_id, reason) in self.table.take_abandoned_attempts() {
             tracing::info!(target: EVENT_TARGET, event = "attempt_abandoned", attempt_id = attempt_id.0, reason);
             self.abandoned_count.inc();
+            if matches!(reason, "failed" | "expired") {
+                self.last_failure_time.send_replace(Some(Instant::now()));
+            }
             attempt_ids.push(attempt_id);
         }
         if !attempt_ids.is_empty() {
