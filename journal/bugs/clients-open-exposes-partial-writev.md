@@ -1,9 +1,16 @@
-# A reader's `open` on the writer's node exposes a part of a `writev`
+# A reader's `open` on the writer's node exposed a part of a `writev`
 
-Script: `clients/open-exposes-partial-writev`. Found by a tester (a model).
+Script: `clients/open-exposes-partial-writev`. Found by a tester (a model). It showed in 20 reads of 168 rounds.
 
-It showed in 20 reads of 168 rounds, against 11,783 of 105 at b1c06c7.
+**Cause.** An `open` between two requests of the call made the file protected. `start_change` then found no recorded lock, and took the next request for a new call.
+A `close` before the first request had the same effect.
 
-**Cause, from the code.** An `open` between two requests of the call makes the file protected. `start_change` then finds no recorded lock, and takes the next request for a new call.
+**Fix.** A `writev` is now [applied at its first request](clients-crash-commits-partial-writev.md). For the calls that the mount cannot read, `may_continue_write` is set after the
+admission, and outlasts opens and closes. It implies the exclusive lock, which the next request records (`adopt_split_write_lock`). A repeated read is checked again.
 
-**Open.** No fix has been built. **Test.** The script, as an expected failure.
+| Attempt | Result |
+|---|---|
+| Let the next request take the lock during the release | `lock_for_listener` waits for that release, which then timed out. 10 of 15 runs failed |
+| Set the flag only while the lock is recorded | A `close` removes that record. 1 of 12 runs failed |
+
+**Tests.** The script, and `clients/open-exposes-partial-aio-write` for calls whose parts are applied one by one. That failed at 465e3c4, and passed 20 of 20 runs afterward.

@@ -1,7 +1,9 @@
-# After `umount -f`, a mapping without a descriptor returns old data
+# After `umount -f`, a mapping without a descriptor returned old data
 
-Script: `history/forced-umount-keeps-unfaulted-pages`. Found by a tester (a model).
+Script and test: `history/forced-umount-keeps-unfaulted-pages`. Found by a tester (a model).
 
-**Cause.** The eviction after an abort reaches a page through a page table entry or a descriptor. A cached page with neither stays valid for the kernel.
+**Cause.** The eviction after an abort reaches a page through a page table entry or a descriptor. A cached page with neither stayed valid for the kernel.
 
-**Open.** No fix has been built. One to try is to fault such pages in before their eviction. **Test.** The script, as an expected failure.
+**Fix.** For a file without a descriptor, the mount reads a byte of each mapped page through `/proc/PID/mem`, and then pages the mapping out.
+
+**Cost.** One system call for each page of such a mapping. The mount waits for the eviction for at most half of a lease, so a very large mapping can keep pages.

@@ -9,4 +9,4 @@ a new mapping can be pinned without a fault. An `mremap` that only moves a popul
 
 **Cost.** Each direct READ reads `/proc/TID/stat`, and after a fault also `maps`, on a pooled thread.
 
-**Still open:** `pages/aio_read_into_mapping_lost`, an expected failure. The mount cannot find such a buffer, and gets no request for another file system's direct read.
+[Other reads](pages-io_uring_read_into_mapping_lost.md) are still open.

@@ -18,7 +18,6 @@ Tests: the script, and `vectored_read_into_a_mapping_survives_releases_of_the_ma
 
 Cost: while a file of the mount is open `O_RDWR` and has had pages read, each direct READ on that mount starts a thread and reads four files in `/proc`.
 
-**Still open.** The mount cannot find the buffer of a process that it may not trace, of a 32-bit program, of AIO and `io_uring`, or of a read through overlayfs. It gets no
-request at all for a direct read of another file system into one of its mappings. Each of these still loses data if the mapped file is invalidated meanwhile.
+[AIO, 32-bit programs and overlayfs](pages-aio_read_into_mapping_lost.md) were fixed later. [Other reads](pages-io_uring_read_into_mapping_lost.md) are still open.
 
 [A later fix](pages-read_from_another_mount_into_mapping_lost.md) covers other mounts, and has removed most of that cost.

@@ -1,7 +1,8 @@
 """Without any fault, a direct read sees a part of a writev around the opens and closes of a file that two nodes use.
 
-Usage: SCRIPT LOGMERGE_BINARY [--control] [--remote-writer]
+Usage: SCRIPT LOGMERGE_BINARY [--control] [--remote-writer] [--aio]
 --control writes the same bytes in 250 buffers, which the kernel does not split. --remote-writer adds a writer on the other node.
+--aio writes through AIO, whose parts the mount applies one by one.
 """
 
 import os
@@ -12,6 +13,7 @@ from collections import Counter
 from functools import partial
 from pathlib import Path
 
+from fixture.asynchronous_io import AioContext
 from fixture.files import write_file
 from fixture.isolation import run_scenario
 from fixture.local_cluster import start_cluster
@@ -24,10 +26,11 @@ ROUND_SECONDS, DURATION_SECONDS = 0.1, 15
 
 def write_repeatedly(path: Path) -> list[str]:
     random.seed()
+    write_buffers = AioContext().write_buffers if "--aio" in sys.argv else os.pwritev
     descriptor, deadline = os.open(path, os.O_WRONLY), time.monotonic() + ROUND_SECONDS
     while time.monotonic() < deadline:
         buffers = [random.randbytes(1) * (FILE_BYTES // BUFFER_COUNT)] * BUFFER_COUNT
-        assert os.pwritev(descriptor, buffers, 0) == FILE_BYTES
+        assert write_buffers(descriptor, buffers, 0) == FILE_BYTES
     return []
 
 

@@ -1,15 +1,17 @@
 """On a mount without a loop device, a direct read sees a part of a writev if the cluster stalls for 3 s.
 
-Usage: SCRIPT LOGMERGE_BINARY [--control]
---control uses a fuseblk mount.
+Usage: SCRIPT LOGMERGE_BINARY [--control] [--aio]
+--control uses a fuseblk mount. --aio writes through AIO, whose parts the mount applies one by one.
 """
 
 import os
 import signal
+import sys
 import time
 from collections import Counter
 from pathlib import Path
 
+from fixture.asynchronous_io import AioContext
 from fixture.files import write_synced_file
 from fixture.isolation import run_scenario
 from fixture.local_cluster import start_mount, start_small_cluster
@@ -26,13 +28,17 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
     write_synced_file(root / "file", b"a" * FILE_BYTES)
     descriptor = os.open(root / "file", os.O_RDWR)
 
+    def write_all_buffers() -> int:
+        write_buffers = AioContext().write_buffers if "--aio" in sys.argv else os.pwritev
+        return write_buffers(descriptor, [b"b" * BUFFER_BYTES] * BUFFER_COUNT, 0)
+
     def read_after_delay() -> bytes:
         time.sleep(0.3)
         return os.pread(descriptor, FILE_BYTES, 0)
 
     for node in ("store-0", "store-1"):
         cluster.signal_node(node, signal.SIGSTOP)
-    get_length = start_child(lambda: os.pwritev(descriptor, [b"b" * BUFFER_BYTES] * BUFFER_COUNT, 0))
+    get_length = start_child(write_all_buffers)
     get_contents = start_child(read_after_delay)
     time.sleep(STALL_SECONDS)
     for node in ("store-0", "store-1"):

@@ -2,6 +2,7 @@
 
 Usage: forced-umount-keeps-old-data.py LOGMERGE [--control]
 With --control, the mount process gets SIGKILL instead. With --map-twice the page has a second mapping.
+With --writable the descriptor is open for writing too.
 """
 
 import errno
@@ -42,7 +43,7 @@ def test_forced_umount(binary, directory, is_control):
     mount_points = cluster.mounts
     directory = cluster.directory
     (mount_points[0] / "file").write_bytes(b"old")
-    descriptor = os.open(mount_points[1] / "file", os.O_RDONLY)
+    descriptor = os.open(mount_points[1] / "file", os.O_RDWR if "--writable" in sys.argv else os.O_RDONLY)
     mapping = mmap.mmap(descriptor, 3, prot=mmap.PROT_READ)
     assert read_with_sendfile(descriptor) == read_mapping(mapping) == b"old"
     mappings = [

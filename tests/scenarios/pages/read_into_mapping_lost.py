@@ -6,18 +6,23 @@ Meanwhile mount 1 calls stat on the destination. There is no fault.
 Usage: read_into_mapping_lost.py LOGMERGE [--control] [--local] [--legacy-kernel]
   --control  nothing else accesses the destination
   --local    instead of the stat, a second process on mount 0 maps and unmaps the destination
+  --aio, --io-uring, --overlay, --i386  the reads use AIO, io_uring, overlayfs or a 32-bit program
 """
 
 import ctypes
 import mmap
 import multiprocessing
 import os
+import subprocess
 import sys
 import time
+from pathlib import Path
 
+from fixture.asynchronous_io import OP_READ, IoUring
 from fixture.files import check_result, libc, write_synced_file
 from fixture.isolation import IS_CONTROL, KERNEL_OPTIONS, run_scenario
 from fixture.network_cluster import NetworkCluster
+from fixture.processes import run_command
 
 FILE_BYTES, READ_BYTES, PAGE_BYTES, COPY_COUNT = 32 << 20, 1 << 20, 4096, 5
 
@@ -36,6 +41,10 @@ def read_into_buffer(descriptor, buffer, offset):
     address = ctypes.addressof(ctypes.c_char.from_buffer(buffer))
     if "--aio" in sys.argv:
         return read_with_aio(descriptor, address, offset)
+    if "--io-uring" in sys.argv:
+        return IoUring().run_request(
+            OP_READ, descriptor, offset, ctypes.c_char.from_address(address), READ_BYTES
+        )
     if "--remote-source" in sys.argv and offset // READ_BYTES % 2:
         return libc.read(descriptor, ctypes.c_void_p(address), ctypes.c_size_t(READ_BYTES))
     return os.readv(descriptor, [buffer])
@@ -54,6 +63,32 @@ def read_with_aio(descriptor, address, offset):
     return event[2]
 
 
+def copy_with_i386_program(directory, source, destination):
+    options = ["-m32", "-nostdlib", "-static", "-fno-pie", "-fno-stack-protector"]
+    options += [f"-DFILE_BYTES={FILE_BYTES}", f"-DREAD_BYTES={READ_BYTES}"]
+    run_command(
+        "gcc", *options, "-o", directory / "copy", Path(__file__).with_name("read_into_mapping_i386.c")
+    )
+    subprocess.run([directory / "copy"], stdin=source, stdout=destination, check=True)
+
+
+def copy_through_mapping(source, destination):
+    with mmap.mmap(destination, FILE_BYTES) as mapping, memoryview(mapping) as view:
+        for offset in range(0, FILE_BYTES, READ_BYTES):
+            assert read_into_buffer(source, view[offset : offset + READ_BYTES], offset) == READ_BYTES
+        mapping.flush()
+
+
+def open_through_overlay(directory, path):
+    """Opens path for direct I/O, as a file of a lower layer."""
+    overlay, layer = directory / f"overlay-{path.name}", directory / f"layer-{path.name}"
+    layer.mkdir()
+    run_command(
+        "mount", "--mkdir", "-t", "overlay", "-o", f"lowerdir={path.parent}:{layer}", "overlay", overlay
+    )
+    return os.open(overlay / path.name, os.O_RDONLY | os.O_DIRECT)
+
+
 def test_copy(binary, directory, is_control):
     cluster = NetworkCluster(
         binary, directory, mount_count=2, store_capacity="2GiB", mount_options=KERNEL_OPTIONS
@@ -70,11 +105,13 @@ def test_copy(binary, directory, is_control):
         poller = multiprocessing.Process(target=poll_destination, args=(paths, stop_event))
         poller.start()
         flags = os.O_RDONLY | os.O_DIRECT if "--legacy-kernel" in sys.argv else os.O_RDWR
-        source = os.open(mounts[int("--remote-source" in sys.argv)] / f"source-{index}", flags)
-        with mmap.mmap(destination, FILE_BYTES) as mapping, memoryview(mapping) as view:
-            for offset in range(0, FILE_BYTES, READ_BYTES):
-                assert read_into_buffer(source, view[offset : offset + READ_BYTES], offset) == READ_BYTES
-            mapping.flush()
+        source_path = mounts[int("--remote-source" in sys.argv)] / f"source-{index}"
+        is_overlay = "--overlay" in sys.argv
+        source = open_through_overlay(directory, source_path) if is_overlay else os.open(source_path, flags)
+        if "--i386" in sys.argv:
+            copy_with_i386_program(directory, source, destination)
+        else:
+            copy_through_mapping(source, destination)
         os.fsync(destination)
         os.close(destination)
         os.close(source)

@@ -4,7 +4,7 @@ use std::future::pending;
 use std::time::{Duration, Instant};
 
 use logmerge_fs::{LockMode, Result};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::size::{ReplyEffect, UnappliedReply};
 use super::state::{Access, Admission, FileState};
@@ -17,6 +17,8 @@ use crate::linux::process::{ProgressProbe, SystemCall, ThreadStatistics, identif
 const PASS_DELAY: Duration = Duration::from_millis(2);
 
 const WRITER_PROBE_INTERVAL: Duration = Duration::from_millis(10);
+/// The most requests of an atomic `writev`: 1,024 buffers and 1 MiB have at most 2,304 segments.
+const MAX_WRITE_PART_COUNT: usize = 9;
 
 /// An admitted request. If it `is_locked`, the release of the file's lock waits until this is dropped.
 pub struct RequestGuard {
@@ -185,11 +187,12 @@ impl CachedFile {
     }
 
     /// Waits for a `condition` that holds once the callers of earlier requests have returned. A busy thread cannot be probed
-    /// quickly, so `send_request` is repeated too. Returns `false` after the timeout.
+    /// quickly, so `send_request` is repeated too. Returns `false` once `deadline` completes.
     async fn wait_with_probes<F: Future<Output = std::io::Result<()>>>(
         &self,
         condition: impl Fn(&FileState) -> bool,
         send_request: impl Fn() -> F,
+        deadline: impl Future<Output = ()>,
     ) -> bool {
         let send_requests = async {
             sleep(POLL_INTERVAL).await;
@@ -203,12 +206,38 @@ impl CachedFile {
             () = self.wait_until(|state| condition(state)) => true,
             () = self.probe_callers() => false,
             () = send_requests => false,
-            () = sleep(self.kernel().get_caller_timeout()) => false,
+            () = deadline => false,
         }
+    }
+
+    /// Sleeps for the caller timeout, which starts again after the commit of each part of a `writev`. A release needs those commits anyway.
+    pub(super) async fn wait_for_caller_timeout(&self) {
+        let is_committing = |state: &FileState| state.may_continue_write && state.split_writes.is_committing;
+        let duration = self.kernel().get_caller_timeout();
+        // The barrier can queue behind a second call.
+        for _ in 0..2 * MAX_WRITE_PART_COUNT {
+            let commit_start = self.wait_for(|state| is_committing(state).then_some(state.last_writer));
+            let Ok(writer) = timeout(duration, commit_start).await else { return };
+            self.wait_until(|state| !is_committing(state) || state.last_writer != writer).await;
+        }
+        sleep(duration).await
     }
 
     /// For a `condition` on the callers that hold the inode's kernel lock.
     pub(super) async fn wait_for_callers(&self, condition: impl Fn(&FileState) -> bool) -> bool {
+        self.wait_for_callers_until(condition, self.wait_for_caller_timeout()).await
+    }
+
+    /// Returns when no call that may be split is running.
+    pub(super) async fn wait_for_split_write(&self) {
+        self.wait_for_callers_until(|state| !state.may_continue_write, pending()).await;
+    }
+
+    async fn wait_for_callers_until(
+        &self,
+        condition: impl Fn(&FileState) -> bool,
+        deadline: impl Future<Output = ()>,
+    ) -> bool {
         let pass_inode_lock = || async {
             let result = self.kernel().lock_and_unlock_inode(self.inode).await;
             // Nothing else shows the end of an idle writer's last call.
@@ -216,7 +245,7 @@ impl CachedFile {
         };
         tokio::select! {
             biased;
-            is_met = self.wait_with_probes(condition, pass_inode_lock) => is_met,
+            is_met = self.wait_with_probes(condition, pass_inode_lock, deadline) => is_met,
             () = self.probe_last_writer() => false,
         }
     }
@@ -229,7 +258,7 @@ impl CachedFile {
             sleep(WRITER_PROBE_INTERVAL).await;
             let writer @ (thread_id, _) = self.wait_for(|state| get_writer(state)).await;
             let is_in_other_call = move || {
-                matches!(SystemCall::read_blocking(thread_id), Ok(SystemCall::Write(write)) if write.has_one_buffer)
+                matches!(SystemCall::read_blocking(thread_id), Ok(SystemCall::Write(write)) if !write.buffers.is_vectored)
                     && !ThreadStatistics::read(thread_id).has_flag(libc::PF_IO_WORKER)
             };
             if matches!(spawn_unqueued(is_in_other_call).await, Ok(true)) {
@@ -247,6 +276,6 @@ impl CachedFile {
             self.update_state(|state| state.size.record_observation(version, kernel_bytes));
             Ok(())
         };
-        self.wait_with_probes(condition, observe_size).await;
+        self.wait_with_probes(condition, observe_size, sleep(self.kernel().get_caller_timeout())).await;
     }
 }

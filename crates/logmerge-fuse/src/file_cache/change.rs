@@ -35,6 +35,7 @@ pub struct FileChange {
     kind: ChangeKind,
     thread_id: u32,
     release_count: u64,
+    release_timeout_count: u64,
     /// Whether an error reply would leave the kernel with data or a size that the file does not have.
     is_inconsistent: bool,
 }
@@ -73,6 +74,15 @@ impl Drop for WrittenPages {
     }
 }
 
+/// Sets [`super::split_writes::SplitWrites::is_committing`] until it is dropped.
+pub struct WriteCommit(CachedFile);
+
+impl Drop for WriteCommit {
+    fn drop(&mut self) {
+        self.0.update_state(|state| state.split_writes.is_committing = false);
+    }
+}
+
 /// Whether a direct WRITE of `length` bytes may be an incomplete part of an atomic write. A request has at most 256 segments, and
 /// each buffer of a `writev` takes at least one.
 pub fn may_be_split_write(length: u64) -> bool {
@@ -90,8 +100,8 @@ impl CachedFile {
         WaitingChange(self)
     }
 
-    /// Called before a WRITE that [may be split](may_be_split_write). Makes the client announce the release of an unprotected file.
-    pub async fn prepare_split_write(&self) -> Result<()> {
+    /// Called before a WRITE that [may be split](may_be_split_write). Lets the repeated reads finish first.
+    pub async fn prepare_split_write(&self) {
         let may_start =
             |state: &FileState| state.may_continue_write || state.split_writes.repeated_read_count == 0;
         if !may_start(&self.lock_state()) {
@@ -99,27 +109,12 @@ impl CachedFile {
             let wait = self.wait_until(|state| may_start(state));
             let _ = Box::pin(timeout(self.kernel().get_caller_timeout(), wait)).await;
         }
-        let needs_lock = |state: &FileState| !state.is_protected() && !state.may_continue_write;
-        if needs_lock(&self.lock_state()) {
-            let _waiting = self.clone().record_lock_holder();
-            let record_write = |_: &_| self.lock_state().may_continue_write = true;
-            Box::pin(self.kernel().file_system.lock_for_kernel(
-                self.inode,
-                LockMode::Exclusive,
-                record_write,
-            ))
-            .await?;
-        }
-        Ok(())
     }
 
     pub async fn start_change(&self, kind: ChangeKind, thread_id: u32) -> Result<FileChange> {
         let is_buffered = matches!(kind, ChangeKind::Buffered(_));
         self.update_state(|state| {
-            // A release must not wait for a write that it would not admit.
-            let may_be_continuation = state.may_continue_write
-                && kind == ChangeKind::Direct
-                && (!state.is_protected() || state.has_lock(LockMode::Exclusive));
+            let may_be_continuation = state.may_continue_write && kind == ChangeKind::Direct;
             if !may_be_continuation {
                 state.split_writes.finish_run();
             }
@@ -141,6 +136,7 @@ impl CachedFile {
                 Access::Lock(self.lock_state().get_page_lock_mode())
             }
         };
+        let release_timeout_count = self.lock_state().split_writes.release_timeout_count;
         let request = self.admit_request(&access).await?;
         // A restoring thread may be waiting for the page that a buffered write has locked.
         let started = self.lock_state().try_start_change(is_buffered);
@@ -148,7 +144,14 @@ impl CachedFile {
             Some(release_count) => release_count,
             None => Box::pin(self.start_after_restoration(&kind)).await,
         };
-        Ok(FileChange { request, kind, thread_id, release_count, is_inconsistent: is_buffered })
+        Ok(FileChange {
+            request,
+            kind,
+            thread_id,
+            release_count,
+            release_timeout_count,
+            is_inconsistent: is_buffered,
+        })
     }
 
     async fn start_after_restoration(&self, kind: &ChangeKind) -> u64 {
@@ -173,12 +176,29 @@ impl FileChange {
         self.request.is_locked
     }
 
-    /// If set, a release waits for the sender's next WRITE or for the end of its call.
-    pub fn set_may_continue(&self, may_continue: bool) {
-        // `prepare_split_write` sets it for an unprotected file, under the lock.
-        if self.request.is_locked || !may_continue {
-            self.file().update_state(|state| state.may_continue_write = may_continue);
+    /// Makes a release wait for the sender's next WRITE or for the end of its call.
+    pub async fn start_split_write(&self) -> Result<()> {
+        let file = self.file();
+        if self.request.is_locked {
+            file.lock_state().record_split_write(self.release_timeout_count);
+        } else if !file.lock_state().may_continue_write {
+            // The client would not announce the release of an unprotected file otherwise.
+            let file_system = &file.kernel().file_system;
+            let record_write = |_: &_| file.lock_state().may_continue_write = true;
+            Box::pin(file_system.lock_for_kernel(file.inode, LockMode::Exclusive, record_write)).await?;
         }
+        file.update_state(|_| Ok(()))
+    }
+
+    /// Called for a WRITE that is known to be the last of its call.
+    pub fn finish_split_write(&self) {
+        self.file().update_state(|state| state.may_continue_write = false);
+    }
+
+    /// Keep the result while a WRITE that may be split waits for its commit.
+    pub fn record_commit(&self) -> WriteCommit {
+        self.file().update_state(|state| state.split_writes.is_committing = true);
+        WriteCommit(self.file().clone())
     }
 
     /// Whether the sender may have taken `offset` from the kernel's size.

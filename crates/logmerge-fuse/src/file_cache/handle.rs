@@ -140,18 +140,22 @@ impl CacheHandle {
     ) -> Result<T> {
         let count_writes =
             |state: &FileState| state.split_writes.count_complete_writes(state.may_continue_write);
-        let start_count = count_writes(&self.file.lock_state());
-        let output = read().await?;
-        let may_be_torn = |state: &FileState| {
-            state.split_writes.may_be_torn(thread_id, &bytes, start_count, state.may_continue_write)
-        };
-        if !may_be_torn(&self.file.lock_state()) {
-            return Ok(output);
+        let mut repeated_read = None;
+        loop {
+            let start_count = count_writes(&self.file.lock_state());
+            let output = read().await?;
+            let may_be_torn = |state: &FileState| {
+                state.split_writes.may_be_torn(thread_id, &bytes, start_count, state.may_continue_write)
+            };
+            if !may_be_torn(&self.file.lock_state()) {
+                return Ok(output);
+            }
+            repeated_read.get_or_insert_with(|| {
+                self.file.lock_state().split_writes.repeated_read_count += 1;
+                RepeatedRead(&self.file)
+            });
+            Box::pin(self.file.wait_for_split_write()).await;
         }
-        self.file.lock_state().split_writes.repeated_read_count += 1;
-        let _repeated_read = RepeatedRead(&self.file);
-        Box::pin(self.file.wait_for_callers(|state| !state.may_continue_write)).await;
-        Box::pin(read()).await
     }
 
     /// Called after a read that bypasses the page cache. If that has seen a running change of the size, `splice` and page faults

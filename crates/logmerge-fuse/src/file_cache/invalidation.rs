@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Instant;
 
 use logmerge_fs::LockMode;
-use tokio::time::{sleep, timeout, timeout_at};
+use tokio::time::{sleep, timeout};
 
 use super::grace_period::wait_for_threads;
 use super::kernel::run_blocking;
@@ -137,7 +137,6 @@ impl CachedFile {
         loop {
             // Only a stop of this process delays such a reply. A change that waits for credit does no harm after the release.
             self.wait_until(|state| !state.has_unsent_assignment()).await;
-            let deadline = Instant::now() + self.kernel().get_caller_timeout();
             let start_when_idle = async {
                 loop {
                     self.wait_for_callers(FileState::is_quiescent).await;
@@ -148,9 +147,14 @@ impl CachedFile {
                     }
                 }
             };
-            let (invalidation, has_timed_out) = match timeout_at(deadline.into(), start_when_idle).await {
-                Ok(invalidation) => (invalidation, false),
-                Err(_) => {
+            let idle_invalidation = tokio::select! {
+                biased;
+                invalidation = start_when_idle => Some(invalidation),
+                () = self.wait_for_caller_timeout() => None,
+            };
+            let (invalidation, has_timed_out) = match idle_invalidation {
+                Some(invalidation) => (invalidation, false),
+                None => {
                     tracing::warn!(inode = %self.inode, "a request or its caller has delayed the release of a file");
                     (self.start_invalidation(WHOLE_FILE, |state| !state.has_unsent_assignment()).await, true)
                 }

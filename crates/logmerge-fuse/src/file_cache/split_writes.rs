@@ -8,6 +8,10 @@ use std::ops::Range;
 pub struct SplitWrites {
     /// The direct reads that are being repeated. No new call that may be split starts meanwhile.
     pub repeated_read_count: u32,
+    /// Whether a WRITE that may be split is waiting for its commit.
+    pub is_committing: bool,
+    /// The releases that have stopped waiting for admitted requests.
+    pub release_timeout_count: u64,
     write_count: u64,
     thread_id: u32,
     is_run_open: bool,

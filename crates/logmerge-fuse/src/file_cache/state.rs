@@ -124,7 +124,8 @@ pub struct FileState {
     pub zeroing: ZeroingThreads,
     /// A thread may be within a write through the page cache.
     pub has_buffered_write: bool,
-    /// The call that sent the last WRITE may send more, which must be applied under the same lock.
+    /// The call that sent the last WRITE may send more, which must be applied under the same lock. While this is set, the client
+    /// has the exclusive lock, and its release has not become final.
     pub may_continue_write: bool,
     pub split_writes: SplitWrites,
     /// The thread that sent the last direct WRITE, and the number of that request.
@@ -293,6 +294,9 @@ impl FileState {
             Access::BlockingChange => (LockMode::Exclusive, Conflict::None),
             Access::Lock(mode) => (*mode, Conflict::None),
         };
+        if matches!(access, Access::Lock(LockMode::Exclusive)) {
+            self.adopt_split_write_lock();
+        }
         let is_locked = self.is_protected();
         match conflict {
             Conflict::Invalidation => Admission::Blocked,
@@ -310,6 +314,24 @@ impl FileState {
 
     fn accepts_lock(&self) -> bool {
         self.is_protected() && self.release.is_none() && !self.pages.is_invalidating_file()
+    }
+
+    /// Called for a direct WRITE that may be split, and that was admitted under the lock. `timeout_count` is
+    /// [`SplitWrites::release_timeout_count`] before that admission.
+    pub fn record_split_write(&mut self, timeout_count: u64) {
+        self.may_continue_write |=
+            self.split_writes.release_timeout_count == timeout_count && !self.is_release_final;
+    }
+
+    /// Records the lock of a `writev` that started before the file was protected. A release that waits for the rest of that call
+    /// would refuse it a new lock.
+    fn adopt_split_write_lock(&mut self) {
+        if self.may_continue_write && self.is_protected() && !self.has_lock(LockMode::Exclusive) {
+            if let (None, Some(kernel_bytes)) = (self.lock, self.size.get_known_bytes()) {
+                self.size.set_value(KernelSize::AtMost(kernel_bytes));
+            }
+            self.lock = Some(HeldLock { mode: LockMode::Exclusive, ctime: None });
+        }
     }
 
     /// Records a lock under which the file has `attributes`. Returns whether the request that took it is admitted.
@@ -521,6 +543,8 @@ impl FileState {
         let is_undisturbed = self.is_quiescent() && !is_changing && !has_pages;
         if has_timed_out {
             self.record_late_threads();
+            self.may_continue_write = false;
+            self.split_writes.release_timeout_count += 1;
         }
         self.is_release_final = has_timed_out || is_undisturbed;
         self.is_release_final
@@ -535,7 +559,7 @@ impl FileState {
 
     pub fn finish_release(&mut self) {
         let retained = self.release.take().expect("a release is running");
-        (self.is_release_final, self.may_continue_write) = (false, false);
+        self.is_release_final = false;
         self.lock = self.lock.zip(retained).map(|(lock, mode)| HeldLock { mode, ..lock });
         self.finished_release_count += 1;
     }

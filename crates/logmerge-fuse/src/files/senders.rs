@@ -7,9 +7,10 @@
 use std::ops::Range;
 
 use logmerge_fs::{FileSystem, InodeNumber};
+use procfs::process::Process;
 use rustix::fs::CWD;
 
-use crate::linux::process::{KernelFunctions, SystemCall, ThreadStatistics, WriteArguments};
+use crate::linux::process::{KernelFunctions, ReadArguments, SystemCall, ThreadStatistics, WriteArguments};
 use crate::own_mount::{identify_file, run_without_descriptors};
 use crate::watchdog::Watchdog;
 
@@ -62,28 +63,52 @@ impl Sender {
         identify_file(CWD, format!("/proc/{}/fd/{descriptor}", self.thread_id)) == Some(self.file_identity)
     }
 
-    /// Returns the addresses that receive the `length` bytes at `offset` of a direct READ, if they can be found. Call it only in
-    /// `run_without_descriptors`.
-    pub fn locate_read_buffers(self, offset: u64, length: u64) -> Option<Vec<Range<u64>>> {
-        let Ok(SystemCall::Read(read)) = SystemCall::read_blocking(self.thread_id) else { return None };
-        let description =
-            std::fs::read_to_string(format!("/proc/{}/fdinfo/{}", self.thread_id, read.descriptor)).ok()?;
-        let get_field =
-            |name: &str| description.lines().find_map(|line| Some(line.strip_prefix(name)?.trim()));
-        let is_inline_io_uring = i32::from_str_radix(get_field("flags:")?, 8).ok()? & libc::O_DIRECT != 0
-            && KernelFunctions::read_request_stack(self.thread_id)
-                .is_some_and(|stack| stack.contains_any(IO_URING_FUNCTIONS));
-        if is_inline_io_uring
-            || ThreadStatistics::read(self.thread_id).has_flag(libc::PF_IO_WORKER)
-            || !self.is_descriptor_of_file(read.descriptor)
+    /// Returns a field of `/proc/TID/fdinfo`.
+    fn read_descriptor_field(self, descriptor: u32, name: &str) -> Option<String> {
+        let text = std::fs::read_to_string(format!("/proc/{}/fdinfo/{descriptor}", self.thread_id)).ok()?;
+        text.lines().find_map(|line| Some(line.strip_prefix(name)?.trim().to_owned()))
+    }
+
+    /// Whether a transfer through `descriptor` can reach the file with the same buffers and offset.
+    pub fn may_transfer_through(self, descriptor: u32) -> bool {
+        let is_on_overlay = || {
+            let mount_id: i32 = self.read_descriptor_field(descriptor, "mnt_id:")?.parse().ok()?;
+            let mounts = Process::new(self.thread_id as i32).ok()?.mountinfo().ok()?;
+            Some(mounts.iter().any(|mount| mount.mnt_id == mount_id && mount.fs_type == "overlay"))
+        };
+        self.is_descriptor_of_file(descriptor) || is_on_overlay() == Some(true)
+    }
+
+    /// Returns the addresses that receive the `length` bytes at `offset` of a direct READ, for each read that may have sent it.
+    /// Call it only in `run_without_descriptors`.
+    pub fn locate_read_buffers(self, offset: u64, length: u64) -> Vec<Vec<Range<u64>>> {
+        let reads = match SystemCall::read_blocking(self.thread_id) {
+            Ok(SystemCall::Read(read)) => vec![read],
+            // Without `FUSE_ASYNC_DIO`, `io_submit` itself waits for each READ.
+            Ok(SystemCall::SubmitAio(requests)) => requests.list_reads(self.thread_id).unwrap_or_default(),
+            _ => return Vec::new(),
+        };
+        let statistics = ThreadStatistics::read(self.thread_id);
+        if statistics.has_flag(libc::PF_IO_WORKER)
+            || KernelFunctions::read_request_stack(self.thread_id)
+                .is_some_and(|stack| stack.contains_any(IO_URING_FUNCTIONS))
         {
-            return None;
+            return Vec::new();
         }
+        let candidates = reads.into_iter().rev().filter_map(|read| {
+            self.locate_in_read(read, offset, length).filter(|_| self.may_transfer_through(read.descriptor))
+        });
+        // An earlier read of the same bytes may have completed, and another thread may then reuse its buffer.
+        candidates.take(if statistics.is_only_thread() { usize::MAX } else { 1 }).collect()
+    }
+
+    /// Returns `None` unless `read` includes the `length` bytes at `offset`.
+    fn locate_in_read(self, read: ReadArguments, offset: u64, length: u64) -> Option<Vec<Range<u64>>> {
         // The file position changes only at the end of the call.
-        let mut buffer_offset =
-            read.offset.or_else(|| get_field("pos:")?.parse().ok()).filter(|start| *start <= offset)?;
+        let read_position = || self.read_descriptor_field(read.descriptor, "pos:")?.parse().ok();
+        let mut buffer_offset = read.offset.or_else(read_position).filter(|start| *start <= offset)?;
         let mut ranges = Vec::new();
-        for [address, buffer_bytes] in read.list_buffers(self.thread_id)? {
+        for [address, buffer_bytes] in read.buffers.list_buffers(self.thread_id)? {
             let get_address = |file_offset: u64| {
                 address.checked_add(file_offset.saturating_sub(buffer_offset).min(buffer_bytes))
             };
@@ -108,7 +133,7 @@ impl Sender {
     pub async fn identify_write(self, open_flags: i32) -> WriteOrigin {
         let plain_write = classify_write(
             open_flags,
-            WriteArguments { descriptor: 0, has_offset: false, has_one_buffer: true, append_flags: 0 },
+            WriteArguments { descriptor: 0, has_offset: false, buffers: Default::default(), append_flags: 0 },
         );
         let statistics = ThreadStatistics::read(self.thread_id);
         if statistics.has_flag(libc::PF_IO_WORKER) {

@@ -84,8 +84,9 @@ fn parse_shared_mapping(line: &str) -> Option<(Range<u64>, String)> {
     let [start, end, major, minor] =
         [start, end, major, minor].map(|text| u64::from_str_radix(text, 16).ok());
     let is_file = *SHARED_MEMORY_DEVICE != Some(rustix::fs::makedev(major? as u32, minor? as u32));
-    // The others are anonymous inodes, such as the rings of `io_uring`.
-    let has_path = fields.skip(1).find(|field| !field.is_empty())?.starts_with('/');
+    // The others are anonymous inodes, such as the rings of `io_uring`, and the rings of AIO.
+    let path = fields.skip(1).find(|field| !field.is_empty())?;
+    let has_path = path.starts_with('/') && path != "/[aio]";
     (is_file && has_path).then_some((start?..end?, format!("{}:{}", major?, minor?)))
 }
 

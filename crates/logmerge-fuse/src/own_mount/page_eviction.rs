@@ -3,10 +3,12 @@
 //! This uses the descriptors and mappings of the processes that this one may trace. See `journal/bugs/history-forced-umount-keeps-old-data.md`.
 
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 
-use procfs::process::{Process, all_processes};
+use logmerge_runtime::HashSet;
+use procfs::process::{MemoryMap, Process, all_processes};
 use rustix::fs::{Advice, CWD};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
@@ -28,51 +30,70 @@ impl OwnMount {
     }
 
     fn evict_pages_blocking(&self) {
+        let mut inodes_with_descriptors = HashSet::default();
         for _ in 0..PASS_COUNT {
-            for process in all_processes().into_iter().flatten().flatten() {
-                if let Some(Ok(pidfd)) =
-                    Pid::from_raw(process.pid).map(|id| pidfd_open(id, PidfdFlags::empty()))
-                {
-                    self.evict_mapped_pages(&process, &pidfd);
-                    self.evict_unmapped_pages(&process, &pidfd);
+            for (process, pidfd) in list_processes() {
+                self.list_mappings(&process).for_each(|mapping| evict_mapped_pages(&mapping, &pidfd));
+                inodes_with_descriptors.extend(self.evict_through_descriptors(&process, &pidfd));
+            }
+        }
+        // Only a page table entry leads to a page of the other files. Each mapping is emptied before the next is filled.
+        for (process, pidfd) in list_processes() {
+            for mapping in self.list_mappings(&process) {
+                if !inodes_with_descriptors.contains(&mapping.inode) {
+                    fault_in_cached_pages(&process, &mapping);
+                    (0..PASS_COUNT).for_each(|_| evict_mapped_pages(&mapping, &pidfd));
                 }
             }
         }
     }
 
-    fn evict_mapped_pages(&self, process: &Process, pidfd: &OwnedFd) {
-        for mapping in process.maps().into_iter().flatten() {
-            let (mut address, end_address) = mapping.address;
-            while self.device.get() == Some(&(mapping.dev.0 as u32, mapping.dev.1 as u32))
-                && address < end_address
-            {
-                let range = libc::iovec { iov_base: address as _, iov_len: (end_address - address) as usize };
-                // SAFETY: the kernel only reads `range`, and `MADV_PAGEOUT` discards no modified page.
-                let result = unsafe {
-                    libc::syscall(
-                        libc::SYS_process_madvise,
-                        pidfd.as_raw_fd(),
-                        &range,
-                        1usize,
-                        libc::MADV_PAGEOUT,
-                        0,
-                    )
-                };
-                // One call handles at most 2 GiB.
-                address = if result > 0 { address + result as u64 } else { end_address };
-            }
-        }
+    fn list_mappings(&self, process: &Process) -> impl Iterator<Item = MemoryMap> {
+        let mappings = process.maps().into_iter().flatten();
+        mappings.filter(|mapping| self.device.get() == Some(&(mapping.dev.0 as u32, mapping.dev.1 as u32)))
     }
 
-    fn evict_unmapped_pages(&self, process: &Process, pidfd: &OwnedFd) {
-        let duplicate_descriptor = |path: std::path::PathBuf| {
+    /// Returns the inode numbers of the descriptors of `process`.
+    fn evict_through_descriptors(&self, process: &Process, pidfd: &OwnedFd) -> Vec<u64> {
+        let evict_file = |path: std::path::PathBuf| {
             self.identify_own_inode(CWD, &path)?;
-            pidfd_getfd(pidfd, path.file_name()?.to_str()?.parse().ok()?, PidfdGetfdFlags::empty()).ok()
+            let number = path.file_name()?.to_str()?.parse().ok()?;
+            let descriptor = pidfd_getfd(pidfd, number, PidfdGetfdFlags::empty()).ok()?;
+            let inode = self.identify_own_inode(&descriptor, "")?;
+            // A new mapping of a descriptor with direct I/O drops every page, even a locked one or one that is mapped twice.
+            // SAFETY: the mapping is not accessed.
+            drop(unsafe { memmap2::MmapOptions::new().len(1).map_copy_read_only(&descriptor) });
+            rustix::fs::fadvise(descriptor, 0, None, Advice::DontNeed).ok().map(|()| inode.0)
         };
-        for descriptor in
-            list_paths(Path::new(&format!("/proc/{}/fd", process.pid))).filter_map(duplicate_descriptor)
-        {
-            let _ = rustix::fs::fadvise(descriptor, 0, None, Advice::DontNeed);
-        }
+        list_paths(Path::new(&format!("/proc/{}/fd", process.pid))).filter_map(evict_file).collect()
+    }
+}
+
+/// Returns each process with its pidfd.
+fn list_processes() -> impl Iterator<Item = (Process, OwnedFd)> {
+    all_processes().into_iter().flatten().flatten().filter_map(|process| {
+        let pidfd = pidfd_open(Pid::from_raw(process.pid)?, PidfdFlags::empty()).ok()?;
+        Some((process, pidfd))
+    })
+}
+
+/// The fault of a page that is not cached fails, and raises no signal in `process`.
+fn fault_in_cached_pages(process: &Process, mapping: &MemoryMap) {
+    let Ok(memory) = process.mem() else { return };
+    for address in (mapping.address.0..mapping.address.1).step_by(rustix::param::page_size()) {
+        let _ = memory.read_at(&mut [0], address);
+    }
+}
+
+fn evict_mapped_pages(mapping: &MemoryMap, pidfd: &OwnedFd) {
+    let (mut address, end_address) = mapping.address;
+    while address < end_address {
+        let range = libc::iovec { iov_base: address as _, iov_len: (end_address - address) as usize };
+        // SAFETY: the kernel only reads `range`, and `MADV_PAGEOUT` discards no modified page.
+        let result = unsafe {
+            libc::syscall(libc::SYS_process_madvise, pidfd.as_raw_fd(), &range, 1usize, libc::MADV_PAGEOUT, 0)
+        };
+        // One call handles at most 2 GiB.
+        address = if result > 0 { address + result as u64 } else { end_address };
     }
 }

@@ -12,7 +12,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// How long a request waits for its sender to sleep.
 const MAX_POLL_COUNT: usize = 10_000;
 /// The most entries that are read from an array of `iocb` pointers.
-const MAX_AIO_REQUEST_COUNT: u64 = 1024;
+const MAX_AIO_REQUEST_COUNT: u64 = 1 << 16;
+/// `IOCB_CMD_PREAD` and `IOCB_CMD_PREADV`.
+const AIO_READ_OPCODES: [u16; 2] = [0, 7];
 /// `IOCB_CMD_PWRITE` and `IOCB_CMD_PWRITEV`.
 const AIO_WRITE_OPCODES: [u16; 2] = [1, 8];
 const LOCK_COMMANDS: [i32; 6] =
@@ -44,10 +46,7 @@ pub struct ReadArguments {
     pub descriptor: u32,
     /// `None` if the call uses the file position.
     pub offset: Option<u64>,
-    /// Whether `address` and `count` describe an array of `iovec`, instead of a buffer.
-    is_vectored: bool,
-    address: u64,
-    count: u64,
+    pub buffers: CallBuffers,
 }
 
 #[derive(Clone, Copy)]
@@ -55,10 +54,19 @@ pub struct WriteArguments {
     pub descriptor: u32,
     /// Otherwise the call uses the file position.
     pub has_offset: bool,
-    /// Whether the call is `write` or `pwrite`.
-    pub has_one_buffer: bool,
+    pub buffers: CallBuffers,
     /// `RWF_APPEND` and `RWF_NOAPPEND`.
     pub append_flags: i32,
+}
+
+/// The memory that a read fills, or that a write copies.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct CallBuffers {
+    /// Whether `address` and `count` describe an array of `iovec`, instead of a buffer.
+    pub is_vectored: bool,
+    address: u64,
+    pub count: u64,
+    pub pointer_bytes: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -117,35 +125,37 @@ impl SystemCall {
         let (number, words) = text.split_once(" 0x")?;
         let words = words.split(" 0x").map_while(|word| u64::from_str_radix(word, 16).ok());
         // A thread that entered the kernel by an interrupt has no arguments.
-        let Some(&arguments) = Vec::from_iter(words).first_chunk() else { return Some(Self::Other) };
-        Some(Self::decode(number.parse().ok()?, arguments))
+        let Some(&[arguments @ .., stack_pointer]) = Vec::from_iter(words).first_chunk::<7>() else {
+            return Some(Self::Other);
+        };
+        Some(Self::decode(number.parse().ok()?, arguments, stack_pointer))
     }
 
-    fn decode(number: libc::c_long, arguments: [u64; 6]) -> Self {
-        let (number, pointer_bytes) = convert_i386_number(number).map_or((number, 8), |number| (number, 4));
+    fn decode(number: libc::c_long, arguments: [u64; 6], stack_pointer: u64) -> Self {
+        let (number, pointer_bytes) =
+            convert_i386_number(number, stack_pointer).map_or((number, 8), |number| (number, 4));
         let arguments = arguments.map(|argument| argument & u64::MAX >> (64 - 8 * pointer_bytes));
         let get_offset = |index: usize| match pointer_bytes {
             4 => arguments[index] | arguments[index + 1] << 32,
             _ => arguments[index],
         };
         let descriptor = arguments[0] as u32;
+        let build_buffers = |is_vectored| CallBuffers {
+            is_vectored,
+            address: arguments[1],
+            count: arguments[2],
+            pointer_bytes,
+        };
         let build_write = |has_offset: bool, flags: u64| {
-            let has_one_buffer = matches!(number, libc::SYS_write | libc::SYS_pwrite64);
             Self::Write(WriteArguments {
                 descriptor,
                 has_offset,
-                has_one_buffer,
+                buffers: build_buffers(!matches!(number, libc::SYS_write | libc::SYS_pwrite64)),
                 append_flags: flags as i32 & APPEND_FLAGS,
             })
         };
         let build_read = |is_vectored: bool, offset: Option<u64>| {
-            Self::Read(ReadArguments {
-                descriptor,
-                offset,
-                is_vectored,
-                address: arguments[1],
-                count: arguments[2],
-            })
+            Self::Read(ReadArguments { descriptor, offset, buffers: build_buffers(is_vectored) })
         };
         match number {
             libc::SYS_read | libc::SYS_readv => build_read(number == libc::SYS_readv, None),
@@ -175,8 +185,15 @@ impl SystemCall {
 }
 
 /// Returns the native equivalent of a 32-bit program's call. No native call with one of these numbers changes a file.
-fn convert_i386_number(number: libc::c_long) -> Option<libc::c_long> {
+fn convert_i386_number(number: libc::c_long, stack_pointer: u64) -> Option<libc::c_long> {
+    let has_32_bit_stack = u32::try_from(stack_pointer).is_ok();
     let native_number = match number {
+        // These two are also the native `close` and `io_pgetevents`.
+        3 if has_32_bit_stack => libc::SYS_read,
+        333 if has_32_bit_stack => libc::SYS_preadv,
+        145 => libc::SYS_readv,
+        180 => libc::SYS_pread64,
+        378 => libc::SYS_preadv2,
         4 => libc::SYS_write,
         146 => libc::SYS_writev,
         181 => libc::SYS_pwrite64,
@@ -199,7 +216,7 @@ fn read_words(memory: &File, address: u64, word_count: u64, word_bytes: u64) -> 
     Some(Vec::from_iter(bytes.chunks(word_bytes as usize).map(decode_word)))
 }
 
-impl ReadArguments {
+impl CallBuffers {
     /// The addresses of the buffer, unless the call is vectored.
     pub fn get_single_buffer(self) -> Option<std::ops::Range<u64>> {
         (!self.is_vectored).then(|| self.address..self.address.saturating_add(self.count))
@@ -212,7 +229,24 @@ impl ReadArguments {
         }
         (self.count <= libc::UIO_MAXIOV as u64).then_some(())?;
         let memory = Process::new(thread_id as i32).ok()?.mem().ok()?;
-        Some(read_words(&memory, self.address, 2 * self.count, 8)?.as_chunks().0.to_vec())
+        Some(read_words(&memory, self.address, 2 * self.count, self.pointer_bytes)?.as_chunks().0.to_vec())
+    }
+
+    /// Returns the contents of all buffers, unless they exceed `max_bytes` or the thread could not read one of them. Reads the
+    /// thread's memory, like [`AioRequests::list_writes`].
+    pub fn read_data(self, thread_id: u32, max_bytes: u64) -> Option<Vec<u8>> {
+        let buffers = self.list_buffers(thread_id)?;
+        let length = buffers.iter().try_fold(0u64, |sum, [_, length]| sum.checked_add(*length))?;
+        let mut data = vec![0u8; (length <= max_bytes).then_some(length)? as usize];
+        let to_iovec =
+            |[address, length]: [u64; 2]| libc::iovec { iov_base: address as _, iov_len: length as _ };
+        let local = libc::iovec { iov_base: data.as_mut_ptr().cast(), iov_len: data.len() };
+        let remote = Vec::from_iter(buffers.into_iter().map(to_iovec));
+        // SAFETY: the kernel writes only to `data`. Unlike `/proc/TID/mem`, this call respects the protection of a page.
+        let read_bytes = unsafe {
+            libc::process_vm_readv(thread_id as _, &local, 1, remote.as_ptr(), remote.len() as _, 0)
+        };
+        (read_bytes == length as isize).then_some(data)
     }
 }
 
@@ -230,20 +264,33 @@ impl AioRequests {
     /// Reads the thread's memory. That can fault in a page of this process's own mount, so call it only in
     /// `run_without_descriptors`.
     pub fn list_writes(self, thread_id: u32) -> Option<Vec<WriteArguments>> {
-        (self.request_count <= MAX_AIO_REQUEST_COUNT).then_some(())?;
+        let writes = self.list_transfers(thread_id, AIO_WRITE_OPCODES)?.into_iter();
+        Some(Vec::from_iter(writes.map(|(ReadArguments { descriptor, buffers, .. }, flags)| {
+            WriteArguments { descriptor, has_offset: true, buffers, append_flags: flags & APPEND_FLAGS }
+        })))
+    }
+
+    /// Like [`Self::list_writes`].
+    pub fn list_reads(self, thread_id: u32) -> Option<Vec<ReadArguments>> {
+        Some(self.list_transfers(thread_id, AIO_READ_OPCODES)?.into_iter().map(|(read, _)| read).collect())
+    }
+
+    /// Returns the arguments and `RWF_*` flags of each request that has one of `opcodes`, the second of which is vectored.
+    fn list_transfers(self, thread_id: u32, opcodes: [u16; 2]) -> Option<Vec<(ReadArguments, i32)>> {
+        let Self { array_address, request_count, pointer_bytes } = self;
+        (request_count <= MAX_AIO_REQUEST_COUNT).then_some(())?;
         let memory = Process::new(thread_id as i32).ok()?.mem().ok()?;
-        let mut writes = Vec::new();
-        for iocb_address in read_words(&memory, self.array_address, self.request_count, self.pointer_bytes)? {
-            let [_, key_and_flags, command] = *read_words(&memory, iocb_address, 3, 8)?.first_chunk()?;
-            if AIO_WRITE_OPCODES.contains(&(command as u16)) {
-                writes.push(WriteArguments {
-                    descriptor: (command >> 32) as u32,
-                    has_offset: true,
-                    has_one_buffer: false,
-                    append_flags: (key_and_flags >> 32) as i32 & APPEND_FLAGS,
-                });
+        let mut transfers = Vec::new();
+        for iocb_address in read_words(&memory, array_address, request_count, pointer_bytes)? {
+            let [_, key_and_flags, command, address, count, offset] =
+                *read_words(&memory, iocb_address, 6, 8)?.first_chunk()?;
+            if let Some(index) = opcodes.iter().position(|opcode| *opcode == command as u16) {
+                let buffers = CallBuffers { is_vectored: index == 1, address, count, pointer_bytes };
+                let arguments =
+                    ReadArguments { descriptor: (command >> 32) as u32, offset: Some(offset), buffers };
+                transfers.push((arguments, (key_and_flags >> 32) as i32));
             }
         }
-        Some(writes)
+        Some(transfers)
     }
 }

@@ -1,0 +1,5 @@
+"""A direct read through overlayfs into a shared mapping is lost."""
+
+from fixture.isolation import run_variant
+
+run_variant("pages/read_into_mapping_lost", "--overlay")
